@@ -17,11 +17,17 @@ use tempfile::TempDir;
 /// Only a hang takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// What `rankcast init` makes.
+pub const NODES: &str =
+    "keeper-1 keeper-2 keeper-3 relay-1 relay-2 receiver-1 receiver-2 monitor source-1 standby-1";
+
 const LOG: &str = "nodes.log";
 
 pub struct Grid {
     /// A loopback address that no other test uses, so that ports stay free while a node is down.
     pub address: String,
+    /// The build that commands and nodes are started with.
+    pub binary: PathBuf,
     nodes: Vec<(String, Running)>,
     root: PathBuf,
     _scratch: TempDir,
@@ -44,15 +50,21 @@ impl Grid {
 
     /// The same, with a declared rate.
     pub fn with_rate(rate: u32) -> Self {
+        let grid = Self::empty();
+        grid.ok(&format!("init . --rate {rate} --address {}", grid.address));
+        grid
+    }
+
+    /// The folder alone.
+    pub fn empty() -> Self {
         static GRIDS: AtomicU8 = AtomicU8::new(1);
         let [low, high, ..] = process::id().to_le_bytes();
         let address = format!("127.{}.{high}.{low}", GRIDS.fetch_add(1, Ordering::Relaxed));
         let scratch = tempfile::tempdir().unwrap();
         let root = scratch.path().join("a deep folder ".repeat(9));
         fs::create_dir(&root).unwrap();
-        let grid = Self { address, nodes: Vec::new(), root, _scratch: scratch };
-        grid.ok(&format!("init . --rate {rate} --address {}", grid.address));
-        grid
+        let binary = env!("CARGO_BIN_EXE_rankcast").into();
+        Self { address, binary, nodes: Vec::new(), root, _scratch: scratch }
     }
 
     pub fn running() -> Self {
@@ -85,9 +97,7 @@ impl Grid {
     }
 
     pub fn start_all(&mut self) {
-        self.start(
-            "keeper-1 keeper-2 keeper-3 relay-1 relay-2 receiver-1 receiver-2 monitor source-1 standby-1",
-        );
+        self.start(NODES);
     }
 
     pub fn start(&mut self, nodes: &str) {
@@ -111,7 +121,7 @@ impl Grid {
     }
 
     pub fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_rankcast"));
+        let mut command = Command::new(&self.binary);
         command.current_dir(&self.root).args(arguments.split(' ')).stdin(Stdio::null());
         command
     }

@@ -9,3 +9,5 @@ mod operating;
 mod pipes;
 mod ports;
 mod setup;
+mod stored;
+mod upgrade;

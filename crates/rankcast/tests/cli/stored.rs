@@ -1,0 +1,84 @@
+//! Today's build opens what released builds stored. See `tests/stored/README.md`.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+
+use crate::grid::{Grid, NODES, eventually};
+
+const RELEASES: [&str; 1] = ["0.1.0"];
+
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let to = to.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy(&entry.path(), &to);
+        } else {
+            fs::copy(entry.path(), &to).unwrap();
+            // Git does not keep a key's mode.
+            fs::set_permissions(to, fs::Permissions::from_mode(0o600)).unwrap();
+        }
+    }
+}
+
+fn left_by(release: &str) -> Grid {
+    let grid = Grid::empty();
+    copy(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release), &grid.path(""));
+    grid
+}
+
+#[test]
+fn keys_topologies_events_proofs_and_headers_open() {
+    for grid in RELEASES.map(left_by) {
+        let topology = grid.read("topology.toml");
+        for key in NODES.split(' ').chain(["operator.key"]) {
+            assert!(topology.contains(grid.ok(&format!("keygen show {key}")).trim()), "{key}");
+        }
+        let check = grid.ok("topology check");
+        assert!(check.contains("It is signed, as version 3"), "{check}");
+        assert_eq!(grid.ok("events monitor"), grid.read("monitor/events.jsonl"));
+
+        let mut data = fs::read_dir(grid.path("monitor/data")).unwrap().map(|file| file.unwrap().file_name());
+        let proof = data.find(|name| name.to_string_lossy().starts_with("proof-")).unwrap();
+        let verdict = grid.ok(&format!(
+            "proof verify monitor/data/{} --topology history/topology-1.signed",
+            proof.display()
+        ));
+        assert!(verdict.contains("relay relay-1 lied"), "{verdict}");
+
+        for topology in ["history/topology-1.signed", "topology.signed"] {
+            let verdict = grid.ok(&format!("verify saved/north-{:020}.batch --topology {topology}", 2));
+            assert!(verdict.contains("batch 2 of stream north") && verdict.contains("source-1"), "{verdict}");
+        }
+    }
+}
+
+#[test]
+fn a_mesh_goes_on_from_its_folders() {
+    for mut grid in RELEASES.map(left_by) {
+        // Only the addresses change, so that tests can run side by side.
+        grid.write("topology.toml", grid.read("topology.toml").replace("127.77.0.1", &grid.address));
+        grid.ok("topology sign");
+        for node in NODES.split(' ') {
+            fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
+        }
+        let events = grid.read("monitor/events.jsonl");
+
+        // With no neighbour up, the conviction can only come from its own disk.
+        grid.start("monitor");
+        eventually("the saved proof", || grid.ok("status monitor").contains("relay-1: it signed"));
+        grid.kill("monitor");
+        grid.start_all();
+
+        // The keepers remember the takeover, and that this publisher has committed two batches.
+        grid.pipe("publish standby-1 --format lines --id job --resume --timeout 50s", b"d\ne\nh\n");
+        let all = grid.ok("subscribe receiver-2 --from oldest --stale --count 8");
+        assert_eq!(all, "abcdefgh");
+        assert_eq!(grid.ok("subscribe receiver-1 --position position --count 1"), "c");
+
+        assert!(grid.ok("events monitor").starts_with(&events));
+        for node in NODES.split(' ') {
+            let events = grid.ok(&format!("events {node}"));
+            assert!(!events.contains(r#""kind":"disk"#), "{node} found fault with its files: {events}");
+        }
+    }
+}

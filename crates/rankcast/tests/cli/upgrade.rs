@@ -1,0 +1,88 @@
+//! The last release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
+
+use std::{env, mem, path::PathBuf};
+
+use rankcast_protocol::status::Status;
+use rankcast_wire::LinkFault;
+
+use crate::grid::{Grid, NODES, eventually, noise};
+
+const BATCHES: usize = 10;
+const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
+
+fn released() -> PathBuf {
+    env::var_os("RANKCAST_RELEASED").expect("RANKCAST_RELEASED names the last release's binary").into()
+}
+
+fn status(grid: &Grid, node: &str) -> Status {
+    serde_json::from_str(&grid.ok(&format!("status {node} --json"))).unwrap()
+}
+
+/// Publishes a few batches, and checks that both receivers get them.
+fn carries(grid: &Grid) {
+    let sent = noise(BATCHES * 48_000);
+    grid.pipe("publish source-1 --format chunks --timeout 50s", &sent);
+    for receiver in RECEIVERS {
+        let subscribe = format!("subscribe {receiver} --from oldest --position {receiver}.at");
+        assert!(grid.pipe(&format!("{subscribe} --count {BATCHES}"), b"") == sent, "at {receiver}");
+    }
+}
+
+/// Repair alone would deliver too, so this asks for decoded receptions, as the monitor hears of them.
+fn carries_live(grid: &Grid) {
+    let receptions = || {
+        let nodes = status(grid, "monitor").nodes;
+        RECEIVERS.map(|name| nodes.iter().find(|node| node.name == name)?.counters.get("receptions").copied())
+    };
+    let before = receptions();
+    eventually("the live path", || {
+        carries(grid);
+        receptions().iter().zip(before).all(|(&now, before)| now.is_some() && now != before)
+    });
+}
+
+fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
+    let mut grid = Grid::empty();
+    let today = mem::replace(&mut grid.binary, released());
+    grid.ok(&format!("init . --address {}", grid.address));
+    grid.start_all();
+    grid.binary = today;
+    carries(&grid);
+    for (step, node) in order.enumerate() {
+        eprintln!("upgrading {node}");
+        grid.kill(node);
+        // Whatever is published meanwhile must be fetched across the two builds.
+        if node != "source-1" {
+            grid.pipe("publish source-1 --timeout 50s", node.as_bytes());
+        }
+        grid.start(node);
+        for receiver in RECEIVERS.iter().filter(|_| node != "source-1") {
+            assert_eq!(grid.ok(&format!("subscribe {receiver} --position {receiver}.at --count 1")), node);
+        }
+        carries_live(&grid);
+
+        grid.edit("topology.toml", &format!("rate = {}", 2000 - step), &format!("rate = {}", 1999 - step));
+        grid.ok("topology apply --yes --all --wait 50s");
+        let Status { named, bad_links, .. } = status(&grid, "monitor");
+        assert_eq!(named, []);
+        assert!(bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets), "{bad_links:?}");
+    }
+    for node in NODES.split(' ') {
+        let events = grid.ok(&format!("events {node}"));
+        for fault in ["named", "refused", "false_packets", "handshake", "disk_damaged", "disk_unusable"] {
+            assert!(!events.contains(&format!(":\"{fault}\"")), "{node}: {events}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs the last release's binary"]
+fn nodes_are_upgraded_one_at_a_time_from_the_keepers_on() {
+    upgrade(NODES.split(' '));
+}
+
+#[test]
+#[ignore = "needs the last release's binary"]
+fn nodes_are_upgraded_one_at_a_time_from_the_sources_on() {
+    upgrade(NODES.rsplit(' '));
+}
