@@ -64,4 +64,7 @@ The gain for `keepers.toml` is small beside the host's noise: seven later runs o
 
 Under seed 1 the lab puts the liar on `relay1`, which is on all six plans, so the rule for placing it is met. But no receiver takes
 all six streams through any one relay. Naming each relay in turn in the simulator gives 28%, 13%, 20% and 33% of receptions corrected at rank 4
-at the most exposed receiver, and `relay4` spoils fewer generations than `relay1`. So 38% needs another mesh, such as seed 3's.
+at the most exposed receiver, and `relay4` spoils fewer generations than `relay1`. So moving the liar is not enough.
+
+The lab now makes the liar the only uplink of the most exposed receiver, where none meets it in every stream. That is harder on
+both: the liar sends more, and the receiver has no clean path, not even for repair. Figures from before this have the easier mesh.

@@ -67,6 +67,17 @@ impl Placer {
         self.heaviest(fed.map(|(_, to, packets)| (to, packets)), Role::Receiver)
     }
 
+    /// The receiver that takes the most streams through a liar, unless it already takes them all.
+    pub fn partly_exposed(&self, liar: &str, rank: u8) -> Option<String> {
+        let liar = self.mesh.node_named(liar)?;
+        let exposures = self.plans().iter().filter_map(|plan| exposure(plan, liar, rank.into()));
+        let mut streams = BTreeMap::<_, usize>::new();
+        exposures.flat_map(|harm| harm.receivers).for_each(|node| *streams.entry(node).or_default() += 1);
+        let beside = |node| self.mesh.neighbours(liar).iter().any(|next| next.node == node);
+        let (node, most) = streams.into_iter().max_by_key(|&(node, streams)| (streams, beside(node)))?;
+        (most < self.plans().len()).then(|| self.mesh.node_name(node))
+    }
+
     /// The next liar, which is `table`, one of `all`.
     pub fn liar(&self, table: &LiarTable, all: &[LiarTable], scenario: &Scenario) -> Result<Liar, String> {
         let relay = |name: &String| scenario.find_node(name, Some(Role::Relay));
@@ -127,7 +138,7 @@ impl Placer {
             let cut_off =
                 if past_t { self.cut_off(|node| node == relay || taken.contains(&node)) } else { 0 };
             let depth: usize = harms.iter().map(|harm| harm.depth).sum();
-            let victims: usize = harms.iter().map(|harm| harm.receivers).sum();
+            let victims: usize = harms.iter().map(|harm| harm.receivers.len()).sum();
             (fits, Reverse(cut_off), harms.len(), Reverse(depth), victims, Reverse(relay))
         };
         let relays =
@@ -158,7 +169,7 @@ struct Exposure {
     /// Its hops from the source.
     depth: usize,
     /// The receivers that use enough of its packets.
-    receivers: usize,
+    receivers: Vec<NodeId>,
 }
 
 fn exposure(plan: &Plan, relay: NodeId, wanted: usize) -> Option<Exposure> {
@@ -172,8 +183,9 @@ fn exposure(plan: &Plan, relay: NodeId, wanted: usize) -> Option<Exposure> {
         depths.push(stage.feeds.iter().map(|feed| depths[parent(feed)] + 1).min().unwrap_or(0));
     }
     let depth = depths[plan.stages.iter().position(|stage| stage.node == relay)?];
-    let receivers = plan.sinks.iter().filter(|sink| through(&sink.feeds, &carried) >= wanted).count();
-    (receivers > 0).then_some(Exposure { depth, receivers })
+    let exposed = plan.sinks.iter().filter(|sink| through(&sink.feeds, &carried) >= wanted);
+    let receivers: Vec<_> = exposed.map(|sink| sink.node).collect();
+    (!receivers.is_empty()).then_some(Exposure { depth, receivers })
 }
 
 fn rank(table: &LiarTable, t: u8) -> Result<Rank, String> {

@@ -8,7 +8,7 @@ use rankcast_topology::{
 };
 
 use super::{
-    Conditions, Flags, Scenario, Traffic, chaos, faults,
+    Conditions, Flags, Liar, LieKind, LinkSpec, Rank, Scenario, Traffic, chaos, faults,
     file::{File, MAX_SECONDS, within},
     mesh,
     placement::Placer,
@@ -68,12 +68,13 @@ impl Recipe {
         for stream in &mut scenario.streams {
             stream.traffic = self.flags.traffic().over(&stream.traffic).map_err(blame("traffic", None))?;
         }
-        let deployment =
-            Deployment::on_loopback(&scenario, 1).map_err(|cause| in_file(cause, &scenario, file))?;
-        let placer = Placer::new(deployment.mesh().clone());
+        let mut placer = placer_for(&scenario, file)?;
         for (entry, table) in file.liar.iter().enumerate() {
             let liar = placer.liar(table, &file.liar, &scenario).map_err(blame("liar", entry))?;
             scenario.liars.push(liar);
+        }
+        if expose_a_receiver(&mut scenario, file, &placer) {
+            placer = placer_for(&scenario, file)?;
         }
         for (entry, table) in file.fault.iter().enumerate() {
             faults::add(table, &mut scenario, &placer).map_err(blame("fault", entry))?;
@@ -86,6 +87,29 @@ impl Recipe {
         }
         Ok(scenario)
     }
+}
+
+fn placer_for(scenario: &Scenario, file: &File) -> Result<Placer, Mistake> {
+    let deployment = Deployment::on_loopback(scenario, 1).map_err(|cause| in_file(cause, scenario, file))?;
+    Ok(Placer::new(deployment.mesh().clone()))
+}
+
+/// A lasting attack within t is there to load a decoder. If the mesh and the liar's place are the lab's own,
+/// and no receiver meets the liar in every stream, this makes it the only uplink of one, and says so.
+fn expose_a_receiver(scenario: &mut Scenario, file: &File, placer: &Placer) -> bool {
+    let [Liar { relay, kind: LieKind::Error, rank: Rank::Of(rank), .. }] = &scenario.liars[..] else {
+        return false;
+    };
+    let left_to_the_lab = file.node.is_empty() && file.link.is_empty() && file.liar[0].relay.is_none();
+    if !left_to_the_lab || scenario.quarantine || *rank > scenario.t {
+        return false;
+    }
+    let Some(receiver) = placer.partly_exposed(relay, *rank) else { return false };
+    let Some(&LinkSpec { conditions, .. }) = scenario.links_of(&receiver).next() else { return false };
+    scenario.links.retain(|link| !link.ends.contains(&receiver));
+    let ends = [relay.clone(), receiver];
+    scenario.links.push(LinkSpec { name: ends.join("--"), ends, conditions });
+    true
 }
 
 /// A scenario with the file's settings, and no mesh yet.

@@ -81,6 +81,18 @@ fn a_liar_above_t_is_not_placed_where_it_would_cut_receivers_off() {
 }
 
 #[test]
+fn a_lasting_liar_is_made_one_receivers_only_uplink_if_no_receiver_meets_it_in_every_stream() {
+    let mesh = "generate = { sources = 6, relays = 4, receivers = 4 }\nliar = [{ rank = 4 }]";
+    let behind_the_liar = |quarantine: bool| {
+        let scenario = read(&format!("quarantine = {quarantine}\n{mesh}")).unwrap();
+        let hangs =
+            |name: &str| scenario.links_of(name).all(|link| link.ends.contains(&scenario.liars[0].relay));
+        scenario.with_role(Role::Receiver).filter(|node| hangs(&node.name)).count()
+    };
+    assert_eq!([true, false].map(behind_the_liar), [0, 1]);
+}
+
+#[test]
 fn load_follows_its_rates_and_bands() {
     for arrivals in ["even", "poisson", "clumped"] {
         let traffic = format!("rate = [0, 4000, 1000], arrivals = '{arrivals}'");
