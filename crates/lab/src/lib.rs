@@ -6,6 +6,7 @@
 pub mod check;
 mod deployment;
 mod director;
+pub mod feed;
 mod hooks;
 pub mod liar;
 mod load;

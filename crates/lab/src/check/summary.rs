@@ -79,7 +79,7 @@ pub struct BadLink {
 }
 
 impl Latency {
-    fn widen(&mut self, spans: &mut [Micros]) {
+    pub(crate) fn widen(&mut self, spans: &mut [Micros]) {
         spans.sort_unstable();
         let worst =
             [(&mut self.p50, 500), (&mut self.p99, 990), (&mut self.p999, 999), (&mut self.max, 1000)];

@@ -231,14 +231,19 @@ impl Setup {
     }
 }
 
-fn cpu_us() -> u64 {
+pub fn cpu_us() -> u64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
 }
 
 /// `getrusage` would count the lab's own memory, which the process had until its `exec`.
 fn peak_rss_bytes() -> Result<u64> {
-    let status = fs::read_to_string("/proc/self/status")?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    Ok(peak.context("/proc/self/status has no VmHWM")?.trim().parse::<u64>()? * 1024)
+    Ok(proc_kb("/proc/self/status", "VmHWM:")? * 1024)
+}
+
+/// A size that a file of /proc lists.
+pub fn proc_kb(file: &str, key: &str) -> Result<u64> {
+    let text = fs::read_to_string(file)?;
+    let size = text.lines().find_map(|line| line.strip_prefix(key)?.strip_suffix("kB"));
+    Ok(size.with_context(|| format!("{file} has no {key}"))?.trim().parse()?)
 }

@@ -9,8 +9,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use rankcast_embed::{Feed, Start};
-use rankcast_node::{Folder, Hooks};
+use rankcast_embed::{Event, Feed, Start};
+use rankcast_node::{Folder, Hooks, Node};
 use rankcast_topology::Role;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
@@ -72,14 +72,25 @@ impl Embedding {
         Ok(())
     }
 
-    /// Runs the node, and gives word of all that it delivers.
-    pub fn run(&self, folder: &Path, hooks: Hooks) -> Result<()> {
+    /// Moves to its cores, starts the node there, and subscribes from the first batch.
+    pub fn start(&self, folder: &Path, hooks: Hooks) -> Result<(Node, Feed)> {
         let mut cores = CpuSet::new();
         self.cores.iter().for_each(|&core| cores.set(core));
         sched_setaffinity(None, &cores)?;
         let node = rankcast_node::start(Folder::open(folder)?, hooks)?;
         let start = Start::At { deployment: node.handle().mesh().deployment, next: 1 };
-        let mut feed = Feed::new(&node.handle(), self.streams.iter().map(|(_, name)| (&name[..], start)))?;
+        let feed = Feed::new(&node.handle(), self.streams.iter().map(|(_, name)| (&name[..], start)))?;
+        Ok((node, feed))
+    }
+
+    /// The place in the scenario of an event's stream.
+    pub fn place(&self, event: &Event) -> Option<usize> {
+        self.streams.iter().find(|(_, name)| *name == *event.stream).map(|&(place, _)| place)
+    }
+
+    /// Runs the node, and gives word of all that it delivers.
+    pub fn run(&self, folder: &Path, hooks: Hooks) -> Result<()> {
+        let (_node, mut feed) = self.start(folder, hooks)?;
         let (clock, mut lines) = (Clock::new(), Vec::new());
         loop {
             let ready =
@@ -91,7 +102,7 @@ impl Embedding {
                 lines.clear();
                 feed.recv()?
             };
-            for &(stream, _) in self.streams.iter().filter(|(_, name)| *name == *event.stream) {
+            if let Some(stream) = self.place(&event) {
                 let line = Stamped { at: clock.now(), what: Received { stream, got: got(&event.delivery) } };
                 serde_json::to_writer(&mut lines, &Word::Received(self.receiver, line))?;
                 lines.push(b'\n');

@@ -18,11 +18,14 @@ use std::{
 
 use anyhow::Result;
 pub use child::node;
+pub(crate) use child::{cpu_us, proc_kb};
 use clients::{Clients, Clock};
 use conductor::Conductor;
 pub use conductor::Interrupted;
+pub(crate) use embedded::Embedding;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use site::Site;
+pub(crate) use site::claim_block;
 pub use site::sweep;
 
 use crate::{

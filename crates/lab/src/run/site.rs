@@ -49,8 +49,7 @@ impl Site {
                 (nodes, deployment, None, format!("{}-{host}", options.start.unwrap_or(0)))
             }
             None => {
-                let claim = |block| Some((block, UdpSocket::bind((loopback(block, 0), PORT)).ok()?));
-                let (block, claim) = (100..255).find_map(claim).context("no block of 127.0.0.0/8 is free")?;
+                let (block, claim) = claim_block()?;
                 let nodes = scenario.nodes.iter().map(|node| node.name.clone()).collect();
                 (nodes, Deployment::on_loopback(scenario, block)?, Some(claim), process::id().to_string())
             }
@@ -144,6 +143,12 @@ impl Drop for Site {
             None => self.roots.iter().for_each(|root| remove(root)),
         }
     }
+}
+
+/// A block of loopback's addresses, which no other lab takes while the socket is bound.
+pub fn claim_block() -> Result<(u8, UdpSocket)> {
+    let claim = |block| Some((block, UdpSocket::bind((loopback(block, 0), PORT)).ok()?));
+    (100..255).find_map(claim).context("no block of 127.0.0.0/8 is free")
 }
 
 /// Removes the lab's folders once standard input ends, as it does however the lab dies.

@@ -11,6 +11,7 @@ use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use rankcast_lab::{
     check::check,
+    feed,
     records::Records,
     run::{self, Interrupted, Options},
     scenario::{Flags, Recipe},
@@ -59,11 +60,20 @@ enum Command {
         #[arg(long, value_name = "N", conflicts_with = "out", value_parser = clap::value_parser!(u64).range(1..))]
         seeds: Option<u64>,
     },
+    /// Measure one embedded receiver, fed over a socket with flights that were prepared beforehand
+    Feed {
+        #[command(flatten)]
+        flags: Flags,
+        #[command(flatten)]
+        options: feed::Options,
+    },
     /// Check saved records, from one host or several, against the promises
     Check {
         /// A folder of records, or one that holds a folder for each host
         dir: PathBuf,
     },
+    #[command(hide = true)]
+    Take,
     #[command(hide = true)]
     Node { name: String },
     #[command(hide = true)]
@@ -108,6 +118,15 @@ fn execute(Args { command, json }: Args) -> Result<bool> {
             out.iter().try_for_each(|out| records.write(out))?;
             report(&records, json)
         }
+        Command::Feed { flags, options } => {
+            let (recipe, bar) = (Recipe::new(flags)?, progress());
+            let report =
+                feed::feed(&recipe.scenario(recipe.seed())?, &options, &|line| bar.set_message(line))?;
+            bar.finish_and_clear();
+            println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
+            Ok(report.ok)
+        }
+        Command::Take => feed::take().map(|()| true),
         Command::Check { dir } => report(&Records::read(&dir)?, json),
         Command::Node { .. } => run::node().map(|()| true),
         Command::Sweep { folders } => run::sweep(&folders).map(|()| true),

@@ -1,0 +1,135 @@
+//! Measures one receiver at rates that the nodes above it could not keep up on the same machine.
+//!
+//! The receiver is real, in a process of its own on cores of its own. Its relay is a real node too,
+//! which seals and sends over a socket. But the flights were signed, coded, mixed and spoiled
+//! beforehand, and no keeper stores them.
+
+mod origin;
+mod prepare;
+mod report;
+mod taker;
+mod uplink;
+
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Mutex, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use rankcast_node::{Config, Folder, Hooks, now};
+use rankcast_topology::{Role, StreamId};
+use rankcast_wire::{Identity, Lane, MAX_FLIGHT_BATCHES, Time};
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
+pub use report::Report;
+pub use taker::take;
+
+use self::{prepare::Tape, taker::Taker, uplink::Uplink};
+use crate::{
+    deployment::Deployment,
+    hooks::{Line, wire_conditions},
+    run::{Embedding, claim_block, proc_kb},
+    scenario::Scenario,
+    seeded,
+};
+
+/// The time for both nodes to start and meet.
+const LEAD: Duration = Duration::from_millis(1500);
+/// A batch is held as itself and as its frames, in about this many times its size.
+const HELD: f64 = 2.7;
+
+/// How to feed.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The cores for the receiver and the application that embeds it
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub cores: NonZeroUsize,
+    /// The batches in each flight
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..=MAX_FLIGHT_BATCHES as i64))]
+    pub flight: u8,
+}
+
+/// The scenario's keys and topology, and its two real nodes.
+struct Cast<'a> {
+    scenario: &'a Scenario,
+    deployment: Deployment,
+    relay: &'a str,
+    receiver: &'a str,
+}
+
+/// Feeds a scenario's one receiver through its one relay. The program must pass `lab take` to [`take`].
+pub fn feed(scenario: &Scenario, options: &Options, status: &dyn Fn(String)) -> Result<Report> {
+    let (block, _claim) = claim_block()?;
+    let cast = Cast::new(scenario, block)?;
+    let embedding = Embedding::new(scenario, cast.receiver, options.cores)?.context("it is a receiver")?;
+    check_memory(scenario)?;
+
+    status("preparing the flights".into());
+    let prepare = |stream| Tape::prepare(&cast, stream, options.flight.into());
+    let tapes: Vec<_> = scenario.streams.par_iter().map(prepare).collect::<Result<_>>()?;
+    let offers: Vec<_> = tapes.iter().map(|tape| tape.offers.clone()).collect();
+
+    status("feeding".into());
+    let root = tempfile::Builder::new().prefix("rankcast-feed-").tempdir()?;
+    let [relay, receiver] = [cast.relay, cast.receiver].map(|name| root.path().join(name));
+    for (folder, name) in [(&relay, cast.relay), (&receiver, cast.receiver)] {
+        Folder::create(folder, &Config::new(name), &cast.deployment.key(name), cast.deployment.mesh())?;
+    }
+    let zero = now() + LEAD;
+    let end = zero + Duration::from_secs_f64(scenario.duration);
+    let taker = Taker::start(receiver, embedding.clone(), offers.iter().map(Vec::len).sum(), zero..end)?;
+    embedding.clear_cores()?;
+    let _relay = rankcast_node::start(Folder::open(relay)?, cast.hooks(tapes, zero))?;
+    Ok(Report::new(&offers, zero, taker.finish()?))
+}
+
+impl<'a> Cast<'a> {
+    fn new(scenario: &'a Scenario, block: u8) -> Result<Self> {
+        let only = |role| {
+            let mut nodes = scenario.with_role(role);
+            let only = nodes.next().filter(|_| nodes.next().is_none());
+            only.map(|node| &node.name[..]).context("lab feed needs --relays 1 and --receivers 1")
+        };
+        let (relay, receiver) = (only(Role::Relay)?, only(Role::Receiver)?);
+        Ok(Self { scenario, deployment: Deployment::on_loopback(scenario, block)?, relay, receiver })
+    }
+
+    fn identity(&self, name: &str, purpose: &str) -> Identity {
+        let mesh = self.deployment.mesh().clone();
+        let node = mesh.node_named(name).expect("the topology has the scenario's nodes");
+        let entropy = seeded::rng(self.scenario.seed, purpose, name).random();
+        Identity { node, key: self.deployment.key(name), mesh, entropy }
+    }
+
+    /// Has the relay play the tapes from `zero` on, under its links' conditions.
+    fn hooks(&self, tapes: Vec<Tape>, zero: Time) -> Hooks {
+        let uplink = |tape: Tape| (tape.stream, Uplink::new(self, tape, zero));
+        let uplinks = Mutex::new(tapes.into_iter().map(uplink).collect::<BTreeMap<StreamId, _>>());
+        let mut rng = seeded::rng(self.scenario.seed, "links", self.relay);
+        let lines: BTreeMap<_, _> = (self.scenario.links_of(self.relay))
+            .map(|link| (link, wire_conditions(link, self.relay, link.conditions)))
+            .map(|(link, conditions)| (link.name.clone(), Line::new(conditions, rng.random())))
+            .collect();
+        Hooks {
+            machine: Some(Box::new(move |_, lane, machine| match lane {
+                Lane::Stream(stream) => match uplinks.lock().expect("no holder panics").remove(&stream) {
+                    Some(uplink) => uplink.around(machine),
+                    None => machine,
+                },
+                _ => machine,
+            })),
+            shaper: Some(Box::new(move |mesh, link| Some(lines.get(&mesh.link_name(link))?.shaper(28)))),
+            ..Hooks::default()
+        }
+    }
+}
+
+fn check_memory(scenario: &Scenario) -> Result<()> {
+    let bytes = scenario.streams.iter().map(|stream| {
+        let rate = stream.traffic.rates.iter().copied().fold(0.0, f64::max);
+        rate * scenario.duration * (stream.traffic.mean_size() + 2_000.0) * HELD
+    });
+    let (need, free) = (bytes.sum::<f64>() / 1e9, proc_kb("/proc/meminfo", "MemAvailable:")? as f64 / 1e6);
+    ensure!(
+        need <= free,
+        "the prepared flights will take {need:.1} GB of memory, and {free:.1} GB are free; lower --duration"
+    );
+    Ok(())
+}

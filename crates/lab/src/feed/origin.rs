@@ -1,0 +1,92 @@
+//! A stream's source and keepers without their log: they sign heads, and serve recent repairs.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rankcast_order::{Keeper, Source, Writing};
+use rankcast_topology::{LinkId, Role};
+use rankcast_wire::{Action, Extent, Flight, Lane, Outbox, Time, Topic};
+
+use super::{
+    Cast,
+    prepare::{EPOCH, Tape},
+};
+
+pub struct Origin {
+    source: Source,
+    keepers: BTreeMap<LinkId, Keeper>,
+    /// The link to the relay.
+    link: LinkId,
+    extent: Extent,
+    out: Outbox,
+}
+
+impl Origin {
+    pub fn new(cast: &Cast, tape: &Tape) -> Self {
+        let (mesh, stream) = (cast.deployment.mesh(), tape.stream);
+        let identity = |node| cast.identity(&mesh.node_name(node), "feed");
+        let me = identity(mesh.streams[&stream].sources[0]);
+        let (mut source, mut keepers) = (Source::new(&me, stream), BTreeMap::new());
+        let (extent, mut out) =
+            (Extent { oldest: 1, next: 1, voids: Vec::new() }, Outbox::new(Lane::Stream(stream)));
+        source.link(tape.link, true, &mut out);
+        for far in mesh.neighbours(me.node).iter().filter(|far| far.role == Role::Keeper) {
+            source.link(far.link, true, &mut out);
+            let keeper = keepers.entry(far.link).or_insert(Keeper::new(&identity(far.node), stream));
+            keeper.set_extent(&extent, true, &mut out);
+            keeper.link(far.link, true, &mut out);
+        }
+        Self { source, keepers, link: tape.link, extent, out }
+    }
+
+    /// Moves the source's clock.
+    pub fn set_time(&mut self, now: Time) {
+        self.out.now = now;
+    }
+
+    pub fn commit(&mut self, flight: &Flight) {
+        self.extent.next = flight.header().seqs().end;
+        self.source.committed(flight, &mut self.out);
+    }
+
+    /// Takes a message from the relay.
+    pub fn message(&mut self, topic: Topic, bytes: &[u8]) {
+        if matches!(topic, Topic::Head | Topic::Repair) {
+            self.source.message(self.link, topic, bytes, &mut self.out);
+        }
+    }
+
+    /// Does what is due, and returns the messages for the relay.
+    pub fn advance(&mut self) -> Vec<(Topic, Bytes)> {
+        let writing = Writing { epoch: EPOCH, extent: self.extent.clone(), confirmed: self.out.now };
+        self.source.set_writing(Some(writing), &mut self.out);
+        let mut for_relay = Vec::new();
+        while !self.out.actions.is_empty() {
+            for (link, topic, bytes) in messages(&mut self.out) {
+                let Some(keeper) = self.keepers.get_mut(&link) else {
+                    for_relay.push((topic, bytes));
+                    continue;
+                };
+                let mut answers = Outbox { now: self.out.now, ..Outbox::new(self.out.lane) };
+                keeper.message(link, topic, &bytes, &mut answers);
+                for (link, topic, bytes) in messages(&mut answers) {
+                    self.source.message(link, topic, &bytes, &mut self.out);
+                }
+            }
+        }
+        for_relay
+    }
+
+    /// On the source's clock.
+    pub fn deadline(&self) -> Option<Time> {
+        self.source.deadline()
+    }
+}
+
+fn messages(out: &mut Outbox) -> Vec<(LinkId, Topic, Bytes)> {
+    let message = |action| match action {
+        Action::Message { link, topic, bytes, .. } => Some((link, topic, bytes)),
+        _ => None,
+    };
+    out.actions.drain(..).filter_map(message).collect()
+}

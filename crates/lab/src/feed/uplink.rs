@@ -1,0 +1,77 @@
+//! Wraps a real relay's lane, so that it sends a tape's frames on time and hears from the tape's origin.
+
+use std::mem;
+
+use rankcast_protocol::{Input, Machine, Output};
+use rankcast_wire::{Action, Time, Topic, earliest};
+
+use super::{
+    Cast,
+    origin::Origin,
+    prepare::{START, Tape},
+};
+
+pub struct Uplink {
+    tape: Tape,
+    origin: Origin,
+    /// When the load begins, on this machine's clock.
+    zero: Time,
+    begun: bool,
+}
+
+struct Playing {
+    uplink: Uplink,
+    relay: Box<dyn Machine>,
+}
+
+impl Uplink {
+    pub fn new(cast: &Cast, tape: Tape, zero: Time) -> Self {
+        Self { origin: Origin::new(cast, &tape), tape, zero, begun: false }
+    }
+
+    pub fn around(self, relay: Box<dyn Machine>) -> Box<dyn Machine> {
+        Box::new(Playing { uplink: self, relay })
+    }
+}
+
+impl Machine for Playing {
+    fn handle(&mut self, input: Input, out: &mut Output) {
+        let Self { uplink: Uplink { tape, origin, zero, begun }, relay } = self;
+        let (link, now) = (tape.link, Time((out.io.now.0 + START.0).saturating_sub(zero.0)));
+        if !mem::replace(begun, true) {
+            relay.handle(Input::Link { link, up: true }, out);
+            relay.handle(Input::Message { link, topic: Topic::Plan, bytes: tape.plan.clone() }, out);
+        }
+        relay.handle(input, out);
+        origin.set_time(now);
+        while let Some(take) = tape.takes.pop_front_if(|take| take.closed <= now) {
+            origin.commit(&take.flight);
+            take.parcels.into_iter().for_each(|(link, frames)| out.io.frames(link, frames));
+        }
+        loop {
+            let upstream =
+                |action: &mut Action| matches!(action, Action::Message { link: to, .. } if *to == link);
+            for action in out.io.actions.extract_if(.., upstream) {
+                if let Action::Message { topic, bytes, .. } = action {
+                    origin.message(topic, &bytes);
+                }
+            }
+            let messages = origin.advance();
+            if messages.is_empty() {
+                return;
+            }
+            messages
+                .into_iter()
+                .for_each(|(topic, bytes)| relay.handle(Input::Message { link, topic, bytes }, out));
+        }
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        let Uplink { tape, origin, zero, .. } = &self.uplink;
+        let own = earliest([origin.deadline(), tape.takes.front().map(|take| take.closed)]);
+        earliest([
+            self.relay.deadline(),
+            own.map(|at| Time(at.0.saturating_add(zero.0).saturating_sub(START.0))),
+        ])
+    }
+}
