@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use rankcast_topology::{Hash, SecretKey, Signed, Verified};
+use rankcast_topology::{Format, Hash, SecretKey, Signed, Verified};
 
 use crate::{
     Cited, Statement,
@@ -60,8 +60,8 @@ impl Rewrite {
     }
 
     /// Vouches for other packets in one generation. There must be as many as the stage's width.
-    pub fn vouch_for(&mut self, generation: u8, packets: Vec<Bytes>) {
-        let tree = Tree::over(packets.iter().map(|packet| &packet[..]));
+    pub fn vouch_for(&mut self, format: Format, generation: u8, packets: Vec<Bytes>) {
+        let tree = Tree::over(format, packets.iter().map(|packet| &packet[..]));
         let covering = self.statement.generations.iter_mut().filter(|mixed| mixed.generation == generation);
         covering.for_each(|mixed| mixed.root = tree.root);
         self.made.insert(generation, (packets, tree));

@@ -18,8 +18,9 @@ pub struct Statement {
 }
 
 impl Signable for Statement {
-    // The number is the mixer's version. Any change to the mixing step, the leaves or the rules of
-    // admissibility must raise it, so that no statement is ever judged by rules it was not made under.
+    // The header binds the topology, whose format says how leaves are hashed. Any other change to the mixing
+    // step or to the rules of admissibility needs a new format too, so that no statement is ever judged by
+    // rules that it was not made under.
     const CONTEXT: &'static str = "rankcast statement 1";
 }
 

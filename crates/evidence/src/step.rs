@@ -1,7 +1,7 @@
 //! The one mixing step. Sources and relays take it, and auditors and proof checkers repeat it.
 
 use rankcast_plan::StageId;
-use rankcast_topology::Hash;
+use rankcast_topology::{Format, Hash};
 
 use crate::{Input, Terms, leaves::Tree};
 
@@ -10,6 +10,7 @@ pub(crate) struct Step {
     /// For each output, a byte for each input packet.
     pub coefficients: Vec<u8>,
     pub width: usize,
+    pub format: Format,
 }
 
 impl Step {
@@ -30,13 +31,13 @@ impl Step {
         let width = terms.stage(stage).map_or(0, |stage| stage.width.into());
         let mut coefficients = vec![0; width * packets];
         seed.finalize_xof().fill(&mut coefficients);
-        Self { coefficients, width }
+        Self { coefficients, width, format: terms.format() }
     }
 
     /// Writes packet i at `out[i * stride]`. `packets` are the inputs in order, and there is at least one.
     pub fn mix(&self, packets: &[&[u8]], out: &mut [u8], stride: usize) -> Tree {
         rankcast_codec::mix(&self.coefficients, packets, out, stride);
-        Tree::over(out.chunks(stride).take(self.width).map(|row| &row[..packets[0].len()]))
+        Tree::over(self.format, out.chunks(stride).take(self.width).map(|row| &row[..packets[0].len()]))
     }
 
     /// [`Step::mix`] into a new buffer with no gaps.

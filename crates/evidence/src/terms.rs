@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rankcast_codec::Shape;
 use rankcast_plan::{BoundPlan, Stage, StageId};
-use rankcast_topology::{PublicKey, Verified};
+use rankcast_topology::{Format, PublicKey, Verified};
 use rankcast_wire::FlightHeader;
 
 /// A flight's header, the plan that it names, and the topology that the plan names. A statement is judged
@@ -38,6 +38,11 @@ impl Terms {
     /// The plan and its topology.
     pub fn plan(&self) -> &BoundPlan {
         &self.0.plan
+    }
+
+    /// The format that its statements are in.
+    pub fn format(&self) -> Format {
+        self.0.plan.mesh.format
     }
 
     /// The shape of one of the flight's generations.

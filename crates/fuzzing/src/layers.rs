@@ -111,7 +111,7 @@ impl Forger<'_> {
             *emission.get_mut(usize::from(packet.index))? = packet.bytes.clone();
         }
         let (mut rewrite, _) = Rewrite::new(&parcel.voucher)?;
-        rewrite.vouch_for(generation, emission);
+        rewrite.vouch_for(self.mesh.format, generation, emission);
         parcel.voucher = rewrite.sign(self.key).voucher(&parcel.voucher, width, &parcel.label.packets);
         Some(())
     }

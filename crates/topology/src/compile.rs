@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Code, Draft, End, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey, Stream, StreamId, Topology,
-    Verified,
+    Code, Draft, End, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey, Stream, StreamId,
+    Topology, Verified,
     draft::{self, Mistake},
     validate,
 };
@@ -63,6 +63,7 @@ impl Draft {
                 |s| compile_stream(s, &nodes),
             )?,
             unused: (NodeId(nodes.unused), LinkId(links.unused), StreamId(streams.unused as u8)),
+            format: self.format.or(previous.map(|previous| previous.format)).unwrap_or(Format::NEWEST),
         };
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });

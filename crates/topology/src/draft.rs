@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeploymentId, PlanKind, PublicKey, Role,
+    DeploymentId, Format, PlanKind, PublicKey, Role,
     text::{self, FileError, Text},
 };
 
@@ -34,6 +34,8 @@ pub struct Draft {
     /// Seconds from a batch's acknowledgement to its expiry.
     #[serde(default = "defaults::retention_s")]
     pub retention_s: u32,
+    /// The form of statements: that of the version before, or the newest for a first version.
+    pub format: Option<Format>,
     /// The streams.
     #[serde(rename = "stream")]
     pub streams: Vec<Stream>,
@@ -154,6 +156,7 @@ impl Draft {
             plan: defaults::plan(),
             quarantine: defaults::quarantine(),
             retention_s: defaults::retention_s(),
+            format: None,
             streams: Vec::new(),
             nodes: Vec::new(),
             links: Vec::new(),

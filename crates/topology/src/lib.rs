@@ -2,6 +2,7 @@
 
 mod compile;
 pub mod draft;
+mod format;
 mod ids;
 mod keys;
 mod model;
@@ -12,6 +13,7 @@ pub mod text;
 mod validate;
 
 pub use draft::Draft;
+pub use format::Format;
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
 pub use model::{

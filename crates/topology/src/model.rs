@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Deref, sync::Arc, time::D
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentId, LinkId, NodeId, PublicKey, Rejected, Signable, Signed, StreamId, Verified};
+use crate::{
+    DeploymentId, Format, LinkId, NodeId, PublicKey, Rejected, Signable, Signed, StreamId, Verified,
+};
 
 /// The largest batch.
 pub const MAX_BATCH_BYTES: usize = 49_152;
@@ -38,6 +40,9 @@ pub struct Topology {
     pub streams: BTreeMap<StreamId, Stream>,
     /// The first node, link and stream ids that no version has used.
     pub unused: (NodeId, LinkId, StreamId),
+    /// The form of statements. It must stay the last field.
+    #[serde(skip_serializing_if = "Format::is_first", deserialize_with = "Format::at_end")]
+    pub format: Format,
 }
 
 impl Signable for Topology {

@@ -100,8 +100,7 @@ impl Replay {
         self.made.entry(at).or_insert_with(|| {
             let Replayed { rows, step, .. } = &self.steps[&at];
             self.work += work::packets(self.shape, step.width);
-            Step { coefficients: rows.clone(), width: step.width }
-                .replay(&self.truth.packets().collect::<Vec<_>>())
+            Step { coefficients: rows.clone(), ..*step }.replay(&self.truth.packets().collect::<Vec<_>>())
         })
     }
 

@@ -118,6 +118,7 @@ impl Trail {
         }
         let opening = |at: usize| {
             Opening::verify(
+                self.terms.format(),
                 bytes.slice(at * len..(at + 1) * len),
                 width,
                 &feed.packets,

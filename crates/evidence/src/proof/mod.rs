@@ -220,8 +220,13 @@ impl Cited {
         if self.packets.len() != input.offsets().count() * len {
             return None;
         }
-        let opening =
-            Opening::verify(self.opening.clone(), terms.stage(feed.parent)?.width, &feed.packets, root)?;
+        let opening = Opening::verify(
+            terms.format(),
+            self.opening.clone(),
+            terms.stage(feed.parent)?.width,
+            &feed.packets,
+            root,
+        )?;
         let packet =
             |(at, offset)| (feed.packets.start + offset as u8, self.packets.slice(at * len..(at + 1) * len));
         let packets: Vec<_> = input.offsets().enumerate().map(packet).collect();

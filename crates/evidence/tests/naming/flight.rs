@@ -142,7 +142,7 @@ impl Flight {
                 error.add_to(&mut altered, &mut self.rng);
                 *packet = altered.into();
             }
-            rewrite.vouch_for(generation, packets.clone());
+            rewrite.vouch_for(self.terms.format(), generation, packets.clone());
         }
         if let Act::Malforms(how) = act {
             rewrite.malform(how, key);

@@ -26,7 +26,7 @@ fn faithful(flight: &Flight, variant: &Variant) -> Option<Proof> {
         let sender =
             flight.variants[usize::from(feed.parent)].iter().find(|sender| sender.hash() == cited)?;
         let (mut again, _) = Rewrite::new(&sender.voucher(feed)?)?;
-        again.vouch_for(mixed.generation, sender.packets[&mixed.generation].clone());
+        again.vouch_for(flight.terms.format(), mixed.generation, sender.packets[&mixed.generation].clone());
         again.sign(&Sample::key("anyone")).cite(mixed.generation, &feed.packets, &input.used)
     };
     let trail: Vec<_> = rankcast_wire::decode(&variant.sent.emission.voucher(&(0..1)))?;

@@ -117,7 +117,7 @@ impl Parcels {
             log.record(emission.account(liar, generation, parcels, &rewrite));
             let packets = self.alter(emission, liar, generation, parcels);
             if !matches!(liar.kind, LieKind::FalseBytes | LieKind::NoStatement) {
-                rewrite.vouch_for(generation, packets);
+                rewrite.vouch_for(relay.me.mesh.format, generation, packets);
             }
             hides |= !liar.colluders.is_empty();
             malformed = malformed.or((liar.kind == LieKind::Malformed).then_some(emission.seq(generation)));

@@ -41,6 +41,7 @@ fn settings(topology: &Topology) -> Fields {
         ("plan", serde_json::json!(topology.plan).to_string()),
         ("quarantine", topology.quarantine.to_string()),
         ("retention_s", topology.retention.as_secs().to_string()),
+        ("format", u8::from(topology.format).to_string()),
     ]
 }
 

@@ -1,0 +1,62 @@
+//! What all nodes of a deployment must agree on, and cannot settle link by link.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
+/// A node of an earlier release cannot read such a topology, so it never judges by the wrong rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub enum Format {
+    /// Statements hash packets with BLAKE2b.
+    One = 1,
+    /// Statements hash packets with BLAKE3.
+    Two = 2,
+}
+
+impl Format {
+    /// What a new deployment gets.
+    pub const NEWEST: Self = Self::Two;
+
+    pub(crate) fn is_first(&self) -> bool {
+        *self == Self::One
+    }
+
+    /// Reads the last field of a topology, which the first format lacks. An unknown number is an error.
+    pub(crate) fn at_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        u8::deserialize(rest)
+            .map_or(Ok(Self::One), |number| number.try_into().map_err(serde::de::Error::custom))
+    }
+}
+
+impl From<Format> for u8 {
+    fn from(format: Format) -> Self {
+        format as u8
+    }
+}
+
+impl TryFrom<u8> for Format {
+    type Error = String;
+
+    fn try_from(number: u8) -> Result<Self, String> {
+        match number {
+            1 => Ok(Self::One),
+            2 => Ok(Self::Two),
+            _ => Err(format!("format is {number}, and this release knows 1 and 2")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Sample, Topology};
+
+    #[test]
+    fn the_first_format_adds_no_byte_and_an_unknown_one_is_refused() {
+        let new = Topology::clone(&Sample::new().stream("s", &["r"]).mesh());
+        let old = Topology { format: Format::One, ..new.clone() };
+        let bytes = postcard::to_stdvec(&old).unwrap();
+        let read = |end: &[u8]| postcard::from_bytes::<Topology>(&[&bytes, end].concat()).ok();
+        assert_eq!([read(&[]), read(&[2]), read(&[3])], [Some(old), Some(new), None]);
+    }
+}
