@@ -75,7 +75,7 @@ fn false_bytes_name_their_sender_at_once_and_with_no_proof() {
 fn wrong_packets_with_no_statement_name_their_sender_only_when_they_keep_coming() {
     let (grid, acts) = (Grid::new("s>a a>x"), [("a", Act::NoStatement)]);
     for silent in [&[][..], &["a"]] {
-        for (flights, named) in [(7, names(&[])), (12, names(&["a"]))] {
+        for (flights, named) in [(7, names(&[])), (8, names(&["a"]))] {
             let mut desk = run(&grid, &acts, silent, flights, |_| {});
             desk.wait(Duration::from_secs(2));
             assert_eq!(desk.witnessed(), named);

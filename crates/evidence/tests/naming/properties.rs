@@ -40,12 +40,15 @@ proptest! {
         let liars: Vec<_> = acts.iter().filter(|(_, act)| !act.is_honest()).map(|&(relay, _)| relay).collect();
 
         let (mut desk, mut named) = (Desk::new(&grid, &liars), BTreeSet::new());
-        let (mut spoiled, mut vouched) = (0, false);
-        for first in 0..12 {
+        let (mut spoiled, mut vouched) = (vec![0; grid.stages.len()], false);
+        for first in 0..8 {
             let mut flight = Flight::new(&grid, (seed >> 8) + 3 * first, &acts);
             named.extend(convicted(&grid, &flight.proofs));
             let job = flight.job(first as u8 % 3);
-            spoiled += usize::from(is_spoiled(&job));
+            for arrival in &job.arrivals {
+                let alone = Job { arrivals: vec![arrival.clone()], ..job.clone() };
+                spoiled[usize::from(arrival.feed.parent)] += usize::from(is_spoiled(&alone));
+            }
             let arrivals = job.arrivals.iter().filter(|arrival| arrival.voucher.is_some()).cloned().collect();
             vouched |= is_spoiled(&Job { arrivals, ..job.clone() });
             desk.audit(&flight, job);
@@ -53,8 +56,32 @@ proptest! {
         desk.wait(Duration::from_secs(2));
         named.extend(desk.convicted().into_iter().chain(desk.witnessed()));
         prop_assert!(named.is_subset(&names(&liars)), "{named:?} named, with {acts:?}");
-        // One wrong packet with a voucher is enough. With none, it takes a run of flights.
-        prop_assert!(!(vouched || spoiled == 12) || !named.is_empty(), "nobody named, with {acts:?}");
+        // One wrong packet with a voucher is enough. With none, it takes eight flights from one uplink.
+        prop_assert!(!(vouched || spoiled.contains(&8)) || !named.is_empty(), "nobody named, with {acts:?}");
+    }
+
+    #[test]
+    fn eight_flights_of_wrong_packets_with_no_statement_name_the_uplink(seed: u64) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let grid = Grid::random(rng);
+        let last = grid.stages.len() - 1;
+        let uplink = node(&grid.stages[last]);
+        let mut other = || if rng.random_bool(0.3) { any_lie(rng) } else { honest(rng) };
+        let act = |relay| (relay, if relay == uplink { Act::NoStatement } else { other() });
+        let acts: Vec<_> = relays(&grid).into_iter().map(act).collect();
+        let liars: Vec<_> = acts.iter().filter(|(_, act)| !act.is_honest()).map(|&(relay, _)| relay).collect();
+
+        let (mut desk, mut spoiled) = (Desk::new(&grid, &liars), 0);
+        for first in 0..8 {
+            let mut flight = Flight::new(&grid, (seed >> 8) + 3 * first, &acts);
+            let job = flight.job(first as u8 % 3);
+            let arrivals = job.arrivals.iter().filter(|arrival| usize::from(arrival.feed.parent) == last);
+            spoiled += usize::from(is_spoiled(&Job { arrivals: arrivals.cloned().collect(), ..job.clone() }));
+            desk.audit(&flight, job);
+        }
+        desk.wait(Duration::from_secs(2));
+        // Liars above it may leave it nothing to send.
+        prop_assert!(spoiled < 8 || desk.witnessed().contains(uplink), "{uplink} got away, with {acts:?}");
     }
 
     #[test]
