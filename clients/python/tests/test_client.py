@@ -133,3 +133,21 @@ def test_mutual_tls(mesh: Mesh) -> None:
         assert publisher.send(b"remote").result() == 1
     with Client(remote) as client, pytest.raises(rankcast.Refused, match="may not operate"):
         client.takeover()
+
+
+def test_a_slow_reader_learns_of_a_silence_first(mesh: Mesh) -> None:
+    silent = StateChange("north", State.SILENT)
+    receivers, starts = [mesh / "receiver-1"], [Oldest("north")]
+    with Subscriber(receivers, starts) as slow, Subscriber(receivers, starts) as prompt:
+        with Publisher("test", [mesh / "source-1"]) as publisher:
+            for _ in range(300):
+                publisher.send(b"command")
+        batches(slow, 1)
+        assert StateChange("north", State.LIVE) in prompt
+        mesh.kill("source-1")
+        assert silent in prompt
+        time.sleep(1)
+        assert next(slow) == silent
+        assert [batch.seq for batch in batches(slow, 299)] == list(range(2, 301))
+        mesh.start("source-1")
+        assert StateChange("north", State.LIVE) in slow

@@ -13,6 +13,8 @@ pub const SOCKET_FILE: &str = "api.sock";
 pub const CALL_WINDOW: u32 = 2 << 20;
 /// The bytes in flight on one connection: enough that a few stalled calls do not block the rest.
 pub const CONNECTION_WINDOW: u32 = 8 * CALL_WINDOW;
+/// What a batch or a gap takes of a subscription's window, beyond its payload.
+pub const EVENT_BYTES: usize = 256;
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
 

@@ -17,7 +17,7 @@ use rankcast_wire::{
 
 use crate::{
     Error,
-    queue::{Entry, Inlet, Queue},
+    queue::{Entry, Inlet, Queue, Take},
 };
 
 /// The most batches of one stream that wait for the reader.
@@ -55,7 +55,7 @@ pub struct Event {
 }
 
 /// The events of some streams, each in order. One that is not read holds 64 batches of each
-/// stream at most, and holds up nothing else. Dropping it unsubscribes.
+/// stream at most, and holds up nothing else. States go ahead of what is unread. Dropping it unsubscribes.
 pub struct Feed {
     deployment: DeploymentId,
     streams: Vec<Stream>,
@@ -87,9 +87,9 @@ impl Feed {
             }
             let from = start.within(mesh.deployment)?;
             let stream = taken(&mesh, node.node(), name)?;
-            let inlet = Inlet::new(&feed.queue, feed.streams.len());
-            let on_answer = move |answer| {
-                inlet.push(answer, now());
+            let inlet = Inlet::new(&feed.queue);
+            let on_answer = move |answer, as_of| {
+                inlet.push(answer, as_of);
                 0
             };
             let subscription =
@@ -118,7 +118,28 @@ impl Feed {
 
     /// The asynchronous form of [`recv`](Self::recv), for use with [`poll_fn`].
     pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
-        let Entry { stream, mut delivery, arrived } = ready!(self.queue.poll_pop(context))?;
+        self.poll(Take::Read, context)
+    }
+
+    /// Like [`poll_recv`](Self::poll_recv), but it leaves batches and gaps where they are. So a reader
+    /// that is busy can still learn of a silence.
+    pub fn poll_notice(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
+        self.poll(Take::Notices, context)
+    }
+
+    /// Like [`poll_recv`](Self::poll_recv), for one who passes events on through another queue. A batch or
+    /// a gap counts as unread until it is [confirmed](Self::confirm), so states tell how the last reader stands.
+    pub fn poll_lend(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
+        self.poll(Take::Lend, context)
+    }
+
+    /// The last reader has by now read so many more batches and gaps.
+    pub fn confirm(&mut self, read: usize) {
+        self.queue.confirm(read, now());
+    }
+
+    fn poll(&mut self, take: Take, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
+        let Entry { stream, mut delivery, arrived } = ready!(self.queue.poll_pop(take, now(), context))?;
         self.arrivals = [self.arrivals[1], arrived];
         let stream = &mut self.streams[stream];
         if let Delivery::Batch { batch, age, stale } = &mut delivery {

@@ -1,27 +1,50 @@
-//! The queue from lanes to one reader. Credit bounds its batches. Other events need no credit, so
-//! those that no batch separates are folded together.
+//! The queue from lanes to one reader.
+//!
+//! Batches and gaps wait their turn, and credit bounds them. States do not queue: the reader is told how
+//! each stream stands for it now, so it learns of a silence however much it has yet to read.
 
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::{Context, Poll, Waker},
+    time::Duration,
 };
 
 use rankcast_wire::{
-    Time,
-    api::{Answer, Delivery, GapCause},
+    Seq, Time,
+    api::{Answer, Delivery, GapCause, StreamState},
 };
 
 use crate::Error;
+
+/// A reader is behind when the next thing that it has to read has waited this long.
+const BEHIND: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Queue(Arc<Mutex<Shared>>);
 
 #[derive(Default)]
 struct Shared {
-    entries: VecDeque<Entry>,
+    /// Batches and gaps, each with its turn.
+    entries: VecDeque<(u64, Entry)>,
+    /// The turns and arrivals of those that have been taken, and are still on their way to the reader.
+    lent: VecDeque<(u64, Time)>,
+    turns: u64,
+    streams: Vec<Standing>,
     ended: Option<End>,
     reader: Option<Waker>,
+}
+
+/// How one stream stands.
+#[derive(Default)]
+struct Standing {
+    /// Where it begins, until the reader has been told.
+    begin: Option<Seq>,
+    /// What its lane said last.
+    reported: Option<StreamState>,
+    /// It is not live until the reader has reached this turn.
+    live_from: u64,
+    told: Option<StreamState>,
 }
 
 enum End {
@@ -36,10 +59,24 @@ pub struct Entry {
     pub arrived: Time,
 }
 
+/// What the reader takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Take {
+    /// Any event. It counts as read.
+    Read,
+    /// Any event. A batch or a gap counts as unread until it is confirmed.
+    Lend,
+    /// Only beginnings and states.
+    Notices,
+}
+
 impl Queue {
-    pub fn poll_pop(&self, context: &mut Context<'_>) -> Poll<Result<Entry, Error>> {
+    pub fn poll_pop(&self, take: Take, now: Time, context: &mut Context<'_>) -> Poll<Result<Entry, Error>> {
         let mut shared = self.lock();
-        Poll::Ready(match (shared.entries.pop_front(), &shared.ended) {
+        if take == Take::Read {
+            shared.judge_reader(now);
+        }
+        Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take)), &shared.ended) {
             (Some(entry), _) => Ok(entry),
             (None, Some(End::Refused(reason))) => Err(Error::Refused(reason.clone())),
             (None, Some(End::Interrupted)) => Err(Error::Interrupted),
@@ -48,6 +85,14 @@ impl Queue {
                 return Poll::Pending;
             }
         })
+    }
+
+    /// The reader has just read so many more of those that were lent.
+    pub fn confirm(&self, read: usize, now: Time) {
+        let mut shared = self.lock();
+        let read = read.min(shared.lent.len());
+        shared.lent.drain(..read);
+        shared.judge_reader(now);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,27 +117,65 @@ impl Queue {
 
 impl Shared {
     fn push(&mut self, mut entry: Entry) {
-        if matches!(entry.delivery, Delivery::State(_) | Delivery::Gap { .. }) {
-            self.fold_into(&mut entry);
+        let standing = &mut self.streams[entry.stream];
+        match entry.delivery {
+            Delivery::Begin(seq) => standing.begin = Some(seq),
+            Delivery::State(state) => (standing.reported, standing.live_from) = (Some(state), self.turns),
+            _ => {
+                self.fold_into(&mut entry);
+                self.entries.push_back((self.turns, entry));
+                self.turns += 1;
+            }
         }
-        self.entries.push_back(entry);
     }
 
-    /// Removes the unread state or expiry notice that `entry` supersedes.
+    /// Removes the expiry notice that `entry` carries on from. Gaps need no credit, and would pile up.
     fn fold_into(&mut self, entry: &mut Entry) {
-        for at in (0..self.entries.len()).rev().filter(|&at| self.entries[at].stream == entry.stream) {
-            match (&self.entries[at].delivery, &mut entry.delivery) {
-                (Delivery::State(_), Delivery::State(_)) => {}
-                (
-                    Delivery::Gap { seqs: earlier, cause: GapCause::Expired, .. },
-                    Delivery::Gap { seqs, cause: GapCause::Expired, .. },
-                ) => seqs.start = earlier.start,
-                (Delivery::State(_), _) | (Delivery::Gap { .. }, Delivery::State(_)) => continue,
-                _ => return,
-            }
+        if let Delivery::Gap { seqs, cause: GapCause::Expired, .. } = &mut entry.delivery
+            && let Some(at) = self.entries.iter().rposition(|(_, other)| other.stream == entry.stream)
+            && let Delivery::Gap { seqs: earlier, cause: GapCause::Expired, .. } =
+                &self.entries[at].1.delivery
+        {
+            seqs.start = earlier.start;
             self.entries.remove(at);
-            return;
         }
+    }
+
+    fn pop(&mut self, take: Take) -> Option<Entry> {
+        let (turn, entry) = self.entries.pop_front_if(|_| take != Take::Notices)?;
+        self.lent.extend((take == Take::Lend).then_some((turn, entry.arrived)));
+        Some(entry)
+    }
+
+    /// The turn and the arrival of the next thing that the reader has to read.
+    fn unread(&self) -> Option<(u64, Time)> {
+        self.lent.front().copied().or(self.entries.front().map(|(turn, entry)| (*turn, entry.arrived)))
+    }
+
+    /// Streams share the queue, so a reader that is late with one is behind in all.
+    fn judge_reader(&mut self, now: Time) {
+        if self.unread().is_some_and(|(_, arrived)| now.since(arrived) >= BEHIND) {
+            self.streams.iter_mut().for_each(|standing| standing.live_from = self.turns);
+        }
+    }
+
+    /// The next beginning or change of state that the reader has not been told of.
+    fn notice(&mut self, now: Time) -> Option<Entry> {
+        let (reached, ended) = (self.unread().map_or(self.turns, |(turn, _)| turn), self.ended.is_some());
+        let draining = ended && !self.entries.is_empty();
+        self.streams.iter_mut().enumerate().find_map(|(stream, standing)| {
+            let begin = standing.begin.take().map(Delivery::Begin);
+            let delivery = begin.or_else(|| {
+                let state = match standing.reported? {
+                    _ if draining => StreamState::Silent,
+                    _ if ended => return None,
+                    StreamState::Live if reached < standing.live_from => StreamState::Behind,
+                    state => state,
+                };
+                (standing.told.replace(state) != Some(state)).then_some(Delivery::State(state))
+            })?;
+            Some(Entry { stream, delivery, arrived: now })
+        })
     }
 }
 
@@ -103,8 +186,11 @@ pub struct Inlet {
 }
 
 impl Inlet {
-    pub fn new(queue: &Queue, stream: usize) -> Self {
-        Self { queue: queue.clone(), stream }
+    /// The way in for the feed's next stream.
+    pub fn new(queue: &Queue) -> Self {
+        let mut shared = queue.lock();
+        shared.streams.push(Standing::default());
+        Self { queue: queue.clone(), stream: shared.streams.len() - 1 }
     }
 
     pub fn push(&self, answer: Answer, arrived: Time) {
@@ -127,7 +213,6 @@ mod tests {
     use std::ops::Range;
 
     use bytes::Bytes;
-    use rankcast_wire::api::StreamState;
 
     use super::*;
 
@@ -135,8 +220,12 @@ mod tests {
         Answer::Delivery(Delivery::Gap { seqs, cause, notice: Bytes::new() })
     }
 
-    fn drain(queue: &Queue) -> Vec<String> {
-        let next = || match queue.poll_pop(&mut Context::from_waker(Waker::noop())) {
+    fn state(state: StreamState) -> Answer {
+        Answer::Delivery(Delivery::State(state))
+    }
+
+    fn drain(queue: &Queue, take: Take, now: Time) -> Vec<String> {
+        let next = || match queue.poll_pop(take, now, &mut Context::from_waker(Waker::noop())) {
             Poll::Ready(Ok(Entry { stream, delivery: Delivery::Gap { seqs, .. }, .. })) => {
                 Some(format!("{stream}: {seqs:?}"))
             }
@@ -146,35 +235,84 @@ mod tests {
         std::iter::from_fn(next).collect()
     }
 
+    /// A stream that is known to be live, with two events to read.
+    fn live_with_two() -> (Queue, Inlet) {
+        let queue = Queue::default();
+        let inlet = Inlet::new(&queue);
+        inlet.push(state(StreamState::Live), Time(0));
+        assert_eq!(drain(&queue, Take::Read, Time(0)), ["0: State(Live)"]);
+        [1..2, 2..3].into_iter().for_each(|seqs| inlet.push(gap(seqs, GapCause::LogRestarted), Time(0)));
+        (queue, inlet)
+    }
+
+    #[test]
+    fn silence_goes_first_and_live_waits_its_turn() {
+        let (queue, inlet) = live_with_two();
+        inlet.push(state(StreamState::Silent), Time(0));
+        assert_eq!(drain(&queue, Take::Notices, Time(0)), ["0: State(Silent)"]);
+        inlet.push(state(StreamState::Live), Time(0));
+        assert_eq!(
+            drain(&queue, Take::Read, Time(0)),
+            ["0: State(Behind)", "0: 1..2", "0: 2..3", "0: State(Live)"]
+        );
+    }
+
+    #[test]
+    fn a_late_reader_is_behind() {
+        let (queue, _inlet) = live_with_two();
+        let events = drain(&queue, Take::Read, Time(0) + BEHIND);
+        assert_eq!(events, ["0: State(Behind)", "0: 1..2", "0: 2..3", "0: State(Live)"]);
+    }
+
+    #[test]
+    fn what_is_lent_counts_as_unread() {
+        let ((queue, _inlet), late) = (live_with_two(), Time(0) + BEHIND);
+        assert_eq!(drain(&queue, Take::Lend, Time(0)), ["0: 1..2", "0: 2..3"]);
+        queue.confirm(1, late);
+        assert_eq!(drain(&queue, Take::Lend, late), ["0: State(Behind)"]);
+        queue.confirm(1, late);
+        assert_eq!(drain(&queue, Take::Lend, late), ["0: State(Live)"]);
+    }
+
+    #[test]
+    fn what_is_left_of_an_ended_feed_is_not_live() {
+        let (queue, inlet) = live_with_two();
+        drop(inlet);
+        assert_eq!(drain(&queue, Take::Read, Time(0)), ["0: State(Silent)", "0: 1..2", "0: 2..3"]);
+    }
+
     #[test]
     fn unread_notices_do_not_pile_up() {
         let queue = Queue::default();
-        let inlets = [Inlet::new(&queue, 0), Inlet::new(&queue, 1)];
+        let inlets = [Inlet::new(&queue), Inlet::new(&queue)];
         for seq in 1..1000 {
             for inlet in &inlets {
                 inlet.push(gap(seq..seq + 1, GapCause::Expired), Time(0));
-                let state = if seq % 2 == 0 { StreamState::Silent } else { StreamState::Behind };
-                inlet.push(Answer::Delivery(Delivery::State(state)), Time(0));
+                inlet.push(
+                    state(if seq % 2 == 0 { StreamState::Silent } else { StreamState::Behind }),
+                    Time(0),
+                );
             }
         }
-        assert_eq!(drain(&queue), ["0: 1..1000", "0: State(Behind)", "1: 1..1000", "1: State(Behind)"]);
+        let events = drain(&queue, Take::Read, Time(0));
+        assert_eq!(events, ["0: State(Behind)", "1: State(Behind)", "0: 1..1000", "1: 1..1000"]);
     }
 
     #[test]
     fn a_log_restart_stays_a_gap_of_its_own() {
         let queue = Queue::default();
-        let inlet = Inlet::new(&queue, 0);
+        let inlet = Inlet::new(&queue);
         inlet.push(gap(1..5, GapCause::Expired), Time(0));
         inlet.push(gap(5..9, GapCause::LogRestarted), Time(0));
         inlet.push(gap(9..12, GapCause::Expired), Time(0));
-        assert_eq!(drain(&queue), ["0: 1..5", "0: 5..9", "0: 9..12"]);
+        assert_eq!(drain(&queue, Take::Read, Time(0)), ["0: 1..5", "0: 5..9", "0: 9..12"]);
     }
 
     #[test]
     fn a_refusal_outlasts_its_subscription() {
         let queue = Queue::default();
-        Inlet::new(&queue, 0).push(Answer::Failed("beyond the head".into()), Time(0));
-        let end = queue.poll_pop(&mut Context::from_waker(Waker::noop()));
+        Inlet::new(&queue).push(Answer::Failed("beyond the head".into()), Time(0));
+        let end = queue.poll_pop(Take::Read, Time(0), &mut Context::from_waker(Waker::noop()));
         assert!(matches!(end, Poll::Ready(Err(Error::Refused(reason))) if reason == "beyond the head"));
     }
 }

@@ -7,12 +7,13 @@ use std::sync::{
 
 use rankcast_topology::{LinkId, Mesh, NodeId, StreamId};
 use rankcast_wire::{
-    Counters, Lane, LinkHealth,
+    Counters, Lane, LinkHealth, Time,
     api::{Answer, Request, Start, Ticket},
 };
 
 use crate::{
     mailbox::{Class, Mail},
+    now,
     shared::{Shared, lock},
 };
 
@@ -50,7 +51,7 @@ pub(crate) struct Caller {
 
 pub(crate) enum Callback {
     Once(Box<dyn FnOnce(Answer) + Send>),
-    Subscriber(Box<dyn FnMut(Answer) -> u32 + Send>),
+    Subscriber(Box<dyn FnMut(Answer, Time) -> u32 + Send>),
 }
 
 impl Caller {
@@ -58,7 +59,7 @@ impl Caller {
     pub(crate) fn finish(self, answer: Answer) {
         match self.callback {
             Callback::Once(callback) => callback(answer),
-            Callback::Subscriber(mut callback) => _ = callback(answer),
+            Callback::Subscriber(mut callback) => _ = callback(answer, now()),
         }
     }
 }
@@ -82,13 +83,13 @@ impl Handle {
     /// Starts a subscription that may be handed `credit` batches. It lasts until it is dropped or
     /// gets [`Answer::Failed`]. The callback returns how many more batches it allows, so one that
     /// uses each batch at once returns 1 for it. One that queues them returns 0, and their
-    /// consumer calls [`Subscription::credit`].
+    /// consumer calls [`Subscription::credit`]. With each answer comes the time at which its age held.
     pub fn subscribe(
         &self,
         stream: StreamId,
         from: Start,
         credit: u32,
-        on_answer: impl FnMut(Answer) -> u32 + Send + 'static,
+        on_answer: impl FnMut(Answer, Time) -> u32 + Send + 'static,
     ) -> Result<Subscription, Unavailable> {
         let (lane, ticket) = (Lane::Stream(stream), self.shared.ticket());
         let callback = Callback::Subscriber(Box::new(on_answer));

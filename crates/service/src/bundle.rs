@@ -7,7 +7,7 @@ use prost::Message;
 use tonic::Status;
 
 /// A bundle closes once it holds this much.
-const BUNDLE_BYTES: usize = 192 << 10;
+pub const BUNDLE_BYTES: usize = 192 << 10;
 
 /// Bundles the items that are ready, and never waits for more. An error follows the items before it.
 pub fn bundled<T: Message>(

@@ -1,41 +1,125 @@
 //! The `Subscribe` call. HTTP/2 polls it only while the client's window has room, so the feed's
-//! credit follows the client's reading.
+//! credit follows the client's reading. A client that gives a window of its own is always sent states.
 
-use std::task::Poll;
+use std::{
+    collections::VecDeque,
+    task::{Context, Poll},
+};
 
 use futures_util::{
-    StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
+    StreamExt,
+    stream::{self, BoxStream, Fuse},
 };
-use rankcast_client::proto::{self, event, gap};
+use prost::Message;
+use rankcast_client::{
+    proto::{self, event, gap},
+    transport::EVENT_BYTES,
+};
 use rankcast_embed::{Delivery, DeploymentId, Event, Feed, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
 use rankcast_wire::{Time, encode};
 use tonic::{Status, Streaming};
 
-use crate::bundle::bundled;
+use crate::bundle::BUNDLE_BYTES;
+
+const MAX_WINDOW_BYTES: usize = 16 << 20;
 
 pub async fn open(
     node: &Handle,
     mut requests: Streaming<proto::SubscribeRequest>,
 ) -> Result<BoxStream<'static, Result<proto::SubscribeReply, Status>>, Status> {
     let first = requests.message().await?.unwrap_or_default();
-    let mut clock = ClientClock { reading: first.clock_us, heard: now() };
+    let clock = ClientClock { reading: first.clock_us, heard: now() };
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
-    let mut feed =
-        Feed::new(node, starts.iter().map(|(name, start)| (name.as_str(), *start))).map_err(status)?;
-    let (deployment, headers, mut requests) = (feed.deployment(), first.headers, requests.fuse());
-    let events = stream::poll_fn(move |context| {
-        while let Poll::Ready(Some(request)) = requests.poll_next_unpin(context) {
-            clock.hear(request?.clock_us, now());
+    let feed = Feed::new(node, starts.iter().map(|(name, start)| (name.as_str(), *start))).map_err(status)?;
+    let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
+    let owed = window.is_some();
+    let mut call = Call { feed, requests: requests.fuse(), clock, window, headers: first.headers, owed };
+    Ok(stream::poll_fn(move |context| call.poll_reply(context).map(Some)).boxed())
+}
+
+struct Call {
+    feed: Feed,
+    requests: Fuse<Streaming<proto::SubscribeRequest>>,
+    clock: ClientClock,
+    window: Option<Window>,
+    headers: bool,
+    /// Whether a request waits for a reply.
+    owed: bool,
+}
+
+impl Call {
+    /// The events that are ready. It never waits for more.
+    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<proto::SubscribeReply, Status>> {
+        while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
+            let request = request?;
+            self.clock.hear(request.clock_us, now());
+            if let Some(window) = &mut self.window {
+                self.feed.confirm(window.advance(request.read));
+                self.owed = true;
+            }
         }
-        // Read before the feed works out the age, so that the age still holds at this reading.
-        let as_of_us = clock.at_least(now());
-        feed.poll_recv(context).map(|event| {
-            Some(event.map(|event| to_proto(event, deployment, as_of_us, headers)).map_err(status))
-        })
-    });
-    Ok(bundled(events).map_ok(|events| proto::SubscribeReply { events }).boxed())
+        // Read before the feed works out ages and states, so that they still hold at this reading.
+        let as_of_us = self.clock.at_least(now());
+        let (mut events, mut bytes) = (Vec::new(), 0);
+        while bytes < BUNDLE_BYTES {
+            let event = match self.poll_event(context) {
+                Poll::Ready(Ok(event)) => to_proto(event, self.feed.deployment(), as_of_us, self.headers),
+                Poll::Ready(Err(error)) if events.is_empty() => return Poll::Ready(Err(status(error))),
+                // A feed that has ended says so again at the next poll.
+                _ => break,
+            };
+            bytes += event.encoded_len();
+            events.push(event);
+        }
+        if !std::mem::take(&mut self.owed) && events.is_empty() {
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(proto::SubscribeReply { events, as_of_us: self.window.as_ref().map(|_| as_of_us) }))
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, rankcast_embed::Error>> {
+        match &mut self.window {
+            None => self.feed.poll_recv(context),
+            Some(window) if window.used >= window.size => self.feed.poll_notice(context),
+            Some(window) => self.feed.poll_lend(context).map_ok(|event| {
+                window.charge(&event.delivery);
+                event
+            }),
+        }
+    }
+}
+
+/// The batches and gaps that have been sent, and that the client's application has not taken.
+struct Window {
+    size: usize,
+    used: usize,
+    costs: VecDeque<usize>,
+    read: u64,
+}
+
+impl Window {
+    fn new(size: u32) -> Self {
+        Self { size: MAX_WINDOW_BYTES.min(size as usize), used: 0, costs: VecDeque::new(), read: 0 }
+    }
+
+    fn charge(&mut self, delivery: &Delivery) {
+        let cost = match delivery {
+            Delivery::Batch { batch, .. } => EVENT_BYTES + batch.payload().len(),
+            Delivery::Gap { .. } => EVENT_BYTES,
+            Delivery::Begin(_) | Delivery::State(_) => return,
+        };
+        self.used += cost;
+        self.costs.push_back(cost);
+    }
+
+    /// Takes the client's count, and returns how many more that is.
+    fn advance(&mut self, read: u64) -> usize {
+        let more = read.saturating_sub(self.read).min(self.costs.len() as u64);
+        self.used -= self.costs.drain(..more as usize).sum::<usize>();
+        self.read += more;
+        more as usize
+    }
 }
 
 /// What is known of the client's clock: it showed `reading` some time before `heard`.

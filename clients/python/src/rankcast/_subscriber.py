@@ -2,7 +2,6 @@
 
 import logging
 import threading
-import time
 from collections.abc import Iterable, Iterator
 from typing import Self
 
@@ -10,8 +9,8 @@ from . import rankcast_pb2 as pb
 from ._endpoint import Connection, Endpoint, Rotation
 from ._errors import Unavailable, unexpected
 from ._events import Batch, Begin, Event, Gap, GapCause, Now, Oldest, Position, Start, State, StateChange
+from ._intake import Intake, clock_us
 
-_CLOCK_INTERVAL = 5
 _STATES = {pb.STATE_LIVE: State.LIVE, pb.STATE_BEHIND: State.BEHIND}
 _CAUSES = {pb.Gap.CAUSE_EXPIRED: GapCause.EXPIRED, pb.Gap.CAUSE_LOG_RESTARTED: GapCause.LOG_RESTARTED}
 
@@ -23,6 +22,7 @@ class Subscriber:
 
     When it loses its receiver it reports each stream as silent, then resumes from its own position
     at whichever listed receiver answers. It raises only for a cause that retrying cannot cure.
+    States go ahead of the batches that are unread.
     """
 
     def __init__(
@@ -75,27 +75,25 @@ class Subscriber:
                 return
 
     def _read(self) -> Iterator[Event]:
-        ended = threading.Event()
         starts = [_start(start) for start in self._starts.values()]
-
-        def requests() -> Iterator[pb.SubscribeRequest]:
-            yield pb.SubscribeRequest(starts=starts, headers=self._headers, clock_us=_clock_us())
-            while not ended.wait(_CLOCK_INTERVAL):
-                yield pb.SubscribeRequest(clock_us=_clock_us())
-
         with self._lock:
             if self._closed.is_set():
                 return
             self._connection = connection = self._receivers.connect()
-            replies = connection.stream("Subscribe", requests(), pb.SubscribeReply)
+            intake = Intake(connection, pb.SubscribeRequest(starts=starts, headers=self._headers))
         try:
-            for reply in replies:
+            while True:
+                event = intake.next(self._all_live)
                 self._receivers.served()
-                yield from filter(None, map(self._advance, reply.events))
+                if news := self._advance(event):
+                    yield news
         finally:
-            ended.set()
+            intake.close()
             with self._lock:
                 connection.close()
+
+    def _all_live(self) -> bool:
+        return all(self._states.get(stream) is State.LIVE for stream in self._starts)
 
     def _advance(self, event: pb.Event) -> Event | None:
         """Moves past an event, and returns it if it is news."""
@@ -125,10 +123,6 @@ class Subscriber:
         return StateChange(stream, state) if state != before else None
 
 
-def _clock_us() -> int:
-    return time.monotonic_ns() // 1000
-
-
 def _start(start: Start) -> pb.Start:
     match start:
         case Position(deployment, stream, seq):
@@ -143,7 +137,7 @@ def _batch(batch: pb.Batch, after: Position) -> Batch:
     valid_for = batch.valid_for_ms / 1e3 if batch.HasField("valid_for_ms") else None
     age = None
     if batch.HasField("age"):
-        age = (batch.age.at_most_us + max(0, _clock_us() - batch.age.as_of_us)) / 1e6
+        age = (batch.age.at_most_us + max(0, clock_us() - batch.age.as_of_us)) / 1e6
     stale = batch.stale or (valid_for is not None and (age is None or age > valid_for))
     publisher, request = batch.publisher, batch.request
     return Batch(

@@ -141,20 +141,26 @@ class Start(_message.Message):
     def __init__(self, at: _Optional[_Union[Position, _Mapping]] = ..., oldest: _Optional[str] = ..., now: _Optional[str] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("starts", "headers", "clock_us")
+    __slots__ = ("starts", "headers", "clock_us", "window_bytes", "read")
     STARTS_FIELD_NUMBER: _ClassVar[int]
     HEADERS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
+    WINDOW_BYTES_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
     starts: _containers.RepeatedCompositeFieldContainer[Start]
     headers: bool
     clock_us: int
-    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ...) -> None: ...
+    window_bytes: int
+    read: int
+    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ..., window_bytes: _Optional[int] = ..., read: _Optional[int] = ...) -> None: ...
 
 class SubscribeReply(_message.Message):
-    __slots__ = ("events",)
+    __slots__ = ("events", "as_of_us")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_US_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
+    as_of_us: int
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., as_of_us: _Optional[int] = ...) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("stream", "begin", "batch", "gap", "state")

@@ -110,7 +110,7 @@ impl Running {
         else {
             return caller.remove().finish(answer);
         };
-        match (callback(answer), self.credits.back_mut()) {
+        match (callback(answer, self.out.io.now), self.credits.back_mut()) {
             (0, _) => {}
             (more, Some((last, credit))) if *last == ticket => *credit = credit.saturating_add(more),
             (more, _) => self.credits.push_back((ticket, more)),

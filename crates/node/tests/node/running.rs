@@ -156,8 +156,9 @@ fn subscriptions_pass_on_credit_and_end_when_dropped_or_stopped() {
     let (handle, (answers, answered)) = (x.node.handle(), mpsc::channel());
     let subscribe = |stream| {
         let answers = answers.clone();
-        handle
-            .subscribe(StreamId(stream), Start::Now, 1, move |answer| answers.send(answer).map_or(0, |()| 5))
+        handle.subscribe(StreamId(stream), Start::Now, 1, move |answer, _| {
+            answers.send(answer).map_or(0, |()| 5)
+        })
     };
     assert_eq!(subscribe(1).err(), Some(Unavailable::NoLane));
     let first = subscribe(0).unwrap();

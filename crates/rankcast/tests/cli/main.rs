@@ -9,5 +9,6 @@ mod operating;
 mod pipes;
 mod ports;
 mod setup;
+mod silence;
 mod stored;
 mod upgrade;

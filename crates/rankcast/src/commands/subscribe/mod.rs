@@ -2,6 +2,7 @@
 
 mod output;
 mod positions;
+mod spout;
 
 use std::{path::PathBuf, str::FromStr, time::Duration};
 
@@ -17,6 +18,8 @@ use crate::{block_on, connect::TlsArgs};
 
 /// A crash repeats at most this much of the output.
 const SAVE_INTERVAL: Duration = Duration::from_millis(200);
+/// The last batches of a `--count` go into a pipe unpaced, as its reader may be waiting for the end.
+const LAST_BATCHES: u64 = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,7 +67,7 @@ impl FromStr for Origin {
 
 pub fn run(args: Args) -> Result<()> {
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
-    let mut saved = args.position.as_deref().map(PositionFile::open).transpose()?;
+    let saved = args.position.as_deref().map(PositionFile::open).transpose()?;
     block_on(async {
         let streams = match &args.from {
             _ if !args.streams.is_empty() => args.streams.clone(),
@@ -73,38 +76,51 @@ pub fn run(args: Args) -> Result<()> {
         };
         let starts = streams.into_iter().map(|stream| start(stream, saved.as_ref(), args.from.as_ref()));
         let starts = starts.collect::<Result<Vec<_>>>()?;
-        let mut output = Output::new(&args.output)?;
-        let mut subscriber = Subscriber::new(receivers, starts).headers(args.output.headers);
-        let mut save = |subscriber: &Subscriber, output: &mut Output| match &mut saved {
-            Some(file) => file.save(subscriber.positions(), || output.sync()),
-            None => output.flush(),
-        };
-
-        let mut stop = std::pin::pin!(rankcast_service::stop_signal()?);
-        let mut saves = tokio::time::interval(SAVE_INTERVAL);
-        saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut batches = 0;
-        // A failed write returns at once: the position must not pass what was not written.
-        let end = loop {
-            tokio::select! {
-                biased;
-                () = &mut stop => break Ok(()),
-                _ = saves.tick() => save(&subscriber, &mut output)?,
-                event = subscriber.next() => {
-                    let Ok(event) = event else { break event.map(drop) };
-                    output.write(&event)?;
-                    batches += u64::from(matches!(event.kind, Kind::Batch(_)));
-                    if args.count == Some(batches) {
-                        break Ok(());
-                    }
-                }
-                () = std::future::ready(()), if output.is_buffering() => output.flush()?,
-            }
-        };
-        save(&subscriber, &mut output)?;
-        output.flush()?;
-        Ok(end?)
+        let subscriber = Subscriber::new(receivers, starts).headers(args.output.headers);
+        follow(subscriber, Output::new(&args.output)?, saved, args.count.unwrap_or(u64::MAX)).await
     })
+}
+
+/// Writes events until a signal, or until `left` batches are out.
+async fn follow(
+    mut subscriber: Subscriber,
+    mut output: Output<'_>,
+    mut saved: Option<PositionFile>,
+    mut left: u64,
+) -> Result<()> {
+    let mut stop = std::pin::pin!(rankcast_service::stop_signal()?);
+    let mut saves = tokio::time::interval(SAVE_INTERVAL);
+    saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut save_due = false;
+    // A failed write returns at once: the position must not pass what was not written.
+    let end = loop {
+        if left <= LAST_BATCHES {
+            output.stdout.finish();
+        }
+        if let Some(file) = saved.as_mut().filter(|_| save_due && output.stdout.is_written()) {
+            file.save(subscriber.positions(), || output.sync())?;
+            save_due = false;
+        }
+        let busy = save_due || output.stdout.is_full();
+        tokio::select! {
+            biased;
+            () = &mut stop => break Ok(()),
+            _ = saves.tick(), if saved.is_some() => save_due = true,
+            event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
+                let Ok(event) = event else { break event.map(drop) };
+                output.write(&event)?;
+                left -= u64::from(matches!(event.kind, Kind::Batch(_)));
+                if left == 0 {
+                    break Ok(());
+                }
+            }
+            drained = output.stdout.drain(), if !output.stdout.is_written() => drained?,
+        }
+    };
+    output.stdout.finish();
+    output.stdout.drain().await?;
+    saved.map(|mut file| file.save(subscriber.positions(), || output.sync())).transpose()?;
+    Ok(end?)
 }
 
 /// Asks the first receiver that answers.

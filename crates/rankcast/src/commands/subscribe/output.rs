@@ -2,8 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufWriter, Write},
-    os::fd::AsFd,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -12,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rankcast_client::{Batch, Event, GapCause, Kind};
 use serde_json::{Value, json};
+
+use super::spout::Spout;
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
@@ -43,8 +44,7 @@ enum Format {
 
 pub struct Output<'a> {
     args: &'a OutputArgs,
-    /// Not `Stdout`, which would search every batch for line feeds.
-    stdout: BufWriter<File>,
+    pub stdout: Spout,
 }
 
 impl<'a> Output<'a> {
@@ -54,7 +54,7 @@ impl<'a> Output<'a> {
         if let Some(folder) = &args.out {
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         }
-        Ok(Self { args, stdout: BufWriter::new(io::stdout().as_fd().try_clone_to_owned()?.into()) })
+        Ok(Self { args, stdout: Spout::new()? })
     }
 
     pub fn write(&mut self, event: &Event) -> Result<()> {
@@ -89,21 +89,11 @@ impl<'a> Output<'a> {
         self.stdout.write_all(if self.args.format == Format::Lines { b"\n" } else { b"" })
     }
 
-    pub fn is_buffering(&self) -> bool {
-        !self.stdout.buffer().is_empty()
-    }
-
-    pub fn flush(&mut self) -> Result<()> {
-        Ok(self.stdout.flush()?)
-    }
-
-    /// Makes what was written outlast a power cut, unless it went to a pipe.
+    /// Makes what was flushed outlast a power cut, unless it went to a pipe.
     pub fn sync(&mut self) -> Result<()> {
-        self.flush()?;
         match &self.args.out {
             Some(folder) => rustix::fs::syncfs(File::open(folder)?)?,
-            None if self.stdout.get_ref().metadata()?.is_file() => self.stdout.get_ref().sync_data()?,
-            None => {}
+            None => self.stdout.sync()?,
         }
         Ok(())
     }
@@ -136,6 +126,7 @@ fn to_json(Event { stream, kind }: &Event) -> Value {
             "publisher": batch.publisher,
             "request": batch.request,
             "age_us": batch.age.map(|age| age.as_micros() as u64),
+            "as_of_us": rankcast_node::now().0,
             "stale": batch.stale,
             "payload": base64(&batch.payload),
             "header": base64(&batch.header),

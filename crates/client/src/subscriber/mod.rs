@@ -1,22 +1,19 @@
 //! A subscription that outlives its connections.
 
-use std::{collections::VecDeque, pin::Pin, time::Duration};
+mod intake;
 
-use tokio::time::{Instant, MissedTickBehavior};
-use tokio_stream::{StreamExt, wrappers::IntervalStream};
+use std::{collections::VecDeque, pin::Pin};
 
-use crate::{
-    Client, Endpoint, Error, Event, Kind, Position, Start, State, endpoint::Rotation, proto, replies::Replies,
-};
+use tokio::time::Instant;
 
-/// How often the node is told the subscriber's clock.
-const CLOCK_INTERVAL: Duration = Duration::from_secs(5);
+use self::intake::Intake;
+use crate::{Endpoint, Error, Event, Kind, Position, Start, State, endpoint::Rotation, proto};
 
 /// Reads streams in order, with no repeat and no silent skip.
 ///
 /// When it loses its receiver it reports each stream as [`State::Silent`], then resumes from its
 /// own position at whichever listed receiver answers. It reads only as fast as [`next`](Self::next)
-/// is called.
+/// is called, and states go ahead of the batches that are unread.
 pub struct Subscriber {
     receivers: Rotation,
     cursors: Vec<Cursor>,
@@ -27,14 +24,12 @@ pub struct Subscriber {
     notices: VecDeque<Event>,
 }
 
-type Events = Replies<proto::SubscribeReply, proto::Event>;
-
 enum Call {
     /// To be opened, no sooner than this.
     Due(Instant),
     /// Kept here, so that a cancelled `next` does not start it over.
-    Opening(Pin<Box<dyn Future<Output = Result<Events, Error>> + Send>>),
-    Open(Box<Events>),
+    Opening(Pin<Box<dyn Future<Output = Result<Intake, Error>> + Send>>),
+    Open(Box<Intake>),
 }
 
 /// How far one stream has been read.
@@ -76,11 +71,21 @@ impl Subscriber {
 
     /// The next event. It fails only for a cause that retrying cannot cure, and is cancel safe.
     pub async fn next(&mut self) -> Result<Event, Error> {
+        self.take(true).await
+    }
+
+    /// Like [`next`](Self::next), but it leaves batches and gaps unread. So an application that is
+    /// busy with one batch can still learn of a silence.
+    pub async fn next_notice(&mut self) -> Result<Event, Error> {
+        self.take(false).await
+    }
+
+    async fn take(&mut self, batches: bool) -> Result<Event, Error> {
         loop {
             if let Some(notice) = self.notices.pop_front() {
                 return Ok(notice);
             }
-            match self.read().await {
+            match self.read(batches).await {
                 Ok(event) if self.advance(&event)? => return Ok(event),
                 Ok(_) => {}
                 Err(Error::Unavailable(reason)) => self.lost(&reason),
@@ -92,36 +97,27 @@ impl Subscriber {
         }
     }
 
-    async fn read(&mut self) -> Result<Event, Error> {
-        let call = loop {
+    async fn read(&mut self, batches: bool) -> Result<Event, Error> {
+        let intake = loop {
             match &mut self.call {
                 &mut Call::Due(time) => {
-                    let (receiver, requests) = (self.receivers.current()?.clone(), self.requests());
+                    let starts = self.cursors.iter().map(|cursor| cursor.start.clone().into()).collect();
+                    let first =
+                        proto::SubscribeRequest { starts, headers: self.headers, ..Default::default() };
+                    let (receiver, origin) = (self.receivers.current()?.clone(), self.origin);
                     self.call = Call::Opening(Box::pin(async move {
                         tokio::time::sleep_until(time).await;
-                        let call = Client::connect(&receiver).await?.0.subscribe(requests).await?;
-                        Ok(Events::new(call.into_inner(), |reply| reply.events))
+                        Intake::open(&receiver, first, origin).await
                     }));
                 }
                 Call::Opening(opening) => self.call = Call::Open(Box::new(opening.await?)),
-                Call::Open(call) => break call,
+                Call::Open(intake) => break intake,
             }
         };
-        let event = call.item().await?;
+        let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
+        let event = intake.next(batches, live).await?;
         self.receivers.served();
         Event::read(event, self.origin.elapsed())
-    }
-
-    fn requests(&self) -> impl tokio_stream::Stream<Item = proto::SubscribeRequest> + use<> {
-        let (origin, headers) = (self.origin, self.headers);
-        let mut starts: Vec<_> = self.cursors.iter().map(|cursor| cursor.start.clone().into()).collect();
-        let mut ticks = tokio::time::interval(CLOCK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        IntervalStream::new(ticks).map(move |_| proto::SubscribeRequest {
-            starts: std::mem::take(&mut starts),
-            headers,
-            clock_us: origin.elapsed().as_micros() as u64,
-        })
     }
 
     /// Moves past an event, and says whether it is news.

@@ -1,0 +1,139 @@
+//! One `Subscribe` call, read ahead so that states come first.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tokio::{
+    sync::watch,
+    time::{Instant, MissedTickBehavior},
+};
+use tokio_stream::{
+    StreamExt,
+    wrappers::{IntervalStream, WatchStream},
+};
+
+use crate::{
+    Client, Endpoint, Error,
+    proto::{self, event::Kind},
+    replies::Replies,
+    transport::{CALL_WINDOW, EVENT_BYTES},
+};
+
+/// How often the node is told the subscriber's clock, at least.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(5);
+/// Nothing is handed out while the states are older than this, beyond the time that a reply takes.
+const FRESH: Duration = Duration::from_millis(250);
+const LONGEST_TRIP: Duration = Duration::from_secs(1);
+
+pub(super) struct Intake {
+    replies: Replies<proto::SubscribeReply, proto::Event>,
+    /// Beginnings and states.
+    notices: VecDeque<proto::Event>,
+    /// Batches and gaps.
+    unread: VecDeque<proto::Event>,
+    /// How many of them have been handed out. Every request says so, and a notified change makes one.
+    read: watch::Sender<u64>,
+    /// What they have taken of the window since the node was last told.
+    untold_bytes: usize,
+    origin: Instant,
+    /// When the last request was made, and when the states last held. A node that knows no windows does not say.
+    asked: Duration,
+    as_of: Option<Duration>,
+    /// The least that a reply has aged on its way.
+    trip: Duration,
+}
+
+impl Intake {
+    /// Opens a call whose clock counts from `origin`.
+    pub async fn open(
+        receiver: &Endpoint,
+        first: proto::SubscribeRequest,
+        origin: Instant,
+    ) -> Result<Self, Error> {
+        let (count, read) = watch::channel(0);
+        let mut ticks = tokio::time::interval(CLOCK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let cues =
+            IntervalStream::new(ticks).map(drop).merge(WatchStream::from_changes(read.clone()).map(drop));
+        let mut first = proto::SubscribeRequest { window_bytes: CALL_WINDOW, ..first };
+        let requests = cues.map(move |()| proto::SubscribeRequest {
+            clock_us: origin.elapsed().as_micros() as u64,
+            read: *read.borrow(),
+            ..std::mem::take(&mut first)
+        });
+        let call = Client::connect(receiver).await?.0.subscribe(requests).await?;
+        Ok(Self {
+            replies: Replies::new(call.into_inner(), |reply| reply.events),
+            notices: VecDeque::new(),
+            unread: VecDeque::new(),
+            read: count,
+            untold_bytes: 0,
+            origin,
+            asked: Duration::ZERO,
+            as_of: None,
+            trip: LONGEST_TRIP,
+        })
+    }
+
+    /// The next notice, or else if `batches`, the next batch or gap. `live` is whether every stream is.
+    /// This is cancel safe.
+    pub async fn next(&mut self, batches: bool, live: bool) -> Result<proto::Event, Error> {
+        loop {
+            let now = self.origin.elapsed();
+            let stale = self.as_of.filter(|&as_of| now > as_of + self.trip + FRESH);
+            if stale.is_none()
+                && let Some(event) = self.notices.pop_front().or_else(|| self.pop(batches))
+            {
+                return Ok(event);
+            }
+            let held_up = !(self.notices.is_empty() && self.unread.is_empty());
+            let caught_up = !live && self.unread.is_empty() && self.untold_bytes > 0;
+            if caught_up || stale.is_some_and(|as_of| held_up && self.asked <= as_of) {
+                // The clock that the node hears is cut to microseconds.
+                self.asked = Duration::from_micros(now.as_micros() as u64);
+                self.tell();
+            }
+            let reply = self.replies.reply().await?;
+            self.sort(reply);
+        }
+    }
+
+    fn pop(&mut self, batches: bool) -> Option<proto::Event> {
+        let event = self.unread.pop_front_if(|_| batches)?;
+        self.read.send_if_modified(|read| {
+            *read += 1;
+            false
+        });
+        self.untold_bytes += EVENT_BYTES;
+        if let Some(Kind::Batch(batch)) = &event.kind {
+            self.untold_bytes += batch.payload.len();
+        }
+        if self.untold_bytes >= CALL_WINDOW as usize / 4 {
+            self.tell();
+        }
+        Some(event)
+    }
+
+    fn tell(&mut self) {
+        self.untold_bytes = 0;
+        self.read.send_modify(|_| ());
+    }
+
+    fn sort(&mut self, reply: proto::SubscribeReply) {
+        self.as_of = reply.as_of_us.map(Duration::from_micros);
+        if let Some(as_of) = self.as_of {
+            self.trip = self.trip.min(self.origin.elapsed().saturating_sub(as_of));
+        }
+        for event in reply.events {
+            match event.kind {
+                Some(Kind::State(_)) => {
+                    self.notices.retain(|old| {
+                        old.stream != event.stream || !matches!(old.kind, Some(Kind::State(_)))
+                    });
+                    self.notices.push_back(event);
+                }
+                Some(Kind::Begin(_)) => self.notices.push_back(event),
+                _ => self.unread.push_back(event),
+            }
+        }
+    }
+}
