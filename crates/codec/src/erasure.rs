@@ -63,16 +63,43 @@ pub fn decode(k: usize, chunks: &[(usize, &[u8])], data: &mut [u8]) -> Result<()
     if !(1..=MAX_DATA).contains(&k) || !chunks.iter().all(fits) {
         return Err(Error::Malformed);
     }
+    let (inverse, inputs) = solve(k, chunks)?;
+    let len = data.len() / k;
+    Engine::best().product(Matrix::of_blocks(&inverse), &inputs, Rows::new(data, k, len, len));
+    Ok(())
+}
+
+/// Adds the data to `data`, from exactly k chunks sorted by their indices. It computes only the chunks
+/// that are missing, which suits long chunks with few losses. No input makes it panic.
+pub fn append_data(chunks: &[(usize, &[u8])], data: &mut Vec<u8>) -> Result<(), Error> {
+    let (k, len) = (chunks.len(), chunks.first().map_or(0, |(_, chunk)| chunk.len()));
+    let fits = |&(index, chunk): &(usize, &[u8])| index < MAX_CHUNKS && chunk.len() == len;
+    if k > MAX_DATA || len == 0 || !chunks.iter().all(fits) {
+        return Err(Error::Malformed);
+    }
+    let whole = chunks.iter().enumerate().all(|(place, &(index, _))| place == index);
+    let (inverse, inputs) = if whole { Default::default() } else { solve(k, chunks)? };
+    let mut given = chunks.iter().peekable();
+    for wanted in 0..k {
+        let start = data.len();
+        if let Some((_, chunk)) = given.next_if(|&&(index, _)| index == wanted) {
+            data.extend_from_slice(chunk);
+        } else {
+            data.resize(start + len, 0);
+            let row = Matrix::of_blocks(&inverse[wanted..=wanted]);
+            Engine::best().product(row, &inputs, Rows::new(&mut data[start..], 1, len, len));
+        }
+    }
+    Ok(())
+}
+
+/// Picks k different chunks, and gives each data chunk's weights over them.
+fn solve<'a>(k: usize, chunks: &[(usize, &'a [u8])]) -> Result<(Vec<Block>, Vec<&'a [u8]>), Error> {
     let mut seen = [false; MAX_CHUNKS];
     let fresh = chunks.iter().filter(|(index, _)| !std::mem::replace(&mut seen[*index], true));
     let (mut rows, chunks): (Vec<_>, Vec<_>) =
         fresh.take(k).map(|&(index, chunk)| (weights(k, index), chunk)).unzip();
-
-    let engine = Engine::best();
-    let pivots = engine.exchange(&mut rows, &mut Vec::new());
+    let pivots = Engine::best().exchange(&mut rows, &mut Vec::new());
     let solved = (0..k).map(|column| pivots.row(column).map(|row| (rows[row], chunks[row])));
-    let (inverse, inputs): (Vec<_>, Vec<_>) = solved.collect::<Option<_>>().ok_or(Error::TooFew)?;
-    let len = data.len() / k;
-    engine.product(Matrix::of_blocks(&inverse), &inputs, Rows::new(data, k, len, len));
-    Ok(())
+    solved.collect::<Option<_>>().ok_or(Error::TooFew)
 }

@@ -15,17 +15,23 @@ use crate::{
 /// A frame starts with its body's length and CRC-32, both little-endian.
 pub const FRAME_HEAD: usize = 8;
 
-/// Adds a frame that holds `value`, then `payloads`.
-pub fn put_frame(mut buffer: Vec<u8>, value: &impl Serialize, payloads: &[Bytes]) -> Bytes {
-    let start = buffer.len();
-    buffer.extend([0; FRAME_HEAD]);
-    let mut buffer = postcard::to_extend(value, buffer).expect("records always encode");
-    buffer.reserve_exact(payloads.iter().map(Bytes::len).sum());
-    payloads.iter().for_each(|payload| buffer.extend_from_slice(payload));
-    let (head, body) = buffer[start..].split_at_mut(FRAME_HEAD);
-    head[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    head[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
-    buffer.into()
+/// The start of a frame that holds `value`, and then `payloads`.
+pub fn frame_start(value: &impl Serialize, payloads: &[Bytes]) -> Bytes {
+    let mut start = postcard::to_extend(value, vec![0; FRAME_HEAD]).expect("records always encode");
+    let (head, value) = start.split_at_mut(FRAME_HEAD);
+    let (mut len, mut checksum) = (0, crc32fast::Hasher::new());
+    for part in [&*value].into_iter().chain(payloads.iter().map(|payload| &payload[..])) {
+        len += part.len() as u32;
+        checksum.update(part);
+    }
+    head[..4].copy_from_slice(&len.to_le_bytes());
+    head[4..].copy_from_slice(&checksum.finalize().to_le_bytes());
+    start.into()
+}
+
+/// A frame that holds `value` alone.
+pub fn frame(value: &impl Serialize) -> Bytes {
+    frame_start(value, &[])
 }
 
 /// The length of the frame that `bytes` start with, going by its head.

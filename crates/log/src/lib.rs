@@ -16,6 +16,7 @@ mod group;
 mod keeper;
 mod ledger;
 mod message;
+mod pieces;
 mod store;
 mod writer;
 

@@ -38,6 +38,9 @@ pub struct State {
     pub oldest: Seq,
 }
 
+/// After a report, says that the keeper takes entries as frames. Builds that do not know it read past it.
+pub const TAKES_PIECES: u8 = 1;
+
 /// A message. Some are followed by framed entries.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -49,7 +52,7 @@ pub enum Message {
     Append,
     /// Source to keeper: a commit mark, which is also its heartbeat.
     Mark(Mark),
-    /// Keeper to source, after each sync and at each beat.
+    /// Keeper to source, after each sync and at each beat. [`TAKES_PIECES`] may follow.
     Report(Report),
     /// Keeper to keeper, at each beat.
     Gossip(State),
@@ -77,7 +80,7 @@ pub struct Mark {
     pub epoch: Epoch,
     /// When it was sent, by the writer's clock.
     pub beat: Time,
-    /// The last entry sent to this keeper. Messages keep their order, so lacking it means a loss.
+    /// The last entry that must have reached this keeper before this mark, so lacking it means a loss.
     pub sent: Position,
     pub commit: Option<Position>,
     pub oldest: Seq,

@@ -20,6 +20,9 @@ fn any_k_chunks_give_the_data_and_fewer_do_not() {
             assert_eq!(erasure::decode(k, &repeated, &mut decoded), Err(Error::TooFew));
             assert_eq!(erasure::decode(k, &[&repeated, &chunks[k - 1..k]].concat(), &mut decoded), Ok(()));
             assert_eq!(decoded, data);
+            chunks[..k].sort();
+            assert_eq!(erasure::append_data(&chunks[..k], &mut decoded), Ok(()));
+            assert_eq!(decoded, data.repeat(2));
         }
     }
 }

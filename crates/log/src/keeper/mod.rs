@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::{LinkId, Mesh, StreamId};
-use rankcast_wire::{Extent, Flight, Identity, Outbox, Seq, Time, disk};
+use rankcast_wire::{Counter, Extent, Flight, Identity, Outbox, Seq, Time, disk};
 use replica::Replica;
 
 use crate::{
@@ -59,6 +59,15 @@ impl Keeper {
     pub fn message(&mut self, link: LinkId, bytes: Bytes, out: &mut Outbox) {
         if let Some((from, message, rest)) = self.group.receive(link, &bytes, out) {
             self.run(out, |replica, group, out| replica.message(from, message, rest, group, out));
+        }
+    }
+
+    /// Takes frames, which hold pieces of entries.
+    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
+        let from = self.group.mesh.neighbour(self.group.me, link).map(|far| far.node);
+        match from.filter(|from| self.group.stream.sources.contains(from)) {
+            Some(source) => _ = self.run(out, |replica, _, out| replica.pieces(source, frames, out)),
+            None => out.count(Counter::Malformed, frames.len() as u64),
         }
     }
 

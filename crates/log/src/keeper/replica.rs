@@ -9,14 +9,15 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, disk};
+use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, Topic, disk};
 
 use super::{Served, catch_up::CatchUp, merge::Merge, reads::Reads};
 use crate::{
     entry::Entry,
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
-    message::{Echo, Incarnation, Mark, Message, Promise, Report, State},
+    message::{Echo, Incarnation, Mark, Message, Promise, Report, State, TAKES_PIECES},
+    pieces::Arrivals,
     store::{Label, Loaded, Store, token},
 };
 
@@ -55,6 +56,9 @@ pub struct Replica {
     pub catch_up: CatchUp,
     pub reads: Reads,
     pub next_beat: Time,
+    arrivals: Arrivals,
+    /// What the last mark said is committed. It may have overtaken that entry's pieces.
+    marked: Position,
     grant: Option<Grant>,
     promise_due: bool,
     echo: Option<Echo>,
@@ -84,6 +88,8 @@ impl Replica {
             catch_up,
             reads: Reads::default(),
             next_beat: now,
+            arrivals: Arrivals::default(),
+            marked: Position::default(),
             grant: None,
             promise_due: false,
             echo: None,
@@ -121,15 +127,7 @@ impl Replica {
             Message::Claim { epoch, run } => {
                 self.claim(Grant { fence: Fence { epoch, source: Some(from) }, run }, group, out.now)
             }
-            Message::Append => match Entry::open(&rest) {
-                Some((entry, _)) if self.obey(from, entry.at.epoch, group, out.now) => {
-                    if self.extend(&entry, rest, group, out) {
-                        self.catch_up.fed = Some(out.now);
-                    }
-                }
-                Some(_) => self.report(from, group, out),
-                None => out.count(Counter::Malformed, 1),
-            },
+            Message::Append => self.append(from, rest, group, out),
             Message::Mark(mark) if self.obey(from, mark.epoch, group, out.now) => self.mark(mark),
             Message::Mark(_) => self.report(from, group, out),
             Message::Gossip(state) => self.gossip(from, state, group, out.now),
@@ -145,6 +143,30 @@ impl Replica {
                 self.fetched(from, tip, fruitful, out.now);
             }
             Message::Promise(_) | Message::Report(_) => out.count(Counter::Malformed, 1),
+        }
+    }
+
+    /// Takes pieces of a writer's entries.
+    pub fn pieces(&mut self, source: NodeId, pieces: Vec<Bytes>, out: &mut Outbox) {
+        let tip = self.store.index().tip();
+        for piece in pieces {
+            if !self.arrivals.add(source, piece, tip) {
+                out.count(Counter::Malformed, 1);
+            }
+        }
+    }
+
+    /// Takes a writer's entry.
+    fn append(&mut self, source: NodeId, frame: Bytes, group: &mut Group, out: &mut Outbox) {
+        match Entry::open(&frame) {
+            Some((entry, _)) if self.obey(source, entry.at.epoch, group, out.now) => {
+                if self.extend(&entry, frame, group, out) {
+                    self.catch_up.fed = Some(out.now);
+                    self.learn_commit(self.marked);
+                }
+            }
+            Some(_) => self.report(source, group, out),
+            None => out.count(Counter::Malformed, 1),
         }
     }
 
@@ -173,7 +195,8 @@ impl Replica {
         self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
         self.report_due = true;
         self.oldest = self.oldest.max(oldest);
-        self.learn_commit(commit.unwrap_or_default());
+        self.marked = commit.unwrap_or_default();
+        self.learn_commit(self.marked);
     }
 
     /// Takes word that an entry is committed, if that very entry is in the log.
@@ -240,6 +263,9 @@ impl Replica {
 
     /// Does whatever the last input has made possible.
     pub fn settle(&mut self, group: &mut Group, out: &mut Outbox) {
+        while let Some((source, frame)) = self.arrivals.take_after(self.store.index().tip()) {
+            self.append(source, frame, group, out);
+        }
         self.try_merge(group, out);
         let state = State {
             era: group.stream.era,
@@ -283,9 +309,13 @@ impl Replica {
     }
 
     fn report(&self, to: NodeId, group: &Group, out: &mut Outbox) {
-        if let Some(state) = self.told() {
+        if let (Some(state), Some(link)) = (self.told(), group.link_to(to)) {
             let quiet = out.now.since(self.holder_heard) >= SILENCE;
-            group.send(to, &Message::Report(Report { state, echo: self.echo, quiet }), out);
+            out.send(
+                link,
+                Topic::Log,
+                &(Message::Report(Report { state, echo: self.echo, quiet }), TAKES_PIECES),
+            );
         }
     }
 

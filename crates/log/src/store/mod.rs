@@ -15,7 +15,7 @@ use segment::Checkpoint;
 pub use segment::Label;
 
 use crate::{
-    entry::{Record, put_frame},
+    entry::{Record, frame},
     epoch::Position,
     ledger::{Ledger, Step},
     message::State,
@@ -160,7 +160,7 @@ impl Store {
 
     /// Drops every entry, and goes on from `base`.
     pub fn reset(&mut self, base: Ledger) {
-        if self.push(put_frame(Vec::new(), &Record::Reset(base.clone()), &[])).is_some() {
+        if self.push(frame(&Record::Reset(base.clone()))).is_some() {
             self.cut(0);
             self.index = Index::new(base);
         }
@@ -236,7 +236,7 @@ impl Store {
     }
 
     fn write(&mut self, state: State, out: &mut Outbox) {
-        self.push(put_frame(Vec::new(), &Record::State(state.clone()), &[]));
+        self.push(frame(&Record::State(state.clone())));
         let Some(&Active { number, len, needs, .. }) = self.active.as_ref() else { return };
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });

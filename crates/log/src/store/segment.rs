@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::Slot;
 use crate::{
-    entry::{open_frame, put_frame},
+    entry::{frame, open_frame},
     ledger::Ledger,
 };
 
@@ -56,7 +56,7 @@ impl Label {
 
     /// A segment's first frame.
     pub fn write(&self, checkpoint: &Checkpoint) -> Bytes {
-        put_frame(Vec::new(), &(self, checkpoint), &[])
+        frame(&(self, checkpoint))
     }
 
     /// The checkpoint in a first frame, unless it is torn or damaged. A sound one that this keeper

@@ -4,6 +4,8 @@ mod admission;
 mod cadence;
 mod claim;
 mod expiry;
+mod follower;
+mod held;
 mod intake;
 mod pipeline;
 mod register;
@@ -31,7 +33,7 @@ use roll::Roll;
 
 use crate::{
     group::{BEAT, Group, SILENCE},
-    message::Message,
+    message::{Message, TAKES_PIECES},
 };
 
 /// The most takeovers that wait for an answer.
@@ -105,11 +107,11 @@ impl Writer {
     /// Takes a log message. Returns the flights that it committed, in order, for the mesh.
     pub fn message(&mut self, link: LinkId, bytes: Bytes, out: &mut Outbox) -> Vec<Flight> {
         match self.group.receive(link, &bytes, out) {
-            Some((keeper, Message::Report(report), _)) => {
+            Some((keeper, Message::Report(report), rest)) => {
                 if let (Role::Leading(lead), Some(echo)) = (&mut self.role, report.echo) {
                     lead.pipeline.echoed(keeper, echo, out);
                 }
-                self.roll.hear(keeper, report, out.now);
+                self.roll.hear(keeper, report, rest.first() == Some(&TAKES_PIECES), out.now);
             }
             Some((keeper, Message::Promise(promise), _)) => self.promised(keeper, promise, out),
             Some(_) => out.count(Counter::Malformed, 1),
@@ -180,7 +182,7 @@ impl Writer {
 
     /// Asks the keepers now to confirm that this is still the writer.
     pub fn confirm(&mut self, out: &mut Outbox) {
-        if let Some(lead) = self.lead() {
+        if let Role::Leading(lead) = &mut self.role {
             lead.pipeline.mark(self.expiry.oldest(), &self.group, out);
         }
     }
@@ -190,12 +192,15 @@ impl Writer {
         if self.next_beat <= out.now {
             self.beat(out);
         }
+        if self.overdue_at().is_some_and(|at| at <= out.now) {
+            self.confirm(out);
+        }
         self.settle(out);
     }
 
     /// When it next needs a tick.
     pub fn deadline(&self) -> Option<Time> {
-        earliest([Some(self.next_beat), self.admit_at, self.close_at()])
+        earliest([Some(self.next_beat), self.admit_at, self.close_at(), self.overdue_at()])
     }
 
     /// Its epoch, while it is the writer.
@@ -222,6 +227,11 @@ impl Writer {
     /// When the flight that is boarding closes, unless more batches come.
     fn close_at(&self) -> Option<Time> {
         Some(self.cadence.close_at(self.lead()?.boarding.as_ref()?.0.len()))
+    }
+
+    /// When to ask the keepers whether they have lost an entry that no majority has reported.
+    fn overdue_at(&self) -> Option<Time> {
+        self.lead()?.pipeline.overdue_at()
     }
 
     fn lead(&self) -> Option<&Lead> {

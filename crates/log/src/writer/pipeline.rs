@@ -6,13 +6,12 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Flight, Outbox, Seq, Time, Topic};
+use rankcast_wire::{Counter, Epoch, Flight, Outbox, Seq, Time, Topic, earliest};
 
-use super::roll::Roll;
+use super::{follower::Follower, held::Held, roll::Roll};
 use crate::{
-    entry::{Body, Entry, Record, put_frame},
+    entry::{Body, Entry},
     epoch::Position,
     group::Group,
     message::{Echo, Mark, Message, Report},
@@ -22,25 +21,6 @@ use crate::{
 const HOLD: Duration = Duration::from_millis(500);
 /// The most entries that may be uncommitted.
 const MAX_UNCOMMITTED: u64 = 1024;
-
-/// An entry that a keeper may still need.
-struct Held {
-    message: Bytes,
-    /// The bytes of this epoch's entries before it.
-    start: u64,
-    /// The number after its last batch.
-    next: Seq,
-    /// Taken when it commits.
-    flight: Option<Flight>,
-    committed: Option<Time>,
-}
-
-/// How far one keeper has been sent.
-struct Follower {
-    sent: u64,
-    /// When `sent` was last moved back. Echoes from before then are out of date.
-    rewound: Time,
-}
 
 /// The writer's end of the log.
 pub struct Pipeline {
@@ -123,43 +103,56 @@ impl Pipeline {
 
     fn push(&mut self, body: Body, next: Seq, flight: Option<Flight>) {
         let entry = Entry { at: self.position(self.tip() + 1), after: self.position(self.tip()).epoch, body };
-        let payloads = flight.as_ref().map_or(&[][..], Flight::payloads);
-        let message = put_frame(Message::Append.to_vec(), &Record::Entry(entry), payloads);
-        let start = self.bytes;
-        self.bytes += message.len() as u64;
-        self.held.push_back(Held { message, start, next, flight, committed: None });
+        let held = self.held.push_back_mut(Held::new(entry, flight, self.bytes, next));
+        self.bytes += held.bytes();
     }
 
     /// Sends each keeper what its window allows.
     pub fn send(&mut self, roll: &Roll, group: &Group, out: &mut Outbox) {
         for &keeper in &group.stream.keepers {
             let synced = self.synced(keeper, roll);
-            let mut sent = self.followers.get(&keeper).map_or(synced, |follower| follower.sent.max(synced));
-            if let Some(link) = group.link_to(keeper).filter(|_| synced >= self.dropped) {
+            let mut follower = self.followers.remove(&keeper).unwrap_or_default();
+            follower.sent = follower.sent.max(synced);
+            let link = group.link_to(keeper).filter(|_| synced >= self.dropped);
+            if let Some((id, link)) = link.and_then(|id| Some((id, group.mesh.links.get(&id)?))) {
+                let framed = roll.take_pieces.contains(&keeper) && follower.takes_frames(link, out.now);
                 // Flights are no use to a keeper until it has the log that this epoch continues.
                 let last = if synced > self.adopted.index { self.tip() } else { self.adopted.index + 1 };
-                while sent < last && self.bytes_upto(sent) - self.bytes_upto(synced) < window(group) {
-                    out.send_bytes(
-                        link,
-                        Topic::Log,
-                        self.held[(sent - self.dropped) as usize].message.clone(),
-                    );
-                    sent += 1;
+                let limit = self.bytes_upto(synced) + window(group);
+                while follower.sent < last && self.bytes_upto(follower.sent) < limit {
+                    let held = &mut self.held[(follower.sent - self.dropped) as usize];
+                    if framed && held.is_urgent() {
+                        out.frames(id, held.pieces(group));
+                        follower.launch(link, out.now);
+                    } else {
+                        out.send_bytes(id, Topic::Log, held.message());
+                    }
+                    follower.sent += 1;
                 }
             }
-            self.followers.entry(keeper).or_insert(Follower { sent, rewound: Time(0) }).sent = sent;
+            self.followers.insert(keeper, follower);
         }
     }
 
+    /// When frames of an entry that no majority has synced must have arrived.
+    pub fn overdue_at(&self) -> Option<Time> {
+        earliest(self.followers.values().map(|follower| follower.due_after(self.stored)))
+    }
+
     /// Sends each keeper a mark.
-    pub fn mark(&self, oldest: Seq, group: &Group, out: &mut Outbox) {
-        for (&keeper, follower) in &self.followers {
+    pub fn mark(&mut self, oldest: Seq, group: &Group, out: &mut Outbox) {
+        let mut followers = std::mem::take(&mut self.followers);
+        for (&keeper, follower) in &mut followers {
             let commit =
                 Some(self.position(self.stored.min(follower.sent))).filter(|at| at.epoch == self.epoch);
-            let mark =
-                Mark { epoch: self.epoch, beat: out.now, sent: self.position(follower.sent), commit, oldest };
-            group.send(keeper, &Message::Mark(mark), out);
+            let sent = self.position(follower.landed(out.now));
+            group.send(
+                keeper,
+                &Message::Mark(Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest }),
+                out,
+            );
         }
+        self.followers = followers;
     }
 
     /// Takes a keeper's echo, which may show that entries were lost on the way.
@@ -171,7 +164,7 @@ impl Pipeline {
             self.followers.get_mut(&keeper).filter(|follower| echo.beat > follower.rewound)
         {
             out.count(Counter::Resent, follower.sent.saturating_sub(tip));
-            *follower = Follower { sent: tip, rewound: out.now };
+            follower.rewind(tip, out.now);
         }
     }
 
@@ -196,8 +189,8 @@ impl Pipeline {
         let timely = self.confirmed.is_some_and(|at| out.now.since(at) <= group.mesh.retention / 8);
         while timely && self.committed < committed {
             let held = &mut self.held[(self.committed - self.dropped) as usize];
-            (held.committed, self.next) = (Some(out.now), Some(held.next));
-            flights.extend(held.flight.take());
+            self.next = Some(held.next);
+            flights.extend(held.commit(out.now));
             self.committed += 1;
         }
         let everywhere =

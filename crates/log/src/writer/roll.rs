@@ -1,6 +1,6 @@
 //! What a source has heard from its keepers, and which of it counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::NodeId;
 use rankcast_wire::Time;
@@ -31,12 +31,19 @@ pub fn counts<'a>(
 #[derive(Default)]
 pub struct Roll {
     reports: BTreeMap<NodeId, (Report, Time)>,
+    /// Those whose last report said that they take entries as frames.
+    pub take_pieces: BTreeSet<NodeId>,
     /// The highest fence in recent reports. Sources that went by older ones could each defer to the other.
     pub highest: Fence,
 }
 
 impl Roll {
-    pub fn hear(&mut self, keeper: NodeId, report: Report, now: Time) {
+    pub fn hear(&mut self, keeper: NodeId, report: Report, takes_pieces: bool, now: Time) {
+        if takes_pieces {
+            self.take_pieces.insert(keeper);
+        } else {
+            self.take_pieces.remove(&keeper);
+        }
         self.reports.insert(keeper, (report, now));
         self.highest = self.recent(now).map(|(_, report)| report.state.fence).max().unwrap_or_default();
     }

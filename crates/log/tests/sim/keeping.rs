@@ -348,6 +348,31 @@ fn what_a_keeper_said_before_it_lost_its_disk_is_not_counted() {
 }
 
 #[test]
+fn spares_cover_a_few_lost_frames_and_a_mark_that_overtakes_them_resends_nothing() {
+    let (world, load) = &mut busy(3);
+    (world.frame_loss, world.resent, world.frames) = (0.003, 0, 0);
+    assert!(flows(world, load));
+    assert!(world.frames > 3000 && world.resent == 0, "{} frames, {} resent", world.frames, world.resent);
+    finish(world, load);
+}
+
+#[test]
+fn links_that_lose_every_frame_get_messages_until_they_mend() {
+    let (world, load) = &mut busy(3);
+    (world.frame_loss, world.frames) = (1.0, 0);
+    for request in 1..=500 {
+        let asked = world.now;
+        world.call(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("p", request) });
+        assert!(world.now.since(asked) < ms(35), "request {request} waited for a beat");
+    }
+    assert!((1..100).contains(&world.frames), "{} frames", world.frames);
+    world.frame_loss = 0.0;
+    world.run(ms(30_000));
+    assert!(flows(world, load) && world.frames > 3000);
+    finish(world, load);
+}
+
+#[test]
 fn garbage_from_a_member_causes_no_panic() {
     let (world, _) = &mut busy(3);
     for host in [SOURCE, KEEPER] {

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_log::{Keeper, Writer};
 use rankcast_topology::{Hash, LinkId, Mesh, NodeId, Role, Sample, StreamId, Topology, Verified};
 use rankcast_wire::{
-    Action, Event, Extent, Identity, Lane, Outbox, Time,
+    Action, Counter, Event, Extent, Identity, Lane, Outbox, Time,
     api::{Answer, Request, Ticket},
     disk::{self, MemoryDisk},
 };
@@ -53,6 +53,7 @@ pub struct Host {
 enum Input {
     Tick,
     Message(LinkId, Bytes),
+    Frame(LinkId, Bytes),
     LinkUp(LinkId),
     /// A disk operation of one run.
     Disk(u64, disk::Request),
@@ -69,12 +70,17 @@ pub struct World {
     pub mesh: Mesh,
     /// The share of messages that are lost.
     pub loss: f64,
+    /// The share of frames that are lost on top of that.
+    pub frame_loss: f64,
     /// The directions that lose everything.
     pub cut: BTreeSet<(usize, usize)>,
     /// When each direction has delivered what it holds. Setting it stalls the direction.
     pub clear: BTreeMap<(usize, usize), Time>,
     pub answers: BTreeMap<Ticket, Answer>,
     pub alarms: Vec<(usize, String, String)>,
+    /// How many entries keepers have lacked after they were sent, and how many frames were sent.
+    pub resent: u64,
+    pub frames: usize,
     pub checker: Checker,
     agenda: BTreeMap<(Time, u64), (usize, Input)>,
     serial: u64,
@@ -121,10 +127,13 @@ impl World {
             hosts: names.map(host).collect(),
             mesh: mesh.clone(),
             loss: 0.0,
+            frame_loss: 0.0,
             cut: BTreeSet::new(),
             clear: BTreeMap::new(),
             answers: BTreeMap::new(),
             alarms: Vec::new(),
+            resent: 0,
+            frames: 0,
             checker: Checker::default(),
             agenda: BTreeMap::new(),
             serial: 0,
@@ -294,6 +303,7 @@ impl World {
             (Process::Writer(writer), Input::Witness(epoch)) => writer.witness(epoch, out),
             (Process::Keeper(keeper), Input::Tick) => keeper.tick(out),
             (Process::Keeper(keeper), Input::Message(link, bytes)) => keeper.message(link, bytes, out),
+            (Process::Keeper(keeper), Input::Frame(link, frame)) => keeper.frames(link, vec![frame], out),
             (Process::Keeper(keeper), Input::LinkUp(link)) => keeper.link(link, true, out),
             (Process::Keeper(keeper), Input::Read(seqs)) => served = keeper.read(0, seqs, out),
             (Process::Keeper(keeper), Input::Disk(of, request)) if of == *run => {
@@ -308,6 +318,7 @@ impl World {
             }
             _ => {}
         }
+        self.resent += out.counters[Counter::Resent];
         released.iter().for_each(|flight| self.checker.released(flight, self.now));
         served.iter().flat_map(|served| &served.flights).for_each(|flight| self.checker.saw(flight));
         if let Some(extent) = self.extent(host) {
@@ -316,19 +327,33 @@ impl World {
         std::mem::take(&mut out.actions).into_iter().for_each(|action| self.act(host, action));
     }
 
+    /// The hosts that get what `host` sends on a link now.
+    fn hearers(&mut self, host: usize, link: LinkId) -> Vec<usize> {
+        let far = self.mesh.neighbour(self.hosts[host].node, link).unwrap().node;
+        let reached = |&to: &usize| self.hosts[to].node == far && !self.cut.contains(&(host, to));
+        (0..self.hosts.len()).filter(reached).filter(|_| !self.rng.random_bool(self.loss)).collect()
+    }
+
     fn act(&mut self, host: usize, action: Action) {
         match action {
             Action::Message { link, bytes, .. } => {
-                let far = self.mesh.neighbour(self.hosts[host].node, link).unwrap().node;
-                for to in 0..self.hosts.len() {
-                    if self.hosts[to].node == far
-                        && !self.cut.contains(&(host, to))
-                        && !self.rng.random_bool(self.loss)
-                    {
-                        let clear = self.clear.entry((host, to)).or_default();
-                        *clear = Time(self.now.0 + self.rng.random_range(200..2000)).max(*clear);
-                        let at = *clear;
-                        self.schedule(at, to, Input::Message(link, bytes.clone()));
+                for to in self.hearers(host, link) {
+                    let clear = self.clear.entry((host, to)).or_default();
+                    *clear = Time(self.now.0 + self.rng.random_range(200..2000)).max(*clear);
+                    let at = *clear;
+                    self.schedule(at, to, Input::Message(link, bytes.clone()));
+                }
+            }
+            // Frames wait out a stall too, but keep no order with each other or with messages.
+            Action::Frames { link, frames } => {
+                self.frames += frames.len();
+                for frame in frames {
+                    for to in self.hearers(host, link) {
+                        let clear = self.clear.get(&(host, to)).copied().unwrap_or_default();
+                        let at = Time(self.now.max(clear).0 + self.rng.random_range(200..3000));
+                        if !self.rng.random_bool(self.frame_loss) {
+                            self.schedule(at, to, Input::Frame(link, frame.clone()));
+                        }
                     }
                 }
             }

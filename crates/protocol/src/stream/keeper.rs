@@ -40,6 +40,7 @@ impl Machine for Keeper {
             Input::Message { link, topic: topic @ (Topic::Head | Topic::Repair), bytes } => {
                 self.order.message(link, topic, &bytes, io)
             }
+            Input::Frames { link, frames } => self.log.frames(link, frames, io),
             Input::Disk(done) => {
                 let served = self.log.disk(done, io);
                 self.served(served, io);

@@ -1,0 +1,72 @@
+//! An entry that a keeper may still need, and the two forms in which it travels.
+
+use bytes::Bytes;
+use rankcast_plan::Loss;
+use rankcast_wire::{Flight, Seq, Time};
+
+use crate::{
+    entry::{Entry, Record, frame_start},
+    epoch::Position,
+    group::Group,
+    message::Message,
+    pieces,
+};
+
+pub struct Held {
+    at: Position,
+    /// Its frame, end to end. The batches are not copied.
+    parts: Vec<Bytes>,
+    message: Option<Bytes>,
+    pieces: Option<Vec<Bytes>>,
+    /// The bytes of this epoch's entries before it.
+    pub start: u64,
+    /// The number after its last batch.
+    pub next: Seq,
+    /// Taken when it commits.
+    flight: Option<Flight>,
+    pub committed: Option<Time>,
+}
+
+impl Held {
+    pub fn new(entry: Entry, flight: Option<Flight>, start: u64, next: Seq) -> Self {
+        let (at, payloads) = (entry.at, flight.as_ref().map_or(&[][..], Flight::payloads));
+        let parts = [&[frame_start(&Record::Entry(entry), payloads)], payloads].concat();
+        Self { at, parts, message: None, pieces: None, start, next, flight, committed: None }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.len() as u64).sum()
+    }
+
+    /// Whether it is a flight that a commit waits for. Others go as messages, which yield to congestion.
+    pub fn is_urgent(&self) -> bool {
+        self.flight.is_some()
+    }
+
+    /// Returns its flight, if it is one.
+    pub fn commit(&mut self, now: Time) -> Option<Flight> {
+        (self.committed, self.pieces) = (Some(now), None);
+        self.flight.take()
+    }
+
+    pub fn message(&mut self) -> Bytes {
+        let join = || [&[Message::Append.to_vec().into()], &self.parts[..]].concat().concat().into();
+        self.message.get_or_insert_with(join).clone()
+    }
+
+    /// Its frames, cut once to suit the worst of the keepers' links.
+    pub fn pieces(&mut self, group: &Group) -> Vec<Bytes> {
+        let cut = || {
+            let links = group
+                .stream
+                .keepers
+                .iter()
+                .filter_map(|&keeper| group.mesh.links.get(&group.link_to(keeper)?));
+            let (max_frame, loss) = links.fold((usize::MAX, 0.0), |(frame, loss), link| {
+                (link.max_frame().min(frame), link.loss.max(loss))
+            });
+            pieces::cut(self.at, &self.parts, max_frame, Loss::independent(loss))
+        };
+        self.pieces.get_or_insert_with(cut).clone()
+    }
+}
