@@ -1,13 +1,14 @@
 //! When flights close. Each pays once for signatures, syncs and wake-ups at every node, so fuller
-//! ones are cheaper, and make their batches wait. A flight therefore gathers batches for a share of
-//! the time that a commit takes: briefly where commits are quick, and longer on a busy host.
+//! ones are cheaper, and make their batches wait. A flight therefore gathers batches for longer
+//! where the mesh is loaded, which the topology says, or where commits are slow, which the source sees.
 
 use std::time::Duration;
 
-use rankcast_wire::{Seq, Time};
+use rankcast_topology::Topology;
+use rankcast_wire::{MAX_FLIGHT_BATCHES, Seq, Time};
 
 /// A flight closes when it has this many batches...
-pub const FLIGHT_BATCHES: usize = 12;
+pub const FLIGHT_BATCHES: usize = MAX_FLIGHT_BATCHES;
 /// ...or a gap after the one before. So a batch that finds the stream idle leaves at once.
 const LEAST_GAP: Duration = Duration::from_millis(1);
 const MOST_GAP: Duration = Duration::from_millis(6);
@@ -17,8 +18,14 @@ const FEW_BATCHES: usize = 3;
 const FEW_GAP: Duration = Duration::from_millis(3);
 /// A commit lasts this many gaps. With fewer, large flights slow commits enough to stay large.
 const GAPS_A_COMMIT: u32 = 3;
+/// Relays and receivers pay for the flights of every stream. So the gap also grows with the batches a
+/// second that all streams declare, to this at a full load.
+const FULL_GAP: Duration = Duration::from_millis(8);
+const FULL_RATE: u32 = 12_000;
 
 pub struct Cadence {
+    /// The gap that the mesh's declared load calls for.
+    loaded: Duration,
     /// When the last flight closed.
     closed: Option<Time>,
     /// The smoothed time from closing a flight to its commit.
@@ -30,15 +37,22 @@ pub struct Cadence {
 impl Default for Cadence {
     /// Until commits have been timed, a gap that is too long does less harm than one that is too short.
     fn default() -> Self {
-        Self { closed: None, commit: FIRST_GAP * GAPS_A_COMMIT, timed: None }
+        Self { loaded: Duration::ZERO, closed: None, commit: FIRST_GAP * GAPS_A_COMMIT, timed: None }
     }
 }
 
 impl Cadence {
+    /// Takes a topology's declared rates.
+    pub fn adjust(&mut self, topology: &Topology) {
+        let rate = topology.streams.values().map(|stream| stream.rate).fold(0, u32::saturating_add);
+        self.loaded = FULL_GAP * rate.min(FULL_RATE) / FULL_RATE;
+    }
+
     /// When a flight of this many batches may close, unless it fills first.
     pub fn close_at(&self, batches: usize) -> Time {
         let least = if batches < FEW_BATCHES { FEW_GAP } else { LEAST_GAP };
-        self.closed.map_or(Time(0), |closed| closed + (self.commit / GAPS_A_COMMIT).max(least))
+        self.closed
+            .map_or(Time(0), |closed| closed + (self.commit / GAPS_A_COMMIT).max(least).max(self.loaded))
     }
 
     /// A flight has closed, and `next` is the number after it.
@@ -57,7 +71,20 @@ impl Cadence {
 
 #[cfg(test)]
 mod tests {
+    use rankcast_topology::Sample;
+
     use super::*;
+
+    #[test]
+    fn the_gap_follows_the_load_of_all_streams() {
+        let mut topology = Topology::clone(&Sample::new().stream("s", &["r"]).stream("t", &["r"]).mesh());
+        let mut cadence = Cadence { commit: Duration::ZERO, closed: Some(Time(0)), ..Cadence::default() };
+        for (rate, gap_us) in [(10, 1_000), (3_000, 4_000), (6_000, 8_000), (u32::MAX, 8_000)] {
+            topology.streams.values_mut().for_each(|stream| stream.rate = rate);
+            cadence.adjust(&topology);
+            assert_eq!(cadence.close_at(FEW_BATCHES), Time(gap_us));
+        }
+    }
 
     #[test]
     fn the_gap_follows_commits_within_its_bounds() {

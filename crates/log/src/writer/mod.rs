@@ -83,6 +83,8 @@ impl Writer {
     pub fn new(identity: &Identity, stream: StreamId) -> Self {
         let mut rng = ChaCha8Rng::from_seed(identity.seed("writer"));
         let group = Group::new(identity, stream);
+        let mut cadence = Cadence::default();
+        cadence.adjust(&group.mesh);
         Self {
             admission: Admission::new(&group.stream),
             group,
@@ -96,7 +98,7 @@ impl Writer {
             takeovers: Vec::new(),
             intake: Intake::default(),
             admit_at: None,
-            cadence: Cadence::default(),
+            cadence,
             expiry: Expiry::default(),
             acknowledged: 0,
             next_beat: Time(0),
@@ -166,6 +168,7 @@ impl Writer {
             self.intake.turn_away(Duration::ZERO, "operators have restarted the log", out);
         }
         self.admission.adjust(&self.group.stream, None);
+        self.cadence.adjust(&self.group.mesh);
         self.settle(out);
     }
 
