@@ -30,9 +30,7 @@ impl End {
             let segment = if datagram.len() > 1500 { datagram.len() / 2 + 1 } else { datagram.len() };
             for (kind, run) in runs(&datagram, segment) {
                 match (kind, &mut self.channel) {
-                    (Kind::Frames(lane), Some(channel)) => {
-                        channel.open(now, lane, run.into(), segment, &mut frames)
-                    }
+                    (Kind::Frames(lane), Some(channel)) => channel.open(now, lane, run, segment, &mut frames),
                     (Kind::Frames(_), None) => {}
                     (Kind::Link, _) => run.chunks(segment).for_each(|one| _ = self.link.receive(now, one)),
                 }

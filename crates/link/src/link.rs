@@ -146,7 +146,7 @@ impl Link {
             None if datagram == KNOCK => self.endpoint.dial(instant),
             Some(live) if slot_in(datagram) == Some(PULSE) => {
                 let mut pulses = Vec::new();
-                live.pulses.open_run(now, PULSE, datagram.into(), datagram.len(), &mut pulses);
+                live.pulses.open_run(now, PULSE, datagram, datagram.len(), &mut pulses);
                 let Some(&flags) = pulses.first().and_then(|pulse| pulse.first()) else { return false };
                 live.hear(&mut self.events);
                 self.events.extend(live.liveness.pulse(flags).then_some(Event::TooNarrow));

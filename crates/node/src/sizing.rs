@@ -35,6 +35,12 @@ pub(crate) fn socket_buffer(mesh: &Mesh, node: NodeId) -> usize {
     (200_000 + load(mesh, node) * 6 / 1_000).min(64 << 20) as usize
 }
 
+/// The read buffers that a node prepares at its start: 30 ms of frames, less what is cheap to get later.
+pub(crate) fn stocked_bytes(mesh: &Mesh, node: NodeId) -> usize {
+    let takes_frames = matches!(mesh.nodes[&node].role, Role::Relay | Role::Receiver);
+    if takes_frames { (load(mesh, node) * 45 / 1_000).saturating_sub(8 << 20) as usize } else { 0 }
+}
+
 /// Whether a link may bring a heavy load, of which a shared buffer of `granted` bytes holds under 50 ms.
 pub(crate) fn needs_own_buffer(mesh: &Mesh, node: NodeId, link: LinkId, granted: usize) -> bool {
     let feeds = mesh.neighbour(node, link).is_some_and(|far| matches!(far.role, Role::Source | Role::Relay));

@@ -1,7 +1,5 @@
 //! Makes a stream's flights ahead of time, with a real source's sender and a real relay's lane.
 
-use std::collections::VecDeque;
-
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rankcast_carry::Sender;
@@ -48,7 +46,7 @@ pub struct Tape {
     /// The message that brings the plan.
     pub plan: Bytes,
     pub offers: Vec<Offer>,
-    pub takes: VecDeque<Take>,
+    pub takes: Vec<Take>,
 }
 
 /// A source and its relay, in virtual time.

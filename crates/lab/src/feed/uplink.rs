@@ -17,6 +17,7 @@ pub struct Uplink {
     /// When the load begins, on this machine's clock.
     zero: Time,
     begun: bool,
+    played: usize,
 }
 
 struct Playing {
@@ -26,7 +27,7 @@ struct Playing {
 
 impl Uplink {
     pub fn new(cast: &Cast, tape: Tape, zero: Time) -> Self {
-        Self { origin: Origin::new(cast, &tape), tape, zero, begun: false }
+        Self { origin: Origin::new(cast, &tape), tape, zero, begun: false, played: 0 }
     }
 
     pub fn around(self, relay: Box<dyn Machine>) -> Box<dyn Machine> {
@@ -36,7 +37,7 @@ impl Uplink {
 
 impl Machine for Playing {
     fn handle(&mut self, input: Input, out: &mut Output) {
-        let Self { uplink: Uplink { tape, origin, zero, begun }, relay } = self;
+        let Self { uplink: Uplink { tape, origin, zero, begun, played }, relay } = self;
         let (link, now) = (tape.link, Time((out.io.now.0 + START.0).saturating_sub(zero.0)));
         if !mem::replace(begun, true) {
             relay.handle(Input::Link { link, up: true }, out);
@@ -44,9 +45,11 @@ impl Machine for Playing {
         }
         relay.handle(input, out);
         origin.set_time(now);
-        while let Some(take) = tape.takes.pop_front_if(|take| take.closed <= now) {
+        // The tape is kept whole, since giving memory back would hold the sending up.
+        while let Some(take) = tape.takes.get(*played).filter(|take| take.closed <= now) {
             origin.commit(&take.flight);
-            take.parcels.into_iter().for_each(|(link, frames)| out.io.frames(link, frames));
+            take.parcels.iter().for_each(|(link, frames)| out.io.frames(*link, frames.clone()));
+            *played += 1;
         }
         loop {
             let upstream =
@@ -67,8 +70,8 @@ impl Machine for Playing {
     }
 
     fn deadline(&self) -> Option<Time> {
-        let Uplink { tape, origin, zero, .. } = &self.uplink;
-        let own = earliest([origin.deadline(), tape.takes.front().map(|take| take.closed)]);
+        let Uplink { tape, origin, zero, played, .. } = &self.uplink;
+        let own = earliest([origin.deadline(), tape.takes.get(*played).map(|take| take.closed)]);
         earliest([
             self.relay.deadline(),
             own.map(|at| Time(at.0.saturating_add(zero.0).saturating_sub(START.0))),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use aws_lc_rs::aead::{Aad, Nonce};
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use rankcast_topology::SEAL_BYTES;
 use rankcast_wire::{Lane, LinkHealth, Time};
 
@@ -18,6 +18,10 @@ use crate::{
 
 const HEAD_BYTES: usize = 6;
 const TAG_BYTES: usize = SEAL_BYTES - HEAD_BYTES;
+/// Opened frames share allocations of about this size: large enough to be cheap, and small enough that
+/// one frame that is kept pins little else.
+const CHUNK_BYTES: usize = 12 << 10;
+const CHUNK_FRAMES: usize = 16;
 /// Datagrams of the session before may arrive for this long. They fail the seal, but are not damage.
 const STRAGGLERS: Duration = Duration::from_millis(250);
 
@@ -73,9 +77,8 @@ impl Channel {
         len
     }
 
-    /// Opens a run of a lane's datagrams in place, and adds those that are authentic and new to
-    /// `frames`. They share `run`'s allocation.
-    pub fn open(&mut self, now: Time, lane: Lane, run: BytesMut, segment: usize, frames: &mut Vec<Bytes>) {
+    /// Opens a run of a lane's datagrams, and adds those that are authentic and new to `frames`.
+    pub fn open(&mut self, now: Time, lane: Lane, run: &[u8], segment: usize, frames: &mut Vec<Bytes>) {
         if self.open_run(now, slot_of(lane), run, segment, frames) {
             self.gate.note_traffic(now);
         }
@@ -86,24 +89,29 @@ impl Channel {
         &mut self,
         now: Time,
         slot: Slot,
-        mut run: BytesMut,
+        run: &[u8],
         segment: usize,
         frames: &mut Vec<Bytes>,
     ) -> bool {
         let secret = &self.session.receiving;
         let opener = self.openers.entry(slot).or_insert_with(|| Opener::new(secret, slot));
         let mut health = LinkHealth::default();
-        while !run.is_empty() {
-            let mut datagram = run.split_to(segment.clamp(1, run.len()));
-            match opener.authenticate(secret, slot, &mut datagram) {
-                Some(number) if opener.window.admit(number, &mut health) => {
-                    datagram.truncate(datagram.len() - TAG_BYTES);
-                    datagram.advance(HEAD_BYTES);
-                    frames.push(datagram.freeze());
+        let segment = segment.max(1);
+        for sealed in run.chunks(segment * CHUNK_BYTES.div_ceil(segment).min(CHUNK_FRAMES)) {
+            let (mut chunk, mut lens) = (vec![0; sealed.len()], [None; CHUNK_FRAMES]);
+            for ((datagram, room), len) in
+                sealed.chunks(segment).zip(chunk.chunks_mut(segment)).zip(&mut lens)
+            {
+                match opener.authenticate(secret, slot, datagram, room) {
+                    Some(number) if opener.window.admit(number, &mut health) => {
+                        *len = Some(datagram.len() - SEAL_BYTES);
+                    }
+                    Some(_) => {}
+                    None => health.damaged += u64::from(now.since(self.session.began) > STRAGGLERS),
                 }
-                Some(_) => {}
-                None => health.damaged += u64::from(now.since(self.session.began) > STRAGGLERS),
             }
+            let (chunk, starts) = (Bytes::from(chunk), (0..).step_by(segment));
+            frames.extend(starts.zip(lens).filter_map(|(start, len)| Some(chunk.slice(start..start + len?))));
         }
         opener.window.settle(now, &mut health);
         self.gate.record(now, &health);
@@ -135,15 +143,17 @@ impl Opener {
         Box::new(Self { key: secret.key(slot, 0), window: Window::new() })
     }
 
-    /// Decrypts in place, and returns the datagram's number. A forgery changes no state.
-    fn authenticate(&mut self, secret: &Secret, slot: Slot, datagram: &mut [u8]) -> Option<u64> {
-        let (&mut [s0, s1, ref low @ ..], body) = datagram.split_first_chunk_mut::<HEAD_BYTES>()?;
+    /// Decrypts into the start of `room`, and returns the datagram's number. A forgery changes no state.
+    fn authenticate(&mut self, secret: &Secret, slot: Slot, datagram: &[u8], room: &mut [u8]) -> Option<u64> {
+        let (&[s0, s1, low @ ..], rest) = datagram.split_first_chunk::<HEAD_BYTES>()?;
+        let (body, tag) = rest.split_last_chunk::<TAG_BYTES>()?;
         if [s0, s1] != slot.to_be_bytes() {
             return None;
         }
-        let number = self.window.expand(u32::from_be_bytes(*low));
+        let number = self.window.expand(u32::from_be_bytes(low));
         let other = (!self.key.covers(number)).then(|| secret.key(slot, number));
-        other.as_ref().unwrap_or(&self.key).aead.open_in_place(nonce(number), Aad::empty(), body).ok()?;
+        let aead = &other.as_ref().unwrap_or(&self.key).aead;
+        aead.open_separate_gather(nonce(number), Aad::empty(), body, tag, &mut room[..body.len()]).ok()?;
         if let Some(key) = other {
             self.key = key;
         }
@@ -173,7 +183,7 @@ mod tests {
             let mut opened = Vec::new();
             a.seal(Lane::Mesh, &sent, &mut [0; _], |batch, segment| {
                 for datagram in batch.chunks(segment).rev() {
-                    b.open(Time(0), Lane::Mesh, datagram.into(), segment, &mut opened);
+                    b.open(Time(0), Lane::Mesh, datagram, segment, &mut opened);
                 }
             });
             assert_eq!(opened, sent);

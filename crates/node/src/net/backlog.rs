@@ -6,38 +6,35 @@
 
 use std::collections::VecDeque;
 
-use bytes::BytesMut;
 use rankcast_link::Kind;
 use rankcast_topology::LinkId;
 
-/// Frames share allocations of about this size: large enough to be cheap, and small enough that
-/// one frame that is kept pins little else.
-const CHUNK_BYTES: usize = 12 << 10;
+use super::shelf::Read;
+
 /// Runs are joined up to this size, which stays in the core's cache from its seals to its decodes.
-const JOINED_BYTES: usize = 192 << 10;
-/// What a chunk costs beyond its bytes.
+const JOINED_BYTES: usize = 200 << 10;
+/// What a read costs beyond its bytes.
 const KEEPING_BYTES: usize = 256;
 
-/// Datagrams of `segment` bytes, in several allocations. The last of each may be shorter.
+/// Datagrams of `segment` bytes, from one or more reads.
 pub(crate) struct Run {
     pub(crate) link: LinkId,
     pub(crate) kind: Kind,
     pub(crate) segment: usize,
-    pub(crate) chunks: Vec<BytesMut>,
+    pub(crate) reads: Vec<Read>,
 }
 
 impl Run {
-    pub(crate) fn new(link: LinkId, kind: Kind, bytes: &[u8], segment: usize) -> Self {
-        let chunks = bytes.chunks(CHUNK_BYTES.next_multiple_of(segment)).map(BytesMut::from).collect();
-        Self { link, kind, segment, chunks }
+    pub(crate) fn new(link: LinkId, kind: Kind, read: Read, segment: usize) -> Self {
+        Self { link, kind, segment, reads: vec![read] }
     }
 
     pub(crate) fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
-        self.chunks.iter().flat_map(|chunk| chunk.chunks(self.segment))
+        self.reads.iter().flat_map(|read| read.bytes.chunks(self.segment))
     }
 
-    fn weight(&self) -> usize {
-        self.chunks.iter().map(|chunk| chunk.len() + KEEPING_BYTES).sum()
+    pub(super) fn weight(&self) -> usize {
+        self.reads.iter().map(|read| read.held + KEEPING_BYTES).sum()
     }
 
     fn has_room_for(&self, next: &Self) -> bool {
@@ -64,7 +61,7 @@ impl Backlog {
         }
         self.weight += run.weight();
         match self.runs.back_mut().filter(|last| last.has_room_for(&run)) {
-            Some(last) => last.chunks.extend(run.chunks),
+            Some(last) => last.reads.extend(run.reads),
             None => self.runs.push_back(run),
         }
         true
@@ -85,12 +82,12 @@ mod tests {
 
     #[test]
     fn like_runs_are_joined_in_order_within_the_budget() {
-        let run = |link, byte| Run::new(LinkId(link), Kind::Link, &[byte; 10_000], 1_000);
+        let run = |link, byte| Run::new(LinkId(link), Kind::Link, Read::copy(&[byte; 10_000]), 1_000);
         let mut backlog = Backlog::new(35_000);
         let taken =
             [(0, 1), (0, 2), (1, 3), (0, 4), (0, 5)].map(|(link, byte)| backlog.offer(run(link, byte)));
         assert_eq!(taken, [true, true, true, true, false]);
-        let firsts = |run: Run| run.chunks.iter().map(|chunk| chunk[0]).collect::<Vec<_>>();
+        let firsts = |run: Run| run.reads.iter().map(|read| read.bytes[0]).collect::<Vec<_>>();
         let runs: Vec<_> = std::iter::from_fn(|| backlog.next()).map(firsts).collect();
         assert_eq!(runs, [vec![1, 2], vec![3], vec![4]]);
         assert!(backlog.offer(run(0, 6)));

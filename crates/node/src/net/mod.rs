@@ -4,6 +4,7 @@ pub(crate) mod advice;
 mod backlog;
 mod change;
 mod outlet;
+mod shelf;
 mod socket;
 mod upkeep;
 
@@ -17,6 +18,7 @@ use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh, SecretKey};
 use rankcast_wire::{Counter, Lane, Time, earliest};
 use rustix::event::{PollFd, PollFlags};
+use shelf::{Read, Shelf};
 pub(crate) use socket::{Batch, READ_BYTES, Socket};
 
 use crate::{
@@ -24,6 +26,7 @@ use crate::{
     hooks::MakeShaper,
     mailbox::{Class, Mail, NetMail},
     shared::Shared,
+    sizing,
     worker::Worker,
 };
 
@@ -45,7 +48,7 @@ pub(crate) struct Net {
     /// Each link by its near and far address.
     routes: BTreeMap<(SocketAddr, SocketAddr), LinkId>,
     backlog: Backlog,
-    read_buffer: Vec<u8>,
+    shelf: Shelf,
     buffer: Vec<u8>,
     upkeep: upkeep::Upkeep,
     /// When to bring the links in line with the topology, if they are not.
@@ -78,7 +81,7 @@ impl Net {
             links: BTreeMap::new(),
             routes: BTreeMap::new(),
             backlog: Backlog::new(BACKLOG_BYTES),
-            read_buffer: vec![0; READ_BYTES],
+            shelf: Shelf::new(sizing::stocked_bytes(&folder.mesh, folder.node).min(BACKLOG_BYTES)),
             buffer: Vec::new(),
             upkeep: upkeep::Upkeep::default(),
             rewire_at: None,
@@ -103,19 +106,18 @@ impl Net {
 
     /// Reads from each of these sockets, and works on the backlog. Returns whether nothing is left.
     pub(crate) fn receive(&mut self, readable: &[usize], local: &mut Worker) -> bool {
-        let (mut buffer, mut drained) = (std::mem::take(&mut self.read_buffer), true);
+        let mut drained = true;
         for &socket in readable {
-            drained &= (0..ROUND_READS).any(|_| !self.read(socket, &mut buffer, local));
+            drained &= (0..ROUND_READS).any(|_| !self.read(socket, local));
         }
-        self.read_buffer = buffer;
         self.work_off(local);
         drained && self.backlog.is_empty()
     }
 
     /// Returns whether the socket had a batch.
-    fn read(&mut self, socket: usize, buffer: &mut [u8], local: &mut Worker) -> bool {
+    fn read(&mut self, socket: usize, local: &mut Worker) -> bool {
         let near = self.sockets[socket].address;
-        let batch = self.sockets[socket].receive(buffer).unwrap_or_else(|error| {
+        let batch = self.sockets[socket].receive(&mut self.shelf.buffer).unwrap_or_else(|error| {
             self.shared.events.log("receive_error", format!("cannot receive on {near}: {error}"));
             None
         });
@@ -130,22 +132,30 @@ impl Net {
             links.for_each(|slot| slot.outlet.gate.excuse_loss(clock::now()));
         }
         match self.routes.get(&(near, from)).filter(|_| !bytes.is_empty()) {
-            Some(&link) => self.sort(link, bytes, segment, local),
+            Some(&link) => {
+                let len = bytes.len();
+                let read = self.shelf.take(len);
+                self.sort(link, read, segment, local);
+            }
             None => self.shared.count(Counter::Stray, bytes.len().div_ceil(segment).max(1) as u64),
         }
         true
     }
 
-    fn sort(&mut self, link: LinkId, batch: &[u8], segment: usize, local: &mut Worker) {
-        for (kind, bytes) in runs(batch, segment) {
-            let run = || Run::new(link, kind, bytes, segment);
+    fn sort(&mut self, link: LinkId, read: Read, segment: usize, local: &mut Worker) {
+        for (kind, bytes) in runs(&read.bytes, segment) {
+            // A part would hold on to all of the read.
+            let part = || if bytes.len() == read.bytes.len() { read.clone() } else { Read::copy(bytes) };
+            let run = || Run::new(link, kind, part(), segment);
             let taken = match kind {
                 Kind::Link if self.backlog.is_empty() => {
                     self.hear(link, bytes.chunks(segment), local);
                     true
                 }
                 Kind::Frames(lane) if self.shared.placement.worker(lane) != 0 => {
-                    self.shared.mailbox(lane).offer(Mail::Datagrams(lane, run()), Class::Frames, bytes.len())
+                    let run = run();
+                    let weight = run.weight();
+                    self.shared.mailbox(lane).offer(Mail::Datagrams(lane, run), Class::Frames, weight)
                 }
                 _ => self.backlog.offer(run()),
             };

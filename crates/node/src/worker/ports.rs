@@ -54,10 +54,12 @@ impl Ports {
 
     pub(super) fn open(&mut self, lane: Lane, run: Run) -> Vec<Bytes> {
         let mut frames = Vec::with_capacity(run.datagrams().count());
-        let Run { link, segment, chunks, .. } = run;
+        let Run { link, segment, reads, .. } = run;
         if let Some(port) = self.up.get_mut(&link) {
             let now = clock::now();
-            chunks.into_iter().for_each(|chunk| port.channel.open(now, lane, chunk, segment, &mut frames));
+            reads
+                .into_iter()
+                .for_each(|read| port.channel.open(now, lane, &read.bytes, segment, &mut frames));
         }
         frames
     }
