@@ -1,6 +1,9 @@
 //! The first three promises, for one receiver and one stream: exact, in order, and complete.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::{Judge, Rule, ledger::Ledger};
 use crate::records::{Got, Micros, Received, SECOND, Stamped, micros};
@@ -22,8 +25,8 @@ pub struct Tally {
     pub delivered: u64,
     pub bytes: u64,
     pub expired: u64,
-    /// From when each batch was due to when it came.
-    pub latencies: Vec<Micros>,
+    /// From when each batch was due to when it came, by the second of the run in which it was due.
+    pub latencies: BTreeMap<usize, Vec<Micros>>,
 }
 
 /// What a subscription accounted for.
@@ -53,7 +56,9 @@ impl Subscription<'_> {
                     if self.ledger.matches(request, len, hash)
                         && self.ledger.numbers.get(&seq) == Some(&request)
                     {
-                        tally.latencies.push(line.at - self.ledger.offers[&request].due);
+                        let due = self.ledger.offers[&request].due;
+                        let second = (due - judge.records.manifest.zero).max(0) / SECOND;
+                        tally.latencies.entry(second as usize).or_default().push(line.at - due);
                         accounted.requests.insert(request);
                     } else {
                         judge.fail(Rule::Wrong, || format!("{who}: batch {seq} is not what was sent"));

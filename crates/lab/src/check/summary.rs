@@ -35,6 +35,7 @@ pub struct Summary {
     pub rank_t_share: f64,
     pub latency_ms: Latency,
     pub steady_latency_ms: Latency,
+    pub p99_by_second_ms: BTreeMap<usize, f64>,
     pub acknowledge_ms: Latency,
     pub takeover_s: Option<f64>,
     pub wire_bytes_per_delivered_byte: f64,
@@ -154,10 +155,17 @@ impl Summary {
             self.delivered += tally.delivered;
             self.expired += tally.expired;
             bytes += tally.bytes;
-            self.latency_ms.widen(&mut tally.latencies);
+            for (&second, latencies) in &mut tally.latencies {
+                let (worst, mut latency) =
+                    (self.p99_by_second_ms.entry(second).or_default(), Latency::default());
+                latency.widen(latencies);
+                *worst = worst.max(latency.p99);
+            }
+            let mut latencies: Vec<_> = tally.latencies.into_values().flatten().collect();
+            self.latency_ms.widen(&mut latencies);
             let mut streams = judge.timeline.connected.iter().filter_map(|stream| stream.get(receiver));
             if streams.all(|connected| connected.covers(records.manifest.zero, records.end)) {
-                self.steady_latency_ms.widen(&mut tally.latencies);
+                self.steady_latency_ms.widen(&mut latencies);
             }
             let usage = records.usage.get(receiver).map_or(&[][..], Vec::as_slice);
             self.corrected += count(usage, Counter::Corrected);
@@ -250,7 +258,11 @@ impl Summary {
     /// Whether [`Self::figure`] knows this path.
     pub fn has_figure(path: &str) -> bool {
         let zeros = || ROLES.into_iter().map(|role| (role, 0.0)).collect();
-        Self { cpu_us_per_batch: zeros(), max_rss_mb: zeros(), ..Self::default() }.figure(path).is_some()
+        let second = path.strip_prefix("p99_by_second_ms.").and_then(|second| second.parse().ok());
+        let p99_by_second_ms = second.map(|second| (second, 0.0)).into_iter().collect();
+        Self { cpu_us_per_batch: zeros(), max_rss_mb: zeros(), p99_by_second_ms, ..Self::default() }
+            .figure(path)
+            .is_some()
     }
 
     fn judge_expectations(&self, judge: &mut Judge) {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{child::Word, clients::Clock};
 use crate::{
     records::{Received, Stamped},
-    scenario::Scenario,
+    scenario::{Action, Scenario},
     sim::got,
 };
 
@@ -38,7 +38,11 @@ pub struct Embedding {
 impl Embedding {
     /// For the node of this name, if it is a receiver.
     pub fn new(scenario: &Scenario, name: &str, cores: NonZeroUsize) -> Result<Option<Self>> {
-        ensure!(scenario.faults.is_empty(), "--embed is for measuring, and takes no scenario with faults");
+        let pauses = scenario
+            .faults
+            .iter()
+            .all(|fault| matches!(fault.action, Action::Pause { .. } | Action::Resume { .. }));
+        ensure!(pauses, "--embed is for measuring, and takes no faults but pauses");
         let receivers = scenario.nodes.iter().enumerate().filter(|(_, node)| node.role == Role::Receiver);
         let Some((turn, (receiver, node))) = receivers.enumerate().find(|(_, (_, node))| node.name == name)
         else {
