@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, NodeId, Stream, StreamId};
 use rankcast_wire::{Counter, Event, Identity, Outbox, Time, Topic};
+use serde::Serialize;
 
 use crate::message::{Message, State};
 
@@ -96,7 +97,7 @@ impl Group {
     }
 
     /// Sends a message, if a link works.
-    pub fn send(&self, to: NodeId, message: &Message, out: &mut Outbox) {
+    pub fn send(&self, to: NodeId, message: &impl Serialize, out: &mut Outbox) {
         if let Some(link) = self.link_to(to) {
             out.send(link, Topic::Log, message);
         }

@@ -40,6 +40,8 @@ pub struct State {
 
 /// After a report, says that the keeper takes entries as frames. Builds that do not know it read past it.
 pub const TAKES_PIECES: u8 = 1;
+/// After a fetch, says likewise that the keeper takes an answer in parts.
+pub const TAKES_PARTS: u8 = 1;
 
 /// A message. Some are followed by framed entries.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,11 +59,14 @@ pub enum Message {
     /// Keeper to keeper, at each beat.
     Gossip(State),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
+    /// [`TAKES_PARTS`] may follow.
     Fetch { shape: Shape, bytes: u64 },
     /// Answers a fetch: entries follow, maybe none, from a log with this tip.
     Entries { tip: Position, fence: Fence, commit: Position },
     /// Answers a fetch from `asked` when they share nothing that is still held.
     Base { asked: Position, tip: Position, fence: Fence, oldest: Seq, base: Ledger },
+    /// Like [`Message::Entries`], but more of the answer follows.
+    Part { tip: Position, fence: Fence, commit: Position },
 }
 
 /// A keeper's promise to refuse lower epochs, with the log that the claimant may continue.

@@ -23,7 +23,16 @@ pub struct Hooks {
 pub trait Disk: Send {
     /// Carries out one operation.
     fn apply(&mut self, op: disk::Op) -> Result<disk::Outcome, String>;
+
+    /// Begins a read of a file as it is now, which another thread finishes.
+    fn begin_read(&mut self, file: String, offset: u64, len: usize) -> Reading {
+        let result = self.apply(disk::Op::Read { file, offset, len });
+        Box::new(|| result)
+    }
 }
+
+/// The slow part of a read.
+pub type Reading = Box<dyn FnOnce() -> Result<disk::Outcome, String> + Send>;
 
 /// Puts a batch on the wire with one system call: `wire(batch, segment)`. The batch holds
 /// datagrams of `segment` bytes end to end, of which the last may be shorter. It must be no

@@ -36,6 +36,6 @@ pub use console_config::{ConsoleConfig, RemoteConsole};
 pub use error::Error;
 pub use folder::Folder;
 pub use handle::{Handle, Subscription, Unavailable};
-pub use hooks::{Disk, Hooks, Shaper, Wire};
+pub use hooks::{Disk, Hooks, Reading, Shaper, Wire};
 pub use node::{Node, start};
 pub use porch::Porch;

@@ -1,7 +1,8 @@
 //! Operations on the files of a node's folder.
 //!
-//! One lane's operations take effect, and are answered, in the order that it asked. Whatever was
-//! written since the last answered [`Op::Sync`] may be lost or torn in a crash.
+//! One lane's operations take effect in the order that it asked. They are answered in that order too,
+//! except that others may overtake a read. Whatever was written since the last answered [`Op::Sync`] may
+//! be lost or torn in a crash.
 
 #[cfg(feature = "sim")]
 mod memory;
@@ -9,6 +10,9 @@ mod memory;
 use bytes::Bytes;
 #[cfg(feature = "sim")]
 pub use memory::MemoryDisk;
+
+/// An append that starts and ends at a multiple of this goes straight to the disk, past the system's cache.
+pub const BLOCK_BYTES: usize = 4096;
 
 /// An operation, and a token of the lane's choosing that comes back with its result.
 #[derive(Debug)]

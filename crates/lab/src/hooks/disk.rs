@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rankcast_node::Disk;
+use rankcast_node::{Disk, Reading};
 use rankcast_wire::disk::{Op, Outcome};
 
 /// Past this, a file's cache is written back unasked, as a kernel's would be.
@@ -54,6 +54,14 @@ impl Disk for VolatileDisk {
             }
         }
         self.disk.apply(op)
+    }
+
+    fn begin_read(&mut self, file: String, offset: u64, len: usize) -> Reading {
+        if !self.cached.contains_key(&file) {
+            return self.disk.begin_read(file, offset, len);
+        }
+        let result = self.apply(Op::Read { file, offset, len });
+        Box::new(|| result)
     }
 }
 

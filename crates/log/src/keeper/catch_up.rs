@@ -13,15 +13,22 @@ use crate::{
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
     ledger::Ledger,
-    message::{Message, Shape},
+    message::{Message, Shape, TAKES_PARTS},
 };
 
 /// How long damage may go unmended once operators have ordered the log restarted.
 const MENDING_TIME: Duration = Duration::from_secs(3);
 
-/// The sizes of an answer.
+/// The sizes of an answer. The largest fits in a link's queue.
 const MIN_CHUNK: u64 = 256 << 10;
-const MAX_CHUNK: u64 = 6 << 20;
+const MAX_CHUNK: u64 = 12 << 20;
+/// An answer comes in parts of this size, so that reading, sending and writing overlap, and none takes long.
+const PART_BYTES: u64 = 1 << 20;
+/// The largest answer to a keeper that takes no parts.
+const MAX_WHOLE: u64 = 6 << 20;
+/// How long an answer should take: many round trips, and well short of the silence after which its
+/// sender, whose gossip waits behind it, would be taken to be away.
+const ANSWER_TIME: Duration = Duration::from_millis(250);
 
 /// Where copying stands.
 #[derive(Default)]
@@ -32,9 +39,11 @@ pub struct CatchUp {
     peer: Option<NodeId>,
     /// Whether its answer helped.
     fruitful: bool,
-    /// When it was asked, and how long the last answer took.
+    /// When it was asked, and the bytes that it has sent since.
     asked: Time,
-    round_trip: Duration,
+    answered: u64,
+    /// How much to ask for next.
+    chunk: u64,
     /// When the next fetch may go.
     due: Time,
     /// Entries whose stored bytes are bad.
@@ -50,11 +59,10 @@ impl CatchUp {
         self.damaged.insert(at);
     }
 
-    /// How much to ask for: enough to outrun the stream, and no more, since the peer's own syncs wait
-    /// while it answers.
-    fn chunk_bytes(&self, group: &Group) -> u64 {
-        let span = (3 * self.round_trip).min(Duration::from_millis(200));
-        group.declared_bytes(span).clamp(MIN_CHUNK, MAX_CHUNK)
+    /// Sizes the next fetch by how fast the last was answered.
+    fn resize(&mut self, took: Duration) {
+        let fitting = self.answered as f64 * ANSWER_TIME.div_duration_f64(took).min(4.0);
+        self.chunk = fitting as u64;
     }
 }
 
@@ -77,10 +85,10 @@ impl Replica {
         else {
             return;
         };
-        let fetch =
-            Message::Fetch { shape: index.shape(from.index), bytes: self.catch_up.chunk_bytes(group) };
-        group.send(peer, &fetch, out);
-        self.catch_up.asked = out.now;
+        // If no answer comes, the next fetch is a small one.
+        let bytes = std::mem::take(&mut self.catch_up.chunk).clamp(MIN_CHUNK, MAX_CHUNK);
+        group.send(peer, &(Message::Fetch { shape: index.shape(from.index), bytes }, TAKES_PARTS), out);
+        (self.catch_up.asked, self.catch_up.answered) = (out.now, 0);
         (self.catch_up.peer, self.catch_up.fruitful, self.catch_up.due) =
             (Some(peer), false, out.now + SILENCE);
     }
@@ -96,19 +104,35 @@ impl Replica {
             .min_by_key(|&node| Some(node) < last || (Some(node) == last && !fruitful))
     }
 
-    /// Notes how a fetch ended.
-    pub fn fetched(&mut self, from: NodeId, tip: Position, fruitful: bool, now: Time) {
+    /// Notes how a part of an answer went.
+    pub fn fetching(&mut self, from: NodeId, tip: Position, fruitful: bool, now: Time) {
         if self.catch_up.peer == Some(from) {
-            self.catch_up.fruitful = fruitful;
-            self.catch_up.round_trip = now.since(self.catch_up.asked);
-            self.catch_up.due = if fruitful { now } else { now + BEAT };
+            self.catch_up.fruitful |= fruitful;
+            self.catch_up.due = now + SILENCE;
         }
         if fruitful && tip > self.store.index().tip() {
             self.catch_up.fed = None;
         }
     }
 
-    pub fn answer_fetch(&mut self, peer: NodeId, shape: &Shape, bytes: u64, group: &Group, out: &mut Outbox) {
+    /// Notes how a fetch ended.
+    pub fn fetched(&mut self, from: NodeId, tip: Position, fruitful: bool, now: Time) {
+        self.fetching(from, tip, fruitful, now);
+        if self.catch_up.peer == Some(from) {
+            self.catch_up.resize(now.since(self.catch_up.asked));
+            self.catch_up.due = if self.catch_up.fruitful { now } else { now + BEAT };
+        }
+    }
+
+    pub fn answer_fetch(
+        &mut self,
+        peer: NodeId,
+        shape: &Shape,
+        bytes: u64,
+        in_parts: bool,
+        group: &Group,
+        out: &mut Outbox,
+    ) {
         let (index, fence) = (self.store.index(), self.fence);
         let tip = index.tip();
         let Some(shared) = index.shared(shape) else {
@@ -116,13 +140,28 @@ impl Replica {
             let base = Message::Base { asked, tip, fence, oldest: self.oldest, base: index.base().clone() };
             return group.send(peer, &base, out);
         };
-        let span = self.store.span(shared, tip.index, bytes.min(MAX_CHUNK));
-        let last =
-            span.iter().flat_map(|(_, places)| places.last()).next().map_or(shared, |(at, _)| at.index);
-        let entries = || Message::Entries { tip, fence, commit: index.at(last.min(self.commit)).0 };
-        if !span.is_some_and(|span| self.reads.start(Reader::Peer(peer, entries().to_vec()), span, out)) {
-            group.send(peer, &entries(), out);
+        let (part, most) = if in_parts { (PART_BYTES, MAX_CHUNK) } else { (MAX_WHOLE, 1) };
+        let (mut spans, mut last, mut left) = (Vec::new(), shared, bytes.min(most));
+        while left > 0
+            && spans.len() < self.reads.room() / 2
+            && let Some((op, places)) = self.store.span(last, tip.index, bytes.min(part))
+        {
+            last += places.len() as u64;
+            left = left.saturating_sub(places.iter().map(|(_, place)| u64::from(place.len)).sum());
+            spans.push(((op, places), index.at(last.min(self.commit)).0));
         }
+        let Some((final_span, commit)) = spans.pop() else {
+            let commit = index.at(shared.min(self.commit)).0;
+            return group.send(peer, &Message::Entries { tip, fence, commit }, out);
+        };
+        for (span, commit) in spans {
+            self.reads.start(Reader::Peer(peer, Message::Part { tip, fence, commit }.to_vec()), span, out);
+        }
+        self.reads.start(
+            Reader::Peer(peer, Message::Entries { tip, fence, commit }.to_vec()),
+            final_span,
+            out,
+        );
     }
 
     /// Whether a peer's log is better. If so, this keeper now refuses what that log has overruled.
@@ -142,6 +181,7 @@ impl Replica {
         group: &mut Group,
         out: &mut Outbox,
     ) -> bool {
+        self.catch_up.answered += bytes.len() as u64;
         let better = self.defer_to(tip, fence);
         let mut fruitful = false;
         for frame in frames(bytes) {

@@ -17,7 +17,7 @@ use crate::{
     store::{Place, token},
 };
 
-/// Reads share the disk's queue with syncs, so they are kept few and small.
+/// Reads are kept few and small, since each holds its bytes in memory.
 const MAX_READS: usize = 64;
 const REPAIR_BYTES: u64 = 1 << 20;
 
@@ -37,6 +37,11 @@ pub struct Reads {
 }
 
 impl Reads {
+    /// How many more may start.
+    pub fn room(&self) -> usize {
+        MAX_READS - self.pending.len()
+    }
+
     /// Starts reading a span. Returns whether there was room.
     pub fn start(
         &mut self,
@@ -44,7 +49,7 @@ impl Reads {
         (op, places): (Op, Vec<(Position, Place)>),
         out: &mut Outbox,
     ) -> bool {
-        let room = self.pending.len() < MAX_READS;
+        let room = self.room() > 0;
         if room {
             let token = token::FIRST_READ + self.started;
             self.started += 1;

@@ -9,16 +9,16 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, Topic, disk};
+use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, disk};
 
 use super::{Served, catch_up::CatchUp, merge::Merge, reads::Reads};
 use crate::{
     entry::Entry,
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
-    message::{Echo, Incarnation, Mark, Message, Promise, Report, State, TAKES_PIECES},
+    message::{Echo, Incarnation, Mark, Message, Promise, Report, State, TAKES_PARTS, TAKES_PIECES},
     pieces::Arrivals,
-    store::{Label, Loaded, Store, token},
+    store::{Label, Loaded, Sizing, Store, token},
 };
 
 /// Expired batches are served for this much longer, so that a receiver that is fetching the oldest
@@ -26,6 +26,8 @@ use crate::{
 const LINGER: Duration = Duration::from_secs(3);
 /// How many of the latest batches a new writer is told the numbers of.
 const PROMISED_RECEIPTS: usize = 4096;
+/// The largest segment. Beside this many bytes a second, padding takes little room.
+const HEAVY_BYTES: u64 = 32 << 20;
 
 /// A claim that this run has granted.
 #[derive(Clone, Copy, PartialEq)]
@@ -131,7 +133,14 @@ impl Replica {
             Message::Mark(mark) if self.obey(from, mark.epoch, group, out.now) => self.mark(mark),
             Message::Mark(_) => self.report(from, group, out),
             Message::Gossip(state) => self.gossip(from, state, group, out.now),
-            Message::Fetch { shape, bytes } => self.answer_fetch(from, &shape, bytes, group, out),
+            Message::Fetch { shape, bytes } => {
+                self.answer_fetch(from, &shape, bytes, rest.first() == Some(&TAKES_PARTS), group, out)
+            }
+            Message::Part { tip, fence, commit } => {
+                let fruitful = self.take_entries(tip, fence, rest, group, out);
+                self.learn_commit(commit);
+                self.fetching(from, tip, fruitful, out.now);
+            }
             Message::Entries { tip, fence, commit } => {
                 let fruitful = self.take_entries(tip, fence, rest, group, out);
                 self.learn_commit(commit);
@@ -277,9 +286,12 @@ impl Replica {
             commit: self.committed(),
             oldest: self.oldest,
         };
-        // Sizes vary, so that no two keepers pause to start a segment at the same entry.
-        let usual = || group.declared_bytes(Duration::from_secs(1)).clamp(64 << 10, 32 << 20);
-        self.store.flush(state, || self.rng.random_range(usual() / 2..usual()), out);
+        let sizing = || {
+            let usual = group.declared_bytes(Duration::from_secs(1)).clamp(64 << 10, HEAVY_BYTES);
+            // Sizes vary, so that no two keepers pause to start a segment at the same entry.
+            Sizing { bytes: self.rng.random_range(usual / 2..usual), whole_blocks: usual == HEAVY_BYTES }
+        };
+        self.store.flush(state, sizing, out);
         self.fetch(group, out);
         if self.promise_due {
             self.promise(group, out);
@@ -309,13 +321,9 @@ impl Replica {
     }
 
     fn report(&self, to: NodeId, group: &Group, out: &mut Outbox) {
-        if let (Some(state), Some(link)) = (self.told(), group.link_to(to)) {
+        if let Some(state) = self.told() {
             let quiet = out.now.since(self.holder_heard) >= SILENCE;
-            out.send(
-                link,
-                Topic::Log,
-                &(Message::Report(Report { state, echo: self.echo, quiet }), TAKES_PIECES),
-            );
+            group.send(to, &(Message::Report(Report { state, echo: self.echo, quiet }), TAKES_PIECES), out);
         }
     }
 

@@ -10,12 +10,15 @@ use bytes::Bytes;
 use index::Slot;
 pub use index::{Index, Place};
 pub use load::{Harm, Loaded, Loader, Progress};
-use rankcast_wire::{Outbox, Time, disk::Op};
+use rankcast_wire::{
+    Outbox, Time,
+    disk::{BLOCK_BYTES, Op},
+};
 use segment::Checkpoint;
 pub use segment::Label;
 
 use crate::{
-    entry::{Record, frame},
+    entry::{Record, frame, frame_start},
     epoch::Position,
     ledger::{Ledger, Step},
     message::State,
@@ -37,12 +40,22 @@ const TIDY_GAP: Duration = Duration::from_secs(5);
 /// How long to wait after a failed write.
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
+static PADDING: [u8; BLOCK_BYTES] = [0; _];
+
+/// What suits a segment that begins now.
+pub struct Sizing {
+    pub bytes: u64,
+    /// Whether each group's last frame is padded to the end of a block, so that it can pass the cache by.
+    pub whole_blocks: bool,
+}
+
 /// The segment that records are added to.
 struct Active {
     number: u64,
     len: u64,
     /// The length at which the next one starts.
     limit: u64,
+    whole_blocks: bool,
     began: Time,
     /// Once its checkpoint is synced, segments below this one are not needed.
     needs: u64,
@@ -190,9 +203,8 @@ impl Store {
         Some((Op::Read { file: self.label.file(first.segment), offset: first.offset, len }, span))
     }
 
-    /// Starts writing the next group, if the disk is free and anything is new. `segment_bytes` gives
-    /// the size of a segment that begins now.
-    pub fn flush(&mut self, state: State, segment_bytes: impl FnOnce() -> u64, out: &mut Outbox) {
+    /// Starts writing the next group, if the disk is free and anything is new.
+    pub fn flush(&mut self, state: State, sizing: impl FnOnce() -> Sizing, out: &mut Outbox) {
         if self.is_writing() || self.retry.is_some_and(|retry| out.now < retry) {
             return;
         }
@@ -200,10 +212,10 @@ impl Store {
         if !self.waiting.is_empty() || (!begin && self.synced.as_ref() != Some(&state)) {
             self.write(state, out);
             if begin {
-                self.begin_segment(segment_bytes(), out);
+                self.begin_segment(sizing(), out);
             }
         } else if begin {
-            self.begin_segment(segment_bytes(), out);
+            self.begin_segment(sizing(), out);
             self.write(state, out);
         }
     }
@@ -214,7 +226,7 @@ impl Store {
         active.len >= active.limit || (untidy && now.since(active.began) >= TIDY_GAP)
     }
 
-    fn begin_segment(&mut self, bytes: u64, out: &mut Outbox) {
+    fn begin_segment(&mut self, Sizing { bytes, whole_blocks }: Sizing, out: &mut Outbox) {
         let number = self.segments.last().map_or(1, |last| last + 1);
         let needs = self.index.after(0).map(|(_, slot)| slot.place.segment).min().unwrap_or(number);
         if self.is_failing() {
@@ -231,12 +243,22 @@ impl Store {
         (self.listed, self.synced_listed) = (self.index.tip().index, self.synced_listed.min(self.listed));
         self.segments.insert(number);
         let limit = bytes + 4 * frame.len() as u64;
-        self.active = Some(Active { number, len: 0, limit, began: out.now, needs });
+        self.active = Some(Active { number, len: 0, limit, whole_blocks, began: out.now, needs });
         self.push(frame);
     }
 
     fn write(&mut self, state: State, out: &mut Outbox) {
-        self.push(frame(&Record::State(state.clone())));
+        let record = Record::State(state.clone());
+        let bare = frame(&record);
+        match self.active.as_ref().filter(|active| active.whole_blocks) {
+            Some(active) => {
+                let end = active.len as usize + bare.len();
+                let padding = Bytes::from_static(&PADDING[..end.next_multiple_of(BLOCK_BYTES) - end]);
+                self.push(frame_start(&record, std::slice::from_ref(&padding)));
+                self.push(padding)
+            }
+            None => self.push(bare),
+        };
         let Some(&Active { number, len, needs, .. }) = self.active.as_ref() else { return };
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });

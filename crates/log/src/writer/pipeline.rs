@@ -193,8 +193,8 @@ impl Pipeline {
             flights.extend(held.commit(out.now));
             self.committed += 1;
         }
-        let everywhere =
-            group.stream.keepers.iter().map(|&keeper| self.synced(keeper, roll)).min().unwrap_or(0);
+        let linked = group.stream.keepers.iter().filter(|&&keeper| group.link_to(keeper).is_some());
+        let everywhere = linked.map(|&keeper| self.synced(keeper, roll)).min().unwrap_or(0);
         let spent = |held: &Held, index| {
             held.committed.is_some_and(|at| index < everywhere || out.now.since(at) > HOLD)
         };

@@ -57,6 +57,8 @@ enum Input {
     LinkUp(LinkId),
     /// A disk operation of one run.
     Disk(u64, disk::Request),
+    /// The answer to a read of one run.
+    ReadDone(u64, disk::Done),
     Request(Request),
     Mesh(Mesh),
     Witness(u64),
@@ -307,7 +309,16 @@ impl World {
             (Process::Keeper(keeper), Input::LinkUp(link)) => keeper.link(link, true, out),
             (Process::Keeper(keeper), Input::Read(seqs)) => served = keeper.read(0, seqs, out),
             (Process::Keeper(keeper), Input::Disk(of, request)) if of == *run => {
-                served = keeper.disk(disk.apply(request), out);
+                let is_read = matches!(request.op, disk::Op::Read { .. });
+                let done = disk.apply(request);
+                if is_read {
+                    // Other operations overtake it.
+                    return self.schedule(self.now + ms(1), host, Input::ReadDone(of, done));
+                }
+                served = keeper.disk(done, out);
+            }
+            (Process::Keeper(keeper), Input::ReadDone(of, done)) if of == *run => {
+                served = keeper.disk(done, out)
             }
             (process, Input::Mesh(newer)) => {
                 *mesh = newer.clone();

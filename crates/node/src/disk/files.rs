@@ -3,28 +3,36 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     fs::{self, File, OpenOptions},
-    io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write},
+    io::{self, ErrorKind, IoSlice, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::mpsc::{self, SyncSender},
+    sync::{
+        Arc,
+        mpsc::{self, SyncSender},
+    },
     thread,
 };
 
 use bytes::Bytes;
-use rankcast_wire::disk::{Op, Outcome};
+use rankcast_wire::disk::{BLOCK_BYTES, Op, Outcome};
 use rustix::fs::{Advice, fadvise};
 
-use crate::{Disk, Error, folder};
+use super::direct::{self, Stage};
+use crate::{Disk, Error, Reading, folder};
 
 const MAX_OPEN_FILES: usize = 32;
 
 pub(crate) struct Files {
     folder: PathBuf,
     open: BTreeMap<String, Open>,
+    stage: Stage,
     removed: SyncSender<io::Result<File>>,
 }
 
 struct Open {
-    file: File,
+    file: Arc<File>,
+    /// The same file for direct writes, once they have been tried.
+    direct: Option<Option<Arc<File>>>,
     /// Whether this process has seen to it that the file's name is durable.
     named: bool,
 }
@@ -39,14 +47,16 @@ impl Files {
         }
         let (removed, to_close) = mpsc::sync_channel(MAX_OPEN_FILES);
         thread::Builder::new().name("remover".into()).spawn(move || to_close.into_iter().for_each(drop))?;
-        Ok(Self { folder, open: BTreeMap::new(), removed })
+        Ok(Self { folder, open: BTreeMap::new(), stage: Stage::default(), removed })
     }
 
     fn run(&mut self, op: Op) -> io::Result<Outcome> {
         match op {
             Op::List { prefix } => return self.list(&prefix).map(Outcome::Listed),
-            Op::Read { file, offset, len } => return self.read(file, offset, len).map(Outcome::Read),
-            Op::Append { file, parts } => append(&mut self.open(file, true)?.file, &parts)?,
+            Op::Read { file, offset, len } => {
+                return self.prepare_read(file, offset, len).and_then(|(file, len)| read(&file, offset, len));
+            }
+            Op::Append { file, parts } => self.append(file, &parts)?,
             Op::Sync { file } => {
                 let path = self.path(&file)?;
                 let open = self.open(file, false)?;
@@ -91,13 +101,22 @@ impl Files {
         Ok(files)
     }
 
-    fn read(&mut self, name: String, offset: u64, len: usize) -> io::Result<Bytes> {
-        let file = &mut self.open(name, false)?.file;
+    fn prepare_read(&mut self, name: String, offset: u64, len: usize) -> io::Result<(Arc<File>, usize)> {
+        let file = self.open(name, false)?.file.clone();
         let len = file.metadata()?.len().saturating_sub(offset).min(len as u64);
-        let mut bytes = Vec::with_capacity(len as usize);
-        file.seek(SeekFrom::Start(offset))?;
-        file.take(len).read_to_end(&mut bytes)?;
-        Ok(bytes.into())
+        Ok((file, len as usize))
+    }
+
+    fn append(&mut self, name: String, parts: &[Bytes]) -> io::Result<()> {
+        let path = self.path(&name)?;
+        let Open { file, direct, .. } = self.open(name, true)?;
+        let len = parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        if (len | file.metadata()?.len()).is_multiple_of(BLOCK_BYTES as u64)
+            && let Some(direct) = direct.get_or_insert_with(|| direct::open(&path).map(Arc::new)).clone()
+        {
+            return self.stage.write(&direct, parts);
+        }
+        append(file, parts)
     }
 
     fn open(&mut self, name: String, create: bool) -> io::Result<&mut Open> {
@@ -109,7 +128,7 @@ impl Files {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let file = OpenOptions::new().read(true).append(true).create(create).open(path)?;
-                entry.insert(Open { file, named: false })
+                entry.insert(Open { file: file.into(), direct: None, named: false })
             }
         })
     }
@@ -123,6 +142,19 @@ impl Disk for Files {
     fn apply(&mut self, op: Op) -> Result<Outcome, String> {
         self.run(op).map_err(|error| error.to_string())
     }
+
+    fn begin_read(&mut self, file: String, offset: u64, len: usize) -> Reading {
+        let prepared = self.prepare_read(file, offset, len);
+        Box::new(move || {
+            prepared.and_then(|(file, len)| read(&file, offset, len)).map_err(|error| error.to_string())
+        })
+    }
+}
+
+fn read(file: &File, offset: u64, len: usize) -> io::Result<Outcome> {
+    let mut bytes = vec![0; len];
+    file.read_exact_at(&mut bytes, offset)?;
+    Ok(Outcome::Read(bytes.into()))
 }
 
 /// Whether a name stays in the folder, and is not a draft of [`folder::replace`].
@@ -136,7 +168,7 @@ fn sync(file: &File) -> io::Result<()> {
     file.sync_data().inspect_err(|_| _ = fadvise(file, 0, None, Advice::DontNeed))
 }
 
-fn append(file: &mut File, parts: &[Bytes]) -> io::Result<()> {
+fn append(mut file: &File, parts: &[Bytes]) -> io::Result<()> {
     let mut slices: Vec<_> =
         parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
     let mut rest = &mut slices[..];

@@ -1,10 +1,16 @@
-//! The disk thread: lanes' operations in order, and the saving of topologies.
+//! The disk thread: lanes' operations in order, and the saving of topologies. Another thread finishes
+//! reads, so that no sync waits for one.
 
+mod direct;
 mod files;
 
-use std::sync::{
-    atomic::{AtomicUsize, Ordering::Relaxed},
-    mpsc::{self, Receiver, Sender},
+use std::{
+    cell::LazyCell,
+    sync::{
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc::{self, Receiver, Sender},
+    },
+    thread,
 };
 
 pub(crate) use files::Files;
@@ -15,7 +21,7 @@ use rankcast_wire::{
 };
 
 use crate::{
-    Disk, Error, folder,
+    Disk, Error, Reading, folder,
     mailbox::{Mail, NetMail},
     shared::Shared,
 };
@@ -72,29 +78,46 @@ fn weight(requests: &[Request]) -> usize {
 }
 
 pub(crate) fn run(shared: &Shared, jobs: Receiver<Job>, mut disk: Box<dyn Disk>) {
-    for job in jobs {
-        match job {
-            Job::Ops { lane, start, requests } => {
-                let done = match requests {
-                    Ok(requests) => {
-                        shared.disk.bytes.fetch_sub(weight(&requests), Relaxed);
-                        requests
-                            .into_iter()
-                            .map(|Request { token, op }| Done { token, result: disk.apply(op) })
-                            .collect()
-                    }
-                    Err(tokens) => {
-                        tokens.into_iter().map(|token| Done { token, result: Err(FULL.into()) }).collect()
-                    }
-                };
-                shared.mailbox(lane).post(Mail::Disk(lane, start, done));
+    thread::scope(|scope| {
+        // Only keepers read, so the thread starts with the first read.
+        let reader = LazyCell::new(|| {
+            let (reader, reads) = mpsc::channel();
+            let finish = |(lane, start, token, read): (_, _, _, Reading)| {
+                answer(shared, lane, start, vec![Done { token, result: read() }]);
+            };
+            let thread = thread::Builder::new().name("reader".into());
+            thread.spawn_scoped(scope, move || reads.into_iter().for_each(finish)).map(|_| reader)
+        });
+        for job in jobs {
+            match job {
+                Job::Ops { lane, start, requests: Ok(requests) } => {
+                    shared.disk.bytes.fetch_sub(weight(&requests), Relaxed);
+                    let apply = |Request { token, op }| match op {
+                        Op::Read { file, offset, len } if let Ok(reader) = &*reader => {
+                            drop(reader.send((lane, start, token, disk.begin_read(file, offset, len))));
+                            None
+                        }
+                        op => Some(Done { token, result: disk.apply(op) }),
+                    };
+                    answer(shared, lane, start, requests.into_iter().filter_map(apply).collect());
+                }
+                Job::Ops { lane, start, requests: Err(tokens) } => {
+                    let failed = tokens.into_iter().map(|token| Done { token, result: Err(FULL.into()) });
+                    answer(shared, lane, start, failed.collect());
+                }
+                Job::Save(mesh) => {
+                    let key = save(shared, &mesh).map(Box::new);
+                    shared.mailboxes[0].post(Mail::Net(NetMail::Saved(mesh, key)));
+                }
+                Job::Stop => return,
             }
-            Job::Save(mesh) => {
-                let key = save(shared, &mesh).map(Box::new);
-                shared.mailboxes[0].post(Mail::Net(NetMail::Saved(mesh, key)));
-            }
-            Job::Stop => return,
         }
+    });
+}
+
+fn answer(shared: &Shared, lane: Lane, start: u64, done: Vec<Done>) {
+    if !done.is_empty() {
+        shared.mailbox(lane).post(Mail::Disk(lane, start, done));
     }
 }
 

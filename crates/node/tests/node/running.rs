@@ -132,11 +132,34 @@ fn disk_operations_are_answered_in_order_and_stay_in_the_folder() {
         Op::Read { file: "../node.key".into(), offset: 0, len: 1 },
     ];
     r.act(STREAM, ops.into_iter().zip(0..).map(|(op, token)| Action::Disk(disk::Request { token, op })));
-    r.wait(STREAM, "every answer", |seen| seen.disk.iter().map(|done| done.token).eq(0..9));
-    let done = r.seen(STREAM, |seen| std::mem::take(&mut seen.disk));
+    r.wait(STREAM, "every answer", |seen| seen.disk.len() == 9);
+    let mut done = r.seen(STREAM, |seen| std::mem::take(&mut seen.disk));
+    let (reads, others): (Vec<_>, Vec<_>) =
+        done.iter().map(|done| done.token).partition(|token| [2, 7, 8].contains(token));
+    assert_eq!((reads, others), (vec![2, 7, 8], vec![0, 1, 3, 4, 5, 6]));
+    done.sort_by_key(|done| done.token);
     assert!(matches!(&done[2].result, Ok(Outcome::Read(bytes)) if bytes == "bab"));
     assert!(matches!(&done[5].result, Ok(Outcome::Listed(files)) if *files == [(file(), 5)]));
     assert!(done.iter().all(|done| done.result.is_ok() == (done.token < 7)), "{done:?}");
+}
+
+#[test]
+fn appends_of_whole_blocks_and_of_odd_bytes_mix_in_one_file() {
+    let site = Site::new();
+    let r = site.start("r", 1);
+    let (file, mut written, mut ops) = (|| "log-1".to_string(), Vec::new(), Vec::new());
+    for lens in [&[1, 4095][..], &[3 << 20, 100, 3996], &[7], &[4096], &[4089], &[8192]] {
+        let part = |&len: &usize| (0..len).map(|at| (at % 251 + len) as u8).collect::<Bytes>();
+        let parts: Vec<_> = lens.iter().map(part).collect();
+        written.extend(parts.concat());
+        ops.extend([Op::Append { file: file(), parts }, Op::Sync { file: file() }]);
+    }
+    ops.push(Op::Read { file: file(), offset: 0, len: usize::MAX });
+    r.act(STREAM, ops.into_iter().zip(0..).map(|(op, token)| Action::Disk(disk::Request { token, op })));
+    r.wait(STREAM, "every answer", |seen| seen.disk.len() == 13);
+    let done = r.seen(STREAM, |seen| std::mem::take(&mut seen.disk));
+    assert!(done.iter().all(|done| done.result.is_ok()));
+    assert!(done.iter().any(|done| matches!(&done.result, Ok(Outcome::Read(bytes)) if *bytes == written)));
 }
 
 #[test]

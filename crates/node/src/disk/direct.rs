@@ -1,0 +1,47 @@
+//! Writes that pass the system's cache by. A heavy stream's log is gigabytes that are rarely read, and
+//! finding fresh pages for them costs more than all else that a keeper does.
+
+use std::{
+    fs::{File, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use bytes::Bytes;
+use rankcast_wire::disk::BLOCK_BYTES;
+use rustix::fs::OFlags;
+
+/// The most in one system call.
+const STAGE_BYTES: usize = 1 << 20;
+
+/// Opens a file for direct appends, if its file system has them.
+pub(super) fn open(path: &Path) -> Option<File> {
+    OpenOptions::new().append(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok()
+}
+
+/// Memory that is aligned as a disk needs it.
+#[derive(Default)]
+pub(super) struct Stage(Vec<u8>);
+
+impl Stage {
+    /// Appends `parts`, which make whole blocks.
+    pub(super) fn write(&mut self, mut file: &File, parts: &[Bytes]) -> io::Result<()> {
+        self.0.resize(BLOCK_BYTES + STAGE_BYTES, 0);
+        let start = self.0.as_ptr().align_offset(BLOCK_BYTES);
+        let (stage, mut filled) = (&mut self.0[start..][..STAGE_BYTES], 0);
+        for mut part in parts.iter().map(|part| &part[..]) {
+            while !part.is_empty() {
+                let taken;
+                (taken, part) = part.split_at(part.len().min(STAGE_BYTES - filled));
+                stage[filled..][..taken.len()].copy_from_slice(taken);
+                filled += taken.len();
+                if filled == STAGE_BYTES {
+                    file.write_all(stage)?;
+                    filled = 0;
+                }
+            }
+        }
+        file.write_all(&stage[..filled])
+    }
+}
