@@ -1,0 +1,68 @@
+//! Entries that travel as frames, each labelled with its entry's position.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, Bytes};
+use rankcast_pieces::{Partial, Piece};
+use rankcast_plan::Loss;
+use rankcast_topology::NodeId;
+use rankcast_wire::{MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES};
+
+use crate::epoch::Position;
+
+/// A full flight, with ample room for its header.
+const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_BATCHES + 1) * MAX_BATCH_BYTES;
+/// Twice a writer's widest window. Past this all are dropped, and the writer sends them again.
+const MAX_BYTES: usize = 32 << 20;
+
+/// Cuts an entry's frame, which is `parts` end to end, for links that carry `max_frame` bytes and lose `loss`.
+pub fn cut(at: Position, parts: &[Bytes], max_frame: usize, loss: Loss) -> Vec<Bytes> {
+    rankcast_pieces::cut([at.epoch, at.index].map(u64::to_le_bytes).as_flattened(), parts, max_frame, loss)
+}
+
+fn parse(mut frame: Bytes) -> Option<(Position, Piece)> {
+    let at = Position { epoch: frame.try_get_u64_le().ok()?, index: frame.try_get_u64_le().ok()? };
+    Some((at, Piece::parse(frame, MAX_ENTRY_BYTES)?))
+}
+
+/// A keeper's pieces, until they make the entry that its log needs next.
+#[derive(Default)]
+pub struct Arrivals {
+    entries: BTreeMap<Position, (NodeId, Partial)>,
+    bytes: usize,
+}
+
+impl Arrivals {
+    /// Takes a piece, unless the log is at `tip` or past it. Returns whether it was well formed.
+    pub fn add(&mut self, source: NodeId, frame: Bytes, tip: Position) -> bool {
+        let Some((at, piece)) = parse(frame) else { return false };
+        if at <= tip {
+            return true;
+        }
+        if self.bytes > MAX_BYTES {
+            *self = Self::default();
+        }
+        let (sender, partial) = self.entries.entry(at).or_insert((source, Partial::default()));
+        let before = partial.weight();
+        let fits = *sender == source && partial.add(piece);
+        self.bytes += partial.weight() - before;
+        fits
+    }
+
+    /// The frame of the entry that follows `tip` in its epoch, unchecked, and who sent it, once it is whole.
+    pub fn take_after(&mut self, tip: Position) -> Option<(NodeId, Bytes)> {
+        let next = Position { index: tip.index.checked_add(1)?, ..tip };
+        loop {
+            let first = self.entries.first_entry()?;
+            let whole = *first.key() == next && first.get().1.is_whole();
+            if *first.key() > tip && !whole {
+                return None;
+            }
+            let (source, partial) = first.remove();
+            self.bytes -= partial.weight();
+            if whole {
+                return Some((source, partial.join()?));
+            }
+        }
+    }
+}
