@@ -76,12 +76,13 @@ impl Vetting {
 /// Each generation's packets, in the form that an intake takes.
 pub fn by_generation(mut packets: Vec<Packet>) -> Vec<(u8, Vec<(u8, Bytes)>)> {
     packets.sort_by_key(|packet| packet.generation);
-    let mut groups: Vec<(u8, Vec<_>)> = Vec::new();
-    for Packet { generation, index, bytes } in packets {
-        match groups.last_mut() {
-            Some((last, group)) if *last == generation => group.push((index, bytes)),
-            _ => groups.push((generation, vec![(index, bytes)])),
-        }
-    }
-    groups
+    let counts: Vec<_> = packets
+        .chunk_by(|a, b| a.generation == b.generation)
+        .map(|run| (run[0].generation, run.len()))
+        .collect();
+    let mut packets = packets.into_iter().map(|Packet { index, bytes, .. }| (index, bytes));
+    counts
+        .into_iter()
+        .map(|(generation, count)| (generation, packets.by_ref().take(count).collect()))
+        .collect()
 }

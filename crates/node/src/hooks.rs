@@ -1,5 +1,7 @@
 //! Where a caller can wrap a node from outside, as the lab does for liars, disk faults and bad links.
 
+use std::time::Duration;
+
 use rankcast_protocol::Machine;
 use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Identity, Lane, Time, disk};
@@ -42,9 +44,14 @@ pub type Wire<'a> = dyn FnMut(&[u8], usize) + 'a;
 /// Stands between one link and its socket, and sees every datagram that the node sends on it.
 /// Times are those of [`crate::now`]. Lengths leave out the IP and UDP headers.
 pub trait Shaper: Send {
-    /// Takes a batch, laid out as for [`Wire`]. It may change the batch in place, and pass on,
-    /// keep or drop any part of it.
-    fn send(&mut self, now: Time, batch: &mut [u8], segment: usize, wire: &mut Wire<'_>);
+    /// How long frames should wait before they are sealed. A delay that is spent there costs no copy.
+    fn lead(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Takes a batch, laid out as for [`Wire`], that has `waited` out a [`Shaper::lead`]. It may change
+    /// the batch in place, and pass on, keep or drop any part of it.
+    fn send(&mut self, now: Time, waited: Duration, batch: &mut [u8], segment: usize, wire: &mut Wire<'_>);
 
     /// Passes on what it has kept until `now`.
     fn release(&mut self, now: Time, wire: &mut Wire<'_>);

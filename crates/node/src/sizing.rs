@@ -9,7 +9,7 @@ use rankcast_wire::Lane;
 const BATCH_OVERHEAD: u64 = 2_000;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The declared bytes a second that one thread is given to seal and send, summed over links.
-const SENT_BYTES_A_THREAD: u64 = 600_000_000;
+const SENT_BYTES_A_THREAD: u64 = 800_000_000;
 
 fn carried(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = (&StreamId, &Stream)> {
     mesh.streams.iter().filter(move |&(&stream, _)| mesh.carries(node, stream))
@@ -102,7 +102,7 @@ impl Placement {
 fn default_threads(mesh: &Mesh, node: NodeId, role: Role) -> usize {
     let bytes_a_thread = match role {
         Role::Source => 30_000_000,
-        Role::Relay => 400_000_000 / (2 + mesh.neighbours(node).len().min(10) as u64),
+        Role::Relay => 750_000_000 / (3 + outbound(mesh, node).count().min(10) as u64),
         Role::Keeper | Role::Receiver | Role::Monitor => 200_000_000,
     };
     let cores = available_parallelism().map_or(1, usize::from);

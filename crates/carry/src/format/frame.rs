@@ -29,6 +29,18 @@ pub struct Head {
 }
 
 impl Head {
+    /// Reads the head of a frame that has a body.
+    pub fn parse(frame: &[u8]) -> Option<Self> {
+        let [first, index, a, b, c, d, _, ..] = *frame else { return None };
+        let kind = match (first >> 6, first >> 4 & 3) {
+            (VERSION, 0) => Kind::Packets,
+            (VERSION, 1) => Kind::Parity,
+            (VERSION, 2) => Kind::Manifest,
+            _ => return None,
+        };
+        Some(Self { kind, generation: first & 15, index, serial: u32::from_le_bytes([a, b, c, d]) })
+    }
+
     pub fn bytes(self) -> [u8; FRAME_HEAD_BYTES] {
         let [a, b, c, d] = self.serial.to_le_bytes();
         [VERSION << 6 | (self.kind as u8) << 4 | self.generation & 15, self.index, a, b, c, d]
@@ -45,15 +57,8 @@ pub struct Frame {
 
 impl Frame {
     pub fn parse(mut bytes: Bytes) -> Option<Self> {
-        let [first, index, a, b, c, d, _, ..] = *bytes else { return None };
-        let kind = match (first >> 6, first >> 4 & 3) {
-            (VERSION, 0) => Kind::Packets,
-            (VERSION, 1) => Kind::Parity,
-            (VERSION, 2) => Kind::Manifest,
-            _ => return None,
-        };
+        let head = Head::parse(&bytes)?;
         bytes.advance(FRAME_HEAD_BYTES);
-        let serial = u32::from_le_bytes([a, b, c, d]);
-        Some(Self { head: Head { kind, generation: first & 15, index, serial }, body: bytes })
+        Some(Self { head, body: bytes })
     }
 }

@@ -98,7 +98,13 @@ impl Sheet {
         usize::from(index) * stride..(usize::from(index) + 1) * stride
     }
 
-    fn push_frames(&self, serial: u32, slice: Range<u8>, framing: Framing, frames: &mut Vec<Bytes>) {
+    pub(super) fn push_frames(
+        &self,
+        serial: u32,
+        slice: Range<u8>,
+        framing: Framing,
+        frames: &mut Vec<Bytes>,
+    ) {
         match packets_per_frame(slice.len(), self.packet_len, framing.max_frame) {
             1 => frames.extend(slice.map(|index| self.bytes.slice(self.span(index)))),
             each => frames.extend(self.bundle(serial, slice, each, framing)),
@@ -143,7 +149,17 @@ pub struct Packed {
 pub fn pack(serial: u32, label: &Label, voucher: &[u8], sheets: &[Sheet], framing: Framing) -> Packed {
     let mut packets = Vec::with_capacity(sheets.len() * label.packets.len());
     sheets.iter().for_each(|sheet| sheet.push_frames(serial, label.packets.clone(), framing, &mut packets));
+    with_manifest(serial, label, voucher, packets, framing)
+}
 
+/// Puts the manifest's frames among those of the packets.
+pub(super) fn with_manifest(
+    serial: u32,
+    label: &Label,
+    voucher: &[u8],
+    packets: Vec<Bytes>,
+    framing: Framing,
+) -> Packed {
     // Shards as long as the packets' frames can go among them without breaking the run.
     let run_len = packets.first().map(Bytes::len).filter(|len| SHARD_FRAMES.contains(len));
     let run = packets.iter().take_while(|frame| Some(frame.len()) == run_len).count();

@@ -8,7 +8,11 @@ use rankcast_topology::Signed;
 use rankcast_wire::FlightHeader;
 use serde::{Deserialize, Serialize};
 
-use super::{Frame, Framing, Sheet, Unpacker, pack};
+use super::{
+    Frame, Framing, Sheet, Unpacker,
+    frame::{Head, Kind},
+    pack::with_manifest,
+};
 
 /// What a parcel holds. A receiver can decode with this and the packets alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +71,7 @@ impl Parcel {
 
     /// Whether a frame is a shard of a parcel's manifest.
     pub fn is_manifest(frame: &Bytes) -> bool {
-        Frame::parse(frame.clone()).is_some_and(|frame| frame.head.kind == super::frame::Kind::Manifest)
+        Head::parse(frame).is_some_and(|head| head.kind == Kind::Manifest)
     }
 
     /// The frames that carry it. A packet that is missing from a generation is sent as zeros.
@@ -75,15 +79,36 @@ impl Parcel {
     /// # Panics
     /// If a generation's packets differ in length, or one lies beyond the label's slice.
     pub fn frames(&self, framing: Framing) -> Vec<Bytes> {
-        let sheet = |packets: &[Packet]| {
-            let size = (self.label.packets.end, packets[0].bytes.len());
-            Sheet::new(self.serial, packets[0].generation, size, |out, stride| {
-                for packet in packets {
-                    out[usize::from(packet.index) * stride..][..size.1].copy_from_slice(&packet.bytes);
-                }
-            })
-        };
-        let sheets: Vec<_> = self.packets.chunk_by(|a, b| a.generation == b.generation).map(sheet).collect();
-        pack(self.serial, &self.label, &self.voucher, &sheets, framing).frames
+        self.reframe(framing, &[], |_| true)
+    }
+
+    /// [`Parcel::frames`], which takes the frames of generations that were not `altered` from those that it was
+    /// `parsed` from.
+    pub fn reframe(&self, framing: Framing, parsed: &[Bytes], altered: impl Fn(u8) -> bool) -> Vec<Bytes> {
+        let mut frames = Vec::with_capacity(self.packets.len());
+        for packets in self.packets.chunk_by(|a, b| a.generation == b.generation) {
+            let generation = packets[0].generation;
+            if altered(generation) {
+                self.sheet(packets).push_frames(
+                    self.serial,
+                    self.label.packets.clone(),
+                    framing,
+                    &mut frames,
+                );
+            } else {
+                let its = |head: Head| head.kind != Kind::Manifest && head.generation == generation;
+                frames.extend(parsed.iter().filter(|frame| Head::parse(frame).is_some_and(its)).cloned());
+            }
+        }
+        with_manifest(self.serial, &self.label, &self.voucher, frames, framing).frames
+    }
+
+    fn sheet(&self, packets: &[Packet]) -> Sheet {
+        let size = (self.label.packets.end, packets[0].bytes.len());
+        Sheet::new(self.serial, packets[0].generation, size, |out, stride| {
+            for packet in packets {
+                out[usize::from(packet.index) * stride..][..size.1].copy_from_slice(&packet.bytes);
+            }
+        })
     }
 }

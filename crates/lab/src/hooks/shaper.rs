@@ -15,6 +15,9 @@ use crate::scenario::{Conditions, LinkSpec};
 
 /// Datagrams that are due within this many microseconds stay one batch, which leaves with the last.
 const GRAIN: u64 = 200;
+/// The longest delay that frames spend before they are sealed. They wait there in order, so this bounds
+/// how long they can outlast a change of the link's conditions.
+const LONGEST_LEAD: Duration = Duration::from_millis(5);
 /// The buffers that a link keeps for reuse.
 const SPARES: usize = 32;
 
@@ -112,9 +115,23 @@ impl Line {
 }
 
 impl Shaper for Delayed {
-    fn send(&mut self, now: Time, batch: &mut [u8], segment: usize, socket: &mut Socket<'_>) {
+    fn lead(&self) -> Duration {
+        let rankcast_sim::Conditions { delay, jitter, capacity, .. } = self.line.state().wire.conditions;
+        // Where datagrams get times of their own, they must be held one by one anyway.
+        if delay <= LONGEST_LEAD && jitter.is_zero() && capacity.is_none() { delay } else { Duration::ZERO }
+    }
+
+    fn send(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        batch: &mut [u8],
+        segment: usize,
+        socket: &mut Socket<'_>,
+    ) {
         self.release(now, socket);
         for Group { last, span, .. } in self.line.pass(now, batch, segment.max(1), self.headers) {
+            let last = Time(last.0.saturating_sub(waited.as_micros() as u64));
             if last <= now {
                 socket(&batch[span], segment);
             } else {
@@ -153,11 +170,26 @@ mod tests {
         let line = Line::new(conditions, 1);
         let (mut shaper, mut sent) = (line.shaper(28), Vec::new());
         let mut batch: Vec<u8> = (0..40).flat_map(|datagram| [datagram; 100]).collect();
-        shaper.send(Time(0), &mut batch, 100, &mut |_, _| panic!("sent early"));
+        shaper.send(Time(0), Duration::ZERO, &mut batch, 100, &mut |_, _| panic!("sent early"));
         assert_eq!((shaper.deadline(), line.sent_bytes()), (Some(Time(2000)), 40 * 128));
         shaper.release(Time(2000), &mut |bytes, _| sent.push(bytes.to_vec()));
         let [survivors] = &sent[..] else { panic!("{} batches", sent.len()) };
         assert!((2000..3800).contains(&survivors.len()));
         assert!(survivors.is_sorted() && survivors.chunks(100).all(|datagram| datagram[0] == datagram[99]));
+    }
+
+    #[test]
+    fn a_lead_counts_toward_the_delay_and_each_datagram_still_meets_its_own_fate() {
+        let ms = Duration::from_millis;
+        let conditions = rankcast_sim::Conditions { delay: ms(2), loss: 0.25, ..Default::default() };
+        let line = Line::new(conditions, 1);
+        let (mut shaper, mut passed) = (line.shaper(28), Vec::new());
+        assert_eq!(shaper.lead(), ms(2));
+        shaper.send(Time(2000), ms(2), &mut [0; 4000], 100, &mut |bytes, _| passed.push(bytes.len()));
+        assert!(matches!(passed[..], [2000..3800]) && shaper.deadline().is_none());
+
+        line.set(rankcast_sim::Conditions { delay: ms(50), ..conditions });
+        shaper.send(Time(2000), ms(2), &mut [0; 4000], 100, &mut |_, _| panic!("sent early"));
+        assert_eq!((shaper.lead(), shaper.deadline()), (Duration::ZERO, Some(Time(50_000))));
     }
 }

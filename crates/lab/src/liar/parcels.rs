@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rankcast_carry::{Framing, Parcel};
 use rankcast_evidence::craft::{Malformation, Rewrite};
 use rankcast_plan::{Feed, Plan};
@@ -152,18 +152,19 @@ impl Parcels {
         let mut error = Error::new(emission.relay.seed, liar, batch, shape, parcels[0].parcel.serial);
         let targets: Vec<_> =
             parcels.iter().map(|outgoing| targets(liar, &outgoing.parcel.label.packets, shape.n)).collect();
+        let mut altered = BytesMut::with_capacity(usize::from(emission.width) * shape.packet_len());
         let mut falsify = |index: u8, packet: &Bytes| {
             if !targets.iter().any(|target| target.contains(&index)) {
                 return packet.clone();
             }
-            let mut packet = packet.to_vec();
             if liar.kind == LieKind::Replay {
-                packet = self.old[usize::from(index) % self.old.len()].to_vec();
-                packet.resize(shape.packet_len(), 0);
+                altered.extend_from_slice(&self.old[usize::from(index) % self.old.len()]);
+                altered.resize(shape.packet_len(), 0);
             } else {
-                error.add_to(&mut packet);
+                altered.extend_from_slice(packet);
+                error.add_to(&mut altered);
             }
-            packet.into()
+            altered.split().freeze()
         };
         let mut made = vec![None; emission.width.into()];
         let packets = parcels.iter_mut().flat_map(|outgoing| &mut outgoing.parcel.packets);
@@ -210,11 +211,18 @@ impl<'a> Emission<'a> {
         let feed = feeds.find(|feed: &&Feed| (feed.link, feed.parent) == (Some(link), parcel.label.stage));
         let Some((feed, wire)) = feed.zip(self.relay.me.mesh.links.get(&link)) else { return };
         let framing = Framing::new(wire, feed);
-        parcel.label.max_frame = framing.max_frame();
+        let resized =
+            std::mem::replace(&mut parcel.label.max_frame, framing.max_frame()) != framing.max_frame();
+        let altered = |generation| resized || lies.iter().any(|&(told, _)| told == generation);
         let silent =
             lies.iter().any(|&(_, script)| self.relay.scripts[script].liar.kind == LieKind::NoStatement);
-        let frames = if silent { without_statement(parcel, framing) } else { parcel.frames(framing) };
-        actions[action] = Action::Frames { link, frames };
+        if let Action::Frames { frames, .. } = &mut actions[action] {
+            *frames = if silent {
+                without_statement(parcel, framing)
+            } else {
+                parcel.reframe(framing, frames, altered)
+            };
+        }
     }
 }
 

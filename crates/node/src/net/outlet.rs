@@ -3,6 +3,7 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use nix::errno::Errno;
@@ -27,12 +28,16 @@ impl Outlet {
         Self { gate, socket, far, dscp, shaper: shaper.map(Mutex::new), errors: Mutex::default() }
     }
 
+    /// How long frames wait before they are sealed.
+    pub(crate) fn lead(&self) -> Duration {
+        self.shaper.as_ref().map_or(Duration::ZERO, |shaper| lock(shaper).lead())
+    }
+
     /// Sends a batch. The caller then watches the deadline that [`Outlet::release`] returns.
-    pub(crate) fn send(&self, now: Time, batch: &mut [u8], segment: usize) {
+    pub(crate) fn send(&self, now: Time, waited: Duration, batch: &mut [u8], segment: usize) {
         match &self.shaper {
-            Some(shaper) => {
-                lock(shaper).send(now, batch, segment, &mut |batch, segment| self.wire(batch, segment))
-            }
+            Some(shaper) => lock(shaper)
+                .send(now, waited, batch, segment, &mut |batch, segment| self.wire(batch, segment)),
             None => self.wire(batch, segment),
         }
     }
@@ -51,7 +56,7 @@ impl Outlet {
         let now = clock::now();
         link.advance(now);
         while let Some(segment) = link.transmit(now, buffer) {
-            self.send(now, buffer, segment);
+            self.send(now, Duration::ZERO, buffer, segment);
         }
         self.release(now)
     }
@@ -61,7 +66,7 @@ impl Outlet {
         let now = clock::now();
         if let Some(mut farewell) = link.close(now) {
             let len = farewell.len();
-            self.send(now, &mut farewell, len);
+            self.send(now, Duration::ZERO, &mut farewell, len);
         }
     }
 

@@ -1,6 +1,10 @@
 //! A worker's ends of the links that are up.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankcast_link::{Channel, MAX_BATCH_BYTES, Session};
@@ -22,8 +26,17 @@ pub(super) struct Ports {
 struct Port {
     channel: Channel,
     outlet: Arc<Outlet>,
+    waiting: VecDeque<Waiting>,
     /// When the pacer or the shaper next lets something go.
     deadline: Option<Time>,
+}
+
+/// Frames that wait out a shaper's lead.
+struct Waiting {
+    due: Time,
+    lead: Duration,
+    lane: Lane,
+    frames: Vec<Bytes>,
 }
 
 impl Ports {
@@ -35,7 +48,12 @@ impl Ports {
     pub(super) fn up(&mut self, link: LinkId, session: Arc<Session>, outlet: Arc<Outlet>) {
         self.up.insert(
             link,
-            Port { channel: Channel::new(session, outlet.gate.clone()), outlet, deadline: None },
+            Port {
+                channel: Channel::new(session, outlet.gate.clone()),
+                outlet,
+                waiting: VecDeque::new(),
+                deadline: None,
+            },
         );
     }
 
@@ -68,7 +86,8 @@ impl Ports {
         let Some(port) = self.up.get_mut(&link) else { return };
         let now = clock::now();
         if let Some(frames) = port.outlet.gate.offer(now, lane, frames) {
-            port.seal(now, lane, &frames, &mut self.buffer);
+            let lead = port.outlet.lead();
+            port.waiting.push_back(Waiting { due: now + lead, lead, lane, frames });
         }
         port.release(now, &mut self.buffer);
     }
@@ -86,14 +105,20 @@ impl Ports {
 }
 
 impl Port {
-    fn seal(&mut self, now: Time, lane: Lane, frames: &[Bytes], buffer: &mut Buffer) {
-        self.channel.seal(lane, frames, buffer, |batch, segment| self.outlet.send(now, batch, segment));
+    fn seal(&mut self, now: Time, waited: Duration, lane: Lane, frames: &[Bytes], buffer: &mut Buffer) {
+        self.channel
+            .seal(lane, frames, buffer, |batch, segment| self.outlet.send(now, waited, batch, segment));
     }
 
     fn release(&mut self, now: Time, buffer: &mut Buffer) {
-        while let Some((lane, frames)) = self.outlet.gate.release(now) {
-            self.seal(now, lane, &frames, buffer);
+        while let Some(Waiting { lead, lane, frames, .. }) = self.waiting.pop_front_if(|next| next.due <= now)
+        {
+            self.seal(now, lead, lane, &frames, buffer);
         }
-        self.deadline = earliest([self.outlet.gate.deadline(), self.outlet.release(now)]);
+        while let Some((lane, frames)) = self.outlet.gate.release(now) {
+            self.seal(now, Duration::ZERO, lane, &frames, buffer);
+        }
+        let waiting = self.waiting.front().map(|next| next.due);
+        self.deadline = earliest([waiting, self.outlet.gate.deadline(), self.outlet.release(now)]);
     }
 }

@@ -89,7 +89,7 @@ impl Narrow {
 }
 
 impl Shaper for Narrow {
-    fn send(&mut self, now: Time, batch: &mut [u8], segment: usize, _: &mut Wire<'_>) {
+    fn send(&mut self, now: Time, _: Duration, batch: &mut [u8], segment: usize, _: &mut Wire<'_>) {
         self.0.extend((segment <= 1_400).then(|| (now + Duration::from_millis(2), batch.into(), segment)));
     }
 
