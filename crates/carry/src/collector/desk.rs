@@ -11,6 +11,8 @@ use super::judge::Judge;
 
 /// The newest batches are kept, to check late packets and flights that the source sends again.
 const MAX_KNOWN: usize = 128;
+/// By then their flights have long lapsed. A sparse stream would otherwise fill megabytes with what nobody reads.
+const KNOWN_FOR: Duration = Duration::from_secs(2);
 /// The mean time between audits of clean generations.
 const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 /// In a sparse stream that would be a large share of them, so a sample that is due takes one in this many.
@@ -19,7 +21,8 @@ const SAMPLE_ONE_IN: u32 = 8;
 #[derive(Debug)]
 pub struct Desk {
     pub judge: Judge,
-    known: BTreeMap<Seq, Batch>,
+    /// Each with the time at which it was learned.
+    known: BTreeMap<Seq, (Batch, Time)>,
     /// The caller needs nothing below this number.
     pub next: Seq,
     /// Each finding has its own, so that a constant liar does not hide another kind of error.
@@ -42,19 +45,20 @@ impl Desk {
         }
     }
 
-    pub fn learn(&mut self, batch: &Batch) {
-        self.known.insert(batch.seq(), batch.clone());
-        if self.known.len() > MAX_KNOWN
-            && let Some((_, oldest)) = self.known.pop_first()
+    pub fn learn(&mut self, batch: &Batch, now: Time) {
+        self.known.insert(batch.seq(), (batch.clone(), now));
+        while let crowded = self.known.len() > MAX_KNOWN
+            && let Some(oldest) = self.known.first_entry()
+            && (crowded || now.since(oldest.get().1) > KNOWN_FOR)
         {
-            self.judge.recycle(oldest);
+            self.judge.recycle(oldest.remove().0);
         }
     }
 
     /// The true batch of a generation, if it is at hand.
     pub fn truth(&self, terms: &Terms, generation: u8) -> Option<&Batch> {
         let header = terms.header();
-        let batch = self.known.get(&(header.first + u64::from(generation)))?;
+        let (batch, _) = self.known.get(&(header.first + u64::from(generation)))?;
         (batch.info().hash == header.batches.get(usize::from(generation))?.hash).then_some(batch)
     }
 

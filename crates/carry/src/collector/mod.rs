@@ -115,7 +115,7 @@ impl Collector {
 
     /// Takes a batch that came by repair, to check the packets that came for it, or still will.
     pub fn repaired(&mut self, batch: &Batch, out: &mut Outbox) {
-        self.desk.learn(batch);
+        self.desk.learn(batch, out.now);
         // Learning a batch only starts timers, so nothing is collected before the next tick.
         _ = self.work(out, |flights, receiver| {
             let has_it = |landing: &Landing| landing.generation_of(batch).is_some();

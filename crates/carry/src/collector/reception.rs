@@ -124,7 +124,7 @@ impl Reception {
 
     fn deliver(&mut self, batch: Batch, finding: Finding, receiver: &mut Receiver) {
         receiver.out.count(Counter::Handled, 1);
-        receiver.desk.learn(&batch);
+        receiver.desk.learn(&batch, receiver.out.now);
         receiver.collected.batches.push(batch.clone());
         self.find(batch, finding, receiver);
         if matches!(self.state, State::Checking) {
