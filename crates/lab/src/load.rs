@@ -45,23 +45,19 @@ pub struct Load {
     rng: ChaCha8Rng,
     /// Seconds from the start to the latest arrival.
     time: f64,
-    /// How far into its interval an even stream starts. Control centers do not keep step.
-    phase: f64,
     request: u64,
 }
 
 impl Load {
     pub fn new(manifest: &Manifest, stream: &StreamSpec) -> Self {
         let Manifest { zero, scenario, .. } = manifest;
-        let mut rng = seeded::rng(scenario.seed, "load", &stream.name);
-        let phase = if scenario.streams[0].name == stream.name { 0.5 } else { rng.random_range(0.01..0.99) };
+        let rng = seeded::rng(scenario.seed, "load", &stream.name);
         Self {
             traffic: stream.traffic.clone(),
             duration: scenario.duration,
             zero: *zero,
             rng,
             time: 0.0,
-            phase,
             request: 0,
         }
     }
@@ -70,7 +66,7 @@ impl Load {
     fn gap(&mut self) -> f64 {
         let clump = f64::from(self.traffic.clump);
         let mean = match self.traffic.arrivals {
-            Arrivals::Even => return if self.request == 0 { self.phase } else { 1.0 },
+            Arrivals::Even => return if self.request == 0 { 0.5 } else { 1.0 },
             Arrivals::Poisson => 1.0,
             Arrivals::Clumped if self.rng.random_bool(1.0 / clump) => clump,
             Arrivals::Clumped => return 0.0,
