@@ -64,9 +64,11 @@ impl Record {
     pub fn preference<K: Key>(&self, route: Route, filling: bool, now: Time) -> Preference {
         let round_trip = self.round_trip(route, now);
         let load = self.waiting as f64 / self.window::<K>(route) as f64;
+        // Nonces cannot fill a link, and each one that leaves the way to the log wanders alone.
+        let clogged = K::SHARED && self.growth <= 0 && round_trip > 3 * route.distance + SLOW;
         Preference {
             suspended: self.is_suspended(now),
-            far: !route.near || (self.growth <= 0 && round_trip > 3 * route.distance + SLOW),
+            far: !route.near || clogged,
             idle: !filling,
             wait: round_trip.mul_f64(1.0 + load),
         }
@@ -76,8 +78,9 @@ impl Record {
     /// patience, so the one beside a fault acts first.
     pub fn patience<K: Key>(&self, route: Route, now: Time) -> Duration {
         let deviation = self.measured(now).unwrap_or_default().1;
-        (MIN_PATIENCE + K::LEEWAY + route.distance + 2 * (self.round_trip(route, now) + deviation))
-            .min(MAX_PATIENCE)
+        // A nonce leaves a slow link only when a detour outruns it, so the link must not teach it to wait.
+        let usual = if K::SHARED { self.round_trip(route, now) + deviation } else { 2 * route.distance };
+        (MIN_PATIENCE + K::LEEWAY + route.distance + 2 * usual).min(MAX_PATIENCE)
     }
 
     fn round_trip(&self, route: Route, now: Time) -> Duration {
