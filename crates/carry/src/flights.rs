@@ -11,8 +11,8 @@ use crate::gate::FlightId;
 
 /// How long past its planned wait a flight stays open, for stragglers and repairs.
 const LINGER: Duration = Duration::from_millis(500);
-/// Flights lapse in groups, so that an idle node seldom wakes.
-const SWEEP: Duration = Duration::from_millis(250);
+/// Lapsed flights wait this long for the next one to sweep them out, so that a sparse stream needs no timer.
+const SWEEP: Duration = Duration::from_secs(1);
 const MAX_FLIGHTS: usize = 2048;
 
 /// One flight's state.

@@ -19,6 +19,6 @@ pub use datagram::{Kind, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, runs};
 pub use frames::{Channel, Session};
 pub use gate::Gate;
 pub use link::{Event, Link};
-pub use liveness::{FullSize, next_beat};
+pub use liveness::FullSize;
 pub use messages::Keyring;
 pub use terms::Terms;

@@ -14,7 +14,7 @@ use rankcast_wire::{Lane, LinkHealth, Time, Topic, earliest};
 use crate::{
     Channel, FullSize, Gate, Keyring, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, Session, Terms,
     datagram::{KNOCK, PULSE, is_quic, slot_in},
-    liveness::{History, Liveness, PADDED, next_beat},
+    liveness::{History, Liveness, PADDED},
     messages::{Connection, Endpoint, Incoming, Outgoing},
 };
 
@@ -204,7 +204,7 @@ impl Link {
             Ok(segment) => segment,
             Err(_) if self.endpoint.transmit(instant, buffer) => buffer.len(),
             Err(_) if self.live.is_none() && now >= self.knock_at => {
-                self.knock_at = next_beat(now, KNOCK_EVERY, self.terms.node);
+                self.knock_at = now.next_beat(KNOCK_EVERY, self.terms.node);
                 buffer.extend(KNOCK);
                 buffer.len()
             }

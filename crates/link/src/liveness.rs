@@ -43,12 +43,6 @@ const TWIN: u8 = 4;
 /// Says that a padded pulse has arrived.
 const GOT_PADDED: u8 = 8;
 
-/// The first beat after `now`. A node's links share their beats, so it wakes once for all of them.
-pub fn next_beat(now: Time, period: Duration, node: NodeId) -> Time {
-    let period = period.as_micros() as u64;
-    Time(now.0 + period - (now.0 + u64::from(node.0) * 7_919) % period)
-}
-
 /// Whether datagrams of the link's full MTU have been seen to cross it in this session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FullSize {
@@ -171,7 +165,7 @@ impl Liveness {
     }
 
     fn beat_at(&self, gate: &Gate) -> Time {
-        next_beat(self.last_beat, watch(gate, self.last_beat).beat, self.node)
+        self.last_beat.next_beat(watch(gate, self.last_beat).beat, self.node)
     }
 
     /// The next round, and when it starts.

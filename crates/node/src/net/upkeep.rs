@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use rankcast_link::next_beat;
 use rankcast_protocol::Input;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Lane, Time};
@@ -30,7 +29,7 @@ pub(super) struct Upkeep {
 
 impl Net {
     pub(super) fn keep_up(&mut self, now: Time, local: &mut Worker) {
-        self.upkeep.at = next_beat(now, EVERY, self.shared.node);
+        self.upkeep.at = now.next_beat(EVERY, self.shared.node);
         let mut failed = Vec::new();
         for (&id, slot) in &mut self.links {
             self.shared.count(Counter::FramesShed, slot.outlet.gate.take_shed());

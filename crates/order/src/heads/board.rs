@@ -1,17 +1,28 @@
 //! The flood of heartbeats. A node keeps each signer's latest, and passes on only what is later still,
 //! so neither rings nor replays make traffic.
+//!
+//! Most copies go to receivers, and each wakes both ends. So a relay lets those wait for a beat of its own where
+//! they can, and then all streams' go together.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::{LinkId, NodeId, Rejected, Role, Signed, Verified};
-use rankcast_wire::{Outbox, Seq, Topic, encode};
+use rankcast_wire::{Outbox, Seq, Time, Topic, encode};
 
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
+
+/// The beat that a heartbeat waits for if it only says that its signer is still there.
+const IDLE_BEAT: Duration = Duration::from_millis(500);
+/// The beat that news waits for in a stream of under `SPARSE_RATE` batches a second. Other streams' goes at once.
+const SPARSE_BEAT: Duration = Duration::from_millis(50);
+const SPARSE_RATE: u64 = 20;
 
 /// Each signer's latest heartbeat.
 #[derive(Default)]
 pub(super) struct Board {
     latest: BTreeMap<NodeId, Verified<Head>>,
+    /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
+    waiting: BTreeMap<NodeId, Time>,
     forgeries: Forgeries,
 }
 
@@ -39,11 +50,30 @@ impl Board {
             if head.serial == 0 { Err(Rejected::Malformed) } else { Ok(head) }
         })?;
         routes.heard(link, distance, true, out.now);
+        let before = self.latest.insert(head.signer, head.clone());
         if matches!(routes.role, Role::Relay | Role::Keeper) {
-            send(&head, routes.peers().map(|(link, _)| link).filter(|&other| other != link), routes, out);
+            let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
+            send(&head, onward.map(|(link, _)| link), routes, out);
+            let due = receivers_turn(&head, before.as_deref(), routes, out.now);
+            self.waiting.entry(head.signer).and_modify(|at| *at = due.min(*at)).or_insert(due);
+            self.flush(routes, out);
         }
-        self.latest.insert(head.signer, head.clone());
         Some(head)
+    }
+
+    /// Sends receivers the heartbeats whose turn has come.
+    pub fn flush(&mut self, routes: &Routes, out: &mut Outbox) {
+        let now = out.now;
+        for (signer, _) in self.waiting.extract_if(.., |_, due| *due <= now) {
+            let receivers = routes.peers().filter(|(_, peer)| peer.role == Role::Receiver);
+            if let Some(head) = self.latest.get(&signer) {
+                send(head, receivers.map(|(link, _)| link), routes, out);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.waiting.values().min().copied()
     }
 
     /// The serial of this node's next heartbeat. The wall clock nearly always carries it over a restart.
@@ -74,6 +104,18 @@ impl Board {
     pub fn prune(&mut self, routes: &Routes) {
         self.latest
             .retain(|_, head| Head::verify(head.signed().clone(), &routes.mesh, routes.stream).is_ok());
+    }
+}
+
+/// When to send receivers a heartbeat that follows `before`.
+fn receivers_turn(head: &Head, before: Option<&Head>, routes: &Routes, now: Time) -> Time {
+    let epoch = |head: &Head| head.clock.map(|reading| reading.epoch);
+    if before.is_some_and(|before| before.extent == head.extent && epoch(before) == epoch(head)) {
+        now.next_beat(IDLE_BEAT, routes.node)
+    } else if routes.rate() < SPARSE_RATE {
+        now.next_beat(SPARSE_BEAT, routes.node)
+    } else {
+        now
     }
 }
 

@@ -143,6 +143,7 @@ impl Heads {
 
     /// Hands neighbours' nonces to `witness`, or without one sends them on toward the log.
     pub fn pump(&mut self, mut witness: Option<&mut Witness>, routes: &Routes, out: &mut Outbox) {
+        self.board.flush(routes, out);
         let mut lacks = Vec::new();
         for asked in self.desk.admit(out.now) {
             match witness.as_mut().filter(|_| !asked.reminder) {
@@ -155,6 +156,6 @@ impl Heads {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.desk.deadline(), self.fetcher.deadline()])
+        earliest([self.board.deadline(), self.desk.deadline(), self.fetcher.deadline()])
     }
 }
