@@ -124,6 +124,14 @@ impl Product<'_> {
         // A row's last block steps back over the one before it, so that it needs no partial load.
         offsets[C - 1] = offsets[C - 1].min(self.out.len.saturating_sub(BLOCK));
 
+        // A batch's memory is seldom in a cache, and its rows are too many for the processor to foresee.
+        for r in 0..R {
+            for c in 0..C {
+                let next_strip = (row + r) * self.out.stride + start + (C + c) * BLOCK;
+                lanes.prefetch(self.out.bytes.as_ptr().wrapping_add(next_strip));
+            }
+        }
+
         let mut sums = [[lanes.zero(); C]; R];
         let mut column = 0;
         // Two products at a time share one three-way XOR.

@@ -78,6 +78,12 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
+    fn prefetch(self, line: *const u8) {
+        // SAFETY: a prefetch never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
+    }
+
+    #[inline(always)]
     fn load_short(self, from: &[u8]) -> __m512i {
         // SAFETY: `self` proves the instruction set, and lanes past `from` are masked, so not read.
         unsafe { _mm512_maskz_loadu_epi8(first_lanes(from.len()), from.as_ptr().cast()) }

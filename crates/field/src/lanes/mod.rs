@@ -31,6 +31,10 @@ pub trait Lanes: Copy {
     fn operand(self, a: Self::Vector) -> Self::Operand;
     fn mul(self, a: Self::Factor, b: Self::Operand) -> Self::Vector;
 
+    /// Hints that a line will soon be written. The address need not be valid.
+    #[inline(always)]
+    fn prefetch(self, _line: *const u8) {}
+
     #[inline(always)]
     fn zero(self) -> Self::Vector {
         self.load(&[0; BLOCK])

@@ -10,7 +10,7 @@ mod report;
 mod taker;
 mod uplink;
 
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::{Arc, Mutex, atomic::{AtomicU64, Ordering::Relaxed}}, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
@@ -76,8 +76,10 @@ pub fn feed(scenario: &Scenario, options: &Options, status: &dyn Fn(String)) -> 
     let end = zero + Duration::from_secs_f64(scenario.duration);
     let taker = Taker::start(receiver, embedding.clone(), offers.iter().map(Vec::len).sum(), zero..end)?;
     embedding.clear_cores()?;
-    let _relay = rankcast_node::start(Folder::open(relay)?, cast.hooks(tapes, zero))?;
-    Ok(Report::new(&offers, zero, taker.finish()?))
+    let late = Arc::default();
+    let _relay = rankcast_node::start(Folder::open(relay)?, cast.hooks(tapes, zero, &late))?;
+    let report = Report::new(&offers, zero, taker.finish()?);
+    Ok(Report { feeder_late_ms: late.load(Relaxed) as f64 / 1e3, ..report })
 }
 
 impl<'a> Cast<'a> {
@@ -99,8 +101,8 @@ impl<'a> Cast<'a> {
     }
 
     /// Has the relay play the tapes from `zero` on, under its links' conditions.
-    fn hooks(&self, tapes: Vec<Tape>, zero: Time) -> Hooks {
-        let uplink = |tape: Tape| (tape.stream, Uplink::new(self, tape, zero));
+    fn hooks(&self, tapes: Vec<Tape>, zero: Time, late: &Arc<AtomicU64>) -> Hooks {
+        let uplink = |tape: Tape| (tape.stream, Uplink::new(self, tape, zero, Arc::clone(late)));
         let uplinks = Mutex::new(tapes.into_iter().map(uplink).collect::<BTreeMap<StreamId, _>>());
         let mut rng = seeded::rng(self.scenario.seed, "links", self.relay);
         let lines: BTreeMap<_, _> = (self.scenario.links_of(self.relay))

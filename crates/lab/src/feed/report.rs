@@ -21,6 +21,8 @@ pub struct Report {
     pub wrong: usize,
     /// From when a batch was due to be offered until the application had it.
     pub latency_ms: Latency,
+    /// The most that the relay sent a flight late. It is part of the latency.
+    pub feeder_late_ms: f64,
     /// The whole process's user and system time, for each batch.
     pub cpu_us_per_batch: f64,
     /// The whole process's peak.
@@ -40,6 +42,7 @@ impl Report {
                 *next += 1;
             }
         }
+        if std::env::var_os("TL").is_some() { let mut b = vec![(0,0);60]; for g in &taken.deliveries { let o=offers[g.stream][g.seq as usize-1].at; let l=g.at.0 as i64-zero.0 as i64-o; if let Some(x)=b.get_mut((g.at.0-zero.0) as usize/50000){x.0+=1; x.1=x.1.max(l/1000)} } eprintln!("{b:?}"); } // ZZ
         let (offered, delivered) = (offers.iter().map(Vec::len).sum(), spans.len());
         let (wrong, mut latency_ms) = (taken.deliveries.len() - delivered, Latency::default());
         latency_ms.widen(&mut spans);
@@ -49,6 +52,7 @@ impl Report {
             delivered,
             wrong,
             latency_ms,
+            feeder_late_ms: 0.0,
             cpu_us_per_batch: taken.cpu_us as f64 / delivered.max(1) as f64,
             max_rss_mb: taken.max_rss_kb as f64 * 1024.0 / 1e6,
             counters: taken.counters,

@@ -1,6 +1,6 @@
 //! Wraps a real relay's lane, so that it sends a tape's frames on time and hears from the tape's origin.
 
-use std::mem;
+use std::{mem, sync::{Arc, atomic::{AtomicU64, Ordering::Relaxed}}};
 
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_wire::{Action, Time, Topic, earliest};
@@ -18,6 +18,8 @@ pub struct Uplink {
     zero: Time,
     begun: bool,
     played: usize,
+    /// The most microseconds that any flight has left late.
+    late: Arc<AtomicU64>,
 }
 
 struct Playing {
@@ -26,8 +28,8 @@ struct Playing {
 }
 
 impl Uplink {
-    pub fn new(cast: &Cast, tape: Tape, zero: Time) -> Self {
-        Self { origin: Origin::new(cast, &tape), tape, zero, begun: false, played: 0 }
+    pub fn new(cast: &Cast, tape: Tape, zero: Time, late: Arc<AtomicU64>) -> Self {
+        Self { origin: Origin::new(cast, &tape), tape, zero, begun: false, played: 0, late }
     }
 
     pub fn around(self, relay: Box<dyn Machine>) -> Box<dyn Machine> {
@@ -37,7 +39,7 @@ impl Uplink {
 
 impl Machine for Playing {
     fn handle(&mut self, input: Input, out: &mut Output) {
-        let Self { uplink: Uplink { tape, origin, zero, begun, played }, relay } = self;
+        let Self { uplink: Uplink { tape, origin, zero, begun, played, late }, relay } = self;
         let (link, now) = (tape.link, Time((out.io.now.0 + START.0).saturating_sub(zero.0)));
         if !mem::replace(begun, true) {
             relay.handle(Input::Link { link, up: true }, out);
@@ -49,6 +51,7 @@ impl Machine for Playing {
         while let Some(take) = tape.takes.get(*played).filter(|take| take.closed <= now) {
             origin.commit(&take.flight);
             take.parcels.iter().for_each(|(link, frames)| out.io.frames(*link, frames.clone()));
+            late.fetch_max(now.0 - take.closed.0, Relaxed);
             *played += 1;
         }
         loop {
