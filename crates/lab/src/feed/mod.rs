@@ -10,7 +10,15 @@ mod report;
 mod taker;
 mod uplink;
 
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::{Arc, Mutex, atomic::{AtomicU64, Ordering::Relaxed}}, time::Duration};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;

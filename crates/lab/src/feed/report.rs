@@ -42,7 +42,6 @@ impl Report {
                 *next += 1;
             }
         }
-        if std::env::var_os("TL").is_some() { let mut b = vec![(0,0);60]; for g in &taken.deliveries { let o=offers[g.stream][g.seq as usize-1].at; let l=g.at.0 as i64-zero.0 as i64-o; if let Some(x)=b.get_mut((g.at.0-zero.0) as usize/50000){x.0+=1; x.1=x.1.max(l/1000)} } eprintln!("{b:?}"); } // ZZ
         let (offered, delivered) = (offers.iter().map(Vec::len).sum(), spans.len());
         let (wrong, mut latency_ms) = (taken.deliveries.len() - delivered, Latency::default());
         latency_ms.widen(&mut spans);

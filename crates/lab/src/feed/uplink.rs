@@ -1,6 +1,12 @@
 //! Wraps a real relay's lane, so that it sends a tape's frames on time and hears from the tape's origin.
 
-use std::{mem, sync::{Arc, atomic::{AtomicU64, Ordering::Relaxed}}};
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_wire::{Action, Time, Topic, earliest};

@@ -18,8 +18,6 @@ use crate::shared::lock;
 const LEAST_LENT: usize = READ_BYTES / 2;
 /// So many buffers are kept even by a node that does not stock up.
 const LEAST_KEPT: usize = 16;
-/// Allocators keep sizes apart, so ballast has one between those of frames and batches.
-const BALLAST_BYTES: usize = 32 << 10;
 
 /// Buffers that are not in use. The one that came back last, and is likeliest to be in a cache, goes first.
 struct Stock {
@@ -31,8 +29,6 @@ pub(super) struct Shelf {
     /// Where the next read goes.
     pub(super) buffer: Box<[u8]>,
     stock: Arc<Stock>,
-    /// Used pages, which go back to the allocator as the first traffic comes, for the lanes to grow into.
-    ballast: Vec<Box<[u8]>>,
 }
 
 /// Datagrams end to end. The last may be shorter than the others.
@@ -51,10 +47,9 @@ struct Loan {
 impl Shelf {
     pub(super) fn new(stocked_bytes: usize) -> Self {
         // Zeros would leave the pages untouched.
-        let touched = |bytes, each| vec![Box::from(vec![1; each]); bytes / each];
-        let (buffers, ballast) = (touched(stocked_bytes, READ_BYTES), touched(2 * stocked_bytes, BALLAST_BYTES));
+        let buffers = vec![Box::from(vec![1; READ_BYTES]); stocked_bytes / READ_BYTES];
         let stock = Arc::new(Stock { most: buffers.len().max(LEAST_KEPT), buffers: Mutex::new(buffers) });
-        Self { buffer: stock.take(), stock, ballast }
+        Self { buffer: stock.take(), stock }
     }
 
     /// Gives up the first `len` bytes of the buffer.
@@ -62,7 +57,6 @@ impl Shelf {
         if len < LEAST_LENT {
             return Read::copy(&self.buffer[..len]);
         }
-        self.ballast.truncate(self.ballast.len().saturating_sub(2 * READ_BYTES / BALLAST_BYTES));
         let buffer = mem::replace(&mut self.buffer, self.stock.take());
         let mut bytes = Bytes::from_owner(Loan { buffer, stock: Arc::clone(&self.stock) });
         bytes.truncate(len);
