@@ -89,7 +89,7 @@ pub fn run(mut script: &[u8]) {
         let (terms, keys) =
             (Terms::new(&mesh, node, LinkId(0)).expect("it joins the two"), Keyring::default());
         keys.set(&[Sample::key(name)]);
-        End { link: Link::new(now, terms, &keys), channel: None, inbound: VecDeque::new() }
+        End { link: Link::new(now, terms, &keys, [0; 32]), channel: None, inbound: VecDeque::new() }
     });
     for turn in 0..60 {
         for datagram in ends[turn % 2].turn(now) {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rankcast_topology::SEAL_BYTES;
 use rankcast_wire::{Lane, LinkHealth, Time};
 
-use crate::{Terms, pacer::Pacer};
+use crate::{Terms, messages::Waits, pacer::Pacer};
 
 /// Long enough for a gap to be reached in a queue, and then judged.
 const EXCUSE: Duration = Duration::from_secs(1);
@@ -28,6 +28,7 @@ pub struct Gate {
     heard: AtomicU64,
     traffic: AtomicU64,
     excused_until: AtomicU64,
+    pub(crate) waits: Waits,
 }
 
 impl Gate {
@@ -42,6 +43,7 @@ impl Gate {
             heard: AtomicU64::new(0),
             traffic: AtomicU64::new(0),
             excused_until: AtomicU64::new(0),
+            waits: Waits::default(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use quinn_proto::{ConnectionError, StreamEvent};
+use quinn_proto::ConnectionError;
 use rankcast_topology::SEAL_BYTES;
 use rankcast_wire::{Lane, LinkHealth, Time, Topic, earliest};
 
@@ -15,7 +15,7 @@ use crate::{
     Channel, FullSize, Gate, Keyring, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, Session, Terms,
     datagram::{KNOCK, PULSE, is_quic, slot_in},
     liveness::{History, Liveness, PADDED},
-    messages::{Connection, Endpoint, Incoming, Outgoing},
+    messages::{Connection, Endpoint, Outgoing},
 };
 
 /// How often an end with no session says so.
@@ -70,18 +70,18 @@ struct Live {
     pulses: Channel,
     liveness: Liveness,
     outgoing: Outgoing,
-    incoming: Incoming,
     /// Whether a ping should follow what is being sent.
     chase: bool,
 }
 
 impl Link {
-    /// A link that is down, and starts to connect.
-    pub fn new(now: Time, terms: Terms, keys: &Keyring) -> Self {
+    /// A link that is down, and starts to connect. The secret `seed` decides what QUIC leaves to chance,
+    /// such as the packet numbers that it skips. Keys do not come from it.
+    pub fn new(now: Time, terms: Terms, keys: &Keyring, seed: [u8; 32]) -> Self {
         let gate = Arc::new(Gate::new(&terms));
         let mut link = Self {
             origin: Instant::now(),
-            endpoint: Endpoint::new(&terms, keys, gate.clone()),
+            endpoint: Endpoint::new(&terms, keys, gate.clone(), seed),
             gate,
             terms,
             live: None,
@@ -135,8 +135,11 @@ impl Link {
     pub fn receive(&mut self, now: Time, datagram: &[u8]) -> bool {
         let instant = self.instant(now);
         if is_quic(datagram) {
-            let used =
-                self.endpoint.receive(instant, datagram, self.live.as_mut().map(|l| &mut l.connection));
+            let used = self.endpoint.receive(
+                (now, instant),
+                datagram,
+                self.live.as_mut().map(|l| &mut l.connection),
+            );
             // What follows in the same batch may need this handshake's keys.
             self.finish_handshake(now);
             return used;
@@ -147,9 +150,10 @@ impl Link {
             Some(live) if slot_in(datagram) == Some(PULSE) => {
                 let mut pulses = Vec::new();
                 live.pulses.open_run(now, PULSE, datagram, datagram.len(), &mut pulses);
-                let Some(&flags) = pulses.first().and_then(|pulse| pulse.first()) else { return false };
+                let Some([flags, wait @ ..]) = pulses.first().map(|pulse| &pulse[..]) else { return false };
+                self.gate.waits.hear(wait);
                 live.hear(&mut self.events);
-                self.events.extend(live.liveness.pulse(flags).then_some(Event::TooNarrow));
+                self.events.extend(live.liveness.pulse(*flags).then_some(Event::TooNarrow));
             }
             _ => return false,
         }
@@ -172,15 +176,13 @@ impl Link {
         self.finish_handshake(now);
         let instant = self.instant(now);
         if let Some(live) = &mut self.live {
+            live.connection.sort(now, &self.gate.waits);
             self.endpoint.serve(instant, &mut live.connection);
             let read = live.read(now, &self.gate, &mut self.events);
-            self.skipped += std::mem::take(&mut live.incoming.skipped);
+            self.skipped += std::mem::take(&mut live.connection.incoming.skipped);
             // The smoothed round trip would stay high long after one stall.
             let round_trip = live.connection.quic.min_rtt().max(self.terms.round_trip);
-            if read.is_ok()
-                && !self.endpoint.adapt(&self.terms)
-                && live.liveness.tick(now, &self.gate, round_trip)
-            {
+            if read.is_ok() && live.liveness.tick(now, &self.gate, round_trip) {
                 live.outgoing.feed(&mut live.connection.quic);
             } else {
                 self.end(now, read.err().flatten());
@@ -211,7 +213,8 @@ impl Link {
             Err(paced) => {
                 let live = self.live.as_mut().and_then(|live| live.connection.quic.poll_timeout());
                 let timers = [live, self.endpoint.deadline()].map(|at| at.map(|at| self.time(at)));
-                self.wake = earliest(timers.into_iter().chain([paced]));
+                let sort_at = self.live.as_ref().and_then(|live| live.connection.sort_at());
+                self.wake = earliest(timers.into_iter().chain([paced, sort_at]));
                 return None;
             }
         };
@@ -244,9 +247,12 @@ impl Link {
                 return Ok(segment);
             }
         }
-        let flags = live.liveness.next_pulse().ok_or(allowance.err())?;
-        let mut pulse = vec![0; if flags & PADDED == 0 { 1 } else { most - SEAL_BYTES }];
-        pulse[0] = flags;
+        let news = self.gate.waits.is_news().then_some(0);
+        let flags = live.liveness.next_pulse().or(news).ok_or(allowance.err())?;
+        let mut pulse = [&[flags][..], &self.gate.waits.tell()].concat();
+        if flags & PADDED != 0 {
+            pulse.resize(most - SEAL_BYTES, 0);
+        }
         buffer.resize(pulse.len() + SEAL_BYTES, 0);
         Ok(live.pulses.seal_run(PULSE, &[pulse], buffer))
     }
@@ -264,7 +270,6 @@ impl Link {
             unannounced: Some(session),
             liveness: Liveness::new(now, self.terms.node, &self.gate, self.history),
             outgoing: Outgoing::new(&self.terms),
-            incoming: Incoming::default(),
             chase: false,
         });
         if !self.terms.dials {
@@ -308,28 +313,18 @@ impl Live {
         gate: &Gate,
         events: &mut VecDeque<Event>,
     ) -> Result<(), Option<ConnectionError>> {
-        while let Some(event) = self.connection.quic.poll() {
-            let streams = match event {
-                quinn_proto::Event::ConnectionLost { reason } => return Err(Some(reason)),
-                quinn_proto::Event::Stream(StreamEvent::Opened { .. }) => {
-                    self.incoming.accept(&mut self.connection.quic).map_err(|_| None)?
-                }
-                quinn_proto::Event::Stream(StreamEvent::Readable { id }) => vec![id],
-                _ => continue,
-            };
+        self.connection.incoming.read(&mut self.connection.quic);
+        if std::mem::take(&mut self.connection.incoming.heard) {
             gate.note_heard(now);
             self.hear(events);
-            for id in streams {
-                let deliver = |lane, topic, bytes| {
-                    if is_traffic(topic) {
-                        gate.note_traffic(now);
-                    }
-                    events.push_back(Event::Message { lane, topic, bytes });
-                };
-                self.incoming.read(&mut self.connection.quic, id, deliver).map_err(|_| None)?;
-            }
         }
-        Ok(())
+        for (lane, topic, bytes) in self.connection.incoming.messages.drain(..) {
+            if is_traffic(topic) {
+                gate.note_traffic(now);
+            }
+            events.push_back(Event::Message { lane, topic, bytes });
+        }
+        self.connection.incoming.ended.take().map_or(Ok(()), Err)
     }
 
     fn transmit(&mut self, now: Instant, datagrams: usize, buffer: &mut Vec<u8>) -> Option<usize> {

@@ -9,13 +9,15 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
-    ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent, EndpointConfig, EndpointEvent, Event,
-    ServerConfig, TransportErrorCode,
+    ClientConfig, ConnectionError, DatagramEvent, EndpointConfig, EndpointEvent, Event,
+    RandomConnectionIdGenerator, ServerConfig, TransportErrorCode,
 };
+use rankcast_wire::Time;
 
 use super::{
-    Keyring, tls,
-    transport::{self, Patience},
+    Connection, Keyring,
+    numbering::{ID_BYTES, Numbered},
+    tls, transport,
 };
 use crate::{Gate, MAX_BATCH_BYTES, Terms};
 
@@ -28,20 +30,11 @@ const DIAL_GAP: Duration = Duration::from_millis(60);
 /// The TLS alert `no_application_protocol`.
 const NO_PROTOCOL: u8 = 120;
 
-pub(crate) struct Connection {
-    handle: ConnectionHandle,
-    began: Instant,
-    pub(crate) quic: quinn_proto::Connection,
-}
-
 pub(crate) struct Endpoint {
     quic: quinn_proto::Endpoint,
     far: SocketAddr,
     /// For the end that dials: its settings, and the name that it asks for.
     dialer: Option<(ClientConfig, String)>,
-    server: Option<ServerConfig>,
-    patience: Patience,
-    gate: Arc<Gate>,
     attempts: Vec<Connection>,
     next_attempt: Option<Instant>,
     /// Single datagrams that belong to no living connection.
@@ -54,25 +47,26 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub(crate) fn new(terms: &Terms, keys: &Keyring, gate: Arc<Gate>) -> Self {
+    pub(crate) fn new(terms: &Terms, keys: &Keyring, gate: Arc<Gate>, seed: [u8; 32]) -> Self {
         let mut config = EndpointConfig::default();
-        config.grease_quic_bit(false);
+        config.grease_quic_bit(false).rng_seed(Some(seed));
+        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(ID_BYTES)));
         config.max_udp_payload_size(terms.max_datagram as u16).expect("a topology's MTUs are at least 1280");
-        let dialer = terms
-            .dials
-            .then(|| (ClientConfig::new(Arc::new(tls::client(terms, keys))), tls::hint(&terms.peer)));
-        let server = (!terms.dials).then(|| {
-            let mut server = ServerConfig::with_crypto(Arc::new(tls::server(terms, keys)));
-            server.migration(false);
-            server
+        let transport = transport::config(terms, gate);
+        let dialer = terms.dials.then(|| {
+            let mut client = ClientConfig::new(Arc::new(Numbered(tls::client(terms, keys).into())));
+            client.transport_config(transport.clone());
+            (client, tls::hint(&terms.peer))
         });
-        let mut this = Self {
-            quic: quinn_proto::Endpoint::new(Arc::new(config), None, false, None),
+        let server = (!terms.dials).then(|| {
+            let mut server = ServerConfig::with_crypto(Arc::new(Numbered(tls::server(terms, keys).into())));
+            server.migration(false).transport_config(transport);
+            Arc::new(server)
+        });
+        Self {
+            quic: quinn_proto::Endpoint::new(Arc::new(config), server, false, None),
             far: terms.far,
             dialer,
-            server,
-            patience: Patience::default(),
-            gate,
             attempts: Vec::new(),
             next_attempt: None,
             loose: VecDeque::new(),
@@ -80,26 +74,6 @@ impl Endpoint {
             // A packet that comes early pins its allocation, so only a trusted neighbour's share one.
             inbox_bytes: if terms.carries_log { MAX_BATCH_BYTES } else { 0 },
             refusal: None,
-        };
-        this.configure(terms);
-        this
-    }
-
-    /// Returns true if the path's reordering calls for a new connection, as one cannot change its settings.
-    pub(crate) fn adapt(&mut self, terms: &Terms) -> bool {
-        let grew = self.patience.grow();
-        if grew {
-            self.configure(terms);
-        }
-        grew
-    }
-
-    fn configure(&mut self, terms: &Terms) {
-        let config = transport::config(terms, &self.patience, &self.gate);
-        if let Some((client, _)) = &mut self.dialer {
-            client.transport_config(config);
-        } else if let Some(server) = &mut self.server {
-            self.quic.set_server_config(Some(Arc::new(server.transport_config(config).clone())));
         }
     }
 
@@ -108,12 +82,17 @@ impl Endpoint {
         if let Some((config, name)) = self.dialer.as_ref().filter(|_| Some(now) >= self.next_attempt)
             && let Ok((handle, quic)) = self.quic.connect(now, config.clone(), self.far, name)
         {
-            self.attempt(Connection { handle, began: now, quic }, DIAL_GAP);
+            self.attempt(Connection::new(handle, now, quic), DIAL_GAP);
         }
     }
 
     /// Passes a datagram to its connection. Returns whether it had one.
-    pub(crate) fn receive(&mut self, now: Instant, datagram: &[u8], live: Option<&mut Connection>) -> bool {
+    pub(crate) fn receive(
+        &mut self,
+        (arrived, now): (Time, Instant),
+        datagram: &[u8],
+        live: Option<&mut Connection>,
+    ) -> bool {
         if !self.inbox.try_reclaim(datagram.len()) {
             self.inbox = BytesMut::with_capacity(self.inbox_bytes.max(datagram.len()));
         }
@@ -122,7 +101,7 @@ impl Endpoint {
         match self.quic.handle(now, self.far, None, None, self.inbox.split(), &mut response) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(found) = live.into_iter().chain(&mut self.attempts).find(|c| c.handle == handle) {
-                    found.quic.handle_event(event);
+                    found.receive(arrived, datagram, event);
                     return true;
                 }
             }
@@ -133,7 +112,7 @@ impl Endpoint {
                 self.next_attempt = Some(now + ACCEPT_GAP);
                 match self.quic.accept(incoming, now, &mut response, None) {
                     Ok((handle, quic)) => {
-                        self.attempt(Connection { handle, began: now, quic }, ACCEPT_GAP);
+                        self.attempt(Connection::new(handle, now, quic), ACCEPT_GAP);
                         return true;
                     }
                     Err(error) => self.refusal = explain(&error.cause),
@@ -159,7 +138,7 @@ impl Endpoint {
                 _ => None,
             });
             match outcome {
-                Some(Ok(())) if finished.is_none() => finished = Some(attempt),
+                Some(Ok(())) if finished.is_none() => finished = Some(attempt.establish()),
                 Some(Err(reason)) => self.end(now, attempt, Some(&reason)),
                 None if now < attempt.began + ATTEMPT_LIFE => self.attempts.push(attempt),
                 _ => self.forget(attempt),

@@ -2,18 +2,26 @@
 //! slot (2 B) and the topic (1 B). Each message on it follows its length (4 B).
 
 mod congestion;
+mod connection;
 mod endpoint;
 mod incoming;
+mod jitter;
+mod loss;
+mod numbering;
 mod outgoing;
 mod share;
+mod sorter;
 mod tls;
 mod transport;
+mod waits;
 
-pub(crate) use endpoint::{Connection, Endpoint};
-pub(crate) use incoming::Incoming;
+pub(crate) use connection::Connection;
+pub(crate) use endpoint::Endpoint;
+use incoming::Incoming;
 pub(crate) use outgoing::Outgoing;
 use rankcast_wire::Topic;
 pub use tls::Keyring;
+pub(crate) use waits::Waits;
 
 /// Each topic's place here is its number on the wire, and its rank in urgency.
 const TOPICS: [Topic; 7] =

@@ -58,3 +58,11 @@ fn a_path_that_has_grown_longer_does_not_choke_repairs() {
     pair.delay = ms(25);
     assert!(contend(&mut pair, 1).0 > 5.0);
 }
+
+#[test]
+fn repairs_yield_on_a_bottleneck_that_also_reorders_and_loses() {
+    let mut pair = bottleneck(ms(250));
+    (pair.jitter, pair.late, pair.duplicates, pair.loss) = (ms(2), (0.01, ms(10)), 0.01, [0.02; 2]);
+    let (rate, lost, wait) = contend(&mut pair, 6);
+    assert!(rate > 5.0 && lost < 0.025 && wait < ms(40), "{rate} {lost} {wait:?}");
+}

@@ -1,6 +1,7 @@
 //! Pairs of link ends in virtual time.
 
 mod congestion;
+mod disorder;
 mod frames;
 mod liveness;
 mod messages;

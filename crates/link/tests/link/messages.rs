@@ -8,7 +8,7 @@ use crate::pair::{LANE, Pair, ms};
 #[test]
 fn messages_arrive_whole_once_and_in_order_on_every_lane() {
     let mut pair = Pair::settled(|_| {});
-    (pair.loss, pair.damage) = ([0.05; 2], 0.01);
+    (pair.loss, pair.damage, pair.duplicates, pair.jitter) = ([0.05; 2], 0.01, 0.05, ms(3));
     let mut sent = Vec::new();
     for number in 0..3_000_u32 {
         let lane = Lane::Stream(StreamId(pair.random.random()));
@@ -67,28 +67,6 @@ fn a_log_at_100_mb_a_second_rides_out_one_percent_loss() {
     took.sort();
     assert_eq!(took.len(), 400);
     assert!(took[395] < ms(8), "median {:?}, p99 {:?}", took[200], took[395]);
-}
-
-#[test]
-fn jitter_of_up_to_the_delay_does_not_slow_a_log() {
-    for (delay, jitter) in [(1, 1), (2, 2), (10, 3)] {
-        let mut pair = Pair::settled(|terms| terms.round_trip = 2 * ms(delay));
-        (pair.delay, pair.jitter, pair.queue, pair.loss) = (ms(delay), ms(jitter), ms(100), [0.01; 2]);
-        // Two seconds at 20 MB a second. A new session, while the link learns the path, drops what waits.
-        let load = |pair: &mut Pair| {
-            let before = pair.ends[0].sent.len();
-            for _ in 0..400 {
-                pair.send(0, LANE, Topic::Log, vec![0; 100_000]);
-                pair.run(ms(5));
-            }
-            pair.run(ms(20 * (delay + jitter)));
-            let sent: usize = pair.ends[0].sent[before..].iter().map(Vec::len).sum();
-            (std::mem::take(&mut pair.ends[1].messages).len(), sent)
-        };
-        load(&mut pair);
-        let (arrived, sent) = load(&mut pair);
-        assert!(arrived >= 400 && sent < 48_000_000, "{delay} + {jitter} ms: {arrived} in {sent} bytes");
-    }
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub struct End {
 impl End {
     pub fn new(now: Time, terms: Terms, keys: &Keyring) -> Self {
         let (changes, frames, messages, refusals, sent, inbound) = Default::default();
-        let link = Link::new(now, terms, keys);
+        let link = Link::new(now, terms, keys, ChaCha8Rng::seed_from_u64(now.0).random());
         Self {
             link,
             channel: None,
@@ -123,6 +123,11 @@ pub struct Pair {
     pub delay: Duration,
     /// The most that is added to it at random, which reorders datagrams.
     pub jitter: Duration,
+    /// Whether jitter holds up the datagrams behind instead.
+    pub in_order: bool,
+    /// The share of datagrams that is held for longer still, and by how much.
+    pub late: (f64, Duration),
+    pub duplicates: f64,
     /// For what each end sends.
     pub loss: [f64; 2],
     pub damage: f64,
@@ -132,6 +137,8 @@ pub struct Pair {
     pub max_datagram: usize,
     pub random: ChaCha8Rng,
     carried: [usize; 2],
+    /// When each end's last datagram left the bottleneck, and when it arrived unless it was late.
+    last: [(Time, Time); 2],
 }
 
 impl Pair {
@@ -150,6 +157,9 @@ impl Pair {
             ends,
             delay: ms(1),
             jitter: Duration::ZERO,
+            in_order: false,
+            late: (0.0, Duration::ZERO),
+            duplicates: 0.0,
             loss: [0.0; 2],
             damage: 0.0,
             bottleneck: Duration::ZERO,
@@ -157,6 +167,7 @@ impl Pair {
             max_datagram: 65_535,
             random,
             carried: [0; 2],
+            last: Default::default(),
         }
     }
 
@@ -220,17 +231,38 @@ impl Pair {
             if self.random.random_bool(self.damage) {
                 *datagram.last_mut().unwrap() ^= 1;
             }
-            let (inbound, soonest) = (&mut self.ends[1 - from].inbound, self.now + self.delay);
-            let at = inbound.back().map_or(soonest, |&(last, _)| soonest.max(last + self.bottleneck));
-            let fits = datagram.len() <= self.max_datagram && at.since(soonest) <= self.queue;
+            let through = self.now.max(self.last[from].0 + self.bottleneck);
+            let fits = datagram.len() <= self.max_datagram && through.since(self.now) <= self.queue;
             if !self.random.random_bool(self.loss[from]) && fits {
-                let at = match self.jitter.is_zero() {
-                    true => at,
-                    false => soonest + self.jitter.mul_f64(self.random.random()),
-                };
-                inbound.insert(inbound.partition_point(|&(other, _)| other <= at), (at, datagram));
+                self.last[from].0 = through;
+                if self.chance(self.duplicates) {
+                    self.deliver(from, datagram.clone());
+                }
+                self.deliver(from, datagram);
             }
         }
+    }
+
+    /// Takes a datagram on from the bottleneck.
+    fn deliver(&mut self, from: usize, datagram: Vec<u8>) {
+        let (through, before) = self.last[from];
+        let mut at = through + self.delay;
+        if !self.jitter.is_zero() {
+            at = at + self.jitter.mul_f64(self.random.random());
+        }
+        if self.in_order {
+            at = at.max(before);
+        }
+        self.last[from].1 = at;
+        if self.chance(self.late.0) {
+            at = at + self.late.1;
+        }
+        let inbound = &mut self.ends[1 - from].inbound;
+        inbound.insert(inbound.partition_point(|&(other, _)| other <= at), (at, datagram));
+    }
+
+    fn chance(&mut self, share: f64) -> bool {
+        share > 0.0 && self.random.random_bool(share)
     }
 
     /// How long after `since` an end last went up or down.

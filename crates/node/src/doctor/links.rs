@@ -28,15 +28,14 @@ pub(super) fn probe(folder: &Folder) -> Vec<Finding> {
     let (mut findings, mut sockets, mut probes) = (Vec::new(), Vec::new(), Vec::new());
     let subject = |terms: &Terms| format!("link {}", mesh.link_name(terms.link));
     for terms in Terms::all(mesh, *node) {
-        match Socket::find_or_bind(&mut sockets, terms.near) {
-            Ok(socket) => {
-                let link = Link::new(clock::now(), terms, &keys);
+        let socket = Socket::find_or_bind(&mut sockets, terms.near)
+            .map_err(Error::listen(terms.near, subject(&terms)));
+        match socket.and_then(|socket| Ok((socket, folder::random()?))) {
+            Ok((socket, seed)) => {
+                let link = Link::new(clock::now(), terms, &keys, *seed);
                 probes.push(Probe { outlet: Outlet::new(&link, socket, None), link, refusal: None });
             }
-            Err(cause) => {
-                let error = Error::listen(terms.near, subject(&terms))(cause);
-                findings.push(finding(Verdict::Fault, subject(&terms), error));
-            }
+            Err(error) => findings.push(finding(Verdict::Fault, subject(&terms), error)),
         }
     }
     findings.extend(sockets.first().map(|socket| buffers(socket, sizing::socket_buffer(mesh, *node))));

@@ -77,9 +77,9 @@ impl Net {
     }
 
     fn add_link(&mut self, terms: Terms, health: LinkHealth) -> Result<(), Error> {
-        let (id, socket) = (terms.link, self.socket(&terms)?);
+        let (id, socket, seed) = (terms.link, self.socket(&terms)?, crate::folder::random()?);
         self.routes.insert((terms.near, terms.far), id);
-        let link = Link::new(clock::now(), terms, &self.keyring);
+        let link = Link::new(clock::now(), terms, &self.keyring, *seed);
         link.inherit(health);
         let shaper = self.shaper.as_ref().and_then(|make| make(&self.mesh, id));
         let outlet = Arc::new(Outlet::new(&link, socket, shaper));

@@ -1,0 +1,184 @@
+//! Puts a neighbour's packets back in order before QUIC sees them.
+//!
+//! QUIC resends a packet that is an eighth of a round trip late, and `quinn-proto` discards one that 129
+//! others have passed. So packets wait behind a gap, for as long as late ones have been seen to need. On a
+//! path that keeps order they never wait.
+//!
+//! The sorter drops nothing, and moves on only as packets prove authentic. A damaged or forged number can
+//! therefore change when packets are taken, and no more.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use rankcast_wire::Time;
+
+/// The longest that a gap is waited for.
+pub(super) const MOST_HOLD: Duration = Duration::from_millis(100);
+/// The most packets that wait, which is more than the largest window.
+const MOST_HELD: usize = 8192;
+/// The hold is judged over this many packets.
+const SPELL: u32 = 1024;
+/// It grows once this many of them have come too late. Fewer are better resent, as every loss waits it out.
+const MANY_LATE: usize = 32;
+/// It shrinks after a spell with no more than this many.
+const FEW_LATE: usize = 8;
+/// How many gaps are remembered, to see how late their packets come.
+const REMEMBERED: usize = 512;
+
+/// Where sorted packets go.
+pub(super) trait Reader<P> {
+    /// One past the highest number that has proved authentic.
+    fn next(&self) -> u64;
+    fn take(&mut self, packet: P);
+}
+
+pub(super) struct Sorter<P> {
+    /// By number. More than one may claim it, so a count keeps them apart.
+    held: BTreeMap<(u64, u64), P>,
+    count: u64,
+    /// When they came, the oldest first.
+    arrivals: VecDeque<(Time, (u64, u64))>,
+    /// Numbers that were given up, and when they were first overtaken.
+    gaps: VecDeque<(Range<u64>, Time)>,
+    hold: Hold,
+}
+
+impl<P> Sorter<P> {
+    pub(super) fn new() -> Self {
+        let (held, count, arrivals, gaps, hold) = Default::default();
+        Self { held, count, arrivals, gaps, hold }
+    }
+
+    /// How long a gap is waited for.
+    pub(super) fn hold(&self) -> Duration {
+        self.hold.time
+    }
+
+    /// Takes a packet that came at `arrived`, and passes on all that are then in order.
+    pub(super) fn push(&mut self, arrived: Time, number: u64, packet: P, reader: &mut impl Reader<P>) {
+        self.hold.count(self.lateness(arrived, number));
+        if number <= reader.next() {
+            reader.take(packet);
+        } else {
+            self.count += 1;
+            self.held.insert((number, self.count), packet);
+            self.arrivals.push_back((arrived, (number, self.count)));
+        }
+        self.release(arrived, reader);
+    }
+
+    /// Passes on what is in order, or has waited long enough.
+    pub(super) fn release(&mut self, now: Time, reader: &mut impl Reader<P>) {
+        while let Some(first) = self.held.first_entry() {
+            let Some(&(overtaken, _)) = self.arrivals.front() else { return };
+            let gap = reader.next()..first.key().0;
+            if !gap.is_empty() && now < overtaken + self.hold.time && self.arrivals.len() <= MOST_HELD {
+                return;
+            }
+            reader.take(first.remove());
+            if !gap.is_empty() && reader.next() > gap.end {
+                self.gaps.drain(..self.gaps.len().saturating_sub(REMEMBERED));
+                self.gaps.push_back((gap, overtaken));
+            }
+            while self.arrivals.pop_front_if(|(_, key)| !self.held.contains_key(key)).is_some() {}
+        }
+    }
+
+    /// When it next gives up a gap.
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.arrivals.front().map(|&(overtaken, _)| overtaken + self.hold.time)
+    }
+
+    /// The hold that a packet would have needed, if it had been given up.
+    fn lateness(&self, arrived: Time, number: u64) -> Option<Duration> {
+        self.gaps.back().filter(|(newest, _)| number < newest.end)?;
+        let (gap, overtaken) = &self.gaps[self.gaps.partition_point(|(gap, _)| gap.end <= number)];
+        gap.contains(&number).then(|| arrived.since(*overtaken))
+    }
+}
+
+/// The wait that leaves one to three packets in a hundred too late.
+#[derive(Default)]
+struct Hold {
+    time: Duration,
+    packets: u32,
+    /// What each of those that came too late would have needed.
+    needed: Vec<Duration>,
+}
+
+impl Hold {
+    fn count(&mut self, lateness: Option<Duration>) {
+        self.packets += 1;
+        self.needed.extend(lateness.filter(|needed| (self.time..MOST_HOLD).contains(needed)));
+        let time = match (self.needed.len(), self.packets) {
+            (MANY_LATE, _) => {
+                // A few stragglers must not set it.
+                self.needed.sort();
+                (self.needed[MANY_LATE - 1] * 9 / 8).min(self.needed[MANY_LATE / 2] * 2).min(MOST_HOLD)
+            }
+            (..=FEW_LATE, SPELL) => Duration::from_micros(self.time.as_micros() as u64 * 15 / 16),
+            (_, SPELL) => self.time,
+            _ => return,
+        };
+        *self = Self { time, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each packet is its number, or `None` if it is forged.
+    #[derive(Default)]
+    struct Taken(Vec<u64>);
+
+    impl Reader<Option<u64>> for Taken {
+        fn next(&self) -> u64 {
+            self.0.iter().max().map_or(0, |highest| highest + 1)
+        }
+
+        fn take(&mut self, packet: Option<u64>) {
+            self.0.extend(packet);
+        }
+    }
+
+    fn holding(ms: u64) -> (Sorter<Option<u64>>, Taken) {
+        let hold = Hold { time: Duration::from_millis(ms), ..Hold::default() };
+        (Sorter { hold, ..Sorter::new() }, Taken::default())
+    }
+
+    #[test]
+    fn a_gap_is_waited_for_until_it_fills_or_the_hold_ends() {
+        let (mut sorter, mut taken) = holding(1);
+        for (at, number) in [(0, 0), (10, 2), (20, 2), (30, 5), (40, 1), (50, 4)] {
+            sorter.push(Time(at), number, Some(number), &mut taken);
+        }
+        assert_eq!((&taken.0[..], sorter.deadline()), (&[0, 1, 2, 2][..], Some(Time(1_030))));
+        sorter.release(Time(1_030), &mut taken);
+        sorter.push(Time(2_000), 3, Some(3), &mut taken);
+        assert_eq!((&taken.0[4..], sorter.deadline()), (&[4, 5, 3][..], None));
+    }
+
+    #[test]
+    fn the_hold_follows_how_late_packets_come() {
+        let (mut sorter, mut taken) = holding(0);
+        for at in 0..200 {
+            sorter.push(Time(at * 800), at ^ 1, Some(at ^ 1), &mut taken);
+        }
+        assert!(sorter.hold() == Duration::from_micros(900) && taken.0[64..].is_sorted());
+        (0..100 * SPELL).for_each(|_| sorter.hold.count(None));
+        assert_eq!(sorter.hold(), Duration::ZERO);
+    }
+
+    #[test]
+    fn forged_numbers_shut_nothing_out_teach_nothing_and_hold_bounded_memory() {
+        let (mut sorter, mut taken) = holding(1);
+        (0..3 * MOST_HELD as u64).for_each(|forged| sorter.push(Time(0), forged / 2, None, &mut taken));
+        assert!(sorter.held.len() <= MOST_HELD && sorter.arrivals.len() <= MOST_HELD);
+        (0..100).for_each(|number| sorter.push(Time(50_000), number, Some(number), &mut taken));
+        assert!(taken.0.into_iter().eq(0..100) && sorter.hold() <= Duration::from_millis(1));
+    }
+}

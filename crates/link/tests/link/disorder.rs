@@ -1,0 +1,106 @@
+//! Paths that reorder, repeat and lose datagrams at random.
+
+use bytes::Bytes;
+use rankcast_wire::Topic;
+
+use crate::pair::{LANE, Pair, ms};
+
+/// A settled link, whose path then has this delay and jitter in milliseconds, and this loss.
+fn path(delay: u64, jitter: u64, loss: f64) -> Pair {
+    let mut pair = Pair::settled(|terms| terms.round_trip = 2 * ms(delay));
+    (pair.delay, pair.jitter, pair.queue, pair.loss) = (ms(delay), ms(jitter), ms(100), [loss; 2]);
+    pair
+}
+
+/// Run E of `docs/promises.md`.
+fn hosts(in_order: bool) -> Pair {
+    let mut pair = path(2, 2, 0.02);
+    (pair.late, pair.duplicates, pair.in_order) = ((0.01, ms(10)), 0.01, in_order);
+    pair
+}
+
+/// Offers 400 messages in two seconds, at 20 MB a second. Returns how many arrived, and the bytes sent.
+fn load(pair: &mut Pair) -> (usize, usize) {
+    let (before, message) = (pair.ends[0].sent.len(), Bytes::from(vec![0; 100_000]));
+    for _ in 0..400 {
+        pair.send(0, LANE, Topic::Log, message.clone());
+        pair.run(ms(5));
+    }
+    pair.run(20 * (pair.delay + pair.jitter));
+    pair.assert_never_down();
+    let sent = pair.ends[0].sent[before..].iter().map(Vec::len).sum();
+    (std::mem::take(&mut pair.ends[1].messages).len(), sent)
+}
+
+/// Keeps repairs waiting for so many milliseconds, and returns the MB a second that arrived.
+fn refill(pair: &mut Pair, span: u64) -> u64 {
+    let (message, mut arrived) = (Bytes::from(vec![0; 100_000]), 0);
+    for _ in 0..span {
+        while pair.send(0, LANE, Topic::Repair, message.clone()) {}
+        pair.run(ms(1));
+        arrived += pair.ends[1].messages.drain(..).count() as u64;
+    }
+    pair.assert_never_down();
+    arrived * 100 / span
+}
+
+#[test]
+fn jitter_does_not_slow_a_log() {
+    for (delay, jitter) in [(1, 1), (2, 2), (10, 3), (1, 4), (2, 10)] {
+        let mut pair = path(delay, jitter, 0.01);
+        for _ in 0..2 {
+            let (arrived, sent) = load(&mut pair);
+            assert!(arrived == 400 && sent < 48_000_000, "{delay} + {jitter} ms: {arrived} in {sent} bytes");
+        }
+    }
+}
+
+#[test]
+fn jitter_loss_stragglers_and_repeats_together_slow_neither_a_log_nor_a_refill() {
+    for in_order in [false, true] {
+        let mut pair = hosts(in_order);
+        for _ in 0..2 {
+            let (arrived, sent) = load(&mut pair);
+            assert!(arrived == 400 && sent < 44_000_000, "{in_order}: {arrived} in {sent} bytes");
+        }
+        let rate = refill(&mut pair, 500);
+        assert!(rate > 150, "{in_order}: {rate} MB/s");
+    }
+}
+
+#[test]
+fn undeclared_random_loss_does_not_slow_a_log() {
+    for loss in [0.03, 0.05, 0.1] {
+        assert_eq!(load(&mut path(2, 0, loss)).0, 400, "{loss}");
+    }
+}
+
+#[test]
+fn thousands_of_gaps_do_not_end_the_session() {
+    let mut pair = Pair::settled(|terms| (terms.carries_log, terms.round_trip) = (true, ms(20)));
+    (pair.delay, pair.loss) = (ms(10), [0.3; 2]);
+    let rate = refill(&mut pair, 2_000);
+    assert!(rate > 20, "{rate} MB/s");
+}
+
+#[test]
+fn jitter_that_keeps_order_is_not_taken_for_a_queue() {
+    let mut pair = path(2, 10, 0.01);
+    pair.in_order = true;
+    for _ in 0..100 {
+        pair.send(0, LANE, Topic::Head, "head");
+        pair.run(ms(100));
+    }
+    pair.ends[1].messages.clear();
+    assert_eq!(load(&mut pair).0, 400);
+}
+
+#[test]
+fn a_run_repeats_exactly() {
+    let run = || {
+        let mut pair = hosts(false);
+        refill(&mut pair, 150);
+        pair.ends.map(|end| end.sent.iter().map(Vec::len).collect::<Vec<_>>())
+    };
+    assert!(run() == run());
+}
