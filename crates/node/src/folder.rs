@@ -25,6 +25,12 @@ pub const PREVIOUS_KEY: &str = "node.key.previous";
 pub const TOPOLOGY: &str = "topology.signed";
 /// The event log. Older parts end in `.1`, `.2` and `.3`.
 pub const EVENTS: &str = "events.jsonl";
+/// The namings and topology changes that were in parts of [`EVENTS`] which are gone.
+pub const KEPT_EVENTS: &str = "events-kept.jsonl";
+/// A monitor's record of receivers' signed progress.
+pub const PROGRESS: &str = "progress.jsonl";
+/// Each receiver's last word of each day, from parts of [`PROGRESS`] which are gone.
+pub const KEPT_PROGRESS: &str = "progress-kept.jsonl";
 /// The client service's socket.
 pub const API_SOCKET: &str = "api.sock";
 /// The folder that lanes work on.

@@ -109,6 +109,10 @@ impl Node {
     /// Tells the service manager that the node is ready, and keeps its watchdog fed from then on.
     /// Call it once clients can connect.
     pub fn notify_ready(&self) {
+        let (build, version) = (env!("CARGO_PKG_VERSION"), self.handle.mesh().version);
+        self.shared
+            .events
+            .log("start", format!("rankcast {build} is ready, with topology version {version}"));
         if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
             self.shared.events.log("service_manager", format!("cannot tell the service manager: {error}"));
         }

@@ -13,6 +13,7 @@ pub use machine::{Input, Machine, Note, Output, lanes};
 pub use mesh::{
     message::Message as MeshMessage,
     progress::Progress,
+    record::reread_progress,
     report::{Finding, Findings, Report},
 };
 use rankcast_topology::Role;

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::Role;
+use rankcast_topology::{Format, Role};
 use rankcast_wire::LinkFault;
 use serde::{Deserialize, Serialize};
 
+use crate::mesh::progress::NEWEST_FORMAT;
 pub use crate::mesh::progress::{Standing, State};
 
 /// The answer to a status request.
@@ -77,4 +78,11 @@ pub struct NodeStatus {
     pub rates: BTreeMap<String, f32>,
     /// How it stands with each stream.
     pub streams: BTreeMap<String, Standing>,
+}
+
+impl NodeStatus {
+    /// Whether it has said that its release knows `format`. The first release knows one, and does not say.
+    pub fn knows(&self, format: Format) -> bool {
+        self.counters.get(NEWEST_FORMAT).copied().unwrap_or(1) >= u8::from(format).into()
+    }
 }

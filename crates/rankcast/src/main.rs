@@ -3,12 +3,13 @@
 mod commands;
 mod connect;
 mod framing;
+mod logging;
 mod operator;
 
 use std::{io, process::ExitCode};
 
 use clap::Parser;
-use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+use tracing_subscriber::filter::Targets;
 
 /// Packets are allocated on one thread and freed on another, which the system's allocator does slowly.
 #[global_allocator]
@@ -37,22 +38,18 @@ struct Cli {
 
 fn main() -> ExitCode {
     let Cli { log, command } = Cli::parse();
-    start_logging(command.quieten(log));
+    let in_journal = logging::start(command.quieten(log));
     command.run().unwrap_or_else(|error| {
         if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
             return ExitCode::from(AS_BY_SIGPIPE);
         }
-        eprintln!("rankcast: {error:#}");
+        if in_journal {
+            tracing::error!("{error:#}");
+        } else {
+            eprintln!("rankcast: {error:#}");
+        }
         ExitCode::FAILURE
     })
-}
-
-fn start_logging(filter: Targets) {
-    let lines = fmt::layer().with_target(false).with_writer(io::stderr);
-    // journald stamps each line itself.
-    let under_journald = std::env::var_os("JOURNAL_STREAM").is_some();
-    let lines = if under_journald { lines.without_time().boxed() } else { lines.boxed() };
-    tracing_subscriber::registry().with(lines).with(filter).init();
 }
 
 /// Runs a command's asynchronous part on this thread.

@@ -10,7 +10,7 @@ mod subscribe;
 
 use std::{io, path::Path, sync::Arc};
 
-use rankcast_node::{Folder, Hooks};
+use rankcast_node::{Config, Folder, Hooks};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{access::Access, calls::Calls, listen::Listeners};
@@ -27,11 +27,12 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
     // The node locks its folder, so the socket is ours from here until the node stops.
     let node = rankcast_node::start(opened, hooks)?;
     let served = runtime.block_on(async {
-        let listeners = Listeners::bind(folder, &config, access)?;
         let console = match &console {
             Some(console) => rankcast_console::bind(console, folder, node.handle()).await?,
             None => Box::pin(std::future::pending()),
         };
+        // Last, so that a node whose socket answers is wholly ready.
+        let listeners = Listeners::bind(folder, &config, access)?;
         node.notify_ready();
         tokio::select! {
             served = listeners.serve(Calls::new(node.handle())) => served,
@@ -42,6 +43,18 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
     drop(runtime);
     node.stop();
     served
+}
+
+/// Finds what would keep [`run`] from serving clients and the console, short of a port that is taken.
+pub async fn check(folder: &Path, config: &Config) -> anyhow::Result<()> {
+    Access::new(&config.api)?;
+    if let Some(tls) = &config.api.tls {
+        listen::tls_server(folder, tls)?;
+    }
+    if let Some(console) = &config.console {
+        rankcast_console::check(console, folder).await?;
+    }
+    Ok(())
 }
 
 /// Resolves at the first SIGTERM or Ctrl-C after this call.

@@ -131,7 +131,7 @@ fn bind_local(socket: &Path, access: &Access) -> io::Result<UnixListener> {
     Ok(listener)
 }
 
-fn bind_remote(folder: &Path, config: &TlsConfig) -> Result<(Server, TcpIncoming)> {
+pub fn tls_server(folder: &Path, config: &TlsConfig) -> Result<Server> {
     let read = |file: &Path| {
         let file = folder.join(file);
         fs::read(&file).with_context(|| format!("cannot read {}, which [api.tls] names", file.display()))
@@ -140,9 +140,13 @@ fn bind_remote(folder: &Path, config: &TlsConfig) -> Result<(Server, TcpIncoming
         .identity(tonic::transport::Identity::from_pem(read(&config.certificate)?, read(&config.key)?))
         .client_ca_root(Certificate::from_pem(read(&config.client_ca)?))
         .timeout(HANDSHAKE_TIME);
-    let server = server().tls_config(tls).context(
+    server().tls_config(tls).context(
         "cannot use the files of [api.tls]; check that they are PEM, and that the key is the certificate's",
-    )?;
+    )
+}
+
+fn bind_remote(folder: &Path, config: &TlsConfig) -> Result<(Server, TcpIncoming)> {
+    let server = tls_server(folder, config)?;
     let incoming = TcpIncoming::bind(config.listen)
         .with_context(|| format!("cannot listen on {}; change `listen` under [api.tls]", config.listen))?;
     Ok((server, incoming.with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE))))

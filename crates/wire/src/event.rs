@@ -1,5 +1,7 @@
 //! What a node tells operators. Events use names, so they stay readable without the topology.
 
+use std::{collections::BTreeMap, fmt};
+
 use serde::{Deserialize, Serialize};
 
 use crate::Seq;
@@ -27,6 +29,76 @@ pub enum Event {
     Reported { by: String, what: Box<Event> },
     /// Something needs an operator. `kind` is a fixed word, and `detail` says what to do.
     Alarm { kind: String, detail: String },
+    /// On a monitor: how the receiver `by` stood with its streams. `signed` is its own word in base64,
+    /// under the key that the topology's `version` lists for it.
+    Progress { by: String, streams: BTreeMap<String, Standing>, version: u64, signed: String },
+}
+
+impl Event {
+    /// Every value of a line's `event` field.
+    pub const NAMES: [&str; 10] = [
+        "named",
+        "unverifiable",
+        "entry_links",
+        "bad_link",
+        "refused",
+        "expired",
+        "topology",
+        "reported",
+        "alarm",
+        "progress",
+    ];
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Named { relay, proof: Some(proof) } => {
+                write!(f, "relay {relay} lied; the proof is {proof}")
+            }
+            Self::Named { relay, proof: None } => {
+                write!(f, "relay {relay} sent bytes that it had not signed")
+            }
+            Self::Unverifiable { relay } => write!(f, "relay {relay} can be neither cleared nor convicted"),
+            Self::EntryLinks { stream, links } => write!(f, "errors enter {stream} on {}", links.join(", ")),
+            Self::BadLink { link, ends: [from, to], kind } => {
+                write!(f, "link {link}, from {from} to {to}: {kind}")
+            }
+            Self::Refused { stream, seq } => write!(f, "a reception of batch {seq} of {stream} was refused"),
+            Self::Expired { stream, first, last } => {
+                write!(f, "batches {first} to {last} of {stream} expired")
+            }
+            Self::Topology { version } => write!(f, "topology version {version} is in force"),
+            Self::Reported { by, what } => write!(f, "{by} reports: {what}"),
+            Self::Alarm { kind, detail } => write!(f, "{kind}: {detail}"),
+            Self::Progress { by, .. } => write!(f, "{by} signed its progress"),
+        }
+    }
+}
+
+/// How a node stands with one stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Its state.
+    pub state: State,
+    /// The newest number that it knows to be committed.
+    pub newest: Seq,
+    /// How many batches its slowest subscriber has yet to get.
+    pub lag: u64,
+}
+
+/// A node's state in a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// A receiver that is current, a source that writes, or a keeper that counts.
+    Live,
+    /// A source that is not the writer.
+    Standby,
+    /// A receiver or a keeper that is catching up.
+    Behind,
+    /// A receiver that hears nothing recent from the source.
+    Silent,
 }
 
 /// What is wrong with a link.
@@ -45,8 +117,8 @@ pub enum LinkFault {
     FalsePackets,
 }
 
-impl std::fmt::Display for LinkFault {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl fmt::Display for LinkFault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Down => "down",
             Self::Lossy => "lossy",

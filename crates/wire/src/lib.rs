@@ -14,7 +14,7 @@ mod time;
 
 pub use budget::Budget;
 pub use counter::{Counter, Counters};
-pub use event::{Event, LinkFault};
+pub use event::{Event, LinkFault, Standing, State};
 pub use flight::{
     Batch, BatchInfo, Epoch, Extent, Flight, FlightHeader, Hashed, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES,
     Seq, batch_hash, era_start,

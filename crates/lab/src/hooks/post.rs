@@ -32,6 +32,10 @@ impl PostOrders {
         Self { seed: scenario.seed, liars: own.map(|(index, liar)| (index, liar.clone(), 0)).collect() }
     }
 
+    pub fn only(liar: Liar) -> Self {
+        Self { seed: 0, liars: vec![(0, liar, 0)] }
+    }
+
     /// Counts the lies that an earlier run of the node recorded.
     pub fn recall(&mut self, seen: &[Stamped<Seen>]) {
         for (index, _, told) in &mut self.liars {

@@ -7,6 +7,7 @@ mod embedded;
 mod fleet;
 mod logbook;
 mod site;
+mod stand_in;
 
 use std::{
     io::{self, BufRead, BufReader},
@@ -27,6 +28,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use site::Site;
 pub(crate) use site::claim_block;
 pub use site::sweep;
+pub use stand_in::lie;
 
 use crate::{
     records::{Published, Received, Records, Stamped},

@@ -8,7 +8,7 @@ use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path};
 use rankcast_field::Engine;
 
 use crate::{
-    Error, Folder,
+    Config, Error, Folder,
     folder::{KEY, NEXT_KEY, PREVIOUS_KEY},
     sizing::Placement,
 };
@@ -48,10 +48,11 @@ pub fn examine(path: &Path) -> Vec<Finding> {
     };
     let mut findings = vec![configuration(&folder), kernel()];
     findings.extend([KEY, NEXT_KEY, PREVIOUS_KEY].into_iter().filter_map(|name| key(path, name)));
+    findings.extend(secrets(&folder).chain(foreign_files(path)));
     findings.push(storage::room(&folder));
     match folder.lock() {
         Ok(_lock) => {
-            findings.extend(metrics_port(&folder));
+            findings.extend(tcp_ports(&folder.config));
             findings.extend(storage::speed(&folder));
             findings.extend(links::probe(&folder));
         }
@@ -95,10 +96,40 @@ fn key(folder: &Path, name: &str) -> Option<Finding> {
     })
 }
 
-fn metrics_port(folder: &Folder) -> Option<Finding> {
-    let address = folder.config.metrics?;
-    Some(match TcpListener::bind(address).map_err(Error::listen(address, "metrics".into())) {
-        Ok(_) => finding(Verdict::Good, "metrics", format!("{address} is free")),
-        Err(error) => finding(Verdict::Fault, "metrics", error),
+/// The TLS keys and the password that `node.toml` names. The folder lets others open a file by its name.
+fn secrets(Folder { path, config, .. }: &Folder) -> impl Iterator<Item = Finding> {
+    let console = config.console.iter().flat_map(|console| &console.remote);
+    let names = console.flat_map(|remote| [&remote.key, &remote.password_file]);
+    names.chain(config.api.tls.iter().map(|tls| &tls.key)).filter_map(|name| {
+        let file = path.join(name);
+        let advice = format!("every user can read it. Run `chmod o= {}`", file.display());
+        (fs::metadata(&file).ok()?.mode() & 0o004 != 0)
+            .then(|| finding(Verdict::Fault, name.display(), advice))
+    })
+}
+
+/// The node runs as its folder's owner, whoever runs the doctor. Root's files are the usual mistake.
+fn foreign_files(folder: &Path) -> Option<Finding> {
+    let owner = fs::metadata(folder).ok()?.uid();
+    let is_closed = |file: fs::Metadata| owner != 0 && file.uid() != owner && file.mode() & 0o044 == 0;
+    let mut files = fs::read_dir(folder).ok()?.flatten();
+    let name = files.find(|file| file.metadata().is_ok_and(is_closed))?.file_name();
+    let advice = format!("the folder's owner cannot read it. Run `chown -R {owner} {}`", folder.display());
+    Some(finding(Verdict::Fault, name.display(), advice))
+}
+
+fn tcp_ports(config: &Config) -> impl Iterator<Item = Finding> {
+    let (api, console) = (config.api.tls.as_ref(), config.console.as_ref());
+    let ports = [
+        ("metrics", config.metrics),
+        ("[api.tls]", api.map(|tls| tls.listen)),
+        ("[console]", console.map(|console| console.listen)),
+    ];
+    ports.into_iter().filter_map(|(purpose, address)| {
+        let address = address?;
+        Some(match TcpListener::bind(address).map_err(Error::listen(address, purpose.into())) {
+            Ok(_) => finding(Verdict::Good, purpose, format!("{address} is free")),
+            Err(error) => finding(Verdict::Fault, purpose, error),
+        })
     })
 }

@@ -9,7 +9,7 @@ use std::{
 use rankcast_topology::Role;
 
 use super::{Finding, Verdict, finding};
-use crate::{Folder, events::MAX_LOG_BYTES, folder::DATA, sizing::load};
+use crate::{Folder, events, folder::DATA, sizing::load};
 
 /// Expiry removes whole files, and a restart puts it off.
 const ROOM_MARGIN: f64 = 1.5;
@@ -29,10 +29,11 @@ pub(super) fn room(folder: &Folder) -> Finding {
         Ok(disk) => (disk.f_bavail * disk.f_frsize) as f64,
         Err(error) => return finding(Verdict::Fault, "disk room", error),
     };
-    let files = fs::read_dir(folder.path.join(DATA)).into_iter().flatten();
+    let files = [folder.path.clone(), folder.path.join(DATA)].into_iter().flat_map(fs::read_dir).flatten();
     let held: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
     let log = log_rate(folder).unwrap_or(0.0) * folder.mesh.retention.as_secs_f64() * ROOM_MARGIN;
-    let needed = (log - held as f64).max(0.0) + MAX_LOG_BYTES as f64;
+    let events = events::most_bytes(folder.mesh.nodes[&folder.node].role);
+    let needed = (log + events as f64 - held as f64).max(0.0);
     let detail = format!("{:.1} GB free, and up to {:.1} GB more is needed", free / 1e9, needed / 1e9);
     if free >= needed {
         return finding(Verdict::Good, "disk room", detail);

@@ -10,6 +10,7 @@ mod gossip;
 pub mod message;
 mod overview;
 pub mod progress;
+pub mod record;
 pub mod report;
 mod routes;
 mod steer;

@@ -14,6 +14,7 @@ use super::{
     docket::Docket,
     entries::Entries,
     progress::{PERIOD, Progress},
+    record::Recorder,
 };
 use crate::status::{BadLink, Named, NodeStatus, Status};
 
@@ -50,6 +51,7 @@ impl Heard {
 pub struct Overview {
     heard: BTreeMap<NodeId, Heard>,
     allowances: Allowances,
+    recorder: Recorder,
     faults: BTreeSet<(Direction, LinkFault)>,
     /// For each relay, the receivers that got false bytes from it.
     witnesses: BTreeMap<NodeId, BTreeSet<NodeId>>,
@@ -71,12 +73,18 @@ impl Overview {
         for event in fresh.filter_map(|(_, json)| serde_json::from_str::<Event>(json).ok()) {
             self.note(mesh, progress.node, &event, out.now);
             // Naming a relay takes a proof or two witnesses, never one node's word.
-            if !matches!(event, Event::Named { .. } | Event::EntryLinks { .. } | Event::Reported { .. })
-                && self.allowances.take(progress.node, &event, out.now)
+            if !matches!(
+                event,
+                Event::Named { .. }
+                    | Event::EntryLinks { .. }
+                    | Event::Reported { .. }
+                    | Event::Progress { .. }
+            ) && self.allowances.take(progress.node, &event, out.now)
             {
                 out.event(Event::Reported { by: mesh.node_name(progress.node), what: Box::new(event) });
             }
         }
+        self.recorder.offer(mesh, &progress, out);
         self.keep(progress, out.now);
         Ok(())
     }

@@ -3,13 +3,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_evidence::Sighting;
-use rankcast_topology::{DeploymentId, Mesh, NodeId, Rejected, Role, Signable, Signed, StreamId, Verified};
-use rankcast_wire::{Counter, Counters, Event, Identity, Outbox, Seq, Time, decode, encode};
+use rankcast_topology::{
+    DeploymentId, Format, Mesh, NodeId, Rejected, Role, Signable, Signed, StreamId, Verified,
+};
+use rankcast_wire::{Counter, Counters, Event, Identity, Outbox, Time, decode, encode};
+pub use rankcast_wire::{Standing, State};
 use serde::{Deserialize, Serialize};
 
 use super::{allowance::kind, store};
 
 pub const RUN_FILE: &str = "run-number";
+/// It travels among the counters, where a monitor of any release passes it on.
+pub const NEWEST_FORMAT: &str = "newest_format";
 pub const PERIOD: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 32 << 10;
 pub const MAX_SIGHTINGS: usize = 8;
@@ -62,31 +67,6 @@ impl Progress {
             && self.events.len() <= MAX_EVENTS
             && self.events.iter().all(|(_, json)| json.len() <= MAX_EVENT_BYTES)
     }
-}
-
-/// How a node stands with one stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
-    /// Its state.
-    pub state: State,
-    /// The newest number that it knows to be committed.
-    pub newest: Seq,
-    /// How many batches its slowest subscriber has yet to get.
-    pub lag: u64,
-}
-
-/// A node's state in a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum State {
-    /// A receiver that is current, a source that writes, or a keeper that counts.
-    Live,
-    /// A source that is not the writer.
-    Standby,
-    /// A receiver or a keeper that is catching up.
-    Behind,
-    /// A receiver that hears nothing recent from the source.
-    Silent,
 }
 
 /// An event that has yet to go out.
@@ -168,13 +148,14 @@ impl Teller {
             store::save(RUN_FILE.into(), encode(&self.number.0), out);
         }
         let counted = Counter::ALL.iter().filter(|&&counter| self.counters[counter] > 0);
+        let totals = counted.map(|&counter| (counter.name().into(), self.counters[counter]));
         let progress = Progress {
             deployment: me.mesh.deployment,
             node: me.node,
             number: self.number,
             clock: out.now,
             version: me.mesh.version,
-            counters: counted.map(|&counter| (counter.name().into(), self.counters[counter])).collect(),
+            counters: totals.chain([(NEWEST_FORMAT.into(), u8::from(Format::NEWEST).into())]).collect(),
             streams: self.streams.iter().map(|(&stream, &standing)| (stream, standing)).collect(),
             sightings: std::mem::take(&mut self.sightings),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),

@@ -3,7 +3,10 @@
 use std::{io::Write, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use rankcast_node::doctor::{Verdict, examine};
+use rankcast_node::{
+    doctor::{Finding, Verdict, examine},
+    folder,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -12,7 +15,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let findings = examine(&args.folder);
+    let mut findings = examine(&args.folder);
+    if let Ok(config) = folder::read_config(&args.folder)
+        && let Err(error) = crate::block_on(rankcast_service::check(&args.folder, &config))
+    {
+        let (subject, detail) = (folder::CONFIG.into(), format!("{error:#}"));
+        findings.insert(1, Finding { verdict: Verdict::Fault, subject, detail });
+    }
     let width = findings.iter().map(|finding| finding.subject.chars().count()).max().unwrap_or(0);
     for finding in &findings {
         let mark = match finding.verdict {

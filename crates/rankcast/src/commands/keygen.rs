@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::{MetadataExt, chown},
     path::{self, Path, PathBuf},
 };
 
@@ -45,7 +46,11 @@ pub fn run(args: Args) -> Result<()> {
         Args::Node { folder, name } => new_node(&folder, name)?,
         Args::Rotate { folder } => {
             let name = folder::read_config(&folder)?.name;
-            new_key(&folder.join(folder::NEXT_KEY))?;
+            let next = folder.join(folder::NEXT_KEY);
+            new_key(&next)?;
+            // Made by root, it would be unreadable to the node, which the next topology would then shut out.
+            chown(&next, Some(fs::metadata(&folder)?.uid()), None)
+                .with_context(|| format!("cannot give {} to the folder's owner", next.display()))?;
             eprintln!("Make this the `key` of {name} in topology.toml, and apply that.");
         }
         Args::Operator { file } => {

@@ -74,6 +74,11 @@ enum Command {
     },
     #[command(hide = true)]
     Take,
+    /// Run one relay of a real deployment as a liar, for a drill. It is named until its key is rotated
+    Lie {
+        /// The relay's folder. Stop the relay first
+        folder: PathBuf,
+    },
     #[command(hide = true)]
     Node { name: String },
     #[command(hide = true)]
@@ -128,6 +133,7 @@ fn execute(Args { command, json }: Args) -> Result<bool> {
         }
         Command::Take => feed::take().map(|()| true),
         Command::Check { dir } => report(&Records::read(&dir)?, json),
+        Command::Lie { folder } => run::lie(&folder).map(|()| true),
         Command::Node { .. } => run::node().map(|()| true),
         Command::Sweep { folders } => run::sweep(&folders).map(|()| true),
     }

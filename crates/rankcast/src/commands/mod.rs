@@ -58,7 +58,7 @@ pub enum Command {
     Events(events::Args),
     /// Show who sent a saved batch
     Verify(verify::Args),
-    /// Check a proof against a relay
+    /// Check a proof against a relay, or receivers' signed progress
     #[command(subcommand)]
     Proof(proof::Args),
     /// Try a mesh under load, faults and liars, and check the promises

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::Read,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
@@ -10,7 +10,11 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use rankcast_evidence::{MAX_PROOF_FILE_BYTES, ProofFile};
 use rankcast_node::folder;
+use rankcast_protocol::reread_progress;
 use rankcast_topology::{Mesh, PublicKey};
+use rankcast_wire::Event;
+
+use crate::operator;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -25,9 +29,41 @@ pub enum Args {
         #[arg(long, value_name = "FILE")]
         topology: Option<PathBuf>,
     },
+    /// Check that receivers signed the progress in `rankcast events`' output, on standard input
+    Progress {
+        /// A folder of the topologies that you trust, as `rankcast topology sign` keeps them
+        #[arg(long, value_name = "FOLDER", default_value = "history")]
+        history: PathBuf,
+    },
 }
 
-pub fn run(Args::Verify { file, operator, topology }: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    match args {
+        Args::Verify { file, operator, topology } => verify(file, operator, topology),
+        Args::Progress { history } => progress(&history),
+    }
+}
+
+fn progress(history: &Path) -> Result<()> {
+    let (mut held, mut verified): (Option<Mesh>, u64) = (None, 0);
+    for (number, line) in (1u64..).zip(io::stdin().lines()) {
+        let refusal = || format!("NOT VERIFIED: line {number}");
+        let event = serde_json::from_str(&line.with_context(refusal)?).with_context(refusal)?;
+        let Event::Progress { by, version, signed, .. } = &event else { continue };
+        let mesh = match held.take().filter(|mesh| mesh.version == *version) {
+            Some(mesh) => mesh,
+            None => folder::read_topology(&operator::in_history(history, *version)).with_context(refusal)?,
+        };
+        let borne_out = reread_progress(signed, held.insert(mesh)).with_context(refusal)?;
+        ensure!(borne_out == event, "{}: it is not what {by:?} signed", refusal());
+        verified += 1;
+    }
+    ensure!(verified > 0, "there is no progress on standard input; pipe in `rankcast events MONITOR`");
+    println!("verified: {verified} lines of progress, each as its receiver signed it");
+    Ok(())
+}
+
+fn verify(file: PathBuf, operator: Vec<PublicKey>, topology: Option<PathBuf>) -> Result<()> {
     let proof = ProofFile::from_bytes(&read(&file)?).with_context(|| refusal(&file))?;
     let trusted = operator.is_empty().then(|| trusted(topology.as_deref())).transpose()?;
     let operators = trusted.as_ref().map_or(&operator, |mesh| &mesh.operators);

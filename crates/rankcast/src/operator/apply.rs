@@ -10,7 +10,7 @@ use anstream::{eprint, println};
 use anyhow::{Context, Result, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
-use rankcast_protocol::status::Status;
+use rankcast_protocol::status::{NodeStatus, Status};
 use rankcast_topology::Mesh;
 use rankcast_wire::{decode, encode};
 
@@ -100,6 +100,9 @@ impl<'a> Session<'a> {
 
     pub async fn put_in_force(mut self, next: &Mesh) -> Result<()> {
         if next.version > self.in_force.version {
+            if next.format > self.in_force.format {
+                self.check_releases(next).await?;
+            }
             // Saved first, so that this version's number is never signed over other contents.
             self.desk.save(next)?;
             self.node.apply_topology(encode(next.signed())).await?;
@@ -131,15 +134,29 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    /// A node that cannot read the next version would be left behind, with no live traffic.
+    async fn check_releases(&mut self, next: &Mesh) -> Result<()> {
+        let is_monitor = self.node.describe().await?.role == "monitor";
+        ensure!(is_monitor, "only a monitor knows whether every node is upgraded; name one with --via");
+        let stays = |node: &NodeStatus| next.node_named(&node.name).is_some();
+        let old = self.nodes_that(|node| stays(node) && !node.knows(next.format)).await?;
+        ensure!(
+            old.is_empty(),
+            "nothing was applied: these have not said that they know format {}. Upgrade, start or remove them: {}",
+            u8::from(next.format),
+            old.join(", ")
+        );
+        Ok(())
+    }
+
     async fn nodes_behind(&mut self, version: u64) -> Result<Vec<String>> {
+        self.nodes_that(|node| node.version < Some(version)).await
+    }
+
+    async fn nodes_that(&mut self, chosen: impl Fn(&NodeStatus) -> bool) -> Result<Vec<String>> {
         let status: Status =
             serde_json::from_str(&self.node.status().await?).context("cannot read the monitor's status")?;
-        Ok(status
-            .nodes
-            .into_iter()
-            .filter(|node| node.version < Some(version))
-            .map(|node| node.name)
-            .collect())
+        Ok(status.nodes.into_iter().filter(chosen).map(|node| node.name).collect())
     }
 }
 

@@ -28,6 +28,11 @@ pub const MONITOR: &str = "monitor";
 /// Every version that was signed here. Old ones vouch for old batches and proofs.
 const HISTORY: &str = "history";
 
+/// The file that holds a version, in a folder of all that were signed.
+pub fn in_history(history: &Path, version: u64) -> PathBuf {
+    history.join(format!("topology-{version}.signed"))
+}
+
 /// A random id.
 pub fn new_deployment() -> Result<DeploymentId> {
     let mut id = [0; 16];
@@ -90,7 +95,7 @@ impl Desk {
     pub fn save(&self, mesh: &Mesh) -> Result<()> {
         let history = self.folder.join(HISTORY);
         fs::create_dir_all(&history).with_context(|| format!("cannot make {}", history.display()))?;
-        folder::write_topology(&history.join(format!("topology-{}.signed", mesh.version)), mesh)?;
+        folder::write_topology(&in_history(&history, mesh.version), mesh)?;
         Ok(folder::write_topology(&self.folder.join(folder::TOPOLOGY), mesh)?)
     }
 }

@@ -100,3 +100,28 @@ fn a_log_restart_gets_commands_flowing_after_two_disks_are_lost() {
     assert_eq!(after.out, b"b");
     assert!(after.err.contains("restarted the log"), "{}", after.err);
 }
+
+#[test]
+fn receivers_progress_is_on_record_and_can_be_checked_after_their_keys_change() {
+    let grid = Grid::running();
+    let recorded = |version: u64| {
+        let lines = grid.ok("events monitor --only progress");
+        let fields = [r#""by":"receiver-1""#, r#""state":"live""#, &format!(r#""version":{version}"#)];
+        lines.lines().any(|line| fields.iter().all(|field| line.contains(field)))
+    };
+    eventually("progress", || recorded(1));
+    let (old, new) = (grid.ok("keygen show receiver-1"), grid.ok("keygen rotate receiver-1"));
+    grid.edit("topology.toml", old.trim(), new.trim());
+    grid.ok(APPLY);
+    eventually("progress under the new key", || recorded(2));
+
+    let all = grid.ok("events monitor");
+    let places = [r#""event":"progress""#, r#""event":"topology""#].map(|event| all.find(event).unwrap());
+    assert!(places[0] < places[1] && places[1] < all.rfind(r#""event":"progress""#).unwrap(), "{all}");
+    assert!(!grid.ok("events monitor --without progress").contains("signed"));
+    assert_eq!(grid.ok("events monitor --since 0s --only topology"), "");
+
+    assert!(grid.pipe("proof progress", all.as_bytes()).starts_with(b"verified"));
+    let altered = grid.run("proof progress", all.replacen(r#""lag":0"#, r#""lag":1"#, 1).as_bytes());
+    assert!(!altered.status.success() && altered.err.contains("is not what"), "{}", altered.err);
+}

@@ -137,3 +137,21 @@ fn plan_reports_the_highest_rate_and_names_the_cut_above_it() {
     cap(10);
     grid.fails("plan", "cannot reach receiver-1 at the declared rates: widen receiver-1--relay-1");
 }
+
+#[test]
+fn the_doctor_finds_settings_that_the_node_would_not_start_with() {
+    let grid = Grid::with_rate(1);
+    let tls =
+        "[api.tls]\nlisten = '127.0.0.1:0'\ncertificate = 'a.pem'\nkey = 'node.toml'\nclient_ca = 'ca.pem'";
+    for (settings, causes) in [
+        ("[console]\nlisten = '0.0.0.0:0'", &["only with TLS and a login"][..]),
+        ("[api]\noperate = ['user:nobody-of-this-name']", &["nobody-of-this-name"]),
+        (tls, &["a.pem, which [api.tls] names", "every user can read it"]),
+    ] {
+        grid.write("monitor/node.toml", format!("name = 'monitor'\n{settings}"));
+        fs::set_permissions(grid.path("monitor/node.toml"), fs::Permissions::from_mode(0o644)).unwrap();
+        let report = grid.run("doctor monitor", b"");
+        let found = String::from_utf8(report.out).unwrap();
+        assert!(!report.status.success() && causes.iter().all(|cause| found.contains(cause)), "{found}");
+    }
+}

@@ -7,6 +7,8 @@ use rankcast_wire::LinkFault;
 
 use crate::grid::{Grid, NODES, eventually, noise};
 
+/// The last step of an upgrade, which is refused while any node is left.
+const NEWEST: &str = "format = 2\n";
 const BATCHES: usize = 10;
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
 
@@ -50,6 +52,11 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
     carries(&grid);
     for (step, node) in order.enumerate() {
         eprintln!("upgrading {node}");
+        let draft = grid.read("topology.toml");
+        grid.write("topology.toml", format!("{NEWEST}{draft}"));
+        grid.fails("topology apply --yes", node);
+        grid.write("topology.toml", draft);
+
         grid.kill(node);
         // Whatever is published meanwhile must be fetched across the two builds.
         if node != "source-1" {
@@ -67,6 +74,9 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
         assert_eq!(named, []);
         assert!(bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets), "{bad_links:?}");
     }
+    grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
+    grid.ok("topology apply --yes --all --wait 50s");
+    carries_live(&grid);
     for node in NODES.split(' ') {
         let events = grid.ok(&format!("events {node}"));
         for fault in ["named", "refused", "false_packets", "handshake", "disk_damaged", "disk_unusable"] {

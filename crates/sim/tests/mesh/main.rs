@@ -27,7 +27,7 @@ fn a_healthy_mesh_reports_every_node_and_no_fault() {
     assert!(status.nodes.iter().all(|node| node.heard_ms_ago.is_some_and(|ago| ago <= 2100)));
     let standing = status.nodes.iter().find(|node| node.name == "x").unwrap().streams["s"];
     assert_eq!((standing.state, standing.newest, standing.lag), (State::Live, 150, 0));
-    assert_eq!(rig.events, []);
+    assert!(rig.events.iter().all(|(_, event)| matches!(event, Event::Progress { .. })), "{:?}", rig.events);
 }
 
 #[test]

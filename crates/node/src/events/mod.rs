@@ -1,11 +1,11 @@
 //! The event log and the tracing log. One thread writes both, so a slow disk or terminal never
 //! holds up traffic.
 
+mod series;
+
 use std::{
     collections::BTreeMap,
-    fs::{self, File, OpenOptions},
-    io::{self, ErrorKind, Read, Write},
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -17,16 +17,10 @@ use std::{
 use rankcast_wire::{Event, Time};
 use serde::Serialize;
 
-use crate::{
-    Error, clock,
-    folder::{self, EVENTS},
-    shared::lock,
-};
+use self::series::Series;
+pub(crate) use self::series::most_bytes;
+use crate::{Error, clock, shared::lock};
 
-const FILE_BYTES: u64 = 64 << 20;
-const OLDER_FILES: u32 = 3;
-/// The most that the event log takes on disk.
-pub(crate) const MAX_LOG_BYTES: u64 = FILE_BYTES * (1 + OLDER_FILES as u64);
 /// Refusals, reports and log lines come in floods, so they may fill only half of the queue.
 const QUEUED: usize = 16_384;
 /// The tracing log takes this many lines of one kind in this time.
@@ -61,11 +55,11 @@ pub(crate) struct EventLog {
 
 impl EventLog {
     pub(crate) fn open(folder: &Path, node: &str) -> Result<(Self, Writer), Error> {
-        let (path, (sender, receiver)) = (folder.join(EVENTS), mpsc::channel());
-        let (file, len) = open(&path).map_err(Error::file(&path))?;
+        let (sender, receiver) = mpsc::channel();
+        let (events, progress) = (Series::events(folder)?, Series::progress(folder));
         let tally = Arc::<Tally>::default();
         let (node, rates) = (node.into(), BTreeMap::new());
-        Ok((Self { sender, tally: tally.clone() }, Writer { receiver, tally, node, path, file, len, rates }))
+        Ok((Self { sender, tally: tally.clone() }, Writer { receiver, tally, node, events, progress, rates }))
     }
 
     pub(crate) fn event(&self, event: Event) {
@@ -112,7 +106,7 @@ impl EventLog {
 fn floods(event: &Event) -> bool {
     match event {
         Event::Reported { what, .. } => !matches!(**what, Event::Named { .. }),
-        event => matches!(event, Event::Refused { .. }),
+        event => matches!(event, Event::Refused { .. } | Event::Progress { .. }),
     }
 }
 
@@ -133,9 +127,9 @@ pub(crate) struct Writer {
     receiver: Receiver<Record>,
     tally: Arc<Tally>,
     node: String,
-    path: PathBuf,
-    file: File,
-    len: u64,
+    events: Series,
+    /// Apart from the events, which its bulk would push out.
+    progress: Series,
     /// For each kind of line: when its period began, and the lines offered since.
     rates: BTreeMap<String, (Time, u32)>,
 }
@@ -153,39 +147,20 @@ impl Writer {
     }
 
     fn event(&mut self, at_us: u64, event: &Event) {
-        let mut line =
-            serde_json::to_string(&Line { at_us, node: &self.node, event }).expect("events encode");
-        line.push('\n');
-        if let Err(error) = self.append(&line, lasting(event)) {
+        let line = serde_json::to_string(&Line { at_us, node: &self.node, event }).expect("events encode");
+        let is_progress = matches!(event, Event::Progress { .. });
+        let series = if is_progress { &mut self.progress } else { &mut self.events };
+        if let Err(error) = series.append((line + "\n").as_bytes(), lasting(event)) {
             self.tally.dropped.fetch_add(1, Relaxed);
-            self.log("event_log", true, &format!("cannot write {}: {error}", self.path.display()));
+            self.log("event_log", true, &format!("cannot write {error}"));
         }
-        let fields = serde_json::to_value(event).expect("events encode");
-        let kind = fields.get("kind").or(fields.get("event")).and_then(|kind| kind.as_str());
-        self.log(kind.unwrap_or_default(), !matches!(event, Event::Topology { .. }), &fields.to_string());
-    }
-
-    fn append(&mut self, line: &str, durable: bool) -> io::Result<()> {
-        if self.len >= FILE_BYTES {
-            self.rotate()?;
+        if !is_progress {
+            let fields = serde_json::to_value(event).expect("events encode");
+            let kind = fields.get("kind").or(fields.get("event")).and_then(|kind| kind.as_str());
+            // Another node chose some of these words, and must not start a line of its own.
+            let text = event.to_string().replace(char::is_control, " ");
+            self.log(kind.unwrap_or_default(), !matches!(event, Event::Topology { .. }), &text);
         }
-        // A full disk may take part of a line, which would spoil the next.
-        self.file.write_all(line.as_bytes()).inspect_err(|_| drop(self.file.set_len(self.len)))?;
-        self.len += line.len() as u64;
-        if durable { self.file.sync_data() } else { Ok(()) }
-    }
-
-    fn rotate(&mut self) -> io::Result<()> {
-        let part =
-            |age| if age == 0 { self.path.clone() } else { self.path.with_added_extension(format!("{age}")) };
-        for age in (0..OLDER_FILES).rev() {
-            match fs::rename(part(age), part(age + 1)) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-        (self.file, self.len) = open(&self.path)?;
-        Ok(())
     }
 
     fn log(&mut self, kind: &str, warning: bool, text: &str) {
@@ -205,41 +180,12 @@ impl Writer {
     }
 }
 
-/// Opens the log, and drops the lines that a power cut left unfinished or filled with zeros.
-fn open(path: &Path) -> io::Result<(File, u64)> {
-    let append = || OpenOptions::new().read(true).append(true).create(true).open(path);
-    let mut bytes = Vec::new();
-    append()?.read_to_end(&mut bytes)?;
-    let lines = bytes.split_inclusive(|&byte| byte == b'\n');
-    let whole = lines.filter(|line| line.ends_with(b"\n") && !line.contains(&0)).collect::<Vec<_>>().concat();
-    if whole.len() < bytes.len() {
-        folder::replace(path, &whole)?;
-    }
-    Ok((append()?, whole.len() as u64))
-}
-
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::fs;
 
-    #[test]
-    fn the_log_rotates_and_a_torn_line_spoils_no_other() {
-        let folder = tempfile::tempdir().unwrap();
-        let read = |name: &str| fs::read_to_string(folder.path().join(name)).unwrap();
-        fs::write(folder.path().join(EVENTS), "{}\n\0\0\0lost\"}\n{}\n{\"torn\0\0").unwrap();
-        let (_log, mut writer) = EventLog::open(folder.path(), "n").unwrap();
-        writer.event(7, &Event::Topology { version: 0 });
-        assert_eq!(
-            read(EVENTS),
-            "{}\n{}\n{\"at_us\":7,\"node\":\"n\",\"event\":\"topology\",\"version\":0}\n"
-        );
-        for version in 1..=5 {
-            writer.len = FILE_BYTES;
-            writer.event(7, &Event::Topology { version });
-        }
-        assert!(read(EVENTS).contains("\"version\":5") && read("events.jsonl.3").contains("\"version\":2"));
-        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 4);
-    }
+    use super::*;
+    use crate::folder::EVENTS;
 
     #[test]
     fn a_flood_of_refusals_leaves_room_for_a_naming() {
