@@ -65,6 +65,8 @@ impl<'a> Ground<'a> {
             }
         }
         let mut receivers = graph.receivers(topology, stream);
+        let farthest = receivers.iter().filter_map(|&receiver| hops[receiver]).max().unwrap_or(0);
+        super::margin::widen(&mut footings, graph, tariff.rate, farthest);
         receivers.sort_by_key(|&receiver| {
             (graph.inbound[receiver].len() > 1, hops[receiver].unwrap_or(usize::MAX))
         });

@@ -3,6 +3,7 @@
 mod assemble;
 mod ground;
 mod legs;
+mod margin;
 mod routes;
 mod search;
 mod slices;

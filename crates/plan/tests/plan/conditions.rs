@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_plan::{Conditions, Loss, Plan};
-use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Sample};
+use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
 
 use crate::{
     judge::feeds,
@@ -122,5 +122,23 @@ fn plans_stay_sound_under_any_mix_of_trouble() {
             }
         }
         plan_under(&mesh, &conditions);
+    }
+}
+
+#[test]
+fn a_fast_stream_on_a_long_uncapped_path_gets_more_spares() {
+    let slices = |hops: usize, rate: u32, mbit: Option<f64>| {
+        let chain = (1..hops - 1).map(|at| (format!("r{at}"), format!("r{}", at + 1)));
+        let sample = chain.fold(Sample::new().stream("s", &["r1"]), |sample, (a, b)| sample.link(&a, &b));
+        let mut sample = sample.receiver("x", &[&format!("r{}", hops - 1)]);
+        sample.draft.streams[0].rate = rate;
+        sample.draft.links.iter_mut().for_each(|link| link.capacity_mbit = mbit.map(Capacity::Both));
+        let plan = plan_under(&sample.mesh(), &Conditions::default()).plan;
+        let feeds = plan.stages.iter().flat_map(|stage| &stage.feeds).chain(&plan.sinks[0].feeds);
+        feeds.map(|feed| feed.packets.len()).collect::<BTreeSet<_>>()
+    };
+    assert_eq!(slices(12, 2000, None), [51].into());
+    for usual in [slices(4, 2000, None), slices(12, 200, None), slices(12, 2000, Some(10_000.0))] {
+        assert_eq!(usual, [49].into());
     }
 }
