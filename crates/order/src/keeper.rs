@@ -13,7 +13,7 @@ use crate::{
     fetch::{Asked, Desk, refuse},
     heads::{HEARTBEAT, Heads, Heard, View, Witness},
     message::{HeadMessage, RepairMessage},
-    repair,
+    repair::{self, Dispatch},
     routes::Routes,
 };
 
@@ -45,6 +45,7 @@ pub struct Keeper {
     heads: Heads,
     witness: Witness,
     desk: Desk<Seq>,
+    dispatch: Dispatch,
     reads: Reads,
     extent: Option<Extent>,
     counts: bool,
@@ -103,6 +104,7 @@ impl Keeper {
             heads: Heads::new(),
             witness: Witness::new(identity),
             desk: Desk::new(),
+            dispatch: Dispatch::default(),
             reads: Reads::default(),
             extent: None,
             counts: false,
@@ -136,7 +138,7 @@ impl Keeper {
                 settled.into_iter().map(|(link, seq)| (link, batches[(seq - first) as usize].clone())),
             );
         }
-        repair::send(answers, &self.desk, &self.routes, out);
+        self.dispatch.send(answers, &self.desk, &self.routes, out);
         // What follows the last flight of a short read is read again.
         let read_to =
             flights.last().map(|flight| flight.header().seqs().end).filter(|&end| end > asked.start);

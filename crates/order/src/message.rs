@@ -57,6 +57,10 @@ pub struct Ask<K> {
     pub reminder: bool,
     /// Whether batches should come as [`Body::Coded`].
     pub coded: bool,
+    /// Whether they may come as [frames](crate::frames). It follows the message as one more byte, which
+    /// builds that send no such frames read past.
+    #[serde(skip)]
+    pub framed: bool,
 }
 
 /// A batch in a repair.

@@ -1,5 +1,6 @@
 //! A relay's side.
 
+use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId};
 use rankcast_wire::{Identity, Outbox, Seq, Time, Topic, earliest};
 
@@ -29,6 +30,12 @@ impl Relay {
             _ => self.depot.message(link, bytes, &self.routes, out),
         }
         self.tick(out);
+    }
+
+    /// Takes [repairs' frames](crate::frames::sift).
+    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
+        self.depot.frames(link, frames, &self.routes, out);
+        self.depot.pump(&self.routes, out);
     }
 
     /// A link came up or went down.

@@ -12,6 +12,8 @@ use std::{
 use rankcast_topology::{Link, LinkId, Mesh, Neighbour, NodeId, Role, Stream, StreamId};
 use rankcast_wire::{Identity, MAX_BATCH_BYTES, Time};
 
+use crate::frames::Cut;
+
 /// A link that has brought none of the heartbeats of this long is no longer a route.
 const ROUTE_LIFE: Duration = Duration::from_millis(2500);
 /// Caps distances, and so the patience that a liar's claim can buy.
@@ -24,6 +26,13 @@ const MAX_BURST: u64 = 8;
 const PARCEL_US: u64 = 5_000;
 /// A parcel's bytes: enough to outweigh its header, and at most four of the largest batches.
 const PARCEL_BYTES: RangeInclusive<u64> = 4096..=4 * MAX_BATCH_BYTES as u64;
+/// A link carries repairs as frames if its streams declare this many bytes a second, which shows that it takes
+/// their bursts, and if any cap leaves room for this many times as much.
+const FRAMED_LOAD: u64 = 4_000_000;
+const AMPLE: u64 = 4;
+/// The first requests there are this long a part of the stream, within these bounds.
+const FRAMED_BURST_US: u64 = 20_000;
+const FRAMED_BURST: RangeInclusive<u64> = MAX_BURST..=32;
 /// What a node adds to a request's way.
 const HOP: Duration = Duration::from_millis(1);
 
@@ -46,6 +55,8 @@ pub(crate) struct Peer {
     pub role: Role,
     /// The most bytes of batches to put in one message to it.
     pub parcel: usize,
+    /// How repairs to it are cut, if it may have them as frames.
+    pub cut: Option<Cut>,
     /// The link's delay, plus the time that a parcel takes on it.
     cost: Duration,
     burst: usize,
@@ -54,7 +65,9 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    fn new(neighbour: &Neighbour, link: &Link, batch_bytes: u64) -> Option<Self> {
+    fn new(neighbour: &Neighbour, link: &Link, stream: &Stream, load: u64) -> Option<Self> {
+        let batch_bytes = u64::from(stream.batch_bytes);
+        let framed = load >= FRAMED_LOAD && is_ample(link, load);
         let (inbound, outbound) = link.seen_from(neighbour.node)?;
         let bytes_in = |micros: u64, capacity: Option<u64>| {
             capacity.map_or(u64::MAX, |bits| (bits / 8).saturating_mul(micros) / 1_000_000)
@@ -63,15 +76,32 @@ impl Peer {
             |capacity| bytes_in(PARCEL_US, capacity).clamp(*PARCEL_BYTES.start(), *PARCEL_BYTES.end());
         let bits = 8 * parcel(inbound.capacity).max(batch_bytes);
         let sending = inbound.capacity.map_or(0, |capacity| bits * 1_000_000 / capacity.max(1));
+        let burst = if framed {
+            (u64::from(stream.rate) * FRAMED_BURST_US / 1_000_000)
+                .clamp(*FRAMED_BURST.start(), *FRAMED_BURST.end())
+        } else {
+            (bytes_in(BURST_US, inbound.capacity) / batch_bytes.max(1)).clamp(2, MAX_BURST)
+        };
         Some(Self {
+            cut: framed.then(|| Cut::new(link)),
             node: neighbour.node,
             role: neighbour.role,
             parcel: parcel(outbound.capacity) as usize,
             cost: link.delay + HOP + Duration::from_micros(sending),
-            burst: (bytes_in(BURST_US, inbound.capacity) / batch_bytes.max(1)).clamp(2, MAX_BURST) as usize,
+            burst: burst as usize,
             heard: None,
         })
     }
+}
+
+/// Whether a link can carry repairs at full speed beside a live feed of `load` bytes a second.
+fn is_ample(link: &Link, load: u64) -> bool {
+    link.ends.iter().all(|end| end.capacity.is_none_or(|bits| bits / 8 >= AMPLE * load))
+}
+
+/// The bytes a second that some streams declare.
+fn load<'a>(streams: impl Iterator<Item = &'a Stream>) -> u64 {
+    streams.map(|stream| u64::from(stream.rate) * u64::from(stream.batch_bytes)).sum()
 }
 
 /// A link on which a request may be sent.
@@ -84,6 +114,8 @@ pub(crate) struct Route {
     pub distance: Duration,
     /// How many batches may be asked for at once before anything is known of the link's load.
     pub burst: usize,
+    /// Whether batches may come as frames.
+    pub framed: bool,
 }
 
 impl Routes {
@@ -103,12 +135,19 @@ impl Routes {
 
     pub fn set_mesh(&mut self, mesh: Mesh) {
         self.mesh = mesh;
-        let batch_bytes = self.declared().map_or(0, |stream| u64::from(stream.batch_bytes));
         let neighbours = self.mesh.neighbours(self.node).iter();
         self.peers = neighbours
             .filter(|neighbour| self.mesh.carries(neighbour.node, self.stream))
             .filter_map(|neighbour| {
-                let peer = Peer::new(neighbour, self.mesh.links.get(&neighbour.link)?, batch_bytes)?;
+                let ends = [self.node, neighbour.node];
+                let shared = self
+                    .mesh
+                    .streams
+                    .iter()
+                    .filter(|&(&id, _)| ends.iter().all(|&end| self.mesh.carries(end, id)));
+                let (link, load) =
+                    (self.mesh.links.get(&neighbour.link)?, load(shared.map(|(_, stream)| stream)));
+                let peer = Peer::new(neighbour, link, self.declared()?, load)?;
                 let heard = self.peers.get(&neighbour.link).and_then(|peer| peer.heard);
                 Some((neighbour.link, Peer { heard, ..peer }))
             })
@@ -132,6 +171,12 @@ impl Routes {
     /// The declared batches a second.
     pub fn rate(&self) -> u64 {
         self.declared().map_or(1, |stream| u64::from(stream.rate).max(1))
+    }
+
+    /// Whether every link has room for repairs beside the live feed of all streams.
+    pub fn is_ample(&self) -> bool {
+        let load = load(self.mesh.streams.values());
+        self.mesh.links.values().all(|link| is_ample(link, load))
     }
 
     pub fn peer(&self, link: LinkId) -> Option<Peer> {
@@ -170,7 +215,13 @@ impl Routes {
                 Role::Keeper => claim.is_some() && peer.role == Role::Source,
                 _ => claim.is_some(),
             };
-            Route { link, near, distance: claim.unwrap_or(own + peer.cost) + peer.cost, burst: peer.burst }
+            Route {
+                link,
+                near,
+                distance: claim.unwrap_or(own + peer.cost) + peer.cost,
+                burst: peer.burst,
+                framed: peer.cut.is_some(),
+            }
         };
         self.upstream().map(route).collect()
     }

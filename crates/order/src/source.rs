@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId};
 use rankcast_wire::{Budget, Epoch, Extent, Flight, Identity, Outbox, Time, Topic, earliest};
 
@@ -137,6 +138,12 @@ impl Source {
             self.witness.polled(link, number, extent, &self.routes);
         }
         self.tick(out);
+    }
+
+    /// Takes [repairs' frames](crate::frames::sift).
+    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
+        self.depot.frames(link, frames, &self.routes, out);
+        self.depot.pump(&self.routes, out);
     }
 
     /// A link came up or went down.

@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use rankcast_codec::Shape;
-use rankcast_order::message::{Body, RepairMessage};
+use rankcast_order::{
+    frames::{Cut, Joiner},
+    message::{Body, RepairMessage},
+};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Action, Seq, Topic, decode, encode};
 
@@ -16,22 +19,40 @@ use crate::scenario::{Lie, LieKind};
 /// Alters the repairs of generations that the relay has lied in, and of those that it picks for that alone.
 pub fn rewrite(relay: &Relay, choices: &mut Choices, actions: &mut [Action]) {
     for action in actions {
-        if let Action::Message { link, topic: Topic::Repair, bytes, .. } = action
-            && let Some(false_bytes) = falsify(relay, choices, *link, bytes)
-        {
-            *bytes = false_bytes;
+        match action {
+            Action::Message { link, topic: Topic::Repair, bytes, .. } if is_lied_to(relay, *link) => {
+                *bytes = falsify(relay, choices, *link, bytes).unwrap_or(bytes.clone());
+            }
+            Action::Frames { link, frames } if is_lied_to(relay, *link) => {
+                if let Some((serial, bytes)) = join(frames)
+                    && let Some(false_bytes) = falsify(relay, choices, *link, &bytes)
+                    && let Some(link) = relay.me.mesh.links.get(link)
+                {
+                    *frames = Cut::new(link).frames(serial, false_bytes);
+                }
+            }
+            _ => {}
         }
     }
 }
 
+/// The repair that some frames hold, if they hold one, and its serial.
+pub fn join(frames: &[Bytes]) -> Option<(u32, Bytes)> {
+    let mut joiner = Joiner::default();
+    frames.iter().map_while(|frame| joiner.add(frame.clone()).ok()).flatten().next()
+}
+
+fn is_lied_to(relay: &Relay, link: LinkId) -> bool {
+    relay.scripts.iter().any(|script| script.is_running() && script.lies_to(relay.neighbour(link)))
+}
+
+/// The false form of a repair, if it has one.
 fn falsify(relay: &Relay, choices: &mut Choices, link: LinkId, bytes: &[u8]) -> Option<Bytes> {
     let (neighbour, mesh) = (relay.neighbour(link), &relay.me.mesh);
     let told = |script: &Script| script.is_running() && script.lies_to(neighbour);
-    if !relay.scripts.iter().any(told) {
-        return None;
-    }
     let RepairMessage::Batches { header: signed, mut batches } = decode(bytes)? else { return None };
     let header = signed.peek().ok()?;
+    let mut altered = false;
     for (generation, body) in &mut batches {
         let seq = header.first + Seq::from(*generation);
         let able = |script: &Script| script.liar.kind == LieKind::Repair && told(script);
@@ -39,12 +60,13 @@ fn falsify(relay: &Relay, choices: &mut Choices, link: LinkId, bytes: &[u8]) -> 
         let Some(Script { liar, log }) = script.filter(|script| told(script)) else { continue };
         let shape = shape(&header, *generation)?;
         alter(body, shape, Error::new(relay.seed, liar, (header.stream, seq), shape, link.0));
+        altered = true;
         if liar.kind == LieKind::Repair {
             let (to, links) = (vec![neighbour.to_owned()], vec![mesh.link_name(link)]);
             log.record(Lie { stream: mesh.stream_name(header.stream), seq, to, links, covered: false });
         }
     }
-    Some(encode(&RepairMessage::Batches { header: signed, batches }))
+    altered.then(|| encode(&RepairMessage::Batches { header: signed, batches }))
 }
 
 fn alter(body: &mut Body, shape: Shape, mut error: Error) {

@@ -7,7 +7,7 @@ use rankcast_order::message::RepairMessage;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Action, Outbox, Seq, Time, Topic, decode};
 
-use super::{Relay, Script, choice::is_drawn};
+use super::{Relay, Script, choice::is_drawn, repairs::join};
 use crate::scenario::LieKind;
 
 /// The most that a lane holds back. Beyond it, traffic is lost.
@@ -31,12 +31,16 @@ pub fn drop_data(relay: &Relay, stream: StreamId, actions: &mut Vec<Action>) {
 
 /// The first number of the flight that an action carries data of.
 fn flight(action: &Action) -> Option<Seq> {
+    let repair = |bytes: &[u8]| match decode(bytes)? {
+        RepairMessage::Batches { header, .. } => Some(header),
+        _ => None,
+    };
     let header = match action {
-        Action::Frames { frames, .. } => Parcel::parse(frames)?.label.header,
-        Action::Message { topic: Topic::Repair, bytes, .. } => match decode(bytes)? {
-            RepairMessage::Batches { header, .. } => header,
-            _ => return None,
+        Action::Frames { frames, .. } => match join(frames) {
+            Some((_, bytes)) => repair(&bytes)?,
+            None => Parcel::parse(frames)?.label.header,
         },
+        Action::Message { topic: Topic::Repair, bytes, .. } => repair(bytes)?,
         _ => return None,
     };
     Some(header.peek().ok()?.first)

@@ -40,7 +40,14 @@ struct Line<K> {
     budget: Budget,
     /// The rate that `budget` was made for.
     quota: u64,
-    coded: bool,
+    form: Form,
+}
+
+/// How answers are to come.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Form {
+    pub coded: bool,
+    pub framed: bool,
 }
 
 impl<K: Key> Desk<K> {
@@ -53,12 +60,16 @@ impl<K: Key> Desk<K> {
         let Some(peer) = routes.peer(link) else { return };
         let quota = K::quota(peer.role, routes.rate());
         let budget = Budget::new(quota as f64, BURST);
-        let line =
-            self.lines.entry(link).or_insert(Line { queue: VecDeque::new(), budget, quota, coded: false });
+        let line = self.lines.entry(link).or_insert(Line {
+            queue: VecDeque::new(),
+            budget,
+            quota,
+            form: Form::default(),
+        });
         if line.quota != quota {
             (line.budget, line.quota) = (budget, quota);
         }
-        line.coded = ask.coded;
+        line.form = Form { coded: ask.coded, framed: ask.framed };
         let (fit, over) = ask.keys.split_at(ask.keys.len().min(QUEUE - line.queue.len()));
         let life = |ms: u16| Duration::from_millis(ms.into()).min(ASK_LIFE);
         line.queue.extend(fit.iter().map(|&(key, ms)| Asked {
@@ -89,9 +100,9 @@ impl<K: Key> Desk<K> {
         admitted
     }
 
-    /// Whether the link's latest request was for coded answers.
-    pub fn coded(&self, link: LinkId) -> bool {
-        self.lines.get(&link).is_some_and(|line| line.coded)
+    /// What the link's latest request asked for.
+    pub fn form(&self, link: LinkId) -> Form {
+        self.lines.get(&link).map(|line| line.form).unwrap_or_default()
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -17,15 +17,13 @@ use super::{
     ASK_LIFE, Asked, Key, MAX_WINDOW, by_link,
     record::Record,
     refuse,
-    want::{Owner, Stand, Try, Want},
+    want::{LEAST_LIFE, Owner, Probe, Stand, Try, Want},
 };
 use crate::{
     message::Ask,
     routes::{Route, Routes},
 };
 
-/// A request with less life than this is not sent.
-const LEAST_LIFE: Duration = Duration::from_millis(100);
 /// A link that refused is asked again after this long, doubled for each earlier refusal.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 const MAX_DOUBLINGS: u32 = 4;
@@ -83,6 +81,10 @@ impl<K: Key> Fetcher<K> {
         self.wants.contains_key(key)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.wants.is_empty()
+    }
+
     /// `owner` waits for `key` until the given time.
     pub fn want(&mut self, key: K, owner: Owner, until: Time) {
         let mut want = self.take(key).unwrap_or_default();
@@ -132,6 +134,25 @@ impl<K: Key> Fetcher<K> {
         want.askers().collect()
     }
 
+    /// `link` says that it lacks `key`: it cannot get it, or has sent frames that were lost.
+    pub fn lacked(&mut self, key: K, link: LinkId, routes: &[Route], now: Time) {
+        let probed = |tried: &&Try| {
+            tried.link == link && tried.stand != Stand::Refused && tried.probe.is_some_and(|probe| probe.sent)
+        };
+        let lost =
+            self.wants.get(&key).and_then(|want| want.tries.iter().find(probed)).map(|tried| tried.sent);
+        let Some((sent, route)) = lost.zip(routes.iter().find(|route| route.link == link)) else {
+            return self.refused(key, link, now);
+        };
+        self.record(link).lost::<K>(sent, *route, now);
+        // Where another link has been asked meanwhile, that one has its chance first.
+        if self.wants[&key].tries.iter().any(|tried| tried.link != link && tried.stand != Stand::Refused) {
+            self.refused(key, link, now);
+        } else {
+            self.change(key, |want| want.tries.retain(|tried| tried.link != link));
+        }
+    }
+
     /// `link` cannot get `key`.
     pub fn refused(&mut self, key: K, link: LinkId, now: Time) {
         self.record(link).lacks_until = now + K::LACKS_ALL;
@@ -156,6 +177,11 @@ impl<K: Key> Fetcher<K> {
                 want.tries.retain(|tried| !(first && tried.link == link));
             });
         }
+    }
+
+    /// `link` sent a coded answer that decoded, with or without errors to mend.
+    pub fn decoded(&mut self, link: LinkId, clean: bool) {
+        self.record(link).decoded(clean);
     }
 
     /// A link came up or went down, so whatever was asked on it is lost.
@@ -208,9 +234,11 @@ impl<K: Key> Fetcher<K> {
         }
         for (requests, reminder) in [(reminders, true), (asks, false)] {
             for (link, keys) in by_link(requests) {
-                let coded = self.record(link).coded(now);
+                let record = *self.record(link);
+                let framed = routes.iter().any(|route| route.link == link && record.framed::<K>(*route, now));
+                let coded = record.coded(now);
                 keys.chunks(MAX_WINDOW)
-                    .for_each(|keys| K::ask(link, Ask { keys: keys.to_vec(), reminder, coded }, out));
+                    .for_each(|keys| K::ask(link, Ask { keys: keys.to_vec(), reminder, coded, framed }, out));
             }
         }
         refuse(lacks, out);
@@ -278,9 +306,18 @@ impl<K: Key> Fetcher<K> {
     /// Notes a request, and returns its life in milliseconds.
     fn ask(&mut self, key: K, route: Route, routes: &[Route], now: Time) -> u16 {
         let life = self.wants[&key].life(now);
-        let stand = Stand::Waiting(now + self.patience(route.link, routes, now));
+        let due = now + self.patience(route.link, routes, now);
+        let stand = Stand::Waiting(due);
+        let probe = self.record(route.link).framed::<K>(route, now).then_some(Probe { due, sent: false });
         self.change(key, |want| {
-            want.tries.push(Try { link: route.link, near: route.near, sent: now, until: now + life, stand })
+            want.tries.push(Try {
+                link: route.link,
+                near: route.near,
+                sent: now,
+                until: now + life,
+                stand,
+                probe,
+            })
         });
         life.as_millis() as u16
     }
@@ -302,9 +339,15 @@ impl<K: Key> Fetcher<K> {
         want.owners.retain(|&(_, until)| now < until);
         let life = want.life(now);
         for at in 0..want.tries.len() {
-            if life >= LEAST_LIFE && want.reminder(&want.tries[at]).is_some_and(|due| due <= now) {
-                want.tries[at].until = now + life;
-                reminders.push((want.tries[at].link, (key, life.as_millis() as u16)));
+            if want.reminder(&want.tries[at]).is_none_or(|due| now < due) {
+                continue;
+            }
+            let tried = &mut want.tries[at];
+            let due = now + self.patience(tried.link, routes, now).max(now.since(tried.sent));
+            tried.probe = tried.probe.map(|_| Probe { due, sent: true });
+            if life >= LEAST_LIFE {
+                tried.until = now + life;
+                reminders.push((tried.link, (key, life.as_millis() as u16)));
             }
         }
         want.tries.retain(|tried| now < tried.until);

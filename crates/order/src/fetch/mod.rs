@@ -7,7 +7,7 @@ mod want;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub(crate) use desk::{Asked, Desk};
+pub(crate) use desk::{Asked, Desk, Form};
 pub(crate) use fetcher::Fetcher;
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Outbox, Seq, Topic};
@@ -32,6 +32,8 @@ pub(crate) trait Key: Copy + Ord {
     const LACKS_ALL: Duration;
     /// Whether receivers want the same ones, so that their searches join.
     const SHARED: bool;
+    /// Whether answers can come as frames.
+    const FRAMED: bool;
     /// How much longer than a link's usual time an answer may take before it is late.
     const LEEWAY: Duration;
 
@@ -47,6 +49,7 @@ impl Key for Seq {
     const LEAST_WINDOW: usize = 1;
     const LACKS_ALL: Duration = Duration::ZERO;
     const SHARED: bool = true;
+    const FRAMED: bool = true;
     const LEEWAY: Duration = Duration::ZERO;
 
     fn first_window(route: Route) -> usize {
@@ -59,7 +62,8 @@ impl Key for Seq {
     }
 
     fn ask(link: LinkId, ask: Ask<Self>, out: &mut Outbox) {
-        out.send(link, Topic::Repair, &RepairMessage::Ask(ask));
+        let framed = ask.framed;
+        out.send(link, Topic::Repair, &(RepairMessage::Ask(ask), framed));
     }
 
     fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox) {
@@ -72,6 +76,7 @@ impl Key for Nonce {
     // Otherwise each receiver's nonce would search the whole mesh while the log has no quorum.
     const LACKS_ALL: Duration = Duration::from_millis(200);
     const SHARED: bool = false;
+    const FRAMED: bool = false;
     // A detour that is not needed sends a nonce across the mesh.
     const LEEWAY: Duration = Duration::from_millis(300);
 

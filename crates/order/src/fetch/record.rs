@@ -9,6 +9,8 @@ use crate::routes::Route;
 
 /// The window grows until answers wait this long in queues.
 const QUEUE_TARGET: Duration = Duration::from_millis(100);
+/// Frames share the live feed's queues, so they may fill less.
+const FRAMED_QUEUE_TARGET: Duration = Duration::from_millis(20);
 /// Above this it shrinks whatever the distance, and below its first size too. Each stream's window does, so
 /// together they hold about this much of whatever a link really carries.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
@@ -24,6 +26,14 @@ const SUSPENSION: Duration = Duration::from_millis(500);
 const MAX_DOUBLINGS: u32 = 6;
 /// Failures and lies are forgiven after this long.
 const MEMORY: Duration = Duration::from_secs(60);
+/// So many coded answers in a row with no error show that plain ones are worth another try.
+const TRUE_RUN: u32 = 64;
+/// After frames were lost, the window grows for this long only with one answer in so many.
+const WARY: Duration = Duration::from_secs(1);
+const WARY_GROWTH: u32 = 16;
+/// A link that loses frames even with a window this small is asked for messages, for this long.
+const LEAST_FRAMED_WINDOW: usize = 4;
+const UNFRAMED: Duration = Duration::from_secs(10);
 
 /// One link's record.
 #[derive(Clone, Copy, Default)]
@@ -43,6 +53,11 @@ pub(super) struct Record {
     strikes: u32,
     suspended_until: Time,
     coded_until: Time,
+    true_run: u32,
+    answers: u32,
+    /// When the window was last cut for lost frames.
+    lost_at: Option<Time>,
+    unframed_until: Time,
 }
 
 /// The order in which links are asked.
@@ -104,13 +119,37 @@ impl Record {
         }
         let window = self.window::<K>(route);
         // A window that is already small only follows gross delay, since other traffic may cause the rest.
-        let target = if self.growth > 0 { 3 * route.distance + QUEUE_TARGET } else { MAX_ROUND_TRIP };
+        let framed = self.framed::<K>(route, now);
+        let queue = if framed { FRAMED_QUEUE_TARGET } else { QUEUE_TARGET };
+        let target = if self.growth > 0 { 3 * route.distance + queue } else { MAX_ROUND_TRIP };
+        self.answers = self.answers.wrapping_add(1);
+        let wary = framed && self.lost_at.is_some_and(|at| now.since(at) < WARY);
+        let may_grow = !wary || self.answers.is_multiple_of(WARY_GROWTH);
         if took > 2 * MAX_ROUND_TRIP && self.growth > 0 {
             self.growth = 0;
         } else if took > target.min(MAX_ROUND_TRIP) {
             self.growth -= isize::from(window > K::LEAST_WINDOW);
-        } else if window < MAX_WINDOW && 2 * (self.waiting + 1) >= window {
+        } else if may_grow && window < MAX_WINDOW && 2 * (self.waiting + 1) >= window {
             self.growth += if self.growth < 0 { 1 } else { 2 };
+        }
+    }
+
+    /// Whether to ask for answers as frames.
+    pub fn framed<K: Key>(&self, route: Route, now: Time) -> bool {
+        K::FRAMED && route.framed && now >= self.unframed_until
+    }
+
+    /// The frames that answered a request sent at `sent` were lost. The window is halved once for all
+    /// that were on their way.
+    pub fn lost<K: Key>(&mut self, sent: Time, route: Route, now: Time) {
+        if self.lost_at.is_some_and(|at| sent < at) {
+            return;
+        }
+        let window = self.window::<K>(route);
+        self.lost_at = Some(now);
+        self.growth = 2 * ((window / 2).max(K::LEAST_WINDOW) as isize - K::first_window(route) as isize);
+        if window <= LEAST_FRAMED_WINDOW {
+            self.unframed_until = now + UNFRAMED;
         }
     }
 
@@ -139,11 +178,16 @@ impl Record {
     /// Its answer failed the check.
     pub fn lied(&mut self, now: Time) {
         self.strike(now);
-        self.coded_until = now + MEMORY;
+        (self.coded_until, self.true_run) = (now + MEMORY, 0);
+    }
+
+    /// A coded answer decoded. Those cost as much as the live feed, so they end once they are `clean`.
+    pub fn decoded(&mut self, clean: bool) {
+        self.true_run = if clean { self.true_run.saturating_add(1) } else { 0 };
     }
 
     /// Whether to ask it for coded answers.
     pub fn coded(&self, now: Time) -> bool {
-        now < self.coded_until
+        now < self.coded_until && self.true_run < TRUE_RUN
     }
 }

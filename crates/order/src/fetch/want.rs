@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Time, api::Ticket};
+use rankcast_wire::{Time, api::Ticket, earliest};
 
 use super::ASK_LIFE;
 
+/// A request with less life than this is not sent.
+pub(super) const LEAST_LIFE: Duration = Duration::from_millis(100);
 /// What each hop takes off a request's life.
 const HOP_TOLL: Duration = Duration::from_millis(25);
 /// A reminder is sent when it would add this much to a request's life.
@@ -47,6 +49,16 @@ pub(super) struct Try {
     /// From then on the link may be asked again.
     pub until: Time,
     pub stand: Stand,
+    /// Present if the answer may come as frames.
+    pub probe: Option<Probe>,
+}
+
+/// Nothing sends frames again. So a late request is followed by reminders, and a refusal after one of
+/// those means that the answer was lost.
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    pub due: Time,
+    pub sent: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,11 +121,12 @@ impl Want {
         until.since(now).saturating_sub(HOP_TOLL).min(ASK_LIFE)
     }
 
-    /// When to remind a link of its request, if the owners wait long enough for that.
+    /// When to remind a link of its request: to probe it, or to renew it if the owners wait long enough.
     pub fn reminder(&self, tried: &Try) -> Option<Time> {
-        let outlasts = self.life(tried.until) >= RENEWAL && tried.stand != Stand::Refused;
         let due = (tried.until + RENEWAL).0.saturating_sub(ASK_LIFE.as_micros() as u64);
-        outlasts.then_some(Time(due - due % REMINDER_STEP_US))
+        let renewal = (self.life(tried.until) >= RENEWAL).then_some(Time(due - due % REMINDER_STEP_US));
+        let probe = tried.probe.map(|probe| probe.due).filter(|&due| self.life(due) >= LEAST_LIFE);
+        earliest([renewal, probe]).filter(|_| tried.stand != Stand::Refused)
     }
 
     /// When an owner or a request next lapses, an answer falls overdue, or a reminder is due.

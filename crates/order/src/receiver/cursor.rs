@@ -132,6 +132,11 @@ impl Cursor {
         }
     }
 
+    /// Whether its client waits for batches, or has lately taken one.
+    pub fn is_reading(&self, now: Time) -> bool {
+        self.credit > 0 || now < self.gives_up
+    }
+
     /// When it must next [`Self::advance`], even if nothing arrives.
     pub fn deadline(&self) -> Option<Time> {
         let falls_behind = self.goal.filter(|_| !self.behind).map(|(_, set)| set + BEHIND);

@@ -1,9 +1,11 @@
 //! When to turn the live feed off.
 //!
 //! Far behind, live batches would only be dropped for want of memory, and their coded packets take the
-//! capacity that catching up needs. The feed comes back not when the lag is small, but when it is small and
-//! has stopped shrinking. So the first receiver of a region waits a little for the others, whose catching up
-//! its feed would end, and one that was left behind after all turns its own on while memory can bridge the lag.
+//! capacity and the time that catching up needs. So the feed goes off as soon as one is dropped.
+//!
+//! Where every link has room to spare, it comes back as soon as the lag is small. Elsewhere it comes back when the
+//! lag is small and has stopped shrinking. So the first receiver of a region waits a little for the others, whose
+//! catching up its feed would end, and one that was left behind after all turns its own on while memory can bridge the lag.
 
 use std::time::Duration;
 
@@ -18,9 +20,11 @@ const SETTLE: Duration = Duration::from_millis(250);
 const STALLED: Duration = Duration::from_secs(4);
 /// Whether the lag shrinks is judged over this long.
 const TREND: Duration = Duration::from_millis(1500);
-/// How often a receiver with no feed asks for a head once it nears the end. With heartbeats alone it would
-/// turn the feed on up to a second short, which is more than memory holds at the full rate.
-const POLL: Duration = Duration::from_millis(100);
+/// A lag is small if it is this part of far behind. Memory then holds the live feed while the rest is repaired.
+const SMALL: u64 = 8;
+/// A receiver with no feed asks for heads once it nears the end, so often that a small lag shows, within these
+/// bounds. With heartbeats alone it would turn the feed on further short than memory holds at the full rate.
+const POLLS: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
 
 /// Whether the live feed is wanted.
 #[derive(Default)]
@@ -37,16 +41,19 @@ pub(super) struct Feed {
     /// The missing batches that count as far behind, and as near enough to poll.
     far: u64,
     near: u64,
-    polls: bool,
+    poll: Option<Duration>,
+    ample: bool,
 }
 
 impl Feed {
-    /// Sizes the limits for `rate` batches a second, of which memory has `room` for so many.
-    pub fn size(&mut self, rate: u64, room: u64) {
+    /// Sizes the limits for `rate` batches a second, of which memory has `room` for so many, on links that
+    /// may be `ample`.
+    pub fn size(&mut self, rate: u64, room: u64, ample: bool) {
         self.far = (FAR_SECONDS * rate).min(room).max(LEAST_FAR);
-        self.near = self.far + rate;
+        (self.near, self.ample) = (self.far + rate, ample);
+        let poll = Duration::from_millis(1000 * self.far / (2 * SMALL * rate)).clamp(POLLS[0], POLLS[1]);
         // More polls than batches would cost the mesh more than the feed does.
-        self.polls = u128::from(rate) * POLL.as_millis() >= 1000;
+        self.poll = (u128::from(rate) * poll.as_millis() >= 1000).then_some(poll);
     }
 
     pub fn is_on(&self) -> bool {
@@ -58,8 +65,9 @@ impl Feed {
         (self.progress, self.on_until) = (now, now);
     }
 
-    /// A head has just shown how many batches are missing.
-    pub fn measured(&mut self, missing: u64, now: Time) {
+    /// A head has just shown how many batches are missing, and how many the foremost subscription has yet to get.
+    pub fn measured(&mut self, missing: u64, lag: u64, now: Time) {
+        self.off &= !(self.ample && lag <= self.far / SMALL);
         let (before, at) = *self.mark.get_or_insert((missing, now));
         if now.since(at) >= TREND {
             self.off &= missing > self.far || missing + self.far / 16 < before;
@@ -67,26 +75,27 @@ impl Feed {
         }
     }
 
-    /// Takes how many batches are known to be missing, and whether a client is waiting for them. Returns
-    /// whether to ask for a head.
-    pub fn update(&mut self, missing: u64, awaited: bool, now: Time) -> bool {
+    /// Takes how many batches are known to be missing, whether one has just `spilled` out of memory, and whether
+    /// a client is reading. Returns whether to ask for a head.
+    pub fn update(&mut self, missing: u64, spilled: bool, awaited: bool, now: Time) -> bool {
         let far = missing > self.far && now >= self.on_until;
         self.far_since = far.then(|| self.far_since.unwrap_or(now));
         self.settles = self.far_since.map(|since| since + SETTLE).filter(|&at| now < at);
         if self.off && now.since(self.progress) >= STALLED {
             (self.off, self.on_until) = (false, now + STALLED);
-        } else if !self.off && awaited && far && self.settles.is_none() {
+        } else if !self.off && awaited && now >= self.on_until && (spilled || (far && self.settles.is_none()))
+        {
             (self.off, self.progress, self.mark) = (true, now, None);
         }
-        let poll = self.off && self.polls && now >= self.next_poll;
-        if poll {
-            self.next_poll = now + POLL;
+        let poll = self.poll.filter(|_| self.off && now >= self.next_poll);
+        if let Some(poll) = poll {
+            self.next_poll = now + poll;
         }
-        poll && missing <= self.near
+        poll.is_some() && missing <= self.near
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        match (self.off, self.polls) {
+        match (self.off, self.poll.is_some()) {
             (true, true) => Some(self.next_poll),
             (true, false) => Some(self.progress + STALLED),
             (false, _) => self.settles,

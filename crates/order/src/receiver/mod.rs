@@ -13,6 +13,7 @@ mod subscriptions;
 use std::time::Duration;
 
 use alarms::{Alarms, Look};
+use bytes::Bytes;
 use clock::Clock;
 use cursor::Cursor;
 use feed::Feed;
@@ -31,7 +32,7 @@ use crate::{
     Head, Reading,
     fetch::{ASK_LIFE, Owner},
     heads::{Heads, Heard},
-    repair::{self, Supply},
+    repair::{self, Arrival, Supply},
     routes::Routes,
 };
 
@@ -94,7 +95,7 @@ impl Receiver {
     fn size(&mut self) {
         self.subscriptions.share_memory(&self.routes);
         let len = self.routes.declared().map_or(0, |stream| stream.batch_bytes as usize);
-        self.feed.size(self.routes.rate(), self.subscriptions.room(len));
+        self.feed.size(self.routes.rate(), self.subscriptions.room(len), self.routes.is_ample());
     }
 
     /// Takes a batch from the live feed. They may come in any order, and more than once.
@@ -123,16 +124,32 @@ impl Receiver {
                 _ => {}
             }
         } else if let Some(message) = repair::parse(bytes, out) {
-            for (batch, _) in self.supply.take(link, message, &self.routes, out) {
-                self.ripening.arrive(batch.seq(), false, out.now);
-                self.feed.repaired(out.now);
-                if self.accept(batch.clone(), out.now) {
-                    out.count(Counter::Repaired, 1);
-                    repaired.push(batch);
-                }
-            }
+            let arrivals = self.supply.take(link, message, &self.routes, out);
+            repaired = self.repaired(arrivals, out);
         }
         self.tick(out);
+        repaired
+    }
+
+    /// Takes [repairs' frames](crate::frames::sift), and returns the batches that they repaired.
+    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) -> Vec<Batch> {
+        let arrivals = self.supply.frames(link, frames, &self.routes, out);
+        let repaired = self.repaired(arrivals, out);
+        self.tick(out);
+        repaired
+    }
+
+    /// Returns the batches that are new to this receiver.
+    fn repaired(&mut self, arrivals: Vec<Arrival>, out: &mut Outbox) -> Vec<Batch> {
+        let mut repaired = Vec::new();
+        for (batch, _) in arrivals {
+            self.ripening.arrive(batch.seq(), false, out.now);
+            self.feed.repaired(out.now);
+            if self.accept(batch.clone(), out.now) {
+                out.count(Counter::Repaired, 1);
+                repaired.push(batch);
+            }
+        }
         repaired
     }
 
@@ -154,7 +171,7 @@ impl Receiver {
     /// A link came up or went down.
     pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
         self.heads.link(link, up, &mut self.routes, out);
-        self.supply.fetcher.link(link);
+        self.supply.link(link);
         self.tick(out);
     }
 
@@ -198,7 +215,8 @@ impl Receiver {
             self.ripening.announce(self.horizon.next..head.extent.next, self.routes.distance(), now);
         }
         self.horizon.head(head);
-        self.feed.measured(self.missing(), now);
+        let lag = self.subscriptions.front().map_or(0, |front| self.horizon.lag(front.position));
+        self.feed.measured(self.missing(), lag, now);
     }
 
     /// Takes a reading that the source signed. Ties are sought only while such readings come.
@@ -225,10 +243,16 @@ impl Receiver {
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         let now = out.now;
-        self.subscriptions.advance(&self.horizon, &self.clock, &mut self.supply.fetcher, &self.routes, out);
+        let spilled = self.subscriptions.advance(
+            &self.horizon,
+            &self.clock,
+            &mut self.supply.fetcher,
+            &self.routes,
+            out,
+        );
         self.ripening.update(now);
-        let awaited = self.subscriptions.front().is_some_and(|front| front.credit > 0);
-        let poll = self.feed.update(self.missing(), awaited, now);
+        let awaited = self.subscriptions.front().is_some_and(|front| front.is_reading(now));
+        let poll = self.feed.update(self.missing(), spilled, awaited, now);
         self.subscriptions.fetch(self.ripe(), &self.horizon, &mut self.supply.fetcher);
         self.supply.fetcher.pump(&self.routes, out);
 

@@ -132,7 +132,8 @@ impl Subscriptions {
         self.cursors.iter().max_by_key(|cursor| (cursor.position, cursor.credit))
     }
 
-    /// Delivers what can be delivered, and lets go of what is not needed or does not fit.
+    /// Delivers what can be delivered, and lets go of what is not needed or does not fit. Returns whether
+    /// that included a batch that the foremost subscription has yet to get.
     pub fn advance(
         &mut self,
         horizon: &Horizon,
@@ -140,7 +141,7 @@ impl Subscriptions {
         fetcher: &mut Fetcher<Seq>,
         routes: &Routes,
         out: &mut Outbox,
-    ) {
+    ) -> bool {
         // Anything signed shows that the log has reached a position, however old it is.
         self.pending.retain(|pending| match pending.from {
             Start::At(seq) if seq <= horizon.next => {
@@ -161,13 +162,16 @@ impl Subscriptions {
             self.store
                 .drop_below(self.cursors.iter().map(|cursor| cursor.position).min().unwrap_or(Seq::MAX));
         }
+        let mut spilled = false;
         while self.store.weight() > self.budget
             && let Some(seq) = self.store.evict(&self.positions())
         {
             for cursor in self.cursors.iter_mut().filter(|cursor| cursor.position <= seq) {
                 cursor.fetched_to = cursor.fetched_to.min(seq);
             }
+            spilled |= self.front().is_some_and(|front| front.position <= seq);
         }
+        spilled
     }
 
     /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of memory goes.

@@ -3,12 +3,13 @@
 mod cache;
 mod parcel;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use cache::Cache;
 pub(crate) use cache::weight;
 use parcel::Checker;
-pub(crate) use parcel::send;
+pub(crate) use parcel::Dispatch;
 use rankcast_topology::{LinkId, Signed};
 use rankcast_wire::{
     Batch, Counter, FlightHeader, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, decode, earliest,
@@ -16,6 +17,7 @@ use rankcast_wire::{
 
 use crate::{
     fetch::{Desk, Fetcher, refuse},
+    frames::Joiner,
     message::{Body, RepairMessage},
     routes::Routes,
 };
@@ -25,7 +27,10 @@ const MAX_MESSAGE_BYTES: usize = 3 << 20;
 
 /// The repair message in `bytes`. Anything else is counted as malformed.
 pub(crate) fn parse(bytes: &[u8], out: &mut Outbox) -> Option<RepairMessage> {
-    let message = Some(bytes).filter(|bytes| bytes.len() <= MAX_MESSAGE_BYTES).and_then(decode);
+    let mut message = Some(bytes).filter(|bytes| bytes.len() <= MAX_MESSAGE_BYTES).and_then(decode);
+    if let Some(RepairMessage::Ask(ask)) = &mut message {
+        ask.framed = decode(bytes).is_some_and(|(_, framed): (RepairMessage, bool)| framed);
+    }
     out.count(Counter::Malformed, message.is_none().into());
     message
 }
@@ -36,10 +41,11 @@ pub(crate) struct Supply {
     /// Links that have brought false bytes under a true header, until the caller takes them.
     pub false_links: BTreeSet<LinkId>,
     checker: Checker,
+    joiners: BTreeMap<LinkId, Joiner>,
 }
 
 /// A verified batch, and the neighbours that wait for it.
-type Arrival = (Batch, Vec<LinkId>);
+pub(crate) type Arrival = (Batch, Vec<LinkId>);
 
 impl Supply {
     pub fn new(identity: &Identity) -> Self {
@@ -47,7 +53,42 @@ impl Supply {
             fetcher: Fetcher::new(),
             false_links: BTreeSet::new(),
             checker: Checker::new(identity.seed("repair decoder")),
+            joiners: BTreeMap::new(),
         }
+    }
+
+    /// Takes a neighbour's frames, and returns the wanted batches that they complete.
+    pub fn frames(
+        &mut self,
+        link: LinkId,
+        frames: Vec<Bytes>,
+        routes: &Routes,
+        out: &mut Outbox,
+    ) -> Vec<Arrival> {
+        let mut arrivals = Vec::new();
+        for frame in frames {
+            if self.fetcher.is_idle() {
+                self.joiners.clear();
+                break;
+            }
+            match self.joiners.entry(link).or_default().add(frame) {
+                Ok(None) => {}
+                Ok(Some((_, bytes))) => {
+                    let message = parse(&bytes, out);
+                    arrivals.extend(
+                        message.into_iter().flat_map(|message| self.take(link, message, routes, out)),
+                    );
+                }
+                Err(_) => out.count(Counter::Malformed, 1),
+            }
+        }
+        arrivals
+    }
+
+    /// A link came up or went down. Its neighbour may have restarted, with new serials.
+    pub fn link(&mut self, link: LinkId) {
+        self.fetcher.link(link);
+        self.joiners.remove(&link);
     }
 
     /// Takes a neighbour's answer, and returns the wanted batches in it.
@@ -63,7 +104,8 @@ impl Supply {
                 return self.unpack(link, header, batches, routes, out);
             }
             RepairMessage::Lack(seqs) => {
-                seqs.into_iter().for_each(|seq| self.fetcher.refused(seq, link, out.now))
+                let ways = routes.routes();
+                seqs.into_iter().for_each(|seq| self.fetcher.lacked(seq, link, &ways, out.now));
             }
             RepairMessage::Ask(_) => {}
         }
@@ -96,11 +138,14 @@ impl Supply {
             let checked = header.as_ref().map(|header| self.checker.batch(header, index.into(), body));
             // A header that fails proves nothing: the sender may hold another version of the topology.
             self.false_links.extend(matches!(checked, Some((_, false))).then_some(link));
-            match checked.and_then(|(batch, _)| batch) {
-                Some(batch) => {
+            match checked {
+                Some((Some(batch), clean)) => {
+                    if coded {
+                        self.fetcher.decoded(link, clean);
+                    }
                     arrivals.push((batch, self.fetcher.answered(seq(index), link, &ways, out.now)))
                 }
-                None => {
+                _ => {
                     out.count(Counter::FalseRepairs, 1);
                     self.fetcher.lied(seq(index), link, coded, out.now);
                 }
@@ -113,13 +158,19 @@ impl Supply {
 /// Answers from memory, and fetches the rest once for all who ask.
 pub(crate) struct Depot {
     desk: Desk<Seq>,
+    dispatch: Dispatch,
     cache: Cache,
     pub supply: Supply,
 }
 
 impl Depot {
     pub fn new(identity: &Identity) -> Self {
-        Self { desk: Desk::new(), cache: Cache::default(), supply: Supply::new(identity) }
+        Self {
+            desk: Desk::new(),
+            dispatch: Dispatch::default(),
+            cache: Cache::default(),
+            supply: Supply::new(identity),
+        }
     }
 
     /// Keeps a batch for those who may ask.
@@ -131,20 +182,30 @@ impl Depot {
         match parse(bytes, out) {
             Some(RepairMessage::Ask(ask)) => self.desk.take(link, ask, routes, out),
             Some(answer) => {
-                let mut answers = Vec::new();
-                for (batch, askers) in self.supply.take(link, answer, routes, out) {
-                    answers.extend(askers.into_iter().map(|asker| (asker, batch.clone())));
-                    self.stock(batch, out.now);
-                }
-                send(answers, &self.desk, routes, out);
+                let arrivals = self.supply.take(link, answer, routes, out);
+                self.pass_on(arrivals, routes, out);
             }
             None => {}
         }
     }
 
+    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, routes: &Routes, out: &mut Outbox) {
+        let arrivals = self.supply.frames(link, frames, routes, out);
+        self.pass_on(arrivals, routes, out);
+    }
+
+    fn pass_on(&mut self, arrivals: Vec<Arrival>, routes: &Routes, out: &mut Outbox) {
+        let mut answers = Vec::new();
+        for (batch, askers) in arrivals {
+            answers.extend(askers.into_iter().map(|asker| (asker, batch.clone())));
+            self.stock(batch, out.now);
+        }
+        self.dispatch.send(answers, &self.desk, routes, out);
+    }
+
     /// A link came up or went down.
     pub fn link(&mut self, link: LinkId) {
-        self.supply.fetcher.link(link);
+        self.supply.link(link);
     }
 
     pub fn pump(&mut self, routes: &Routes, out: &mut Outbox) {
@@ -155,7 +216,7 @@ impl Depot {
                 None => lacks.extend((!self.supply.fetcher.adopt(asked)).then_some((asked.link, asked.key))),
             }
         }
-        send(answers, &self.desk, routes, out);
+        self.dispatch.send(answers, &self.desk, routes, out);
         refuse(lacks, out);
         self.supply.fetcher.pump(routes, out);
         self.cache.sweep(out.now);

@@ -1,15 +1,16 @@
 //! Puts batches into repair messages, and checks those that come out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use rankcast_codec::{Decoder, Encoder, Shape};
 use rankcast_topology::{LinkId, Signed, Verified};
-use rankcast_wire::{Batch, Counter, FlightHeader, Outbox, Seq, Topic};
+use rankcast_wire::{Batch, Counter, FlightHeader, Outbox, Seq, Topic, encode};
 
 use crate::{
-    fetch::{Desk, by_link},
+    fetch::{Desk, Form, by_link},
     forgeries::Forgeries,
+    frames::{self, Cut},
     message::{Body, RepairMessage},
     routes::Routes,
 };
@@ -18,27 +19,70 @@ use crate::{
 const RECENT_HEADERS: usize = 8;
 
 /// Sends batches to the neighbours that asked, in the form that each asked for.
-pub(crate) fn send(answers: Vec<(LinkId, Batch)>, desk: &Desk<Seq>, routes: &Routes, out: &mut Outbox) {
-    out.count(Counter::RepairsServed, answers.len() as u64);
-    let mut encoder = None;
-    for (link, batches) in by_link(answers) {
-        let coded = desk.coded(link);
-        let largest = batches.iter().map(|batch| batch.payload().len()).fold(1, usize::max);
-        let fit = routes.peer(link).filter(|_| !coded).map_or(1, |peer| peer.parcel / largest).max(1);
-        let flights = batches.chunk_by(|a, b| a.header().hash() == b.header().hash());
-        for parcel in flights.flat_map(|flight| flight.chunks(fit)) {
-            let mut body = |batch: &Batch| match shape(batch.header(), batch.index()).filter(|_| coded) {
-                Some(shape) => {
-                    let mut packets = vec![0; shape.n * shape.packet_len()];
-                    encoder.get_or_insert_with(Encoder::new).encode(shape, batch.payload(), &mut packets);
-                    Body::Coded(packets.into())
+#[derive(Default)]
+pub(crate) struct Dispatch {
+    /// Counts the messages that went as frames.
+    serial: u32,
+    /// Made when the first coded repair is asked for.
+    encoder: Option<Box<Encoder>>,
+}
+
+/// A parcel that is ready to go.
+#[derive(Clone)]
+enum Packed {
+    Message(Bytes),
+    Frames(Vec<Bytes>),
+}
+
+impl Dispatch {
+    pub fn send(
+        &mut self,
+        answers: Vec<(LinkId, Batch)>,
+        desk: &Desk<Seq>,
+        routes: &Routes,
+        out: &mut Outbox,
+    ) {
+        out.count(Counter::RepairsServed, answers.len() as u64);
+        // Neighbours that catch up together share the work.
+        let mut made = BTreeMap::new();
+        for (link, batches) in by_link(answers) {
+            let (Form { coded, framed }, peer) = (desk.form(link), routes.peer(link));
+            let cut = peer.and_then(|peer| peer.cut).filter(|_| framed);
+            let largest = batches.iter().map(|batch| batch.payload().len()).fold(1, usize::max);
+            let fit = peer.filter(|_| !coded).map_or(1, |peer| peer.parcel / largest).max(1);
+            let flights = batches.chunk_by(|a, b| a.header().hash() == b.header().hash());
+            for parcel in flights.flat_map(|flight| flight.chunks(fit)) {
+                let seqs: Vec<_> = parcel.iter().map(Batch::seq).collect();
+                match made.entry((seqs, coded, cut)).or_insert_with(|| self.pack(parcel, coded, cut)).clone()
+                {
+                    Packed::Message(bytes) => out.send_bytes(link, Topic::Repair, bytes),
+                    Packed::Frames(frames) => out.frames(link, frames),
                 }
-                None => Body::Plain(batch.payload().clone()),
-            };
-            let batches = parcel.iter().map(|batch| (batch.index() as u8, body(batch))).collect();
-            let header = parcel[0].header().signed().clone();
-            out.send(link, Topic::Repair, &RepairMessage::Batches { header, batches });
+            }
         }
+    }
+
+    fn pack(&mut self, parcel: &[Batch], coded: bool, cut: Option<Cut>) -> Packed {
+        let mut body = |batch: &Batch| match shape(batch.header(), batch.index()).filter(|_| coded) {
+            Some(shape) => {
+                let mut packets = vec![0; shape.n * shape.packet_len()];
+                self.encoder.get_or_insert_with(|| Box::new(Encoder::new())).encode(
+                    shape,
+                    batch.payload(),
+                    &mut packets,
+                );
+                Body::Coded(packets.into())
+            }
+            None => Body::Plain(batch.payload().clone()),
+        };
+        let batches = parcel.iter().map(|batch| (batch.index() as u8, body(batch))).collect();
+        let message =
+            encode(&RepairMessage::Batches { header: parcel[0].header().signed().clone(), batches });
+        let Some(cut) = cut.filter(|_| message.len() <= frames::MAX_BYTES) else {
+            return Packed::Message(message);
+        };
+        self.serial = self.serial.wrapping_add(1);
+        Packed::Frames(cut.frames(self.serial, message))
     }
 }
 

@@ -8,6 +8,7 @@ use rankcast_wire::{
 
 use crate::{
     chain,
+    liar::Liar,
     world::{World, ms, secs},
 };
 
@@ -123,4 +124,62 @@ fn links_far_slower_than_declared_carry_each_batch_once() {
     // Until they have answered, slow links look like silent ones, which costs at most a first window on each.
     assert!(served(50) <= 50 + 2 * 8);
     assert_eq!(served(50), 50);
+}
+
+/// A stream of 1,000 of the largest batches a second, on links with no cap.
+fn fast() -> World {
+    let mut sample = chain();
+    sample.draft.streams[0].rate = 1000;
+    World::new(&sample, 1)
+}
+
+#[test]
+fn the_feed_is_off_only_from_the_first_batch_that_memory_cannot_hold_until_the_lag_is_small() {
+    let mut world = fast();
+    let x = world.subscribe("x", Start::At(1));
+    world.load(1000, 48_000, ms(100));
+    // Five batches are lost for a while, and all later ones wait for them.
+    world.liars.insert(world.id("b"), Liar::Withholds);
+    world.live.loss = 1.0;
+    world.publish(5, 48_000);
+    world.live.loss = 0.0;
+    world.load(1000, 48_000, ms(900));
+    assert!(world.receiver("x").wants_live());
+    world.load(1000, 48_000, ms(200));
+    assert!(!world.receiver("x").wants_live());
+    world.liars.clear();
+    while world.clients[x].next < 110 {
+        world.load(1000, 48_000, ms(10));
+    }
+    world.load(1000, 48_000, ms(400));
+    assert!(world.receiver("x").wants_live());
+    world.run(ms(100));
+    world.assert_complete(x);
+    assert!(world.framed > 0);
+}
+
+#[test]
+fn frames_that_are_lost_are_asked_for_again() {
+    let mut world = fast();
+    let x = world.subscribe("x", Start::At(1));
+    // Over twice what the spares are for, so that a few repairs in a hundred fail.
+    (world.live.loss, world.frame_loss) = (1.0, 0.05);
+    world.load(500, 48_000, secs(1));
+    world.run(secs(1));
+    world.assert_complete(x);
+    let served = world.counter("b", Counter::RepairsServed);
+    assert!((501..600).contains(&served), "{served} served");
+}
+
+#[test]
+fn a_link_that_loses_all_frames_is_asked_for_messages() {
+    let mut world = fast();
+    let x = world.subscribe("x", Start::At(1));
+    (world.live.loss, world.frame_loss) = (1.0, 1.0);
+    world.load(100, 48_000, secs(4));
+    let framed = world.framed;
+    world.load(100, 48_000, secs(2));
+    world.run(ms(500));
+    world.assert_complete(x);
+    assert_eq!(world.framed, framed);
 }

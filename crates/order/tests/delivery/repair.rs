@@ -157,7 +157,7 @@ fn a_flood_of_requests_gets_its_quota_and_slows_nobody() {
             y,
             link,
             Topic::Repair,
-            encode(&RepairMessage::Ask(Ask { keys, reminder: false, coded: false })),
+            encode(&RepairMessage::Ask(Ask { keys, reminder: false, coded: false, framed: false })),
         );
         world.load(100, 1000, ms(50));
     }

@@ -10,7 +10,10 @@ use std::{
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_order::{Receiver, Writing};
+use rankcast_order::{
+    Receiver, Writing,
+    frames::{Cut, Joiner},
+};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
     Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Topic,
@@ -32,6 +35,7 @@ const BACKGROUND: Duration = Duration::from_millis(100);
 pub enum Input {
     Tick,
     Message(LinkId, Topic, Bytes),
+    Frames(LinkId, Vec<Bytes>),
     Link(LinkId, bool),
     Mesh(Mesh),
     Committed(Flight),
@@ -69,6 +73,9 @@ pub struct World {
     pub stuck: BTreeMap<NodeId, (Extent, bool)>,
     /// The share of messages that are dropped, as when a queue is full.
     pub drops: f64,
+    /// The share of repairs' frames that are lost, and how many repairs have gone as frames.
+    pub frame_loss: f64,
+    pub framed: usize,
     /// Messages and bytes sent.
     pub sent: BTreeMap<(NodeId, Topic), (usize, usize)>,
     pub rng: ChaCha8Rng,
@@ -110,6 +117,8 @@ impl World {
             liars: BTreeMap::new(),
             stuck: BTreeMap::new(),
             drops: 0.0,
+            frame_loss: 0.0,
+            framed: 0,
             sent: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: BTreeMap::new(),
@@ -163,7 +172,7 @@ impl World {
             let up =
                 !self.cut.contains(&id) && link.ends.iter().all(|end| self.nodes.contains_key(&end.node));
             if if up { self.up.insert(id) } else { self.up.remove(&id) } {
-                self.queue.retain(|_, (_, input)| !matches!(input, Input::Message(on, ..) if *on == id));
+                self.queue.retain(|_, (_, input)| !matches!(input, Input::Message(on, ..) | Input::Frames(on, _) if *on == id));
                 self.busy.retain(|&(on, ..), _| on != id);
                 link.ends.iter().for_each(|end| self.input(end.node, Input::Link(id, up)));
             }
@@ -322,6 +331,7 @@ impl World {
     fn act(&mut self, node: NodeId, action: Action) {
         match action {
             Action::Message { link, topic, bytes, .. } => self.send(node, link, topic, bytes),
+            Action::Frames { link, frames } => self.send_frames(node, link, frames),
             Action::Event(event) => self.events.push((node, event)),
             Action::Reply(reply) => {
                 let client = &mut self.clients[reply.ticket as usize];
@@ -340,17 +350,39 @@ impl World {
     }
 
     pub fn send(&mut self, from: NodeId, link: LinkId, topic: Topic, bytes: Bytes) {
+        if let Some((delay, to, bytes)) = self.carry(from, link, topic, bytes) {
+            self.after(delay, to, Input::Message(link, topic, bytes));
+        }
+    }
+
+    /// Frames fare as the message that they hold would, and some are lost besides.
+    fn send_frames(&mut self, from: NodeId, link: LinkId, frames: Vec<Bytes>) {
+        let mut joiner = Joiner::default();
+        let (serial, bytes) = frames.into_iter().find_map(|frame| joiner.add(frame).unwrap()).unwrap();
+        self.framed += 1;
+        if let Some((delay, to, bytes)) = self.carry(from, link, Topic::Repair, bytes) {
+            let mut frames = Cut::new(&self.mesh.links[&link]).frames(serial, bytes);
+            frames.retain(|_| !self.rng.random_bool(self.frame_loss));
+            self.after(delay, to, Input::Frames(link, frames));
+        }
+    }
+
+    /// When a message arrives, where, and as what.
+    fn carry(
+        &mut self,
+        from: NodeId,
+        link: LinkId,
+        topic: Topic,
+        bytes: Bytes,
+    ) -> Option<(Duration, NodeId, Bytes)> {
         let sent = self.sent.entry((from, topic)).or_default();
         *sent = (sent.0 + 1, sent.1 + bytes.len());
         let message = match self.liars.get(&from) {
             Some(liar) => liar.rewrite(topic, bytes, &mut self.rng),
             None => Some((bytes, Duration::ZERO)),
         };
-        let Some((bytes, held)) =
-            message.filter(|_| self.up.contains(&link) && !self.rng.random_bool(self.drops))
-        else {
-            return;
-        };
+        let (bytes, held) =
+            message.filter(|_| self.up.contains(&link) && !self.rng.random_bool(self.drops))?;
         let (near, far) = self.mesh.links[&link].seen_from(from).unwrap();
         let sending = near.capacity.map_or(0.0, |bits| {
             let free = if self.fed().next().is_some() { 1.0 - self.live.share } else { 1.0 };
@@ -359,7 +391,7 @@ impl World {
         let busy = self.busy.entry((link, from, topic)).or_default();
         *busy = self.now.max(*busy) + Duration::from_secs_f64(sending);
         let delay = *busy - self.now + held + self.mesh.links[&link].delay;
-        self.after(delay, far.node, Input::Message(link, topic, bytes));
+        Some((delay, far.node, bytes))
     }
 }
 
@@ -369,6 +401,9 @@ fn handle(side: &mut Side, input: Input, out: &mut Outbox) {
         (side, Input::Message(link, topic, bytes)) => {
             any_side!(side, it => { it.message(link, topic, &bytes, out); })
         }
+        (Side::Source(source), Input::Frames(link, frames)) => source.frames(link, frames, out),
+        (Side::Relay(relay), Input::Frames(link, frames)) => relay.frames(link, frames, out),
+        (Side::Receiver(receiver), Input::Frames(link, frames)) => drop(receiver.frames(link, frames, out)),
         (side, Input::Link(link, up)) => any_side!(side, it => it.link(link, up, out)),
         (side, Input::Mesh(mesh)) => any_side!(side, it => it.set_mesh(mesh, out)),
         (Side::Source(source), Input::Committed(flight)) => source.committed(&flight, out),

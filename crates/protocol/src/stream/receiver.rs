@@ -1,6 +1,7 @@
 //! A receiver: decodes the live feed, repairs what that misses, and delivers in order.
 
 use rankcast_carry::{Collected, Collector};
+use rankcast_order::frames::sift;
 use rankcast_plan::BoundPlan;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Batch, Counter, Identity, Lane, Outbox, Time, Topic, api::StreamState, earliest};
@@ -43,6 +44,14 @@ impl Receiver {
         out.notes.extend(jobs.into_iter().map(|job| (Lane::Audit, Note::Audit(Box::new(job)))));
     }
 
+    fn repaired(&mut self, batches: Vec<Batch>, out: &mut Output) {
+        for batch in batches {
+            time(&batch, &mut out.io);
+            self.collector.repaired(&batch, &mut out.io);
+        }
+        out.notes.extend(self.order.next_false_link().map(|link| (Lane::Mesh, Note::Distrust(link))));
+    }
+
     fn add_plans(&mut self, plans: impl IntoIterator<Item = BoundPlan>, out: &mut Output) {
         for plan in plans {
             let collected = self.collector.add_plan(plan, &mut out.io);
@@ -54,17 +63,21 @@ impl Receiver {
 impl Machine for Receiver {
     fn handle(&mut self, input: Input, out: &mut Output) {
         match input {
-            Input::Frames { link, frames } => {
-                let collected = self.collector.frames(link, frames, &mut out.io);
-                self.collected(collected, out);
+            Input::Frames { link, mut frames } => {
+                let repairs = sift(&mut frames);
+                if !repairs.is_empty() {
+                    let batches = self.order.frames(link, repairs, &mut out.io);
+                    self.repaired(batches, out);
+                }
+                if !frames.is_empty() {
+                    let collected = self.collector.frames(link, frames, &mut out.io);
+                    self.collected(collected, out);
+                }
             }
             Input::Message { link, topic: topic @ (Topic::Head | Topic::Repair), bytes } => {
-                for batch in self.order.message(link, topic, &bytes, &mut out.io) {
-                    time(&batch, &mut out.io);
-                    self.collector.repaired(&batch, &mut out.io);
-                }
+                let batches = self.order.message(link, topic, &bytes, &mut out.io);
+                self.repaired(batches, out);
                 self.collector.committed(self.order.status(out.io.now).newest + 1);
-                out.notes.extend(self.order.next_false_link().map(|link| (Lane::Mesh, Note::Distrust(link))));
             }
             Input::Message { link, topic: Topic::Plan, bytes } => {
                 let plan = self.plans.message(link, &bytes, &mut out.io);

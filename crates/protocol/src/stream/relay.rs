@@ -2,6 +2,7 @@
 
 use rankcast_carry::{Mixer, Noticed};
 use rankcast_evidence::Witness;
+use rankcast_order::frames::sift;
 use rankcast_plan::BoundPlan;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Identity, Lane, Time, Topic, earliest};
@@ -45,16 +46,20 @@ impl Machine for Relay {
     fn handle(&mut self, input: Input, out: &mut Output) {
         let io = &mut out.io;
         match input {
-            Input::Frames { link, frames } => {
-                let noticed = self.mixer.frames(link, frames, io);
-                self.noticed(noticed, out);
+            Input::Frames { link, mut frames } => {
+                let repairs = sift(&mut frames);
+                if !repairs.is_empty() {
+                    self.order.frames(link, repairs, io);
+                }
+                if !frames.is_empty() {
+                    let noticed = self.mixer.frames(link, frames, io);
+                    self.noticed(noticed, out);
+                }
             }
             Input::Message { link, topic, bytes } => match topic {
                 Topic::Head | Topic::Repair => {
                     self.order.message(link, topic, &bytes, io);
                     self.mixer.committed(self.order.newest() + 1);
-                    out.notes
-                        .extend(self.order.next_false_link().map(|link| (Lane::Mesh, Note::Distrust(link))));
                 }
                 Topic::Feed => self.mixer.message(link, &bytes, io),
                 Topic::Evidence => self.witness.message(link, &bytes, io),
@@ -84,6 +89,7 @@ impl Machine for Relay {
             }
             _ => {}
         }
+        out.notes.extend(self.order.next_false_link().map(|link| (Lane::Mesh, Note::Distrust(link))));
         self.bulletin.post(|| None, Some(self.mixer.tallies()), out);
     }
 

@@ -79,6 +79,7 @@ impl Machine for Source {
         let io = &mut out.io;
         match input {
             Input::Request(request) => self.writer.request(request, io),
+            Input::Frames { link, frames } => self.order.frames(link, frames, io),
             Input::Message { link, topic, bytes } => match topic {
                 Topic::Log => {
                     for flight in self.writer.message(link, bytes, io) {
