@@ -63,12 +63,20 @@ pub fn read(path: &Path) -> Result<Text, FileError> {
 
 /// Parses TOML.
 pub fn parse<T: DeserializeOwned>(text: &Text) -> Result<T, FileError> {
+    if text.text.trim().is_empty() {
+        return Err(text.error(None, "the file is empty"));
+    }
     T::deserialize(toml::Deserializer::from(text.table()?)).map_err(|error| text.toml_error(&error))
 }
 
 /// For `deserialize_with`: one of a fixed set of lower-case words, in any letter case.
 pub fn word<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
     T::deserialize(String::deserialize(deserializer)?.trim().to_lowercase().into_deserializer())
+}
+
+/// What a word processor or a web page puts in place of a space, a quote or a dash, looking the same.
+fn is_typeset(c: char) -> bool {
+    (c.is_whitespace() && !c.is_ascii()) || matches!(c, '\u{200b}'..='\u{201f}' | '\u{2212}' | '\u{feff}')
 }
 
 impl Text {
@@ -91,7 +99,15 @@ impl Text {
     }
 
     fn toml_error(&self, error: &toml::de::Error) -> FileError {
-        self.error(error.span().map(|span| span.start), error.message().trim())
+        let mut error = self.error(error.span().map(|span| span.start), error.message().trim());
+        error.cause = error.cause.replace("expected f64", "expected a number");
+        let line = error.line.and_then(|line| self.text.lines().nth(line - 1)).unwrap_or_default();
+        if let Some(found) = line.chars().take_while(|&c| c != '#').find(|&c| is_typeset(c)) {
+            let code = u32::from(found);
+            error.cause +=
+                &format!(". The line has U+{code:04X}: retype its spaces, quotes and dashes as plain ones");
+        }
+        error
     }
 
     fn table(&self) -> Result<Spanned<DeTable<'_>>, FileError> {

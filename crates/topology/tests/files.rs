@@ -33,10 +33,14 @@ fn a_file_means_the_same_however_it_is_saved() {
 
 #[test]
 fn a_mistake_names_its_line_and_cause() {
+    assert_eq!(load(b"\r\n").unwrap_err().cause, "the file is empty");
     let clean = sample().draft.to_toml();
     for (right, wrong, cause, lines_above) in [
         ("dscp = 0", "dcsp = 0", "unknown field `dcsp`", 0),
         ("role = \"relay\"", "role = \"router\"", "unknown variant `router`", 0),
+        ("t = 4", "t\u{a0}= 4", "U+00A0", 0),
+        ("role = \"relay\"", "role = \u{201c}relay\u{201d}", "retype its spaces, quotes", 0),
+        ("loss = 0.01", "loss = \"1%\"", "expected a number", 0),
         ("t = 4", "t = 9", "k + 2t at most 51", 0),
         ("ends = [\"r1\", \"r2\"]", "ends = [\"r1\", \"r9\"]", "no node is named \"r9\"", 2),
         ("name = \"r2\"", "name = \"R1\"", "two nodes are named R1", 1),
