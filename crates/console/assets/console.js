@@ -20,14 +20,19 @@ const map = new MeshMap(byId("map"), byId("tip"), (node) => {
   render();
 });
 
+const chosen = () => selected ?? status.named[0]?.relay;
+
 function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });
   made.append(...children);
   return made;
 }
 
+// A dead node's last rates are not today's.
+const rateOf = (node, counter) => (node.unheard ? 0 : (node.rates[counter] ?? 0));
+
 function substation(node) {
-  const rate = (counter) => node.rates[counter] ?? 0;
+  const rate = (counter) => rateOf(node, counter);
   const total = (counter) => node.counters[counter] ?? 0;
   const streams = Object.values(node.streams);
   const worst = Math.max(0, ...streams.map((stream) => STATES.indexOf(stream.state)));
@@ -47,7 +52,7 @@ function renderFigures(substations) {
   const live = substations.filter((each) => each.state === "live").length;
   const figures = [
     ["substations live", `${number(live)} of ${number(substations.length)}`, live < substations.length && "behind"],
-    ["batches a second", number(sum(status.nodes, (node) => node.rates.acknowledged ?? 0))],
+    ["batches a second", number(sum(status.nodes, (node) => rateOf(node, "acknowledged")))],
     ["worst mean delay", delays.length ? `${number(Math.max(...delays), 1)} ms` : "–"],
     ["corrected", percent(rate("corrected"), rate("receptions"))],
     ["refused", percent(rate("refused"), rate("receptions")), rate("refused") && "silent"],
@@ -72,7 +77,7 @@ function liarCard(named) {
     : element("span", "quiet", "witnessed, with no proof");
   const card = element(
     "article",
-    named.relay === selected ? "selected" : "",
+    named.relay === chosen() ? "selected" : "",
     element("p", "", element("strong", "liar", named.relay), `: ${named.offence} · `, proof),
     listed("Errors entered on", named.entry_links),
     listed("Substations affected", named.affected),
@@ -103,6 +108,21 @@ function renderFaults() {
   byId("bad-count").textContent = status.bad_links.length || "";
 }
 
+function trouble(node) {
+  if (node.unheard) return node.heard_ms_ago === null ? "never heard" : `not heard for ${number(node.heard_ms_ago / 1000)} s`;
+  if (node.version !== status.version) return `on topology version ${node.version}`;
+  return Object.values(node.streams).some((stream) => stream.state === "behind") && "catching up";
+}
+
+// Substations have the table to show theirs.
+function renderTrouble() {
+  const troubled = status.nodes.filter((node) => node.role !== "receiver" && trouble(node));
+  const item = (node) => element("li", "", element("span", "silent", node.name), ` (${node.role}): ${trouble(node)}`);
+  update("troubled", troubled.slice(0, MOST_ROWS).map(item));
+  byId("trouble").hidden = troubled.length === 0;
+  byId("trouble-count").textContent = troubled.length;
+}
+
 function renderTable(substations) {
   const wanted = byId("search").value.trim().toLowerCase();
   const found = substations.filter((each) => each.name.toLowerCase().includes(wanted));
@@ -128,7 +148,7 @@ function renderTable(substations) {
 }
 
 function renderMap(substations) {
-  const liar = status.named.find((named) => named.relay === selected);
+  const liar = status.named.find((named) => named.relay === chosen());
   const unheard = status.nodes.filter((node) => node.unheard);
   map.mark({
     links: new Map([
@@ -143,11 +163,11 @@ function renderMap(substations) {
 
 function render() {
   if (!status) return;
-  selected ??= status.named[0]?.relay;
   const substations = status.nodes.filter((node) => node.role === "receiver").map(substation);
   byId("source").textContent = `as ${status.node} sees it · topology version ${status.version} · ${number(status.nodes.length)} nodes`;
   renderFigures(substations);
   renderFaults();
+  renderTrouble();
   renderTable(substations);
   renderMap(substations);
 }

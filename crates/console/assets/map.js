@@ -79,13 +79,14 @@ export class MeshMap {
     pen.scale(devicePixelRatio, devicePixelRatio);
     const room = this.view.zoom * Math.sqrt((canvas.clientWidth * canvas.clientHeight) / this.nodes.length);
     const scale = Math.min(Math.max(room / 40, 1), 2);
-    this.drawLinks(pen);
+    this.drawLinks(pen, room);
     this.nodes.forEach((node) => this.drawNode(pen, node, scale));
     this.drawLabels(pen, room, scale);
   }
 
-  drawLinks(pen) {
-    const trunk = (link) => link.from.role === "relay" && link.to.role === "relay";
+  // In a crowd, only the links between relays stand out.
+  drawLinks(pen, room) {
+    const trunk = (link) => room > 100 || (link.from.role === "relay" && link.to.role === "relay");
     const kind = (link) => this.marks.links.get(link.name) ?? (trunk(link) ? "link" : "uplink");
     for (const [name, width] of [["uplink", 1], ["link", 1.5], ["down", 2], ["faulty", 2], ["entry", 3]]) {
       pen.beginPath();

@@ -89,6 +89,19 @@ def test_what_nodes_say_stays_text(page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_dead_source_is_listed_and_its_last_rate_is_not_counted(page):
+    def doctor(route):
+        status = route.fetch().json()
+        for source in (node for node in status["nodes"] if node["role"] == "source"):
+            source.update(unheard=True, heard_ms_ago=9000, rates={"acknowledged": 77})
+        route.fulfill(json=status)
+
+    page.route("**/status.json", doctor)
+    expect(page.locator("#troubled")).to_contain_text("source1 (source): not heard for 9 s")
+    expect(page.locator("#figures div", has_text="batches a second").locator("dd")).to_have_text("0")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_it_says_when_the_monitor_stops_answering(page):
     expect(page.locator("#stale")).to_be_hidden()
     page.route("**/status.json", lambda route: route.abort())
