@@ -8,6 +8,7 @@ mod lab;
 mod operating;
 mod pipes;
 mod ports;
+mod reshaping;
 mod setup;
 mod silence;
 mod stored;

@@ -1,0 +1,116 @@
+//! The manual's changes to the nodes of a running mesh, under a subscriber that may see no gap.
+
+use std::fs;
+
+use crate::grid::{Grid, Running, eventually};
+
+const APPLY: &str = "topology apply --yes --all --wait 50s";
+
+struct Watched {
+    subscriber: Running,
+    grid: Grid,
+    sent: Vec<String>,
+}
+
+impl Watched {
+    fn new() -> Self {
+        let grid = Grid::running();
+        let subscriber = grid.spawn("subscribe receiver-1 --from oldest --format lines");
+        let mut watched = Self { grid, subscriber, sent: Vec::new() };
+        watched.flows();
+        watched
+    }
+
+    fn flows(&mut self) {
+        let word = format!("word-{}", self.sent.len());
+        self.grid.publish(&word);
+        self.subscriber.prints(&word);
+        self.sent.push(word);
+    }
+
+    fn apply(&mut self, command: &str) -> String {
+        let report = self.grid.ok(command);
+        self.flows();
+        report
+    }
+
+    fn install(&self, node: &str) {
+        fs::copy(self.grid.path("topology.signed"), self.grid.path(node).join("topology.signed")).unwrap();
+    }
+
+    fn delivered_all(&self, receiver: &str) {
+        self.grid.delivers(receiver, &self.sent.join(" "));
+    }
+}
+
+fn key(grid: &Grid, node: &str) -> String {
+    grid.ok(&format!("keygen show {node}")).trim().into()
+}
+
+#[test]
+fn a_relay_is_drained_removed_and_revoked() {
+    let mut mesh = Watched::new();
+    mesh.grid.edit("topology.toml", "name = \"relay-1\"", "name = \"relay-1\"\ndrained = true");
+    mesh.apply(APPLY);
+
+    let draft = mesh.grid.read("topology.toml");
+    let rest: Vec<_> = draft.split("\n[[").filter(|table| !table.contains("\"relay-1\"")).collect();
+    let revoked = format!("revoked = ['{}']\n", key(&mesh.grid, "relay-1"));
+    mesh.grid.write("topology.toml", revoked + &rest.join("\n[["));
+    let report = mesh.apply(APPLY);
+    assert!(report.contains("- node relay-1") && report.contains("All 9 nodes"), "{report}");
+    let status = || mesh.grid.ok("status monitor");
+    eventually("a mesh without it", || !status().contains("relay-1"));
+    mesh.delivered_all("receiver-2");
+}
+
+#[test]
+fn whoever_would_lose_n_minus_1_is_shown_first() {
+    let grid = Grid::running();
+    let draft = grid.read("topology.toml");
+    let rest: Vec<_> = draft.split("\n[[").filter(|table| !table.contains("receiver-2--relay-2")).collect();
+    grid.write("topology.toml", rest.join("\n[["));
+    let shown = String::from_utf8(grid.run("topology apply", b"").out).unwrap();
+    assert!(shown.contains("receiver-2 would lose N-1, and hang on relay-1"), "{shown}");
+    assert!(grid.ok("status monitor").contains("topology version 1"));
+}
+
+#[test]
+fn every_keeper_is_replaced_in_turn() {
+    let mut mesh = Watched::new();
+    for number in 1..=3 {
+        let (old, new) = (format!("keeper-{number}"), format!("fresh-{number}"));
+        let keys = [key(&mesh.grid, &old), mesh.grid.ok(&format!("keygen node {new}"))];
+        let draft = mesh.grid.read("topology.toml").replace(&old, &new).replace(&keys[0], keys[1].trim());
+        mesh.grid.write("topology.toml", draft);
+        mesh.apply("topology apply --yes --wait 0s");
+        mesh.grid.kill(&old);
+        mesh.install(&new);
+        mesh.grid.start(&new);
+        eventually("it to catch up", || mesh.grid.ok(&format!("status {new} --json")).contains("\"live\""));
+        mesh.flows();
+    }
+    // Only the new keepers can have the first batch now.
+    let others = "source-1 standby-1 relay-1 relay-2 receiver-2";
+    mesh.grid.kill(others);
+    mesh.grid.start(others);
+    mesh.delivered_all("receiver-2");
+}
+
+#[test]
+fn a_spare_from_the_shelf_gets_the_versions_that_it_missed() {
+    let mut mesh = Watched::new();
+    mesh.grid.kill("receiver-2");
+    let keys = [key(&mesh.grid, "operator.key"), mesh.grid.ok("keygen operator next.key")];
+    mesh.grid.edit("topology.toml", &keys[0], keys[1].trim());
+    mesh.apply("topology apply --yes --wait 0s");
+    let keys = [key(&mesh.grid, "relay-1"), mesh.grid.ok("keygen rotate relay-1")];
+    mesh.grid.edit("topology.toml", &keys[0], keys[1].trim());
+    mesh.grid.edit("topology.toml", "\nt = 4", "\nt = 2");
+    let report = mesh.apply("topology apply --yes --key next.key --wait 0s");
+    assert!(report.contains("next in touch") && report.contains("  receiver-2"), "{report}");
+
+    mesh.grid.start("receiver-2");
+    assert!(mesh.apply(APPLY).contains("All 10 nodes have version 3"));
+    mesh.delivered_all("receiver-2");
+}
