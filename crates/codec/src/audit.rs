@@ -15,7 +15,7 @@ use crate::{Encoder, Shape};
 /// let mut altered = truth.packets().next().unwrap().to_vec();
 /// assert!(truth.is_clean(&altered));
 /// altered[20] ^= 6;
-/// assert!(!truth.is_clean(&altered));
+/// assert_eq!(truth.are_clean(&[&altered, truth.packets().last().unwrap()]), [false, true]);
 /// assert_eq!(truth.error(&[&altered]).unwrap().locations, [[6]]);
 /// # Ok::<(), rankcast_codec::ShapeError>(())
 /// ```
@@ -69,6 +69,17 @@ impl Truth {
         self.residual(packet).is_some_and(|residual| self.engine.first_nonzero(&residual).is_none())
     }
 
+    /// [`Truth::is_clean`] for each of `packets`, in far less time than one by one.
+    pub fn are_clean(&self, packets: &[&[u8]]) -> Vec<bool> {
+        let Some(residuals) = self.residuals(packets) else {
+            return packets.iter().map(|packet| self.is_clean(packet)).collect();
+        };
+        residuals
+            .chunks(self.shape.payload_len())
+            .map(|row| self.engine.first_nonzero(row).is_none())
+            .collect()
+    }
+
     /// The error in `packets`, whatever its rank, or `None` if one has the wrong length.
     pub fn error(&self, packets: &[&[u8]]) -> Option<ErrorSpaces> {
         let (residuals, len) = (self.residuals(packets)?, self.shape.payload_len());
@@ -83,7 +94,8 @@ impl Truth {
 
     fn residuals(&self, packets: &[&[u8]]) -> Option<Vec<u8>> {
         let (n, len) = (self.shape.n, self.shape.payload_len());
-        let (mut coefficients, mut residuals) = (Vec::new(), Vec::new());
+        let mut coefficients = Vec::with_capacity(packets.len() * n);
+        let mut residuals = Vec::with_capacity(packets.len() * len);
         for packet in packets {
             if packet.len() != self.shape.packet_len() {
                 return None;

@@ -1,9 +1,11 @@
 //! Ed25519 keys and BLAKE3 hashes.
 
-use std::fmt;
+use std::{cell::RefCell, fmt};
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
+
+const RECENT_KEYS: usize = 32;
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,7 +41,19 @@ impl PublicKey {
     /// The one verification rule. It is strict, so every node judges a signature alike.
     pub fn verifies(&self, digest: &Hash, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
-        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+        self.point().is_some_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+    }
+
+    /// Finding a key's point is a seventh of a check, so each thread remembers a few.
+    fn point(&self) -> Option<VerifyingKey> {
+        thread_local!(static RECENT: RefCell<Vec<VerifyingKey>> = const { RefCell::new(Vec::new()) });
+        RECENT.with_borrow_mut(|recent| {
+            recent.iter().find(|key| *key.as_bytes() == self.0).copied().or_else(|| {
+                let key = VerifyingKey::from_bytes(&self.0).ok()?;
+                recent.truncate(RECENT_KEYS - 1);
+                Some(*recent.insert_mut(0, key))
+            })
+        })
     }
 }
 
@@ -93,6 +107,16 @@ impl SecretKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_signature_holds_under_its_own_key_alone_however_many_were_seen() {
+        let keys: Vec<_> = (0..2 * RECENT_KEYS as u8).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
+        let digest = Hash([9; 32]);
+        let signature = keys[1].sign(&digest);
+        for (at, key) in keys.iter().enumerate().chain(keys.iter().enumerate().rev()) {
+            assert_eq!(key.public().verifies(&digest, &signature), at == 1);
+        }
+    }
 
     #[test]
     fn a_key_that_nobody_or_anybody_can_sign_for_is_refused() {

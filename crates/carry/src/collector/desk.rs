@@ -4,15 +4,19 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_evidence::{Finding, Terms};
-use rankcast_wire::{Batch, Budget, Counter, Event, Identity, Outbox, Seq, Time};
+use rankcast_codec::Shape;
+use rankcast_evidence::{Finding, Job, Terms};
+use rankcast_topology::StreamId;
+use rankcast_wire::{Batch, Budget, Counter, Event, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq, Time};
 
-use super::judge::Judge;
+use super::{judge::Judge, rooms::Rooms};
 
 /// The newest batches are kept, to check late packets and flights that the source sends again.
 const MAX_KNOWN: usize = 128;
 /// By then their flights have long lapsed. A sparse stream would otherwise fill megabytes with what nobody reads.
 const KNOWN_FOR: Duration = Duration::from_secs(2);
+/// A stream of this declared rate fills their memory in a moment, so it is prepared at the start.
+const BUSY_RATE: u32 = 1_000;
 /// The mean time between audits of clean generations.
 const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 /// In a sparse stream that would be a large share of them, so a sample that is due takes one in this many.
@@ -33,9 +37,14 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn new(identity: &Identity) -> Self {
+    pub fn new(identity: &Identity, stream: StreamId) -> Self {
+        let code = identity.mesh.code;
+        let busy = identity.mesh.streams.get(&stream).filter(|declared| declared.rate >= BUSY_RATE);
+        let shape = busy
+            .and_then(|busy| Shape::for_len(code.k.into(), code.t.into(), busy.batch_bytes as usize).ok());
+        let rooms = shape.map(|shape| Rooms::prepared(MAX_KNOWN + MAX_FLIGHT_BATCHES, shape.capacity()));
         Self {
-            judge: Judge::new(identity),
+            judge: Judge::new(identity, rooms.unwrap_or_default()),
             known: BTreeMap::new(),
             next: 0,
             audits: BTreeMap::new(),
@@ -51,7 +60,7 @@ impl Desk {
             && let Some(oldest) = self.known.first_entry()
             && (crowded || now.since(oldest.get().1) > KNOWN_FOR)
         {
-            self.judge.recycle(oldest.remove().0);
+            self.judge.rooms.recycle(oldest.remove().0);
         }
     }
 
@@ -63,13 +72,15 @@ impl Desk {
     }
 
     /// Whether to audit a generation with this finding. A yes is charged to the budget.
-    pub fn audits(&mut self, finding: Finding, now: Time) -> bool {
+    pub fn audits(&mut self, finding: Finding, batch: &Batch, now: Time) -> bool {
         let per_second = match finding {
             Finding::Clean => return self.samples(now),
-            Finding::Short => 10.0,
+            Finding::Short => 30.0,
             Finding::Corrected(_) | Finding::Dirty => 200.0,
         };
-        self.audits.entry(finding).or_insert_with(|| Budget::new(per_second, 32)).take(now, 1)
+        let budget =
+            self.audits.entry(finding).or_insert_with(|| Budget::new(per_second, 32 * Job::HEAVIEST));
+        budget.take(now, Job::weight(batch))
     }
 
     /// Picks clean generations at times that no relay can foresee.

@@ -1,11 +1,12 @@
 //! The arithmetic of a reception: decoding packets, and checking them against the true batch.
 
-use bytes::BytesMut;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Decoder, Encoder, Errata, Rank, Shape, mix};
 use rankcast_evidence::Terms;
 use rankcast_wire::{Batch, Identity};
+
+use super::rooms::Rooms;
 
 /// Why packets gave no batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,19 +40,18 @@ pub struct Judge {
     secret: ChaCha8Rng,
     blend: Vec<u8>,
     coded: Vec<u8>,
-    /// Room for the next batch. Memory that is used again need not be cleared.
-    payload: BytesMut,
+    pub rooms: Rooms,
 }
 
 impl Judge {
-    pub fn new(identity: &Identity) -> Self {
+    pub fn new(identity: &Identity, rooms: Rooms) -> Self {
         Self {
             decoder: Decoder::new(identity.seed("decoder")),
             encoder: Encoder::new(),
             secret: ChaCha8Rng::from_seed(identity.seed("packet checks")),
             blend: Vec::new(),
             coded: Vec::new(),
-            payload: BytesMut::new(),
+            rooms,
         }
     }
 
@@ -79,12 +79,7 @@ impl Judge {
             Failure::Refused
         };
 
-        // A small batch must not pin a large one's memory.
-        let fits =
-            |spare: &BytesMut| (shape.capacity()..shape.capacity() * 9 / 8).contains(&spare.capacity());
-        let spare = Some(std::mem::take(&mut self.payload)).filter(fits);
-        let mut payload = spare.unwrap_or_else(|| BytesMut::with_capacity(shape.capacity()));
-        payload.resize(shape.capacity(), 0);
+        let mut payload = self.rooms.take(shape.capacity());
         let errata = self.decoder.decode(shape, &packets, &mut payload).map_err(|_| failure)?;
         if errata.rank() > shape.t() {
             return Err(failure);
@@ -97,13 +92,6 @@ impl Judge {
         }
         payload.truncate(len);
         Ok((Batch::verify(header, index, payload.into()).ok_or(failure)?, errata))
-    }
-
-    /// Takes a batch's memory for the next decode, if nothing else holds it.
-    pub fn recycle(&mut self, batch: Batch) {
-        let payload = batch.payload().clone();
-        drop(batch);
-        self.payload = payload.try_into_mut().unwrap_or_default();
     }
 
     /// Whether all of `packets` are combinations of the source's. One bad packet always shows. Several

@@ -5,6 +5,7 @@ mod gathering;
 mod judge;
 mod landing;
 mod reception;
+mod rooms;
 
 use std::collections::BTreeSet;
 
@@ -70,7 +71,7 @@ impl Collector {
         Self {
             gate: Gate::new(identity, stream),
             flights: Flights::new(MAX_HELD_BYTES),
-            desk: Desk::new(identity),
+            desk: Desk::new(identity, stream),
             distrusted: BTreeSet::new(),
             switch: Switch::default(),
         }

@@ -147,7 +147,7 @@ impl Reception {
 
     /// Acts on a finding, as far as the budget for audits allows.
     fn find(&mut self, batch: Batch, finding: Finding, receiver: &mut Receiver) {
-        if receiver.desk.audits(finding, receiver.out.now) {
+        if receiver.desk.audits(finding, &batch, receiver.out.now) {
             self.since.get_or_insert(receiver.out.now);
             self.state = State::Auditing(batch, finding);
         } else if is_error(finding) {

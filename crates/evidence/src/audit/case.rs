@@ -51,7 +51,8 @@ impl Case {
     fn examine(&mut self, arrival: &Arrival) -> (Conduct, Option<Place>) {
         let Replay { terms, generation, shape, truth, work, .. } = &mut self.replay;
         *work += work::packets(*shape, arrival.packets.len());
-        let clean: Vec<_> = arrival.packets.iter().map(|(_, packet)| truth.is_clean(packet)).collect();
+        let clean =
+            truth.are_clean(&arrival.packets.iter().map(|(_, packet)| &packet[..]).collect::<Vec<_>>());
         let unvouched = (if clean.contains(&false) { Conduct::Unvouched } else { Conduct::Blameless }, None);
         let Some(bytes) = &arrival.voucher else { return unvouched };
 

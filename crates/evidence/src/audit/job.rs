@@ -51,3 +51,14 @@ pub struct Arrival {
     /// The packets, each with its index in the emission.
     pub packets: Vec<(u8, Bytes)>,
 }
+
+impl Job {
+    /// The most that [`Job::weight`] gives.
+    pub const HEAVIEST: u64 = 3;
+
+    /// How many small jobs one for this batch counts as. Large batches take longer to audit, so more of their
+    /// jobs would only be handed over to be dropped.
+    pub fn weight(batch: &Batch) -> u64 {
+        (batch.payload().len().div_ceil(16 << 10) as u64).min(Self::HEAVIEST)
+    }
+}

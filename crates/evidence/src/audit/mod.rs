@@ -60,7 +60,7 @@ pub enum Verdict {
 }
 
 /// Finds out who caused the errors that a receiver saw. It works only in [`Auditor::tick`], within a budget
-/// of about 1% of a core plus 8 µs for each job.
+/// of about 1% of a core plus 8 to 24 µs for each job.
 #[derive(Debug)]
 pub struct Auditor {
     liars: BTreeSet<PublicKey>,

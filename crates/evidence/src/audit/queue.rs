@@ -15,7 +15,7 @@ use super::{Finding, Job};
 
 /// The work earned each second: 1% of a core.
 const WORK_PER_SECOND: f64 = 10_000.0;
-/// The work earned for each job, so that a busier receiver audits more.
+/// The work earned for each unit of [`Job::weight`], so that a busier receiver audits more.
 const WORK_PER_JOB: u64 = 8;
 /// The most work that can be saved up.
 const SAVED: u64 = 100_000;
@@ -59,7 +59,7 @@ impl Queue {
 
     /// Adds a job. Returns whether an older one had to go.
     pub fn push(&mut self, job: Job, now: Time) -> bool {
-        self.budget.credit(WORK_PER_JOB);
+        self.budget.credit(WORK_PER_JOB * Job::weight(&job.batch));
         let class = self.classes.entry((job.terms.header().stream, job.finding)).or_default();
         let fresh = class.last_job.replace(now).is_none_or(|last| now.since(last) >= QUIET);
         if fresh && job.finding != Finding::Clean {
