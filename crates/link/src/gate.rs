@@ -28,7 +28,7 @@ pub struct Gate {
     heard: AtomicU64,
     traffic: AtomicU64,
     excused_until: AtomicU64,
-    pub(crate) waits: Waits,
+    waits: Mutex<Waits>,
 }
 
 impl Gate {
@@ -43,7 +43,7 @@ impl Gate {
             heard: AtomicU64::new(0),
             traffic: AtomicU64::new(0),
             excused_until: AtomicU64::new(0),
-            waits: Waits::default(),
+            waits: Mutex::default(),
         }
     }
 
@@ -88,6 +88,10 @@ impl Gate {
 
     pub(crate) fn pacer(&self) -> Option<MutexGuard<'_, Pacer>> {
         self.pacer.as_ref().map(|pacer| pacer.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    pub(crate) fn waits(&self) -> MutexGuard<'_, Waits> {
+        self.waits.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn health(&self) -> MutexGuard<'_, LinkHealth> {

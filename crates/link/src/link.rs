@@ -15,7 +15,7 @@ use crate::{
     Channel, FullSize, Gate, Keyring, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, Session, Terms,
     datagram::{KNOCK, PULSE, is_quic, slot_in},
     liveness::{History, Liveness, PADDED},
-    messages::{Connection, Endpoint, Outgoing},
+    messages::{Arrival, Connection, Endpoint, Outgoing},
 };
 
 /// How often an end with no session says so.
@@ -131,15 +131,14 @@ impl Link {
         std::mem::take(&mut self.skipped)
     }
 
-    /// Takes a datagram of [`crate::Kind::Link`]. Returns false if it was of no use.
-    pub fn receive(&mut self, now: Time, datagram: &[u8]) -> bool {
+    /// Takes a datagram of [`crate::Kind::Link`], which `reached` the machine at or before `now`.
+    /// Returns false if it was of no use.
+    pub fn receive(&mut self, now: Time, reached: Time, datagram: &[u8]) -> bool {
         let instant = self.instant(now);
         if is_quic(datagram) {
-            let used = self.endpoint.receive(
-                (now, instant),
-                datagram,
-                self.live.as_mut().map(|l| &mut l.connection),
-            );
+            let arrival = Arrival { now, reached, instant: self.instant(reached) };
+            let used =
+                self.endpoint.receive(arrival, datagram, self.live.as_mut().map(|l| &mut l.connection));
             // What follows in the same batch may need this handshake's keys.
             self.finish_handshake(now);
             return used;
@@ -151,7 +150,7 @@ impl Link {
                 let mut pulses = Vec::new();
                 live.pulses.open_run(now, PULSE, datagram, datagram.len(), &mut pulses);
                 let Some([flags, wait @ ..]) = pulses.first().map(|pulse| &pulse[..]) else { return false };
-                self.gate.waits.hear(wait);
+                self.gate.waits().hear(wait);
                 live.hear(&mut self.events);
                 self.events.extend(live.liveness.pulse(*flags).then_some(Event::TooNarrow));
             }
@@ -176,7 +175,7 @@ impl Link {
         self.finish_handshake(now);
         let instant = self.instant(now);
         if let Some(live) = &mut self.live {
-            live.connection.sort(now, &self.gate.waits);
+            live.connection.sort(now, &self.gate);
             self.endpoint.serve(instant, &mut live.connection);
             let read = live.read(now, &self.gate, &mut self.events);
             self.skipped += std::mem::take(&mut live.connection.incoming.skipped);
@@ -241,15 +240,17 @@ impl Link {
         let live = self.live.as_mut().ok_or(None)?;
         let allowance = self.gate.pacer().map_or(Ok(usize::MAX), |pacer| pacer.message_allowance(now));
         // QUIC goes first, as the neighbour cannot open a pulse before the handshake's last packet.
-        if let Ok(bytes) = allowance {
+        // News of waiting goes before the acknowledgements that it explains.
+        let news = self.gate.waits().is_news().then_some(0);
+        if let (Ok(bytes), None) = (allowance, news) {
             let datagrams = bytes.div_ceil(most).min(MAX_BATCH_BYTES / most).min(MAX_BATCH_DATAGRAMS);
             if let Some(segment) = live.transmit(instant, datagrams, buffer) {
                 return Ok(segment);
             }
         }
-        let news = self.gate.waits.is_news().then_some(0);
         let flags = live.liveness.next_pulse().or(news).ok_or(allowance.err())?;
-        let mut pulse = [&[flags][..], &self.gate.waits.tell()].concat();
+        let mut pulse = vec![flags];
+        self.gate.waits().tell(&mut pulse);
         if flags & PADDED != 0 {
             pulse.resize(most - SEAL_BYTES, 0);
         }

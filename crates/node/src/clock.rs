@@ -15,3 +15,10 @@ pub fn now() -> Time {
 pub fn wall() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
+
+/// A moment of the last second, given by the wall clock. The limit bounds what a step of that clock can do.
+pub(crate) fn recent(wall_us: u64) -> Time {
+    // The wall clock is read first, so that a pause between the two cannot make the moment too early.
+    let age = wall().saturating_sub(wall_us).min(1_000_000);
+    Time(now().0.saturating_sub(age))
+}

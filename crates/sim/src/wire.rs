@@ -16,6 +16,10 @@ pub struct Conditions {
     pub delay: Duration,
     /// The most that is added to it at random.
     pub jitter: Duration,
+    /// The share of datagrams that are later still, and by how much.
+    pub late: (f64, Duration),
+    /// The share of datagrams that arrive twice.
+    pub duplicates: f64,
     /// Bits a second, if capped.
     pub capacity: Option<u64>,
     /// The largest IP packet that passes, if limited.
@@ -62,7 +66,7 @@ impl Wire {
 
     /// Sends an IP packet of `len` bytes. Time must not go back between calls.
     pub fn pass(&mut self, now: Time, len: usize) -> Fate {
-        let Conditions { delay, jitter, capacity, mtu, corruption, blocked, .. } = self.conditions;
+        let Conditions { delay, jitter, late, capacity, mtu, corruption, blocked, .. } = self.conditions;
         if blocked || mtu.is_some_and(|mtu| len > mtu.into()) {
             return Fate::Lost;
         }
@@ -79,7 +83,16 @@ impl Wire {
             return Fate::Lost;
         }
         let jitter = if jitter.is_zero() { jitter } else { jitter.mul_f64(self.rng.random()) };
-        Fate::Arrives { at: sent + delay + jitter, flip: self.chance(corruption).then(|| self.rng.random()) }
+        let late = if self.chance(late.0) { late.1 } else { Duration::ZERO };
+        Fate::Arrives {
+            at: sent + delay + jitter + late,
+            flip: self.chance(corruption).then(|| self.rng.random()),
+        }
+    }
+
+    /// Whether a datagram that arrives does so twice. Only real links need ask, as none passes a copy on.
+    pub fn repeats(&mut self) -> bool {
+        self.chance(self.conditions.duplicates)
     }
 
     /// Gilbert's two-state model, set so that the share and the mean run are as stated.

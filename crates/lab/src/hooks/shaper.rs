@@ -26,6 +26,8 @@ pub fn wire_conditions(link: &LinkSpec, from: &str, conditions: Conditions) -> r
     rankcast_sim::Conditions {
         delay: Duration::from_secs_f64(conditions.delay_ms / 1e3),
         jitter: Duration::from_secs_f64(conditions.jitter_ms / 1e3),
+        late: (conditions.late, Duration::from_secs_f64(conditions.late_ms / 1e3)),
+        duplicates: conditions.duplicates,
         capacity: conditions.capacity_mbit[usize::from(link.ends[1] == from)].map(|mbit| (mbit * 1e6) as u64),
         mtu: Some(conditions.mtu),
         loss: conditions.loss,
@@ -94,6 +96,7 @@ impl Line {
     /// Decides each datagram's fate, and closes the gaps that losses leave.
     fn pass(&self, now: Time, batch: &mut [u8], segment: usize, headers: usize) -> Vec<Group> {
         let (mut state, mut groups, mut end) = (self.state(), Vec::<Group>::new(), 0);
+        let mut copies = Vec::new();
         for from in (0..batch.len()).step_by(segment) {
             let len = segment.min(batch.len() - from);
             state.sent_bytes += (len + headers) as u64;
@@ -109,7 +112,13 @@ impl Line {
                 Some(open) => (open.last, open.span.end) = (open.last.max(at), end),
                 None => groups.push(Group { first: at, last: at, span: end - len..end }),
             }
+            copies.extend(state.wire.repeats().then_some(Group {
+                first: at,
+                last: at,
+                span: end - len..end,
+            }));
         }
+        groups.extend(copies);
         groups
     }
 }

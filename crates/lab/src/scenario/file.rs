@@ -137,6 +137,9 @@ shared_keys! {
     ConditionKeys {
         delay_ms: f64,
         jitter_ms: f64,
+        late: f64,
+        late_ms: f64,
+        duplicates: f64,
         capacity_mbit: Capacity,
         mtu: u16,
         loss: f64,
@@ -225,6 +228,9 @@ impl Default for Conditions {
         Self {
             delay_ms: 1.0,
             jitter_ms: 0.0,
+            late: 0.0,
+            late_ms: 10.0,
+            duplicates: 0.0,
             capacity_mbit: [None; 2],
             mtu: 1500,
             loss: 0.0,
@@ -244,6 +250,9 @@ impl ConditionKeys {
         Ok(Conditions {
             delay_ms: within("delay_ms", self.delay_ms.unwrap_or(base.delay_ms), 0.0, 2000.0)?,
             jitter_ms: within("jitter_ms", self.jitter_ms.unwrap_or(base.jitter_ms), 0.0, 2000.0)?,
+            late: within("late", self.late.unwrap_or(base.late), 0.0, 1.0)?,
+            late_ms: within("late_ms", self.late_ms.unwrap_or(base.late_ms), 0.0, 2000.0)?,
+            duplicates: within("duplicates", self.duplicates.unwrap_or(base.duplicates), 0.0, 1.0)?,
             capacity_mbit: [capacity(0)?, capacity(1)?],
             mtu: within("mtu", self.mtu.unwrap_or(base.mtu), 576, u16::MAX)?,
             loss: within("loss", self.loss.unwrap_or(base.loss), 0.0, 1.0)?,

@@ -117,6 +117,12 @@ pub struct Conditions {
     pub delay_ms: f64,
     /// A random extra delay of up to this much.
     pub jitter_ms: f64,
+    /// The share of datagrams that are later still.
+    pub late: f64,
+    /// By how much.
+    pub late_ms: f64,
+    /// The share of datagrams that arrive twice.
+    pub duplicates: f64,
     /// What each end may send, if there is a cap.
     pub capacity_mbit: [Option<f64>; 2],
     /// The largest IP packet.

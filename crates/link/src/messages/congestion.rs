@@ -20,6 +20,7 @@ use super::{
     jitter::Jitter,
     loss::{Finding, Loss, Tally},
     share::Share,
+    waits::{MOST_LAG, Waits},
 };
 use crate::{Gate, Terms};
 
@@ -31,8 +32,6 @@ pub(super) const MAX_WINDOW: u32 = 8 << 20;
 /// The queue that messages may cause. The log may cause more, as no frame is sent without it.
 const QUEUE: Duration = Duration::from_millis(8);
 const LOG_QUEUE: Duration = Duration::from_millis(30);
-/// The share beside frames keeps its rate through this much queue.
-const BUSY_QUEUE: Duration = Duration::from_millis(30);
 /// Less queue than this cannot be told from noise.
 const LEAST_QUEUE: Duration = Duration::from_millis(1);
 /// How long an overflow lowers the queue that is allowed.
@@ -58,8 +57,8 @@ pub(super) struct Yielding {
     window: f64,
     share: Share,
     loss: Loss,
-    /// The neighbour's hold, as last seen.
-    hold: Duration,
+    /// The gate's, as last seen.
+    waits: Waits,
     /// The smoothed queue, as far as a busy host can explain it.
     busy: Duration,
     /// The least round trip of the path, or the declared one until there is a sample.
@@ -102,7 +101,7 @@ impl Yielding {
             first: if provisioned { f64::INFINITY } else { FIRST },
             window: 0.0,
             loss: Loss::new(f64::from(terms.loss_permille) / 1e3),
-            hold: Duration::ZERO,
+            waits: Waits::default(),
             busy: Duration::ZERO,
             base: None,
             declared_round_trip: terms.round_trip,
@@ -123,7 +122,7 @@ impl Yielding {
     /// Sets the window, within what the link can hold.
     fn resize(&mut self, packets: f64) {
         let path = self.base.unwrap_or(self.declared_round_trip).mul_f64(1.25);
-        let span = path + HOST_DELAY + self.jitter.reach() + self.gate.waits.far() + self.gate.waits.near();
+        let span = path + HOST_DELAY + self.jitter.reach() + self.waits.far.total() + self.waits.near.total();
         let most = (self.rate * span.as_secs_f64()).min(MAX_WINDOW.into()) / self.packet;
         self.window = packets.min(most.max(2.0 * LEAST)).max(LEAST);
     }
@@ -134,6 +133,7 @@ impl Yielding {
     }
 
     fn end_round(&mut self, now: Instant, round_trip: Duration) {
+        self.heed_waits(now);
         let ended = std::mem::replace(&mut self.round, Round { began: Some(now), ..Round::default() });
         if ended.flight <= 2.0 * LEAST {
             self.jitter.sample(round_trip.saturating_sub(self.base.unwrap_or(round_trip)));
@@ -143,7 +143,7 @@ impl Yielding {
         let queue =
             self.shallow.map_or(self.queue, |(shallow, _)| shallow.min(self.queue)).max(self.jitter.reach());
         // This end's own waiting is not in the samples.
-        let allowed = self.base.unwrap_or(round_trip) + self.gate.waits.far() + queue;
+        let allowed = self.base.unwrap_or(round_trip) + self.waits.far.total() + queue;
         let stuck = self.stuck.take();
         if round_trip > allowed && self.window <= LEAST {
             let (since, least) =
@@ -161,13 +161,16 @@ impl Yielding {
         }
     }
 
-    fn count(&mut self, now: Instant, sent: Instant, acked: u64, lost: u64) {
-        // A neighbour that starts to wait longer has found that much of the loss and delay was reordering.
-        let hold = self.gate.waits.far();
-        if hold > std::mem::replace(&mut self.hold, hold) * 17 / 16 {
+    fn heed_waits(&mut self, now: Instant) {
+        let before = std::mem::replace(&mut self.waits, *self.gate.waits());
+        // A neighbour that starts to hold longer has found that much of the loss and delay was reordering.
+        if self.waits.far.hold > before.far.hold * 17 / 16 {
             self.loss.dismiss(now);
             self.cut_at = None;
         }
+    }
+
+    fn count(&mut self, now: Instant, sent: Instant, acked: u64, lost: u64) {
         if self.loss.limit().is_none() {
             self.overflow = self.queued;
         }
@@ -199,8 +202,8 @@ impl Controller for Yielding {
         let least = |known: Option<Duration>| known.map_or(now - sent, |known| known.min(now - sent));
         let round_trip = least(self.round.round_trip);
         let base = least(self.base);
-        (self.base, self.queued) = (Some(base), (now - sent).saturating_sub(base + self.gate.waits.far()));
-        self.busy = rtt.get().saturating_sub(base).min(BUSY_QUEUE);
+        (self.base, self.queued) = (Some(base), (now - sent).saturating_sub(base + self.waits.far.total()));
+        self.busy = rtt.get().saturating_sub(base).min(MOST_LAG);
         self.round.round_trip = Some(round_trip);
         self.round.filled |= !app_limited;
         if self.round.began.is_none_or(|began| sent >= began) {
@@ -214,6 +217,7 @@ impl Controller for Yielding {
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost: u64) {
+        self.heed_waits(now);
         self.count(now, sent, 0, lost);
     }
 

@@ -6,10 +6,20 @@ use quinn_proto::{ConnectionEvent, ConnectionHandle};
 use rankcast_wire::Time;
 
 use super::{
-    Incoming, Waits,
+    Incoming,
     numbering::Numbering,
     sorter::{Reader, Sorter},
 };
+use crate::Gate;
+
+/// When a datagram came.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub(crate) now: Time,
+    /// When it reached the machine. QUIC goes by this, so that its round trips leave out this end's waiting.
+    pub(crate) reached: Time,
+    pub(crate) instant: Instant,
+}
 
 pub(crate) struct Connection {
     pub(super) handle: ConnectionHandle,
@@ -19,11 +29,14 @@ pub(crate) struct Connection {
     /// Known once the handshake has finished.
     numbering: Option<Numbering>,
     sorter: Sorter<ConnectionEvent>,
+    /// When the oldest packet since the last [`Connection::sort`] reached the machine.
+    unanswered: Option<Time>,
 }
 
 impl Connection {
     pub(super) fn new(handle: ConnectionHandle, began: Instant, quic: quinn_proto::Connection) -> Self {
-        Self { handle, began, quic, incoming: Incoming::default(), numbering: None, sorter: Sorter::new() }
+        let (incoming, sorter) = (Incoming::default(), Sorter::new());
+        Self { handle, began, quic, incoming, numbering: None, sorter, unanswered: None }
     }
 
     /// Starts to sort, as the handshake has finished.
@@ -33,22 +46,24 @@ impl Connection {
     }
 
     /// Takes a datagram, which the endpoint has made into `event`.
-    pub(super) fn receive(&mut self, arrived: Time, datagram: &[u8], event: ConnectionEvent) {
+    pub(super) fn receive(&mut self, arrival: Arrival, datagram: &[u8], event: ConnectionEvent) {
+        self.unanswered.get_or_insert(arrival.reached);
         let Self { quic, incoming, numbering, sorter, .. } = self;
         if let Some(numbering) = numbering
             && let Some(number) = numbering.read(datagram)
         {
-            sorter.push(arrived, number, event, &mut Sorted { quic, incoming, numbering });
+            sorter.push(arrival.now, number, event, &mut Sorted { quic, incoming, numbering });
         } else {
             quic.handle_event(event);
         }
     }
 
-    /// Gives up the gaps that have been waited for.
-    pub(crate) fn sort(&mut self, now: Time, waits: &Waits) {
+    /// Gives up the gaps that have been waited for, and notes how long packets wait.
+    pub(crate) fn sort(&mut self, now: Time, gate: &Gate) {
         let Self { quic, incoming, numbering: Some(numbering), sorter, .. } = self else { return };
         sorter.release(now, &mut Sorted { quic, incoming, numbering });
-        waits.set_near(sorter.hold());
+        let lag = self.unanswered.take().map(|reached| now.since(reached)).unwrap_or_default();
+        gate.waits().measure(now, sorter.hold(), lag);
     }
 
     /// When it next needs [`Connection::sort`].

@@ -12,10 +12,9 @@ use quinn_proto::{
     ClientConfig, ConnectionError, DatagramEvent, EndpointConfig, EndpointEvent, Event,
     RandomConnectionIdGenerator, ServerConfig, TransportErrorCode,
 };
-use rankcast_wire::Time;
 
 use super::{
-    Connection, Keyring,
+    Arrival, Connection, Keyring,
     numbering::{ID_BYTES, Numbered},
     tls, transport,
 };
@@ -89,10 +88,11 @@ impl Endpoint {
     /// Passes a datagram to its connection. Returns whether it had one.
     pub(crate) fn receive(
         &mut self,
-        (arrived, now): (Time, Instant),
+        arrival: Arrival,
         datagram: &[u8],
         live: Option<&mut Connection>,
     ) -> bool {
+        let now = arrival.instant;
         if !self.inbox.try_reclaim(datagram.len()) {
             self.inbox = BytesMut::with_capacity(self.inbox_bytes.max(datagram.len()));
         }
@@ -101,7 +101,7 @@ impl Endpoint {
         match self.quic.handle(now, self.far, None, None, self.inbox.split(), &mut response) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(found) = live.into_iter().chain(&mut self.attempts).find(|c| c.handle == handle) {
-                    found.receive(arrived, datagram, event);
+                    found.receive(arrival, datagram, event);
                     return true;
                 }
             }

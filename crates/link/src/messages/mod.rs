@@ -15,7 +15,7 @@ mod tls;
 mod transport;
 mod waits;
 
-pub(crate) use connection::Connection;
+pub(crate) use connection::{Arrival, Connection};
 pub(crate) use endpoint::Endpoint;
 use incoming::Incoming;
 pub(crate) use outgoing::Outgoing;

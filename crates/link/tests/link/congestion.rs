@@ -66,3 +66,20 @@ fn repairs_yield_on_a_bottleneck_that_also_reorders_and_loses() {
     let (rate, lost, wait) = contend(&mut pair, 6);
     assert!(rate > 5.0 && lost < 0.025 && wait < ms(40), "{rate} {lost} {wait:?}");
 }
+
+#[test]
+fn an_end_that_is_slow_to_read_is_not_taken_for_a_narrow_path() {
+    for slow in 0..2 {
+        let mut pair = Pair::settled(|_| {});
+        pair.ends[slow].lag = ms(20);
+        let rate = pair.refill(1_000);
+        assert!(rate > 100, "end {slow}: {rate} MB/s");
+    }
+}
+
+#[test]
+fn an_end_that_is_far_behind_is_sent_little() {
+    let mut pair = Pair::settled(|_| {});
+    pair.ends[1].lag = ms(60);
+    assert!(pair.refill(500) < 2);
+}

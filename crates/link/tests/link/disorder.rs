@@ -32,18 +32,6 @@ fn load(pair: &mut Pair) -> (usize, usize) {
     (std::mem::take(&mut pair.ends[1].messages).len(), sent)
 }
 
-/// Keeps repairs waiting for so many milliseconds, and returns the MB a second that arrived.
-fn refill(pair: &mut Pair, span: u64) -> u64 {
-    let (message, mut arrived) = (Bytes::from(vec![0; 100_000]), 0);
-    for _ in 0..span {
-        while pair.send(0, LANE, Topic::Repair, message.clone()) {}
-        pair.run(ms(1));
-        arrived += pair.ends[1].messages.drain(..).count() as u64;
-    }
-    pair.assert_never_down();
-    arrived * 100 / span
-}
-
 #[test]
 fn jitter_does_not_slow_a_log() {
     for (delay, jitter) in [(1, 1), (2, 2), (10, 3), (1, 4), (2, 10)] {
@@ -63,7 +51,7 @@ fn jitter_loss_stragglers_and_repeats_together_slow_neither_a_log_nor_a_refill()
             let (arrived, sent) = load(&mut pair);
             assert!(arrived == 400 && sent < 44_000_000, "{in_order}: {arrived} in {sent} bytes");
         }
-        let rate = refill(&mut pair, 500);
+        let rate = pair.refill(500);
         assert!(rate > 150, "{in_order}: {rate} MB/s");
     }
 }
@@ -79,7 +67,7 @@ fn undeclared_random_loss_does_not_slow_a_log() {
 fn thousands_of_gaps_do_not_end_the_session() {
     let mut pair = Pair::settled(|terms| (terms.carries_log, terms.round_trip) = (true, ms(20)));
     (pair.delay, pair.loss) = (ms(10), [0.3; 2]);
-    let rate = refill(&mut pair, 2_000);
+    let rate = pair.refill(2_000);
     assert!(rate > 20, "{rate} MB/s");
 }
 
@@ -99,7 +87,7 @@ fn jitter_that_keeps_order_is_not_taken_for_a_queue() {
 fn a_run_repeats_exactly() {
     let run = || {
         let mut pair = hosts(false);
-        refill(&mut pair, 150);
+        pair.refill(150);
         pair.ends.map(|end| end.sent.iter().map(Vec::len).collect::<Vec<_>>())
     };
     assert!(run() == run());

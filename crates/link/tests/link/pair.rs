@@ -32,6 +32,8 @@ pub struct End {
     pub refusals: Vec<&'static str>,
     pub too_narrow: bool,
     pub paused: bool,
+    /// How long datagrams wait for it once they have arrived.
+    pub lag: Duration,
     /// Everything that it has sent.
     pub sent: Vec<Vec<u8>>,
     /// What is on its way to it.
@@ -51,6 +53,7 @@ impl End {
             refusals,
             too_narrow: false,
             paused: false,
+            lag: Duration::ZERO,
             sent,
             inbound,
         }
@@ -65,7 +68,7 @@ impl End {
                     self.frames.extend(frames.into_iter().map(|frame| (now, lane, frame)));
                 }
                 (Kind::Frames(_), None) => {}
-                (Kind::Link, _) => _ = self.link.receive(now, run),
+                (Kind::Link, _) => _ = self.link.receive(now, Time(now.0 - self.lag.as_micros() as u64), run),
             }
             self.take_events(now);
         }
@@ -97,7 +100,7 @@ impl End {
     }
 
     fn step(&mut self, now: Time) {
-        while let Some((_, datagram)) = self.inbound.pop_front_if(|(at, _)| *at <= now) {
+        while let Some((_, datagram)) = self.inbound.pop_front_if(|(at, _)| *at + self.lag <= now) {
             self.receive(now, &datagram);
         }
         self.link.advance(now);
@@ -112,7 +115,7 @@ impl End {
     }
 
     fn deadline(&self) -> Option<Time> {
-        let arrival = self.inbound.front().map(|&(at, _)| at);
+        let arrival = self.inbound.front().map(|&(at, _)| at + self.lag);
         earliest([Some(self.link.deadline()), self.link.gate().deadline(), arrival]).filter(|_| !self.paused)
     }
 }
@@ -206,6 +209,18 @@ impl Pair {
             }
             self.run(ms(10));
         }
+    }
+
+    /// Keeps repairs waiting for so many milliseconds, and returns the MB a second that arrived.
+    pub fn refill(&mut self, span: u64) -> u64 {
+        let (message, mut arrived) = (Bytes::from(vec![0; 100_000]), 0);
+        for _ in 0..span {
+            while self.send(0, LANE, Topic::Repair, message.clone()) {}
+            self.run(ms(1));
+            arrived += self.ends[1].messages.drain(..).count() as u64;
+        }
+        self.assert_never_down();
+        arrived * 100 / span
     }
 
     pub fn run(&mut self, span: Duration) {

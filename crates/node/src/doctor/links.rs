@@ -78,7 +78,7 @@ impl Probe {
             batch
                 .bytes
                 .chunks(batch.segment)
-                .for_each(|datagram| _ = self.link.receive(clock::now(), datagram));
+                .for_each(|datagram| _ = self.link.receive(clock::now(), batch.reached, datagram));
         }
     }
 

@@ -1,13 +1,14 @@
 //! Datagrams that have been read, and wait for worker 0.
 //!
 //! Reading is a tenth of a frame's cost, so the sockets are emptied first, and the kernel's small buffer
-//! has to cover only the time off the core. Messages wait their turn too. Their sender then sees the
-//! queue and slows down, so repair takes only the time that the live feed leaves.
+//! has to cover only the time off the core. Messages wait their turn too. Their sender slows down once
+//! they wait long, so they take only the time that the live feed leaves.
 
 use std::collections::VecDeque;
 
 use rankcast_link::Kind;
 use rankcast_topology::LinkId;
+use rankcast_wire::Time;
 
 use super::shelf::Read;
 
@@ -22,11 +23,13 @@ pub(crate) struct Run {
     pub(crate) kind: Kind,
     pub(crate) segment: usize,
     pub(crate) reads: Vec<Read>,
+    /// When the last of them reached the machine.
+    pub(crate) reached: Time,
 }
 
 impl Run {
-    pub(crate) fn new(link: LinkId, kind: Kind, read: Read, segment: usize) -> Self {
-        Self { link, kind, segment, reads: vec![read] }
+    pub(crate) fn new(link: LinkId, kind: Kind, read: Read, segment: usize, reached: Time) -> Self {
+        Self { link, kind, segment, reads: vec![read], reached }
     }
 
     pub(crate) fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
@@ -61,7 +64,10 @@ impl Backlog {
         }
         self.weight += run.weight();
         match self.runs.back_mut().filter(|last| last.has_room_for(&run)) {
-            Some(last) => last.reads.extend(run.reads),
+            Some(last) => {
+                last.reads.extend(run.reads);
+                last.reached = run.reached;
+            }
             None => self.runs.push_back(run),
         }
         true
@@ -82,7 +88,8 @@ mod tests {
 
     #[test]
     fn like_runs_are_joined_in_order_within_the_budget() {
-        let run = |link, byte| Run::new(LinkId(link), Kind::Link, Read::copy(&[byte; 10_000]), 1_000);
+        let run =
+            |link, byte| Run::new(LinkId(link), Kind::Link, Read::copy(&[byte; 10_000]), 1_000, Time(0));
         let mut backlog = Backlog::new(35_000);
         let taken =
             [(0, 1), (0, 2), (1, 3), (0, 4), (0, 5)].map(|(link, byte)| backlog.offer(run(link, byte)));

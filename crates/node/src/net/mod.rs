@@ -121,7 +121,7 @@ impl Net {
             self.shared.events.log("receive_error", format!("cannot receive on {near}: {error}"));
             None
         });
-        let Some(Batch { from, bytes, segment, overflowed }) = batch else { return false };
+        let Some(Batch { from, bytes, segment, overflowed, reached }) = batch else { return false };
         if overflowed > 0 {
             self.shared.count(Counter::Overflowed, overflowed.into());
             let socket = &self.sockets[socket];
@@ -135,21 +135,21 @@ impl Net {
             Some(&link) => {
                 let len = bytes.len();
                 let read = self.shelf.take(len);
-                self.sort(link, read, segment, local);
+                self.sort(link, read, segment, reached, local);
             }
             None => self.shared.count(Counter::Stray, bytes.len().div_ceil(segment).max(1) as u64),
         }
         true
     }
 
-    fn sort(&mut self, link: LinkId, read: Read, segment: usize, local: &mut Worker) {
+    fn sort(&mut self, link: LinkId, read: Read, segment: usize, reached: Time, local: &mut Worker) {
         for (kind, bytes) in runs(&read.bytes, segment) {
             // A part would hold on to all of the read.
             let part = || if bytes.len() == read.bytes.len() { read.clone() } else { Read::copy(bytes) };
-            let run = || Run::new(link, kind, part(), segment);
+            let run = || Run::new(link, kind, part(), segment, reached);
             let taken = match kind {
                 Kind::Link if self.backlog.is_empty() => {
-                    self.hear(link, bytes.chunks(segment), local);
+                    self.hear(link, reached, bytes.chunks(segment), local);
                     true
                 }
                 Kind::Frames(lane) if self.shared.placement.worker(lane) != 0 => {
@@ -171,15 +171,21 @@ impl Net {
             let Some(run) = self.backlog.next() else { return };
             match run.kind {
                 Kind::Frames(lane) => local.open(lane, run),
-                Kind::Link => self.hear(run.link, run.datagrams(), local),
+                Kind::Link => self.hear(run.link, run.reached, run.datagrams(), local),
             }
         }
     }
 
     /// Gives a link its own datagrams.
-    fn hear<'a>(&mut self, link: LinkId, datagrams: impl Iterator<Item = &'a [u8]>, local: &mut Worker) {
+    fn hear<'a>(
+        &mut self,
+        link: LinkId,
+        reached: Time,
+        datagrams: impl Iterator<Item = &'a [u8]>,
+        local: &mut Worker,
+    ) {
         let (Some(slot), now) = (self.links.get_mut(&link), clock::now()) else { return };
-        let stray = datagrams.filter(|datagram| !slot.link.receive(now, datagram)).count();
+        let stray = datagrams.filter(|datagram| !slot.link.receive(now, reached, datagram)).count();
         slot.stirred = true;
         self.shared.count(Counter::Stray, stray as u64);
         // Frames right behind these may need the session that these began.

@@ -14,13 +14,17 @@ use nix::{
     errno::Errno,
     sys::socket::{
         ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
-        sockopt::{RxqOvfl, UdpGroSegment},
+        sockopt::{ReceiveTimestamp, RxqOvfl, UdpGroSegment},
     },
+    sys::time::{TimeVal, TimeValLike},
 };
+use rankcast_wire::Time;
 use rustix::net::{
     AddressFamily, SocketFlags, SocketType,
     sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery},
 };
+
+use crate::clock;
 
 /// Asked of the kernel, which may cap it. Only what is queued takes memory.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -47,6 +51,8 @@ pub(crate) struct Batch<'a> {
     pub(crate) segment: usize,
     /// How many batches the kernel dropped just before this one, from any sender.
     pub(crate) overflowed: u32,
+    /// When the kernel got it.
+    pub(crate) reached: Time,
 }
 
 impl Socket {
@@ -82,6 +88,7 @@ impl Socket {
         }
         setsockopt(&udp, UdpGroSegment, &true)?;
         setsockopt(&udp, RxqOvfl, &1)?;
+        setsockopt(&udp, ReceiveTimestamp, &true)?;
         sockopt::set_socket_recv_buffer_size(&udp, BUFFER_BYTES)?;
         sockopt::set_socket_send_buffer_size(&udp, BUFFER_BYTES)?;
         // The kernel reports them doubled, to cover its own bookkeeping.
@@ -97,7 +104,7 @@ impl Socket {
 
     /// The next batch, if one waits. `buffer` should hold [`READ_BYTES`].
     pub(crate) fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<Batch<'a>>> {
-        let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(i32, u32));
+        let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(i32, u32, TimeVal));
         let read = recvmsg::<SockaddrStorage>(
             self.udp.as_raw_fd(),
             &mut buffers,
@@ -110,18 +117,25 @@ impl Socket {
             Err(_) if self.only.is_some() => return Ok(None),
             read => read?,
         };
-        let (len, mut segment, mut overflowed) = (read.bytes, read.bytes, 0);
+        let (len, mut segment, mut overflowed, mut stamp) = (read.bytes, read.bytes, 0, u64::MAX);
         for message in read.cmsgs()? {
             match message {
                 ControlMessageOwned::UdpGroSegments(size) => segment = size as usize,
                 ControlMessageOwned::RxqOvfl(total) => {
                     overflowed = total.wrapping_sub(self.dropped.swap(total, Relaxed))
                 }
+                ControlMessageOwned::ScmTimestamp(wall) => stamp = wall.num_microseconds() as u64,
                 _ => {}
             }
         }
         let from = read.address.as_ref().and_then(ip_address).ok_or(Errno::EAFNOSUPPORT)?;
-        Ok(Some(Batch { from, bytes: &buffer[..len], segment: segment.max(1), overflowed }))
+        Ok(Some(Batch {
+            from,
+            bytes: &buffer[..len],
+            segment: segment.max(1),
+            overflowed,
+            reached: clock::recent(stamp),
+        }))
     }
 
     /// Sends a batch.
