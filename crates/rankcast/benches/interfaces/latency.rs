@@ -1,7 +1,7 @@
 //! One batch at a time through a real mesh: to the keepers' disks, through a relay, to a receiver.
 
 use std::{
-    io::{BufRead, BufReader, Read, Write},
+    io::{Read, Write},
     path::Path,
     process::Stdio,
     thread,
@@ -11,10 +11,9 @@ use std::{
 use bytes::Bytes;
 use rankcast_client::{Endpoint, Kind, Publisher, Start, Subscriber};
 use rankcast_embed::{Delivery, Receiver};
-use rustix::process::{Pid, Signal, kill_process};
 use tokio::runtime::Runtime;
 
-use crate::{new_grid, noise, rankcast, row};
+use crate::{Running, new_grid, noise, rankcast, row};
 
 const SAMPLES: usize = 500;
 const PAUSE: Duration = Duration::from_millis(2);
@@ -22,12 +21,10 @@ const PAUSE: Duration = Duration::from_millis(2);
 const SETTLE: Duration = Duration::from_secs(1);
 
 pub fn run(runtime: &Runtime) {
-    let scratch = new_grid();
+    let scratch = new_grid(2_000);
     let grid = scratch.path();
     let receiver = Receiver::start(grid.join("receiver-2")).unwrap();
-    let mut up =
-        rankcast(grid, "up --without receiver-2 --node-log error").stdout(Stdio::piped()).spawn().unwrap();
-    BufReader::new(up.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    let _running = Running::up(grid, "--without receiver-2");
     let open = Publisher::builder("bench", [Endpoint::local(grid.join("source-1"))]).open();
     let mut publisher = runtime.block_on(open).unwrap();
 
@@ -62,8 +59,6 @@ pub fn run(runtime: &Runtime) {
     drop(subscriber);
 
     between_commands(grid);
-    kill_process(Pid::from_child(&up), Signal::TERM).unwrap();
-    assert!(up.wait().unwrap().success());
 }
 
 fn between_commands(grid: &Path) {

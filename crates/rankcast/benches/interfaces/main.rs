@@ -1,14 +1,21 @@
 //! Times every interface, with batches of 100 B, 4 KB and 48 KB.
 //!
-//!     cargo bench -p rankcast --bench interfaces
+//!     cargo bench -p rankcast --bench interfaces [-- ceilings|committing|latency]
 //!
 //! `PYTHON` names an interpreter that has the Python client, to time that too.
 
 mod ceilings;
+mod committing;
 mod latency;
 mod stand_in;
 
-use std::{path::Path, process::Command};
+use std::{
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
 
 /// As in the `rankcast` binary.
 #[global_allocator]
@@ -24,10 +31,30 @@ fn rankcast(grid: &Path, arguments: &str) -> Command {
     command
 }
 
-fn new_grid() -> tempfile::TempDir {
+/// A deployment whose stream declares this many batches a second.
+fn new_grid(rate: u32) -> tempfile::TempDir {
     let grid = tempfile::tempdir().unwrap();
-    assert!(rankcast(grid.path(), "init .").output().unwrap().status.success());
+    assert!(rankcast(grid.path(), &format!("init . --rate {rate}")).output().unwrap().status.success());
     grid
+}
+
+/// A deployment's nodes, which stop when this is dropped.
+struct Running(Child);
+
+impl Running {
+    fn up(grid: &Path, flags: &str) -> Self {
+        let mut up = rankcast(grid, format!("up --node-log error {flags}").trim_end());
+        let mut up = up.stdout(Stdio::piped()).spawn().unwrap();
+        BufReader::new(up.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        Self(up)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        assert!(self.0.wait().unwrap().success());
+    }
 }
 
 fn noise(size: usize) -> bytes::Bytes {
@@ -46,10 +73,25 @@ fn main() {
         return rankcast_service::run(node.as_ref(), stand_in::hooks(".".as_ref())).unwrap();
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    println!("Batches a second through one interface, with no mesh behind it (worst of 3 runs)");
-    row("", |size| format!("{size} B"));
-    ceilings::run(&runtime);
-    println!("\nµs from publishing to delivery on the idle mesh of `rankcast init` (p50, p99)");
-    row("", |size| format!("{size} B"));
-    latency::run(&runtime);
+    let tables: [(_, _, fn(&_)); _] = [
+        (
+            "ceilings",
+            "batches a second through one interface, with no mesh behind it (worst of 3 runs)",
+            ceilings::run,
+        ),
+        ("committing", "batches a second acknowledged by a real source (worst of 3 runs)", committing::run),
+        (
+            "latency",
+            "µs from publishing to delivery on the idle mesh of `rankcast init` (p50, p99)",
+            latency::run,
+        ),
+    ];
+    let chosen = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    for (name, title, run) in tables {
+        if chosen.as_ref().is_none_or(|chosen| chosen == name) {
+            println!("\n{name}: {title}");
+            row("", |size| format!("{size} B"));
+            run(&runtime);
+        }
+    }
 }
