@@ -14,6 +14,7 @@ use rankcast_node::Handle;
 use rankcast_wire::{
     Lane, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES,
     api::{Answer, Outcome, Publish, Request},
+    loaded_gap,
 };
 use tonic::{Status, Streaming};
 
@@ -24,6 +25,8 @@ use crate::{
 
 /// How many of a call's offers may await their outcome. Past that the call is not read.
 const MAX_OUTSTANDING: usize = 256;
+/// How many times a publisher should send its offers while a flight gathers.
+const BUNDLES_A_FLIGHT: u32 = 4;
 
 /// The open call of each publisher.
 ///
@@ -52,15 +55,18 @@ impl Sessions {
             stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
         let session = Arc::new(Session { instance: open.instance, reading, superseded: OnceLock::new() });
         self.replace(&publisher.id, &session);
-        let opened =
-            proto::PublishReply { opened: Some(publisher.last_request().await?), outcomes: Vec::new() };
+        let opened = proto::PublishReply {
+            opened: Some(publisher.last_request().await?),
+            outcomes: Vec::new(),
+            bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
+        };
 
         let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
             let outcome = offer.map(|offer| publisher.offer(offer, place == 0));
             async { Ok(outcome?.await) }
         });
         let replies = bundled(outcomes.buffered(MAX_OUTSTANDING))
-            .map_ok(|outcomes| proto::PublishReply { opened: None, outcomes });
+            .map_ok(|outcomes| proto::PublishReply { outcomes, ..Default::default() });
         let end = stream::iter([session])
             .filter_map(|session| async move { session.superseded.get().cloned().map(Err) });
         Ok(stream::iter([Ok(opened)]).chain(replies).chain(end).boxed())

@@ -1,7 +1,7 @@
 //! Flights and batches. A [`Batch`] or a [`Flight`] exists only if its bytes match a header that
 //! the source signed.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::{
@@ -24,6 +24,15 @@ pub type Epoch = u64;
 /// The first number of an era. An era's numbers last 278 years at 2,000 batches a second.
 pub fn era_start(era: u16) -> Seq {
     (u64::from(era) << 44) + 1
+}
+
+/// The least gap between a busy stream's flights. Relays and receivers pay for the flights of every
+/// stream, so it grows with the batches a second that all streams declare, to 8 ms at 12,000.
+pub fn loaded_gap(topology: &Topology) -> Duration {
+    const FULL_GAP: Duration = Duration::from_millis(8);
+    const FULL_RATE: u32 = 12_000;
+    let rate = topology.streams.values().map(|stream| stream.rate).fold(0, u32::saturating_add);
+    FULL_GAP * rate.min(FULL_RATE) / FULL_RATE
 }
 
 /// The hash that a header holds for a batch: BLAKE3, keyed by the length, of the batch and some zeros.

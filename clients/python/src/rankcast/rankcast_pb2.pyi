@@ -70,12 +70,14 @@ class Offer(_message.Message):
     def __init__(self, request: _Optional[int] = ..., payload: _Optional[bytes] = ..., valid_for_ms: _Optional[int] = ...) -> None: ...
 
 class PublishReply(_message.Message):
-    __slots__ = ("opened", "outcomes")
+    __slots__ = ("opened", "outcomes", "bundle_us")
     OPENED_FIELD_NUMBER: _ClassVar[int]
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    BUNDLE_US_FIELD_NUMBER: _ClassVar[int]
     opened: LastRequest
     outcomes: _containers.RepeatedCompositeFieldContainer[Outcome]
-    def __init__(self, opened: _Optional[_Union[LastRequest, _Mapping]] = ..., outcomes: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ...) -> None: ...
+    bundle_us: int
+    def __init__(self, opened: _Optional[_Union[LastRequest, _Mapping]] = ..., outcomes: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ..., bundle_us: _Optional[int] = ...) -> None: ...
 
 class LastRequest(_message.Message):
     __slots__ = ("request",)

@@ -12,10 +12,9 @@ use tokio::{
     sync::mpsc,
     time::{Instant, sleep, sleep_until, timeout},
 };
-use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use super::{Committed, Pending};
-use crate::{Client, Error, Outcome, endpoint::Rotation, proto, replies::Replies};
+use super::{Committed, Pending, call::Call};
+use crate::{Client, Error, Outcome, endpoint::Rotation, proto};
 
 /// How long a source may owe an answer before the next one is tried. A busy source is slow to answer,
 /// so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
@@ -31,30 +30,6 @@ pub(super) struct Driver {
     /// The highest request that this publisher has offered, or found committed when it first opened.
     highest: Option<u64>,
     failing_since: Option<Instant>,
-}
-
-/// One open `Publish` call.
-pub(super) struct Call {
-    pub(super) last_request: u64,
-    requests: mpsc::UnboundedSender<proto::PublishRequest>,
-    replies: Replies<proto::PublishReply, proto::Outcome>,
-}
-
-impl Call {
-    async fn open(mut client: Client, open: proto::Open) -> Result<Self, Error> {
-        let (requests, outgoing) = mpsc::unbounded_channel();
-        let _ = requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() });
-        let call = client.0.publish(UnboundedReceiverStream::new(outgoing)).await?;
-        let mut replies = Replies::new(call.into_inner(), |reply| reply.outcomes);
-        let opened = replies.reply().await?.opened.ok_or_else(|| Error::unexpected("no answer to `open`"))?;
-        Ok(Self { last_request: opened.request, requests, replies })
-    }
-
-    fn offer(&self, pending: &mut Pending) {
-        pending.in_doubt += 1;
-        // A broken call shows in its replies.
-        let _ = self.requests.send(proto::PublishRequest { open: None, offers: vec![pending.offer.clone()] });
-    }
 }
 
 impl Driver {
@@ -143,12 +118,18 @@ impl Driver {
 
     async fn exchange(&mut self, mut call: Call) -> Result<(), Error> {
         self.offered.iter_mut().for_each(|pending| call.offer(pending));
+        let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
         let mut more = true;
         let mut overdue = std::pin::pin!(sleep_until(Instant::now() + PATIENCE));
         while more || !self.offered.is_empty() {
+            // What is queued already joins the bundle.
+            let due = self.queue.is_empty().then(|| call.send_if_due()).flatten();
+            if let Some(due) = due.filter(|&due| due != bundle_due.deadline()) {
+                bundle_due.as_mut().reset(due);
+            }
             tokio::select! {
                 biased;
-                outcome = call.replies.item() => {
+                outcome = call.outcome() => {
                     self.settle(outcome?)?;
                     overdue.as_mut().reset(Instant::now() + PATIENCE);
                 }
@@ -163,6 +144,7 @@ impl Driver {
                     }
                     None => more = false,
                 },
+                () = &mut bundle_due, if due.is_some() => {}
                 () = &mut overdue, if !self.offered.is_empty() => return Err(no_answer()),
             }
         }

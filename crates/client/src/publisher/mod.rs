@@ -1,5 +1,6 @@
 //! A publisher that pipelines, retries and fails over, and never sends a batch twice.
 
+mod call;
 mod driver;
 
 use std::{

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rankcast_topology::Topology;
-use rankcast_wire::{MAX_FLIGHT_BATCHES, Seq, Time};
+use rankcast_wire::{MAX_FLIGHT_BATCHES, Seq, Time, loaded_gap};
 
 /// A flight closes when it has this many batches...
 pub const FLIGHT_BATCHES: usize = MAX_FLIGHT_BATCHES;
@@ -18,10 +18,6 @@ const FEW_BATCHES: usize = 3;
 const FEW_GAP: Duration = Duration::from_millis(3);
 /// A commit lasts this many gaps. With fewer, large flights slow commits enough to stay large.
 const GAPS_A_COMMIT: u32 = 3;
-/// Relays and receivers pay for the flights of every stream. So the gap also grows with the batches a
-/// second that all streams declare, to this at a full load.
-const FULL_GAP: Duration = Duration::from_millis(8);
-const FULL_RATE: u32 = 12_000;
 
 pub struct Cadence {
     /// The gap that the mesh's declared load calls for.
@@ -44,8 +40,7 @@ impl Default for Cadence {
 impl Cadence {
     /// Takes a topology's declared rates.
     pub fn adjust(&mut self, topology: &Topology) {
-        let rate = topology.streams.values().map(|stream| stream.rate).fold(0, u32::saturating_add);
-        self.loaded = FULL_GAP * rate.min(FULL_RATE) / FULL_RATE;
+        self.loaded = loaded_gap(topology);
     }
 
     /// When a flight of this many batches may close, unless it fills first.

@@ -9,15 +9,17 @@ use std::{
 };
 
 use bytes::Bytes;
+use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
 use rankcast_wire::disk::BLOCK_BYTES;
 use rustix::fs::OFlags;
 
 /// The most in one system call.
 const STAGE_BYTES: usize = 1 << 20;
 
-/// Opens a file for direct appends, if its file system has them.
+/// Opens a file for direct appends, if its file system has them, and is more than the cache itself.
 pub(super) fn open(path: &Path) -> Option<File> {
-    OpenOptions::new().append(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok()
+    let file = OpenOptions::new().append(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok()?;
+    (fstatfs(&file).ok()?.filesystem_type() != TMPFS_MAGIC).then_some(file)
 }
 
 /// Memory that is aligned as a disk needs it.
