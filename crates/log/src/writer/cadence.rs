@@ -24,6 +24,8 @@ pub struct Cadence {
     loaded: Duration,
     /// When the last flight closed.
     closed: Option<Time>,
+    /// The number after it, until it is committed.
+    uncommitted: Option<Seq>,
     /// The smoothed time from closing a flight to its commit.
     commit: Duration,
     /// The flight that is being timed: the number after its last batch, and when it closed.
@@ -33,7 +35,13 @@ pub struct Cadence {
 impl Default for Cadence {
     /// Until commits have been timed, a gap that is too long does less harm than one that is too short.
     fn default() -> Self {
-        Self { loaded: Duration::ZERO, closed: None, commit: FIRST_GAP * GAPS_A_COMMIT, timed: None }
+        Self {
+            loaded: Duration::ZERO,
+            closed: None,
+            uncommitted: None,
+            commit: FIRST_GAP * GAPS_A_COMMIT,
+            timed: None,
+        }
     }
 }
 
@@ -45,19 +53,24 @@ impl Cadence {
 
     /// When a flight of this many batches may close, unless it fills first.
     pub fn close_at(&self, batches: usize) -> Time {
+        let Some(closed) = self.closed else { return Time(0) };
+        // Its publisher may well be waiting for it before it offers another.
+        if batches == 1 && self.uncommitted.is_none() {
+            return closed + self.loaded.min(FEW_GAP);
+        }
         let least = if batches < FEW_BATCHES { FEW_GAP } else { LEAST_GAP };
-        self.closed
-            .map_or(Time(0), |closed| closed + (self.commit / GAPS_A_COMMIT).max(least).max(self.loaded))
+        closed + (self.commit / GAPS_A_COMMIT).max(least).max(self.loaded)
     }
 
     /// A flight has closed, and `next` is the number after it.
     pub fn closed(&mut self, next: Seq, now: Time) {
-        self.closed = Some(now);
+        (self.closed, self.uncommitted) = (Some(now), Some(next));
         self.timed.get_or_insert((next, now));
     }
 
     /// Everything below `next` is committed.
     pub fn committed(&mut self, next: Seq, now: Time) {
+        self.uncommitted.take_if(|end| *end <= next);
         if let Some((_, closed)) = self.timed.take_if(|(end, _)| *end <= next) {
             self.commit = (self.commit * 7 + now.since(closed).min(MOST_GAP * GAPS_A_COMMIT)) / 8;
         }
@@ -79,6 +92,15 @@ mod tests {
             cadence.adjust(&topology);
             assert_eq!(cadence.close_at(FEW_BATCHES), Time(gap_us));
         }
+    }
+
+    #[test]
+    fn a_lone_batch_waits_for_company_only_while_a_commit_is_under_way() {
+        let mut cadence = Cadence { commit: Duration::ZERO, ..Cadence::default() };
+        cadence.closed(2, Time(0));
+        assert_eq!(cadence.close_at(1), Time(3_000));
+        cadence.committed(2, Time(900));
+        assert_eq!([1, 2].map(|batches| cadence.close_at(batches)), [Time(0), Time(3_000)]);
     }
 
     #[test]
