@@ -34,7 +34,7 @@ pub enum Op {
     Sync { file: String },
     /// Atomically and durably sets a file's contents.
     Replace { file: String, bytes: Bytes },
-    /// Removes a file.
+    /// Removes a file. A read of it that has not been answered may fail.
     Remove { file: String },
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Effect, Manifest, Micros, Records, SECOND, Stamped};
@@ -20,8 +21,15 @@ const DEPTH: usize = 4;
 #[derive(Clone, Debug)]
 pub struct Folder(pub PathBuf);
 
+/// About a quarter of a megabyte.
+const TRICKLE_LINES: usize = 2000;
+
 /// A file of JSON lines, which is only ever added to.
-pub struct Journal(BufWriter<File>);
+pub struct Journal {
+    file: BufWriter<File>,
+    /// The lines added since the disk was last set to work.
+    lines: usize,
+}
 
 impl Journal {
     /// Opens or creates the file. A last line that a kill cut short is dropped.
@@ -29,20 +37,27 @@ impl Journal {
         let open = || {
             let file = OpenOptions::new().append(true).create(true).open(path)?;
             file.set_len(whole_lines(&fs::read(path)?).len() as u64)?;
-            io::Result::Ok(Self(BufWriter::new(file)))
+            io::Result::Ok(Self { file: BufWriter::new(file), lines: 0 })
         };
         open().with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Adds a line. It may wait in memory until [`Self::flush`].
     pub fn add(&mut self, line: &impl Serialize) -> io::Result<()> {
-        serde_json::to_writer(&mut self.0, line)?;
-        self.0.write_all(b"\n")
+        self.lines += 1;
+        serde_json::to_writer(&mut self.file, line)?;
+        self.file.write_all(b"\n")
     }
 
     /// Hands every line to the system.
     pub fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        self.file.flush()?;
+        // Left to itself, the system writes half a minute of records at once, and keepers on that disk wait.
+        if self.lines >= TRICKLE_LINES {
+            self.lines = 0;
+            fadvise(self.file.get_ref(), 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
     }
 }
 

@@ -115,6 +115,8 @@ impl Replica {
             match Entry::open(&frame).filter(|(entry, _)| entry.at == at) {
                 Some((entry, payloads)) if bad == 0 => sound.push(Stored { entry, frame, payloads }),
                 Some(_) => {}
+                // It expired while it was being read, and its segment has gone.
+                None if at.index <= self.store.index().base().at.index => break,
                 None => {
                     self.catch_up.note_damage(at, out.now);
                     bad += 1;

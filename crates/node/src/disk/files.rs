@@ -6,18 +6,17 @@ use std::{
     io::{self, ErrorKind, IoSlice, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        mpsc::{self, SyncSender},
-    },
-    thread,
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use rankcast_wire::disk::{BLOCK_BYTES, Op, Outcome};
 use rustix::fs::{Advice, fadvise};
 
-use super::direct::{self, Stage};
+use super::{
+    direct::{self, Stage},
+    remover::Remover,
+};
 use crate::{Disk, Error, Reading, folder};
 
 const MAX_OPEN_FILES: usize = 32;
@@ -26,7 +25,7 @@ pub(crate) struct Files {
     folder: PathBuf,
     open: BTreeMap<String, Open>,
     stage: Stage,
-    removed: SyncSender<io::Result<File>>,
+    remover: Remover,
 }
 
 struct Open {
@@ -45,9 +44,7 @@ impl Files {
                 .and_then(|()| folder::sync_parent(&folder))
                 .map_err(Error::file(&folder))?;
         }
-        let (removed, to_close) = mpsc::sync_channel(MAX_OPEN_FILES);
-        thread::Builder::new().name("remover".into()).spawn(move || to_close.into_iter().for_each(drop))?;
-        Ok(Self { folder, open: BTreeMap::new(), stage: Stage::default(), removed })
+        Ok(Self { folder, open: BTreeMap::new(), stage: Stage::default(), remover: Remover::start()? })
     }
 
     fn run(&mut self, op: Op) -> io::Result<Outcome> {
@@ -75,16 +72,9 @@ impl Files {
         Ok(Outcome::Changed)
     }
 
-    /// Freeing a segment takes over 10 ms, which commits must not wait for. It happens at the last
-    /// close, so another thread does that.
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        let path = self.path(name)?;
-        let last = File::open(&path);
         self.open.remove(name);
-        fs::remove_file(path)?;
-        // If that thread is far behind, this one closes the file.
-        drop(self.removed.try_send(last));
-        Ok(())
+        self.remover.remove(&self.path(name)?)
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {

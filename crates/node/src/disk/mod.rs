@@ -3,6 +3,7 @@
 
 mod direct;
 mod files;
+mod remover;
 
 use std::{
     cell::LazyCell,
