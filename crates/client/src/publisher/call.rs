@@ -10,6 +10,8 @@ use crate::{Client, Error, proto, replies::Replies};
 
 /// A bundle leaves once it holds this much. With one more batch it still fits in a socket's usual buffer.
 const BUNDLE_BYTES: usize = 150_000;
+/// This many fill a flight, which then leaves at once.
+const FLIGHT_BATCHES: usize = 16;
 /// What an offer takes beyond its batch, at most.
 const OFFER_BYTES: usize = 32;
 /// Timers count milliseconds, so a shorter wait is not worth one. A longer is not worth the delay.
@@ -60,7 +62,7 @@ impl Call {
 
     /// Sends the bundle, or else says when it is due.
     pub(super) fn send_if_due(&mut self) -> Option<Instant> {
-        if !self.bundle.is_empty() && self.due <= Instant::now() {
+        if self.bundle.len() >= FLIGHT_BATCHES || (!self.bundle.is_empty() && self.due <= Instant::now()) {
             self.send();
         }
         (!self.bundle.is_empty()).then_some(self.due)

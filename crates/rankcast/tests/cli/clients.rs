@@ -33,6 +33,24 @@ async fn open(grid: &Grid) -> Publisher {
 }
 
 #[tokio::test]
+async fn bundles_of_every_size_leave_with_no_offer_after_them() {
+    let mut grid = Grid::with_rate(12_000);
+    grid.start_all();
+    let (mut publisher, mut seq) = (open(&grid).await, 0);
+    for (count, size) in [(1, 1), (2, 100), (17, 100), (5, 49_152), (200, 9_000)] {
+        let mut receipts = Vec::new();
+        for _ in 0..count {
+            receipts.push(publisher.send(vec![7; size].into(), None).await.unwrap());
+            tokio::task::yield_now().await;
+        }
+        for receipt in receipts {
+            seq += 1;
+            assert_eq!(timeout(PATIENCE, receipt).await.unwrap().unwrap().seq, Some(seq));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_publisher_rides_out_a_restart_and_a_takeover() {
     let mut grid = Grid::running();
     let mut publisher = open(&grid).await;
