@@ -72,7 +72,10 @@ impl Placement {
         }
         // Workers that are left without a stream share the links, and send for all streams.
         let idle = 1..threads.saturating_sub(carried(mesh, node).count());
-        let senders = outbound(mesh, node).zip(idle.cycle()).collect();
+        // None takes more links than would keep it wholly busy, and the streams' own workers send on the rest.
+        let each = (2 * SENT_BYTES_A_THREAD / load(mesh, node).max(1)).max(1) as usize;
+        let senders =
+            outbound(mesh, node).zip(idle.clone().cycle()).take(each.saturating_mul(idle.len())).collect();
         // Planning and auditing take long, so they get a worker of their own.
         let (plans, audits) = (role == Role::Source, role == Role::Receiver);
         Self {
@@ -110,7 +113,7 @@ fn default_threads(mesh: &Mesh, node: NodeId, role: Role) -> usize {
     match load(mesh, node).div_ceil(bytes_a_thread) as usize {
         0 | 1 => 1,
         // Once one thread is not enough, the links get one to themselves, and each stream too.
-        _ if role == Role::Relay => (useful + default_senders(mesh, node)).min(cores),
+        _ if role == Role::Relay => useful + default_senders(mesh, node).min(cores - 1),
         _ => useful,
     }
 }
@@ -143,5 +146,16 @@ mod tests {
         };
         assert_eq!(place(3), ([2, 1], vec![]));
         assert_eq!(place(5), ([4, 3], vec![1, 2, 1]));
+    }
+
+    #[test]
+    fn one_spare_worker_is_not_given_more_links_than_it_can_carry() {
+        let mut sample = ["x", "y", "z"]
+            .iter()
+            .fold(Sample::new().stream("s", &["r"]), |sample, name| sample.receiver(name, &["r"]));
+        sample.draft.streams[0].rate = 15_000;
+        let mesh = sample.mesh();
+        let placement = Placement::new(&mesh, mesh.node_named("r").unwrap(), NonZeroU8::new(3));
+        assert_eq!(placement.senders.into_values().collect::<Vec<_>>(), [1, 1]);
     }
 }

@@ -1,11 +1,13 @@
-//! Measures one receiver at rates that the nodes above it could not keep up on the same machine.
+//! Measures one receiver, or [one relay](feed_relay), at rates that the nodes around it could not keep up on the same machine.
 //!
 //! The receiver is real, in a process of its own on cores of its own. Its relay is a real node too,
 //! which seals and sends over a socket. But the flights were signed, coded, mixed and spoiled
 //! beforehand, and no keeper stores them.
 
+mod author;
 mod origin;
 mod prepare;
+mod relay;
 mod report;
 mod taker;
 mod uplink;
@@ -13,6 +15,7 @@ mod uplink;
 use std::{
     collections::BTreeMap,
     num::NonZeroUsize,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -23,9 +26,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rankcast_node::{Config, Folder, Hooks, now};
-use rankcast_topology::{Role, StreamId};
+use rankcast_topology::{Mesh, Role, StreamId};
 use rankcast_wire::{Identity, Lane, MAX_FLIGHT_BATCHES, Time};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
+pub use relay::{RelayReport, feed_relay};
 pub use report::Report;
 pub use taker::take;
 
@@ -46,7 +50,10 @@ const HELD: f64 = 2.7;
 /// How to feed.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// The cores for the receiver and the application that embeds it
+    /// Measure this relay, with all the scenario's other relays and receivers around it
+    #[arg(long, value_name = "NAME")]
+    pub relay: Option<String>,
+    /// The cores for the receiver and the application that embeds it, or for the relay
     #[arg(long, value_name = "N", default_value = "1")]
     pub cores: NonZeroUsize,
     /// The batches in each flight
@@ -54,19 +61,23 @@ pub struct Options {
     pub flight: u8,
 }
 
-/// The scenario's keys and topology, and its two real nodes.
+/// The scenario's keys and topology, and the relay that is fed or feeds.
 struct Cast<'a> {
     scenario: &'a Scenario,
     deployment: Deployment,
     relay: &'a str,
-    receiver: &'a str,
 }
 
 /// Feeds a scenario's one receiver through its one relay. The program must pass `lab take` to [`take`].
 pub fn feed(scenario: &Scenario, options: &Options, status: &dyn Fn(String)) -> Result<Report> {
     let (block, _claim) = claim_block()?;
-    let cast = Cast::new(scenario, block)?;
-    let embedding = Embedding::new(scenario, cast.receiver, options.cores)?.context("it is a receiver")?;
+    let only = |role| {
+        let mut nodes = scenario.with_role(role);
+        let only = nodes.next().filter(|_| nodes.next().is_none());
+        only.map(|node| &node.name[..]).context("lab feed needs --relays 1 and --receivers 1, or --relay")
+    };
+    let (cast, receiver) = (Cast::new(scenario, only(Role::Relay)?, block)?, only(Role::Receiver)?);
+    let embedding = Embedding::new(scenario, receiver, options.cores)?.context("it is a receiver")?;
     check_memory(scenario)?;
 
     status("preparing the flights".into());
@@ -75,11 +86,8 @@ pub fn feed(scenario: &Scenario, options: &Options, status: &dyn Fn(String)) -> 
     let offers: Vec<_> = tapes.iter().map(|tape| tape.offers.clone()).collect();
 
     status("feeding".into());
-    let root = tempfile::Builder::new().prefix("rankcast-feed-").tempdir()?;
-    let [relay, receiver] = [cast.relay, cast.receiver].map(|name| root.path().join(name));
-    for (folder, name) in [(&relay, cast.relay), (&receiver, cast.receiver)] {
-        Folder::create(folder, &Config::new(name), &cast.deployment.key(name), cast.deployment.mesh())?;
-    }
+    let root = scratch()?;
+    let (relay, receiver) = (cast.create(root.path(), cast.relay)?, cast.create(root.path(), receiver)?);
     let zero = now() + LEAD;
     let end = zero + Duration::from_secs_f64(scenario.duration);
     let taker = Taker::start(receiver, embedding.clone(), offers.iter().map(Vec::len).sum(), zero..end)?;
@@ -90,15 +98,32 @@ pub fn feed(scenario: &Scenario, options: &Options, status: &dyn Fn(String)) -> 
     Ok(Report { feeder_late_ms: late.load(Relaxed) as f64 / 1e3, ..report })
 }
 
+/// A folder for the nodes' folders.
+fn scratch() -> Result<tempfile::TempDir> {
+    Ok(tempfile::Builder::new().prefix("rankcast-feed-").tempdir()?)
+}
+
 impl<'a> Cast<'a> {
-    fn new(scenario: &'a Scenario, block: u8) -> Result<Self> {
-        let only = |role| {
-            let mut nodes = scenario.with_role(role);
-            let only = nodes.next().filter(|_| nodes.next().is_none());
-            only.map(|node| &node.name[..]).context("lab feed needs --relays 1 and --receivers 1")
-        };
-        let (relay, receiver) = (only(Role::Relay)?, only(Role::Receiver)?);
-        Ok(Self { scenario, deployment: Deployment::on_loopback(scenario, block)?, relay, receiver })
+    fn new(scenario: &'a Scenario, relay: &'a str, block: u8) -> Result<Self> {
+        Ok(Self { scenario, deployment: Deployment::on_loopback(scenario, block)?, relay })
+    }
+
+    /// Makes a node's folder under `root`.
+    fn create(&self, root: &Path, name: &str) -> Result<PathBuf> {
+        let folder = root.join(name);
+        Folder::create(&folder, &Config::new(name), &self.deployment.key(name), self.deployment.mesh())?;
+        Ok(folder)
+    }
+
+    /// Imposes their conditions on a node's links.
+    fn shaped(&self, name: &str) -> Hooks {
+        let mut rng = seeded::rng(self.scenario.seed, "links", name);
+        let lines: BTreeMap<_, _> = (self.scenario.links_of(name))
+            .map(|link| (link, wire_conditions(link, name, link.conditions)))
+            .map(|(link, conditions)| (link.name.clone(), Line::new(conditions, rng.random())))
+            .collect();
+        let shaper = move |mesh: &Mesh, link| Some(lines.get(&mesh.link_name(link))?.shaper(28));
+        Hooks { shaper: Some(Box::new(shaper)), ..Hooks::default() }
     }
 
     fn identity(&self, name: &str, purpose: &str) -> Identity {
@@ -112,11 +137,6 @@ impl<'a> Cast<'a> {
     fn hooks(&self, tapes: Vec<Tape>, zero: Time, late: &Arc<AtomicU64>) -> Hooks {
         let uplink = |tape: Tape| (tape.stream, Uplink::new(self, tape, zero, Arc::clone(late)));
         let uplinks = Mutex::new(tapes.into_iter().map(uplink).collect::<BTreeMap<StreamId, _>>());
-        let mut rng = seeded::rng(self.scenario.seed, "links", self.relay);
-        let lines: BTreeMap<_, _> = (self.scenario.links_of(self.relay))
-            .map(|link| (link, wire_conditions(link, self.relay, link.conditions)))
-            .map(|(link, conditions)| (link.name.clone(), Line::new(conditions, rng.random())))
-            .collect();
         Hooks {
             machine: Some(Box::new(move |_, lane, machine| match lane {
                 Lane::Stream(stream) => match uplinks.lock().expect("no holder panics").remove(&stream) {
@@ -125,8 +145,7 @@ impl<'a> Cast<'a> {
                 },
                 _ => machine,
             })),
-            shaper: Some(Box::new(move |mesh, link| Some(lines.get(&mesh.link_name(link))?.shaper(28)))),
-            ..Hooks::default()
+            ..self.shaped(self.relay)
         }
     }
 }

@@ -7,10 +7,7 @@ use rankcast_order::{Keeper, Source, Writing};
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Action, Extent, Flight, Lane, Outbox, Time, Topic};
 
-use super::{
-    Cast,
-    prepare::{EPOCH, Tape},
-};
+use super::{Cast, author::EPOCH, prepare::Tape};
 
 pub struct Origin {
     source: Source,

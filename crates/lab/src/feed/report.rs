@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use rankcast_wire::{Counter, Time};
 use serde::Serialize;
 
-use super::{prepare::Offer, taker::Taken};
+use super::{author::Offer, taker::Taken};
 use crate::{check::Latency, records::Micros};
 
 /// How a fed receiver did.

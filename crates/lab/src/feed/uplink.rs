@@ -11,11 +11,7 @@ use std::{
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_wire::{Action, Time, Topic, earliest};
 
-use super::{
-    Cast,
-    origin::Origin,
-    prepare::{START, Tape},
-};
+use super::{Cast, author::START, origin::Origin, prepare::Tape};
 
 pub struct Uplink {
     tape: Tape,

@@ -60,7 +60,7 @@ enum Command {
         #[arg(long, value_name = "N", conflicts_with = "out", value_parser = clap::value_parser!(u64).range(1..))]
         seeds: Option<u64>,
     },
-    /// Measure one embedded receiver, fed over a socket with flights that were prepared beforehand
+    /// Measure one embedded receiver, fed over a socket with flights that were prepared beforehand; or one relay
     Feed {
         #[command(flatten)]
         flags: Flags,
@@ -83,6 +83,13 @@ enum Command {
     Node { name: String },
     #[command(hide = true)]
     Sweep { folders: Vec<PathBuf> },
+}
+
+impl Args {
+    /// Whether nodes run in this process, whose logs would bury the report.
+    pub fn hosts_nodes(&self) -> bool {
+        matches!(self.command, Command::Feed { .. })
+    }
 }
 
 pub fn run(args: Args) -> ExitCode {
@@ -122,6 +129,12 @@ fn execute(Args { command, json }: Args) -> Result<bool> {
             let records = sim::simulate(&recipe.scenario(recipe.seed())?)?;
             out.iter().try_for_each(|out| records.write(out))?;
             report(&records, json)
+        }
+        Command::Feed { flags, options: ref options @ feed::Options { relay: Some(ref relay), .. } } => {
+            let recipe = Recipe::new(flags)?;
+            let report = feed::feed_relay(&recipe.scenario(recipe.seed())?, relay, options)?;
+            println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
+            Ok(report.ok)
         }
         Command::Feed { flags, options } => {
             let (recipe, bar) = (Recipe::new(flags)?, progress());

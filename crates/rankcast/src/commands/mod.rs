@@ -78,6 +78,10 @@ impl Command {
     pub fn quieten(&self, log: Targets) -> Targets {
         match self {
             #[cfg(feature = "lab")]
+            Self::Lab(args) if args.hosts_nodes() => {
+                log.with_target("rankcast_node", tracing_subscriber::filter::LevelFilter::ERROR)
+            }
+            #[cfg(feature = "lab")]
             Self::Lab(_) => {
                 log.with_target("rankcast_client", tracing_subscriber::filter::LevelFilter::ERROR)
             }

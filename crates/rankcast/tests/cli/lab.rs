@@ -188,3 +188,18 @@ fn bad_input_exits_with_2_and_says_why() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(cause), "{words}: {output:?}");
     }
 }
+
+#[test]
+fn a_fed_relay_brings_every_batch_to_every_receiver() {
+    let folder = tempdir().unwrap();
+    let words = format!("feed {SMALL} --rate 40 --duration 1 --json --relay");
+    let report = summary(&lab(folder.path(), &format!("{words} relay1")), 0);
+    assert_eq!((&report["offered"], &report["missing"]), (&40.into(), &0.into()));
+    assert_eq!(processes(folder.path()), 0);
+
+    let refused = lab(folder.path(), &format!("{words} nobody"));
+    assert!(
+        refused.status.code() == Some(2)
+            && String::from_utf8_lossy(&refused.stderr).contains("no relay is named")
+    );
+}

@@ -1,0 +1,144 @@
+//! Measures one relay, in a process of its own on cores of its own.
+//!
+//! The other nodes share the lab's process, and talk to it over real sockets. Relays among them are whole.
+//! Sources sign, code and send but keep no log, and receivers decode and verify but repair nothing.
+
+mod ends;
+mod process;
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::Path,
+    sync::{Arc, Mutex},
+    thread::sleep,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use rankcast_node::{Folder, Hooks, Node, now};
+use rankcast_protocol::Machine;
+use rankcast_topology::Role;
+use rankcast_wire::{Lane, Time};
+use serde::Serialize;
+
+use self::{
+    ends::{Arrivals, Player, Sink},
+    process::Process,
+};
+use super::{
+    Cast, LEAD, Options,
+    author::{Author, load},
+};
+use crate::{check::Latency, load::Due, records::Micros, run::claim_block, scenario::Scenario};
+
+/// How long after the load its last batches may take.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How a fed relay did.
+#[derive(Clone, Debug, Serialize)]
+pub struct RelayReport {
+    /// Every receiver decoded every batch of the streams that it takes.
+    pub ok: bool,
+    /// Batches, over all streams.
+    pub offered: usize,
+    /// Batches that a receiver never decoded, summed over receivers.
+    pub missing: usize,
+    /// From when a batch was due to be offered until it and all before it were decoded.
+    pub latency_ms: Latency,
+    /// The relay's user and system time, for each batch.
+    pub cpu_us_per_batch: f64,
+    /// The relay's peak.
+    pub max_rss_mb: f64,
+}
+
+/// The lanes that replace the real ones, by node.
+type StandIns = BTreeMap<String, BTreeMap<Lane, Box<dyn Machine>>>;
+/// For each receiver, each stream's load with what came of it.
+type Watched = BTreeMap<String, Vec<(Arc<[Due]>, Arrivals)>>;
+
+/// Runs a scenario's load through `relay`. The program must have the command `node`.
+pub fn feed_relay(scenario: &Scenario, relay: &str, options: &Options) -> Result<RelayReport> {
+    ensure!(scenario.with_role(Role::Relay).any(|node| node.name == relay), "no relay is named {relay:?}");
+    ensure!(
+        scenario.faults.is_empty() && scenario.liars.is_empty(),
+        "--relay is for measuring, and takes no scenario with faults or liars"
+    );
+    let (block, _claim) = claim_block()?;
+    let (cast, root) = (Cast::new(scenario, relay, block)?, super::scratch()?);
+    let process = Process::start(&cast.create(root.path(), relay)?, options.cores)?;
+    let zero = now() + 2 * LEAD;
+    let (stand_ins, watched) = stand_ins(&cast, options.flight.into(), zero)?;
+    let offered = scenario.streams.iter().map(|spec| load(&cast, spec).len()).sum::<usize>();
+    let _nodes = start_others(&cast, root.path(), stand_ins)?;
+
+    sleep(zero.since(now()));
+    let idle = process.cpu_us()?;
+    sleep(Duration::from_secs_f64(scenario.duration) + PATIENCE);
+    let (cpu_us, max_rss_mb) = (process.cpu_us()? - idle, process.max_rss_kb()? as f64 * 1024.0 / 1e6);
+    let (missing, latency_ms) = judge(&watched, zero);
+    let cpu_us_per_batch = cpu_us as f64 / offered.max(1) as f64;
+    Ok(RelayReport { ok: missing == 0, offered, missing, latency_ms, cpu_us_per_batch, max_rss_mb })
+}
+
+fn stand_ins(cast: &Cast, flight: usize, zero: Time) -> Result<(StandIns, Watched)> {
+    let (mut stand_ins, mut watched) = (StandIns::new(), Watched::new());
+    for spec in &cast.scenario.streams {
+        let (author, load) = (Author::new(cast, spec)?, Arc::<[Due]>::from(load(cast, spec)));
+        let lane = Lane::Stream(author.plan.plan.stream);
+        for receiver in cast.scenario.with_role(Role::Receiver).filter(|node| node.takes(spec)) {
+            let arrivals = Arc::new(Mutex::new(vec![None; load.len()]));
+            let sink =
+                Sink::new(&cast.identity(&receiver.name, "feed"), author.plan.clone(), arrivals.clone());
+            stand_ins.entry(receiver.name.clone()).or_default().insert(lane, Box::new(sink));
+            watched.entry(receiver.name.clone()).or_default().push((load.clone(), arrivals));
+        }
+        let player = Player { author, load, flight, zero };
+        stand_ins.entry(spec.sources[0].clone()).or_default().insert(lane, Box::new(player));
+    }
+    Ok((stand_ins, watched))
+}
+
+fn start_others(cast: &Cast, root: &Path, mut stand_ins: StandIns) -> Result<Vec<Node>> {
+    for relay in cast.scenario.with_role(Role::Relay).filter(|node| node.name != cast.relay) {
+        stand_ins.insert(relay.name.clone(), BTreeMap::new());
+    }
+    let start = |(name, lanes): (String, BTreeMap<_, _>)| {
+        let lanes = Mutex::new(lanes);
+        let hooks = Hooks {
+            machine: Some(Box::new(move |_, lane, real| {
+                lanes.lock().expect("no holder panics").remove(&lane).unwrap_or(real)
+            })),
+            ..cast.shaped(&name)
+        };
+        Ok(rankcast_node::start(Folder::open(cast.create(root, &name)?)?, hooks)?)
+    };
+    stand_ins.into_iter().map(start).collect()
+}
+
+/// How many batches never came, and how late the others were.
+fn judge(watched: &Watched, zero: Time) -> (usize, Latency) {
+    let (mut missing, mut latency) = (0, Latency::default());
+    for streams in watched.values() {
+        let mut spans = Vec::new();
+        for (load, arrivals) in streams {
+            let mut latest = zero;
+            for (due, at) in load.iter().zip(arrivals.lock().expect("no holder panics").iter()) {
+                missing += usize::from(at.is_none());
+                latest = latest.max(at.unwrap_or(zero));
+                spans.extend(at.map(|_| (latest.0 - zero.0) as Micros - due.at));
+            }
+        }
+        latency.widen(&mut spans);
+    }
+    (missing, latency)
+}
+
+impl fmt::Display for RelayReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered, missing, latency_ms: Latency { p50, p99, p999, max }, .. } = self;
+        writeln!(f, "offered    {offered} batches; over all receivers, {missing} never came")?;
+        writeln!(f, "latency    p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} ms")?;
+        write!(f, "cost       {:.1} µs a batch, {:.0} MB", self.cpu_us_per_batch, self.max_rss_mb)
+    }
+}
