@@ -16,11 +16,8 @@ pub struct Relay {
 impl Relay {
     /// The component for one stream.
     pub fn new(identity: &Identity, stream: StreamId) -> Self {
-        Self {
-            routes: Routes::new(identity, stream, Role::Relay),
-            heads: Heads::new(),
-            depot: Depot::new(identity),
-        }
+        let routes = Routes::new(identity, stream, Role::Relay);
+        Self { heads: Heads::new(), depot: Depot::new(identity, &routes), routes }
     }
 
     /// Takes a message of [`Topic::Head`] or [`Topic::Repair`].
@@ -48,6 +45,7 @@ impl Relay {
     /// Moves to a newer topology.
     pub fn set_mesh(&mut self, mesh: Mesh, out: &mut Outbox) {
         self.heads.set_mesh(mesh, &mut self.routes);
+        self.depot.size(&self.routes);
         self.tick(out);
     }
 

@@ -168,6 +168,11 @@ impl Routes {
         self.mesh.streams.get(&self.stream)
     }
 
+    /// How many streams share the node's memory.
+    pub fn streams(&self) -> usize {
+        self.mesh.streams.keys().filter(|&&stream| self.mesh.carries(self.node, stream)).count().max(1)
+    }
+
     /// The declared batches a second.
     pub fn rate(&self) -> u64 {
         self.declared().map_or(1, |stream| u64::from(stream.rate).max(1))

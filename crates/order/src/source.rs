@@ -101,11 +101,12 @@ impl Pulse {
 impl Source {
     /// The component for one stream.
     pub fn new(identity: &Identity, stream: StreamId) -> Self {
+        let routes = Routes::new(identity, stream, Role::Source);
         Self {
-            routes: Routes::new(identity, stream, Role::Source),
             heads: Heads::new(),
             witness: Witness::new(identity),
-            depot: Depot::new(identity),
+            depot: Depot::new(identity, &routes),
+            routes,
             writing: None,
             pulse: Pulse::new(),
             confirmed: false,
@@ -156,6 +157,7 @@ impl Source {
     /// Moves to a newer topology.
     pub fn set_mesh(&mut self, mesh: Mesh, out: &mut Outbox) {
         self.heads.set_mesh(mesh, &mut self.routes);
+        self.depot.size(&self.routes);
         self.tick(out);
     }
 

@@ -46,8 +46,7 @@ pub(super) struct Subscriptions {
 impl Subscriptions {
     /// Takes this stream's share of the receiver's memory.
     pub fn share_memory(&mut self, routes: &Routes) {
-        let taken = routes.mesh.streams.keys().filter(|&&stream| routes.mesh.carries(routes.node, stream));
-        self.budget = (MEMORY / taken.count().max(1)).min(STREAM_MEMORY);
+        self.budget = (MEMORY / routes.streams()).min(STREAM_MEMORY);
     }
 
     /// How many batches of this length fit in memory.

@@ -7,7 +7,11 @@ use std::{
 
 use rankcast_wire::{Batch, Seq, Time};
 
-const BUDGET: usize = 32 << 20;
+use crate::routes::Routes;
+
+/// What all of a node's streams may hold together, and what one may.
+const MEMORY: usize = 96 << 20;
+const STREAM_MEMORY: usize = 32 << 20;
 const LIFE: Duration = Duration::from_secs(10);
 /// Old batches go in steps of this long, so that they cost few timers.
 const SWEEP: Duration = Duration::from_secs(2);
@@ -23,9 +27,15 @@ pub(super) struct Cache {
     batches: BTreeMap<Seq, Batch>,
     arrivals: VecDeque<(Time, Seq)>,
     weight: usize,
+    budget: usize,
 }
 
 impl Cache {
+    /// Takes this stream's share of the node's memory.
+    pub fn share_memory(&mut self, routes: &Routes) {
+        self.budget = (MEMORY / routes.streams()).min(STREAM_MEMORY);
+    }
+
     pub fn get(&self, seq: Seq) -> Option<&Batch> {
         self.batches.get(&seq)
     }
@@ -41,7 +51,7 @@ impl Cache {
 
     pub fn sweep(&mut self, now: Time) {
         while let Some((_, seq)) =
-            self.arrivals.pop_front_if(|(at, _)| self.weight > BUDGET || now >= *at + LIFE)
+            self.arrivals.pop_front_if(|(at, _)| self.weight > self.budget || now >= *at + LIFE)
         {
             self.weight -= self.batches.remove(&seq).map_or(0, |batch| weight(batch.payload().len()));
         }

@@ -164,13 +164,16 @@ pub(crate) struct Depot {
 }
 
 impl Depot {
-    pub fn new(identity: &Identity) -> Self {
-        Self {
-            desk: Desk::new(),
-            dispatch: Dispatch::default(),
-            cache: Cache::default(),
-            supply: Supply::new(identity),
-        }
+    pub fn new(identity: &Identity, routes: &Routes) -> Self {
+        let (desk, supply) = (Desk::new(), Supply::new(identity));
+        let mut depot = Self { desk, dispatch: Dispatch::default(), cache: Cache::default(), supply };
+        depot.size(routes);
+        depot
+    }
+
+    /// Follows the topology.
+    pub fn size(&mut self, routes: &Routes) {
+        self.cache.share_memory(routes);
     }
 
     /// Keeps a batch for those who may ask.
