@@ -1,11 +1,11 @@
 //! Keeps a capped link within its capacity. Frames go first, lanes take turns, and messages have a
-//! floor and whatever is idle.
+//! floor and whatever is idle. The frames of repairs wait for all others.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::SEAL_BYTES;
-use rankcast_wire::{Lane, Time};
+use rankcast_wire::{Lane, Time, is_repair};
 
 use crate::MAX_BATCH_BYTES;
 
@@ -62,6 +62,8 @@ pub(crate) struct Pacer {
     floor: Bucket,
     /// The lanes with frames waiting, the next to go first.
     turns: VecDeque<Queue>,
+    /// The same for repairs.
+    repairs: VecDeque<Queue>,
     overhead: usize,
     max_wait: Duration,
     max_queued: usize,
@@ -79,6 +81,7 @@ impl Pacer {
             link: bucket(1.0),
             floor: bucket(FLOOR),
             turns: VecDeque::new(),
+            repairs: VecDeque::new(),
             overhead: headers + SEAL_BYTES,
             max_wait,
             max_queued: (rate * max_wait.as_secs_f64()).min(32e6) as usize,
@@ -89,11 +92,13 @@ impl Pacer {
     /// Queues frames. A full queue refuses whole offers, as part of an emission is of little use.
     pub(crate) fn queue(&mut self, now: Time, lane: Lane, frames: Vec<Bytes>) {
         (self.link.free_at, self.link.kept_us) = (self.link.start(now), LATE_US);
-        let at = self.turns.iter().position(|queue| queue.lane == lane).unwrap_or_else(|| {
-            self.turns.push_back(Queue { lane, frames: VecDeque::new(), bytes: 0 });
-            self.turns.len() - 1
+        let repair = frames.first().is_some_and(|frame| is_repair(frame));
+        let turns = if repair { &mut self.repairs } else { &mut self.turns };
+        let at = turns.iter().position(|queue| queue.lane == lane).unwrap_or_else(|| {
+            turns.push_back(Queue { lane, frames: VecDeque::new(), bytes: 0 });
+            turns.len() - 1
         });
-        let queue = &mut self.turns[at];
+        let queue = &mut turns[at];
         if queue.bytes >= self.max_queued {
             self.shed += frames.len() as u64;
             return;
@@ -108,7 +113,8 @@ impl Pacer {
         if allowance == 0 {
             return None;
         }
-        let mut queue = self.turns.pop_front()?;
+        let turns = if self.turns.is_empty() { &mut self.repairs } else { &mut self.turns };
+        let mut queue = turns.pop_front()?;
         let (lane, mut frames, mut spent) = (queue.lane, Vec::new(), 0);
         while spent < allowance
             && let Some((queued, frame)) = queue.frames.pop_front()
@@ -124,8 +130,8 @@ impl Pacer {
         }
         self.link.spend(now, spent);
         if !queue.frames.is_empty() {
-            self.turns.push_back(queue);
-        } else if self.turns.is_empty() {
+            turns.push_back(queue);
+        } else if !self.has_frames() {
             self.link.kept_us = BURST_US;
         }
         Some((lane, frames))
@@ -133,7 +139,11 @@ impl Pacer {
 
     /// When more frames may go, if any wait.
     pub(crate) fn frames_at(&self) -> Option<Time> {
-        (!self.turns.is_empty()).then(|| self.link.ready_at())
+        self.has_frames().then(|| self.link.ready_at())
+    }
+
+    fn has_frames(&self) -> bool {
+        !(self.turns.is_empty() && self.repairs.is_empty())
     }
 
     /// The bytes of messages that may go now, or else when to ask again.
@@ -161,6 +171,7 @@ impl Pacer {
 
     pub(crate) fn clear(&mut self) {
         self.turns.clear();
+        self.repairs.clear();
         self.link.kept_us = BURST_US;
     }
 }

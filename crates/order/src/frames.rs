@@ -9,10 +9,9 @@ use bytes::{Buf, Bytes};
 use rankcast_pieces::{Partial, Piece};
 use rankcast_plan::Loss;
 use rankcast_topology::Link;
+use rankcast_wire::{REPAIR_FRAME, is_repair};
 
-/// No frame of the live feed starts with this.
-const TAG: u8 = 0xC0;
-/// The tag, then the sender's count of such messages.
+/// [`REPAIR_FRAME`], then the sender's count of such messages.
 const LABEL_BYTES: usize = 5;
 /// Spares are cheap beside a repair that must be asked for again, so they allow for at least this loss.
 const LEAST_LOSS: f32 = 0.01;
@@ -24,7 +23,7 @@ const MAX_HELD_BYTES: usize = 4 << 20;
 
 /// Takes the frames that hold repairs out of a lane's frames.
 pub fn sift(frames: &mut Vec<Bytes>) -> Vec<Bytes> {
-    frames.extract_if(.., |frame| frame.first() == Some(&TAG)).collect()
+    frames.extract_if(.., |frame| is_repair(frame)).collect()
 }
 
 /// How frames are cut for a link.
@@ -45,7 +44,7 @@ impl Cut {
 
     /// The frames of an encoded [`crate::message::RepairMessage`].
     pub fn frames(self, serial: u32, message: Bytes) -> Vec<Bytes> {
-        let mut label = [TAG; LABEL_BYTES];
+        let mut label = [REPAIR_FRAME; LABEL_BYTES];
         label[1..].copy_from_slice(&serial.to_le_bytes());
         rankcast_pieces::cut(
             &label,
@@ -72,7 +71,7 @@ pub struct Malformed;
 impl Joiner {
     /// Takes a frame, and returns the message that it completes, with its serial.
     pub fn add(&mut self, mut frame: Bytes) -> Result<Option<(u32, Bytes)>, Malformed> {
-        if frame.len() < LABEL_BYTES || frame.get_u8() != TAG {
+        if frame.len() < LABEL_BYTES || frame.get_u8() != REPAIR_FRAME {
             return Err(Malformed);
         }
         let serial = frame.get_u32_le();
@@ -128,6 +127,6 @@ mod tests {
             }
         }
         assert!(joiner.held_bytes <= MAX_HELD_BYTES + 2000 && joiner.open.len() <= MAX_OPEN);
-        assert!(joiner.add(Bytes::from_static(&[TAG; 40])).is_err());
+        assert!(joiner.add(Bytes::from_static(&[REPAIR_FRAME; 40])).is_err());
     }
 }

@@ -30,6 +30,8 @@ const PARCEL_BYTES: RangeInclusive<u64> = 4096..=4 * MAX_BATCH_BYTES as u64;
 /// their bursts, and if any cap leaves room for this many times as much.
 const FRAMED_LOAD: u64 = 4_000_000;
 const AMPLE: u64 = 4;
+/// From this load on it does so under any cap, as time is then scarcer than the capacity that spares take.
+const HEAVY_LOAD: u64 = 48_000_000;
 /// The first requests there are this long a part of the stream, within these bounds.
 const FRAMED_BURST_US: u64 = 20_000;
 const FRAMED_BURST: RangeInclusive<u64> = MAX_BURST..=32;
@@ -67,7 +69,7 @@ pub(crate) struct Peer {
 impl Peer {
     fn new(neighbour: &Neighbour, link: &Link, stream: &Stream, load: u64) -> Option<Self> {
         let batch_bytes = u64::from(stream.batch_bytes);
-        let framed = load >= FRAMED_LOAD && is_ample(link, load);
+        let framed = load >= if is_ample(link, load) { FRAMED_LOAD } else { HEAVY_LOAD };
         let (inbound, outbound) = link.seen_from(neighbour.node)?;
         let bytes_in = |micros: u64, capacity: Option<u64>| {
             capacity.map_or(u64::MAX, |bits| (bits / 8).saturating_mul(micros) / 1_000_000)

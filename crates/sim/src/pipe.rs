@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_protocol::Input;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Lane, LinkHealth, SEAL_BYTES, Time, Topic};
+use rankcast_wire::{Lane, LinkHealth, SEAL_BYTES, Time, Topic, is_repair};
 
 use crate::wire::{Fate, Wire, serialise_ns};
 
@@ -45,7 +45,8 @@ pub struct Pipe {
     /// IP bytes sent.
     pub sent: u64,
     pub pump_due: bool,
-    frames: VecDeque<(Time, Lane, Bytes)>,
+    /// Those of the live feed and the log, then those of repairs.
+    frames: [VecDeque<(Time, Lane, Bytes)>; 2],
     channels: BTreeMap<(Topic, Lane), Channel>,
     free_at_ns: u64,
     turn: u32,
@@ -63,7 +64,7 @@ impl Pipe {
             health: LinkHealth::default(),
             sent: 0,
             pump_due: false,
-            frames: VecDeque::new(),
+            frames: Default::default(),
             channels: BTreeMap::new(),
             free_at_ns: 0,
             turn: 0,
@@ -72,7 +73,8 @@ impl Pipe {
     }
 
     pub fn queue_frames(&mut self, now: Time, lane: Lane, frames: Vec<Bytes>) {
-        self.frames.extend(frames.into_iter().map(|frame| (now, lane, frame)));
+        let repair = frames.first().is_some_and(|frame| is_repair(frame));
+        self.frames[usize::from(repair)].extend(frames.into_iter().map(|frame| (now, lane, frame)));
     }
 
     pub fn queue_message(&mut self, lane: Lane, topic: Topic, bytes: Bytes) {
@@ -85,7 +87,7 @@ impl Pipe {
 
     /// Forgets whatever waits, as a connection does when it ends.
     pub fn clear(&mut self) {
-        self.frames.clear();
+        self.frames = Default::default();
         self.channels.clear();
     }
 
@@ -99,10 +101,12 @@ impl Pipe {
     ) -> Option<Time> {
         let capacity = self.declared.into_iter().chain(self.wire.conditions.capacity).min();
         self.free_at_ns = self.free_at_ns.max(now.0 * 1000);
-        while self.frames.pop_front_if(|(queued, ..)| now.since(*queued) > FRAME_PATIENCE).is_some() {}
+        for frames in &mut self.frames {
+            while frames.pop_front_if(|(queued, ..)| now.since(*queued) > FRAME_PATIENCE).is_some() {}
+        }
         while self.free_at_ns < now.0 * 1000 + SLICE_NS {
             self.turn = (self.turn + 1) % MESSAGE_TURN;
-            let messages_turn = acknowledged && (self.frames.is_empty() || self.turn == 0);
+            let messages_turn = acknowledged && (self.frames[0].is_empty() || self.turn == 0);
             let message = if messages_turn { self.send_chunk(now, link, arrivals) } else { None };
             let len = message.or_else(|| self.send_frame(now, link, arrivals))?;
             self.sent += len as u64;
@@ -112,7 +116,7 @@ impl Pipe {
     }
 
     fn send_frame(&mut self, now: Time, link: LinkId, arrivals: &mut Vec<Arrival>) -> Option<usize> {
-        let (_, lane, frame) = self.frames.pop_front()?;
+        let (_, lane, frame) = self.frames.iter_mut().find_map(VecDeque::pop_front)?;
         let len = frame.len() + SEAL_BYTES + IP_AND_UDP;
         let fate = self.wire.pass(now, len);
         let Fate::Arrives { at, flip: None } = fate else {

@@ -20,7 +20,7 @@ pub use flight::{
     Seq, batch_hash, era_start, loaded_gap,
 };
 pub use identity::Identity;
-pub use message::{Lane, LinkHealth, MAX_MESSAGE_BYTES, Topic, decode, encode};
+pub use message::{Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair};
 pub use outbox::{Action, Outbox};
 pub use rankcast_topology::{MAX_BATCH_BYTES, SEAL_BYTES};
 pub use time::{Time, earliest};

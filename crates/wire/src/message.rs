@@ -12,6 +12,15 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 
+/// What the frames of a repair start with, and no frame of the live feed does. On a capped link they get
+/// only the capacity that other frames leave.
+pub const REPAIR_FRAME: u8 = 0xC0;
+
+/// Whether a frame is part of a repair.
+pub fn is_repair(frame: &[u8]) -> bool {
+    frame.first() == Some(&REPAIR_FRAME)
+}
+
 /// One of a node's state machines. Lanes share no state, so each may run on its own core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {

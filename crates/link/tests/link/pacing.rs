@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use rankcast_topology::StreamId;
-use rankcast_wire::{Lane, Topic};
+use rankcast_wire::{Lane, REPAIR_FRAME, Topic, is_repair};
 
 use crate::pair::{LANE, Pair, ms};
 
@@ -65,4 +65,17 @@ fn a_nearly_full_link_makes_up_for_late_timers() {
     }
     pair.run(ms(20));
     assert_eq!(pair.ends[1].frames.len(), 200 * 180);
+}
+
+#[test]
+fn repairs_take_only_what_live_frames_leave() {
+    let mut pair = Pair::settled(|terms| terms.capacity = Some(8 * BYTES_A_SECOND as u64));
+    for _ in 0..200 {
+        pair.offer(0, LANE, vec![Bytes::from(vec![REPAIR_FRAME; 950]); 100]);
+        pair.offer(0, LANE, vec![Bytes::from(vec![0; 950]); 70]);
+        pair.run(ms(10));
+    }
+    let repairs = pair.ends[1].frames.iter().filter(|(_, _, frame)| is_repair(frame)).count();
+    let live = pair.ends[1].frames.len() - repairs;
+    assert!(live > 198 * 70 && repairs > 200 * 27, "{live} + {repairs}");
 }
