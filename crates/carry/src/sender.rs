@@ -1,5 +1,7 @@
 //! A source's part: encode, mix and send.
 
+use std::collections::BTreeMap;
+
 use rankcast_codec::Encoder;
 use rankcast_evidence::{Emitter, Terms};
 use rankcast_plan::BoundPlan;
@@ -16,7 +18,8 @@ use crate::{
 #[derive(Debug)]
 pub struct Sender {
     outlet: Outlet,
-    route: Option<Route>,
+    /// The last one used for each turn.
+    routes: BTreeMap<u8, Route>,
     encoder: Encoder,
     coded: Vec<u8>,
 }
@@ -24,7 +27,12 @@ pub struct Sender {
 impl Sender {
     /// A sender for one stream.
     pub fn new(identity: &Identity) -> Self {
-        Self { outlet: Outlet::new(identity), route: None, encoder: Encoder::new(), coded: Vec::new() }
+        Self {
+            outlet: Outlet::new(identity),
+            routes: BTreeMap::new(),
+            encoder: Encoder::new(),
+            coded: Vec::new(),
+        }
     }
 
     /// Sends a committed flight under the plan that its header names, which must start at this node.
@@ -47,8 +55,9 @@ impl Sender {
 
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {
         let terms = Terms::new(flight.header().clone(), plan.clone())?;
-        self.route.take_if(|route| route.plan.plan.hash() != plan.plan.hash());
-        let route = self.route.get_or_insert_with(|| Route::new(plan.clone(), self.outlet.node));
+        let place = plan.plan.turn.place;
+        self.routes.retain(|&at, route| at != place || route.plan.plan.hash() == plan.plan.hash());
+        let route = self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node));
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
 
         let serial = self.outlet.next_serial();

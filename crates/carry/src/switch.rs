@@ -22,14 +22,18 @@ const LAPSE: Duration = Duration::from_millis(1500);
 /// Above any honest request.
 const MAX_REQUEST_BYTES: usize = 1024;
 
+type IdleFeeds = (Hash, Vec<(StageId, u8)>);
+
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Request {
     /// From a receiver: every feed on this link.
     Off,
     /// From a relay: these feeds of this plan, each as its parent and its first packet. A new plan starts
     /// with all of its feeds on, since it may give the relay children that are live.
-    Idle(Hash, Vec<(StageId, u8)>),
+    Idle(IdleFeeds),
     On,
+    /// The same for several turns of a rota.
+    IdleTurns(Vec<IdleFeeds>),
 }
 
 /// The receiver's side.
@@ -75,10 +79,12 @@ impl Muted {
 
     /// Whether to leave out one of the plan's feeds.
     pub fn has(&self, feed: &Feed, plan: &BoundPlan, now: Time) -> bool {
+        let names = |(hash, feeds): &IdleFeeds| {
+            *hash == plan.plan.hash() && feeds.contains(&(feed.parent, feed.packets.start))
+        };
         match feed.link.and_then(|link| self.0.get(&link)).filter(|(_, until)| now < *until) {
-            Some((Request::Idle(hash, feeds), _)) => {
-                *hash == plan.plan.hash() && feeds.contains(&(feed.parent, feed.packets.start))
-            }
+            Some((Request::Idle(idle), _)) => names(idle),
+            Some((Request::IdleTurns(turns), _)) => turns.iter().any(names),
             request => request.is_some(),
         }
     }
@@ -102,15 +108,23 @@ impl Idle {
 
     /// Tells parents of any change, and of all when a renewal is due. Children behind links that are
     /// `down` need nothing either.
-    pub fn review(
+    pub fn review<'a>(
         &mut self,
-        route: Option<&Route>,
+        routes: impl Iterator<Item = &'a Route>,
         muted: &Muted,
         down: &BTreeSet<LinkId>,
         out: &mut Outbox,
     ) {
-        let route = route.filter(|_| muted.any(out.now));
-        let asked = route.map(|route| idle_feeds(route, muted, down, out.now)).unwrap_or_default();
+        let mut idle = BTreeMap::<_, Vec<_>>::new();
+        for route in routes.filter(|_| muted.any(out.now)) {
+            for (link, feeds) in idle_feeds(route, muted, down, out.now) {
+                idle.entry(link).or_default().push(feeds);
+            }
+        }
+        let request = |turns: Vec<_>| {
+            <[_; 1]>::try_from(turns).map_or_else(Request::IdleTurns, |[only]| Request::Idle(only))
+        };
+        let asked: BTreeMap<_, _> = idle.into_iter().map(|(link, turns)| (link, request(turns))).collect();
         let renew = self.renew_at.is_none_or(|at| at <= out.now);
         for link in self.asked.keys().filter(|link| !asked.contains_key(link)) {
             out.send(*link, Topic::Feed, &Request::On);
@@ -131,7 +145,12 @@ impl Idle {
     }
 }
 
-fn idle_feeds(route: &Route, muted: &Muted, down: &BTreeSet<LinkId>, now: Time) -> BTreeMap<LinkId, Request> {
+fn idle_feeds(
+    route: &Route,
+    muted: &Muted,
+    down: &BTreeSet<LinkId>,
+    now: Time,
+) -> BTreeMap<LinkId, IdleFeeds> {
     let mut idle: Vec<&Feed> = Vec::new();
     // Children first, since a stage may feed a later one of the same relay.
     for stage in route.stages.iter().rev() {
@@ -145,13 +164,7 @@ fn idle_feeds(route: &Route, muted: &Muted, down: &BTreeSet<LinkId>, now: Time) 
     }
     let request = |link| {
         let feeds = idle.iter().filter(|feed| feed.link == Some(link));
-        (
-            link,
-            Request::Idle(
-                route.plan.plan.hash(),
-                feeds.map(|feed| (feed.parent, feed.packets.start)).collect(),
-            ),
-        )
+        (link, (route.plan.plan.hash(), feeds.map(|feed| (feed.parent, feed.packets.start)).collect()))
     };
     idle.iter().filter_map(|feed| feed.link).map(request).collect()
 }

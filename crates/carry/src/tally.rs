@@ -1,9 +1,15 @@
 //! What came, beside what the plan promised.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
+use rankcast_plan::Turn;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Outbox};
+use rankcast_wire::{Counter, Outbox, Seq};
+
+use crate::route::Route;
+
+/// The generations that the least turn is to have in a sample: several flights, however they fall.
+const TURN_SAMPLE: u64 = 48;
 
 /// One stream's running totals at one node. Compare how they grow over a second or so: generations in
 /// transit are expected before they come, and those that the source sends again come twice.
@@ -15,6 +21,9 @@ pub struct Tallies {
     pub expected: u64,
     /// Those for which the stage reached its planned rank, or the receiver reached rank n.
     pub enough: u64,
+    /// While flights take turns among plans, `expected` holds only on average. It must grow by this much
+    /// between comparisons.
+    pub sample: u64,
 }
 
 /// One inbound link's running totals.
@@ -29,6 +38,23 @@ pub struct Tally {
 }
 
 impl Tallies {
+    /// Expects each turn's share of some batches.
+    pub(crate) fn expect(&mut self, routes: &[&Route], batches: Range<Seq>) {
+        let (mut weight, mut least) = (0, Turn::WHOLE);
+        for route in routes {
+            let (turn, stages) = (route.plan.plan.turn, route.stages.len().max(1) as u64);
+            let share =
+                |seq: Seq| (u128::from(seq) * u128::from(turn.parts) / u128::from(Turn::WHOLE)) as u64;
+            let news = share(batches.end) - share(batches.start);
+            self.expected += news * stages;
+            for link in route.feeds.iter().filter_map(|feed| feed.link) {
+                self.links.entry(link).or_default().expected += news;
+            }
+            (weight, least) = (weight + stages * u64::from(turn.parts), least.min(turn.parts));
+        }
+        self.sample = if least < Turn::WHOLE { TURN_SAMPLE * weight / u64::from(least.max(1)) } else { 0 };
+    }
+
     pub(crate) fn add_false(&mut self, link: Option<LinkId>, packets: usize, out: &mut Outbox) {
         if let Some(link) = link.filter(|_| packets > 0) {
             self.links.entry(link).or_default().false_packets += packets as u64;

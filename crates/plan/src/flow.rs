@@ -35,8 +35,6 @@ struct Place {
     inbound: Vec<usize>,
     /// The outbound edges that this sink's flow has touched.
     carrying: Vec<usize>,
-    /// The last search that came here, its distance from the sink, and the edge that leads there.
-    seen: (u64, i64, usize),
 }
 
 #[derive(Debug)]
@@ -44,6 +42,8 @@ pub struct Network {
     edges: Vec<Edge>,
     places: Vec<Place>,
     flows: Vec<i64>,
+    /// For each vertex: the last search that came there, its distance from the sink, and the edge that leads there.
+    seen: Vec<(u64, i64, usize)>,
     search: u64,
     /// The vertices that the last search settled.
     settled: Vec<usize>,
@@ -73,6 +73,7 @@ impl Network {
             flows: vec![0; edges.len()],
             edges,
             places,
+            seen: vec![(0, 0, 0); vertices],
             search: 0,
             settled: Vec::new(),
             touched: Vec::new(),
@@ -100,7 +101,7 @@ impl Network {
         let mut flow = Flow::default();
         while flow.value < amount {
             let Some(origin) = self.search(sink, &capacity) else {
-                let crossing = |edge: &usize| self.places[self.edges[*edge].tail].seen.0 != self.search;
+                let crossing = |edge: &usize| self.seen[self.edges[*edge].tail].0 != self.search;
                 let inbound = self.settled.iter().flat_map(|&vertex| &self.places[vertex].inbound);
                 flow.cut = inbound.copied().filter(crossing).collect();
                 break;
@@ -120,34 +121,39 @@ impl Network {
     fn search(&mut self, sink: usize, capacity: impl Fn(usize) -> i64) -> Option<usize> {
         self.search += 1;
         self.settled.clear();
-        self.places[sink].seen = (self.search, 0, 0);
-        let (mut heap, mut steps, mut order) = (BinaryHeap::from([Reverse((0, 0, sink))]), Vec::new(), 0);
+        self.seen[sink] = (self.search, 0, 0);
+        let (mut heap, mut order) = (BinaryHeap::with_capacity(64), 0u32);
+        heap.push(Reverse((0, order, sink as u32)));
         while let Some(Reverse((reach, _, vertex))) = heap.pop() {
+            let vertex = vertex as usize;
             let here = &self.places[vertex];
-            if reach > here.seen.1 {
+            if reach > self.seen[vertex].1 {
                 continue;
             }
             self.settled.push(vertex);
             self.effort += 1;
             if here.is_origin {
                 for &settled in &self.settled {
-                    self.places[settled].lift += reach - self.places[settled].seen.1;
+                    self.places[settled].lift += reach - self.seen[settled].1;
                 }
                 self.touched.extend(&self.settled);
                 return Some(vertex);
             }
-            let with_room = here.inbound.iter().filter(|&&at| self.flows[at] < capacity(at));
-            let undoable = here.carrying.iter().filter(|&&at| self.flows[at] > 0);
-            steps.extend(with_room.map(|&at| (at, self.edges[at].tail, self.edges[at].cost)));
-            steps.extend(undoable.map(|&at| (at, self.edges[at].head, -self.edges[at].cost)));
             let potential = here.distance + here.lift;
-            for (at, from, cost) in steps.drain(..) {
-                let there = &mut self.places[from];
+            for at in here.inbound.iter().chain(&here.carrying).copied() {
+                let Edge { tail, head, cost } = self.edges[at];
+                let (from, cost) = if head == vertex { (tail, cost) } else { (head, -cost) };
+                let there = &self.places[from];
                 let reach = reach + cost + there.distance + there.lift - potential;
-                if there.distance < FAR && (there.seen.0 != self.search || reach < there.seen.1) {
-                    there.seen = (self.search, reach, at);
+                let (search, best, _) = self.seen[from];
+                // Room comes last, as it is the dearest to work out.
+                if (search != self.search || reach < best)
+                    && there.distance < FAR
+                    && if head == vertex { self.flows[at] < capacity(at) } else { self.flows[at] > 0 }
+                {
+                    self.seen[from] = (self.search, reach, at);
                     order += 1;
-                    heap.push(Reverse((reach, order, from)));
+                    heap.push(Reverse((reach, order, from as u32)));
                 }
             }
         }
@@ -158,7 +164,7 @@ impl Network {
     fn augment(&mut self, origin: usize, sink: usize, most: i64, capacity: impl Fn(usize) -> i64) -> i64 {
         let (mut path, mut vertex, mut amount) = (Vec::new(), origin, most);
         while vertex != sink {
-            let at = self.places[vertex].seen.2;
+            let at = self.seen[vertex].2;
             let forward = self.edges[at].tail == vertex;
             amount = amount.min(if forward { capacity(at) - self.flows[at] } else { self.flows[at] });
             vertex = if forward { self.edges[at].head } else { self.edges[at].tail };

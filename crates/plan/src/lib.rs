@@ -1,10 +1,12 @@
 //! Plans: for one stream, which node sends which packets of its emission over which link.
 //!
-//! Streams first divide the capped links (`shares`). Within its shares, a stream routes a cheapest flow
+//! Streams first divide the capped links (`division`). Within its shares, a stream routes a cheapest flow
 //! of n packets to each receiver, lays those flows over one another, and groups them into stages
-//! (`layout`).
+//! (`layout`). Where one such plan cannot serve everyone, its flights take turns among several (`rota`).
 
 mod conditions;
+mod dealer;
+mod division;
 mod flow;
 #[cfg(feature = "generate")]
 pub mod generate;
@@ -14,10 +16,11 @@ mod loss;
 mod model;
 mod planner;
 pub mod report;
-mod shares;
+mod rota;
 pub mod tariff;
 
 pub use conditions::Conditions;
+pub use dealer::Dealer;
 pub use loss::Loss;
-pub use model::{BoundPlan, Feed, Plan, Sink, Stage, StageId};
+pub use model::{BoundPlan, Feed, Plan, Sink, Stage, StageId, Turn};
 pub use planner::{Planner, Planning, Unserved, plan};

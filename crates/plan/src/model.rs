@@ -5,7 +5,7 @@ use std::ops::Range;
 use rankcast_topology::{
     Hash, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Topology, Verified,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::Loss;
 
@@ -19,7 +19,7 @@ pub struct Plan {
     pub stream: StreamId,
     /// The hash of the signed topology whose keys and links it uses.
     pub topology: Hash,
-    /// The signer's epoch, then its count of plans. A later plan compares higher.
+    /// The signer's epoch, then its count of plans. A later plan compares higher, and those of one rota equal.
     pub number: (u64, u32),
     /// Parents come before their children. Stage 0 is the source, which signs the plan.
     pub stages: Vec<Stage>,
@@ -28,6 +28,42 @@ pub struct Plan {
     /// How full it leaves its fullest link at the declared rate, if all streams fill their shares alike.
     /// It is 0 without caps, and 900 at most.
     pub fill_permille: u16,
+    /// Which flights it carries. It must stay the last field, which a plan for all flights leaves out.
+    #[serde(skip_serializing_if = "Turn::is_only", deserialize_with = "Turn::at_end")]
+    pub turn: Turn,
+}
+
+/// A plan's part in a rota: plans of one number, among which a source deals its flights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    /// Tells the rota's plans apart.
+    pub place: u8,
+    /// Its share of the batches, out of [`Turn::WHOLE`].
+    pub parts: u8,
+}
+
+impl Turn {
+    /// What the parts of a rota add up to.
+    pub const WHOLE: u8 = 128;
+    /// The most plans in a rota.
+    pub const MOST: usize = 8;
+    /// The turn of a plan that carries every flight.
+    pub const ONLY: Self = Self { place: 0, parts: Self::WHOLE };
+
+    /// Its parts, from 0 to 1.
+    pub fn share(self) -> f64 {
+        f64::from(self.parts) / f64::from(Self::WHOLE)
+    }
+
+    fn is_only(&self) -> bool {
+        *self == Self::ONLY
+    }
+
+    fn at_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        let Ok(turn) = Self::deserialize(rest) else { return Ok(Self::ONLY) };
+        let valid = usize::from(turn.place) < Self::MOST && (1..Self::WHOLE).contains(&turn.parts);
+        valid.then_some(turn).ok_or_else(|| D::Error::custom("a plan's turn is out of range"))
+    }
 }
 
 impl Signable for Plan {
@@ -97,4 +133,22 @@ pub struct BoundPlan {
     pub plan: Verified<Plan>,
     /// Its topology.
     pub mesh: Mesh,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_for_all_flights_adds_no_byte_and_a_turn_out_of_range_is_refused() {
+        let (stream, topology, stages, sinks) = (StreamId(1), Hash([2; 32]), Vec::new(), Vec::new());
+        let only =
+            Plan { stream, topology, number: (3, 4), stages, sinks, fill_permille: 5, turn: Turn::ONLY };
+        let bytes = postcard::to_stdvec(&only).unwrap();
+        assert_eq!(bytes.last(), Some(&5));
+        let read =
+            |end: &[u8]| postcard::from_bytes::<Plan>(&[&bytes, end].concat()).ok().map(|plan| plan.turn);
+        assert_eq!([read(&[]), read(&[7, 9])], [Some(Turn::ONLY), Some(Turn { place: 7, parts: 9 })]);
+        assert_eq!([read(&[8, 9]), read(&[0, 0]), read(&[0, 129])], [None; 3]);
+    }
 }

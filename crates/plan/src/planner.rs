@@ -1,20 +1,14 @@
 //! Plans a stream.
 
-use rankcast_topology::{LinkId, Mesh, NodeId, StreamId, Topology};
+use rankcast_topology::{LinkId, Mesh, NodeId, StreamId};
 
-use crate::{
-    Conditions, Plan,
-    graph::{Graph, RESERVED},
-    layout::{Ground, Layout},
-    shares::Shares,
-    tariff::Tariff,
-};
+use crate::{Conditions, Plan, division::Division, graph::RESERVED, layout::Layout, rota::Rota};
 
 /// A plan, and those whom it cannot serve in full.
 #[derive(Clone, Debug)]
 pub struct Planning {
-    /// The plan. The caller fills in its number.
-    pub plan: Plan,
+    /// One plan, or on a nearly full mesh several that take turns. The caller gives them all one number.
+    pub plans: Vec<Plan>,
     /// Receivers that get less than full rank, sorted. One that could not even decode has no sink in the
     /// plan, so that its links are left to repair.
     pub unserved: Vec<Unserved>,
@@ -53,50 +47,29 @@ impl Planner {
         &self.mesh
     }
 
-    /// See [`plan`]. For a stream or source that the topology lacks, the plan has no stages.
+    /// See [`plan`]. For a stream or source that the topology lacks, there is no plan.
     pub fn plan(&self, stream: StreamId, source: NodeId, conditions: &Conditions) -> Planning {
         let ground = self.division.ground(&self.mesh, stream, source, conditions);
-        let Layout { stages, sinks, unserved, fill, .. } =
-            ground.map(|ground| Layout::new(ground, self.mesh.plan)).unwrap_or_default();
-        let (graph, fill_permille) =
-            (&self.division.graph, (1000.0 * (1.0 - RESERVED) * fill.min(1.0)) as u16);
+        let rota = ground.map(|ground| Rota::new(&self.division, &ground, self.mesh.plan));
+        let Rota { turns, unserved, fill, .. } = rota.unwrap_or_default();
+        let (graph, topology) = (&self.division.graph, self.mesh.hash());
+        let fill_permille = (1000.0 * (1.0 - RESERVED) * fill.min(1.0)) as u16;
+        let plan = |(turn, Layout { stages, sinks, .. })| Plan {
+            stream,
+            topology,
+            number: (0, 0),
+            stages,
+            sinks,
+            fill_permille,
+            turn,
+        };
         let named = |(receiver, cut): (usize, Vec<_>)| Unserved {
             receiver: graph.nodes[receiver],
             cut: graph.links(cut),
         };
         Planning {
-            plan: Plan { stream, topology: self.mesh.hash(), number: (0, 0), stages, sinks, fill_permille },
+            plans: turns.into_iter().map(plan).collect(),
             unserved: unserved.into_iter().map(named).collect(),
         }
-    }
-}
-
-/// A topology's links, divided for some multiple of its declared rates.
-#[derive(Debug)]
-pub(crate) struct Division {
-    pub graph: Graph,
-    pub shares: Shares,
-    scale: f64,
-}
-
-impl Division {
-    pub fn new(topology: &Topology, scale: f64) -> Self {
-        let graph = Graph::new(topology);
-        Self { shares: Shares::new(topology, &graph, scale), graph, scale }
-    }
-
-    /// What a stream has to work with, if the topology has that stream and source.
-    pub fn ground(
-        &self,
-        topology: &Topology,
-        stream: StreamId,
-        source: NodeId,
-        conditions: &Conditions,
-    ) -> Option<Ground<'_>> {
-        let place = topology.streams.keys().position(|&id| id == stream)?;
-        let tariff = Tariff::new(topology.code, &topology.streams[&stream], self.scale);
-        let budget = |way| self.shares.budget(&self.graph, place, way);
-        let from = (stream, self.graph.vertex(source)?);
-        Some(Ground::new((topology, &self.graph), from, tariff, budget, conditions))
     }
 }

@@ -82,6 +82,11 @@ impl Tariff {
         flight as f64 * self.rate / self.flight as f64
     }
 
+    /// Whether a slice can hold a feed of rank n with its spares.
+    pub(crate) fn is_wide(&self, loss: Loss) -> bool {
+        slice(self.n, loss) <= MOST_SLICE
+    }
+
     /// The largest flow, up to n, of a feed that may use `budget` bytes a second.
     pub fn widest(&self, budget: f64, carriage: &Carriage) -> usize {
         let fits = |flow| slice(flow, carriage.loss) <= MOST_SLICE && self.bytes(flow, carriage) <= budget;

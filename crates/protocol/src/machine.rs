@@ -46,8 +46,8 @@ pub enum Input {
 /// Word from one lane to another of the same node. Drivers pass it on in order, unread.
 #[derive(Clone, Debug)]
 pub enum Note {
-    /// To a source's stream: the plan to sign and use.
-    Plan(Box<Plan>),
+    /// To a source's stream: the plans of one rota, to sign and use.
+    Plan(Vec<Plan>),
     /// To the mesh lane: what a stream's feeds have brought.
     Tallies(StreamId, Box<Tallies>),
     /// To the mesh lane: how the node stands with a stream.

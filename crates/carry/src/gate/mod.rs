@@ -251,8 +251,8 @@ impl Gate {
         }
     }
 
-    pub fn newest_route(&self) -> Option<&Route> {
-        self.window.newest_route()
+    pub fn newest_routes(&self) -> impl Iterator<Item = &Route> {
+        self.window.newest_routes()
     }
 
     /// A new flight's progress, which waits for no link that is known to be down.
@@ -266,13 +266,9 @@ impl Gate {
     pub fn committed(&mut self, next: Seq, live: bool) {
         let news = self.committed.map_or(0, |known| next.saturating_sub(known).min(MAX_EXPECTED));
         self.committed = self.committed.max(Some(next));
-        let Some(route) = self.window.newest_route().filter(|route| live && !route.feeds.is_empty()) else {
-            return;
-        };
-        self.tallies.expected += news * route.stages.len().max(1) as u64;
-        for link in route.feeds.iter().filter_map(|feed| feed.link) {
-            self.tallies.links.entry(link).or_default().expected += news;
-        }
+        let routes: Vec<_> =
+            self.window.newest_routes().filter(|route| live && !route.feeds.is_empty()).collect();
+        self.tallies.expect(&routes, next - news..next);
     }
 
     pub fn tick(&mut self, out: &mut Outbox) {

@@ -17,7 +17,7 @@ const FRESH: Duration = Duration::from_secs(1);
 const MAX_FRESH: usize = 4096;
 /// How long a plan still serves flights in transit after a newer one has come.
 const OVERLAP: Duration = Duration::from_secs(5);
-const MAX_PLANS: usize = 4;
+const MAX_ROTAS: usize = 4;
 
 /// Counts the flights that have reached this node.
 pub type FlightId = u64;
@@ -52,6 +52,13 @@ struct HeldPlan {
     route: Arc<Route>,
     /// Flights that start below this number have had their turn.
     floor: Seq,
+}
+
+/// The plans of one number.
+#[derive(Debug, Default)]
+struct HeldRota {
+    /// By their places.
+    turns: BTreeMap<u8, HeldPlan>,
     superseded: Option<Time>,
 }
 
@@ -67,7 +74,7 @@ pub enum Standing {
 
 #[derive(Debug, Default)]
 pub struct Window {
-    plans: BTreeMap<Seniority, HeldPlan>,
+    rotas: BTreeMap<Seniority, HeldRota>,
     /// The newest plan that was dropped. Taking it again would let its old flights be replayed.
     dropped: Option<Seniority>,
     fresh: BTreeMap<Hash, Fresh>,
@@ -79,18 +86,17 @@ impl Window {
     pub fn add_plan(&mut self, route: Route, now: Time) {
         let seniority = (route.plan.mesh.version, route.plan.plan.number);
         if Some(seniority) > self.dropped {
-            self.plans.entry(seniority).or_insert(HeldPlan {
-                route: Arc::new(route),
-                floor: 0,
-                superseded: None,
-            });
+            let turn = self.rotas.entry(seniority).or_default().turns.entry(route.plan.plan.turn.place);
+            turn.or_insert(HeldPlan { route: Arc::new(route), floor: 0 });
         }
-        self.plans.values_mut().rev().skip(1).for_each(|plan| _ = plan.superseded.get_or_insert(now));
+        self.rotas.values_mut().rev().skip(1).for_each(|rota| _ = rota.superseded.get_or_insert(now));
         self.sweep(now);
     }
 
-    pub fn newest_route(&self) -> Option<&Route> {
-        self.plans.values().next_back().map(|plan| &*plan.route)
+    /// One for each turn of the newest rota.
+    pub fn newest_routes(&self) -> impl Iterator<Item = &Route> {
+        let newest = self.rotas.values().next_back().into_iter();
+        newest.flat_map(|rota| rota.turns.values()).map(|plan| &*plan.route)
     }
 
     pub fn get(&mut self, header: &Hash) -> Option<&mut Fresh> {
@@ -98,7 +104,8 @@ impl Window {
     }
 
     pub fn standing(&self, header: &FlightHeader) -> Standing {
-        match self.plans.values().find(|plan| plan.route.plan.plan.hash() == header.plan) {
+        let mut plans = self.rotas.values().flat_map(|rota| rota.turns.values());
+        match plans.find(|plan| plan.route.plan.plan.hash() == header.plan) {
             Some(plan) if header.first < plan.floor => Standing::Stale,
             Some(plan) => Standing::New(Arc::clone(&plan.route)),
             None => Standing::PlanMissing,
@@ -119,14 +126,15 @@ impl Window {
             self.arrivals.pop_front_if(|(came, _)| crowded || now.since(*came) >= FRESH)
         } {
             let Some(flight) = self.fresh.remove(&hash) else { continue };
-            if let Some(plan) = self.plans.values_mut().find(|plan| Arc::ptr_eq(&plan.route, &flight.route)) {
+            let mut plans = self.rotas.values_mut().flat_map(|rota| rota.turns.values_mut());
+            if let Some(plan) = plans.find(|plan| Arc::ptr_eq(&plan.route, &flight.route)) {
                 plan.floor = plan.floor.max(flight.terms.header().seqs().end);
             }
         }
-        while let Some((&seniority, oldest)) = self.plans.first_key_value()
-            && (self.plans.len() > MAX_PLANS || oldest.superseded.is_some_and(|at| now.since(at) >= OVERLAP))
+        while let Some((&seniority, oldest)) = self.rotas.first_key_value()
+            && (self.rotas.len() > MAX_ROTAS || oldest.superseded.is_some_and(|at| now.since(at) >= OVERLAP))
         {
-            self.plans.remove(&seniority);
+            self.rotas.remove(&seniority);
             self.dropped = Some(seniority);
         }
     }

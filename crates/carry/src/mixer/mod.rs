@@ -100,7 +100,7 @@ impl Mixer {
     }
 
     fn review_idle(&mut self, out: &mut Outbox) {
-        self.idle.review(self.gate.newest_route(), &self.outlet.muted, &self.gate.down, out);
+        self.idle.review(self.gate.newest_routes(), &self.outlet.muted, &self.gate.down, out);
     }
 
     /// Notes that a link came up or went down. No stage waits for a link that is down.

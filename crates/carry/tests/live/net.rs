@@ -115,8 +115,15 @@ impl Sketch {
         let stages = (0..).zip([("s", 44, &[][..])].iter().chain(self.stages)).map(stage).collect();
         let sink = |&(name, inputs)| Sink { node: id(name), feeds: feeds(name, inputs), wait_us };
         let sinks = self.sinks.iter().map(sink).collect();
-        let plan =
-            Plan { stream: STREAM, topology: mesh.hash(), number: (1, 1), stages, sinks, fill_permille: 0 };
+        let plan = Plan {
+            stream: STREAM,
+            topology: mesh.hash(),
+            number: (1, 1),
+            stages,
+            sinks,
+            fill_permille: 0,
+            turn: rankcast_plan::Turn::ONLY,
+        };
         BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh: mesh.clone() }
     }
 }

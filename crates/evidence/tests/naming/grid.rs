@@ -134,6 +134,7 @@ fn plan(mesh: Mesh, names: &[String], edges: &[(&str, &str)]) -> BoundPlan {
         stages,
         sinks: vec![sink],
         fill_permille: 0,
+        turn: rankcast_plan::Turn::ONLY,
     };
     BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh }
 }

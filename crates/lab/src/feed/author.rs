@@ -52,7 +52,8 @@ impl Author {
         let source = cast.identity(&spec.sources[0], "feed");
         let stream =
             source.mesh.stream_named(&spec.name).context("the topology has the scenario's streams")?;
-        let draft = rankcast_plan::plan(&source.mesh, stream, source.node, &Conditions::default()).plan;
+        let draft =
+            rankcast_plan::plan(&source.mesh, stream, source.node, &Conditions::default()).plans.remove(0);
         let plan = Verified::sign(Plan { number: (EPOCH, 1), ..draft }, &source.key);
         Ok(Self {
             plan: BoundPlan { plan, mesh: source.mesh.clone() },

@@ -22,7 +22,7 @@ use self::{choice::Choices, confess::Confessions, parcels::Parcels, withhold::He
 use crate::scenario::{Liar, LiarLog};
 
 /// A relay keeps no more plans than this.
-const PLANS_KEPT: usize = 16;
+const PLANS_KEPT: usize = 4 * rankcast_plan::Turn::MOST;
 
 /// Wraps one lane of a relay so that it tells these lies. All liars of a run get the same `seed`.
 pub fn wrap(

@@ -31,9 +31,9 @@ impl Placer {
     fn plans(&self) -> &[Plan] {
         self.plans.get_or_init(|| {
             let plan = |(&id, stream): (_, &rankcast_topology::Stream)| {
-                rankcast_plan::plan(&self.mesh, id, stream.sources[0], &Default::default()).plan
+                rankcast_plan::plan(&self.mesh, id, stream.sources[0], &Default::default()).plans
             };
-            self.mesh.streams.iter().map(plan).collect()
+            self.mesh.streams.iter().flat_map(plan).collect()
         })
     }
 

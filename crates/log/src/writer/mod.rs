@@ -22,7 +22,8 @@ use intake::{Ask, Intake, PATIENCE, Taken, not_sent};
 use pipeline::Pipeline;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_topology::{Code, Hash, LinkId, Mesh, SecretKey, StreamId};
+use rankcast_plan::Dealer;
+use rankcast_topology::{Code, LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
     Counter, Epoch, Extent, Flight, FlightHeader, Hashed, Identity, Outbox, Seq, Time,
     api::{Answer, Reply, Request, Ticket},
@@ -60,7 +61,7 @@ pub struct Writer {
     rng: ChaCha8Rng,
     /// Tells this copy of the source from any other.
     run: u64,
-    plan: Option<(Hash, Code)>,
+    plan: Option<(Dealer, Code)>,
     roll: Roll,
     role: Role,
     candidacy: Candidacy,
@@ -172,9 +173,9 @@ impl Writer {
         self.settle(out);
     }
 
-    /// Names this plan, and the current topology's code, in headers from now on.
-    pub fn set_plan(&mut self, plan: Hash, out: &mut Outbox) {
-        self.plan = Some((plan, self.group.mesh.code));
+    /// Names these plans in turn, and the current topology's code, in headers from now on.
+    pub fn set_plan(&mut self, plans: Dealer, out: &mut Outbox) {
+        self.plan = Some((plans, self.group.mesh.code));
         self.settle(out);
     }
 
@@ -245,9 +246,9 @@ impl Writer {
     }
 
     /// The plan may have changed while a flight was being committed.
-    fn under_plan(&self, flight: &Flight) -> Flight {
-        match self.plan.filter(|&(plan, _)| plan != flight.header().plan) {
-            Some((plan, code)) => flight.replan(plan, code, &self.key),
+    fn under_plan(&mut self, flight: &Flight) -> Flight {
+        match self.plan.as_mut().filter(|(plans, _)| !plans.holds(flight.header().plan)) {
+            Some((plans, code)) => flight.replan(plans.deal(), *code, &self.key),
             None => flight.clone(),
         }
     }
@@ -323,15 +324,15 @@ impl Writer {
     }
 
     fn close(&mut self, out: &mut Outbox) {
-        let (Role::Leading(lead), Some((plan, code))) = (&mut self.role, self.plan) else { return };
+        let (Role::Leading(lead), Some((plans, code))) = (&mut self.role, &mut self.plan) else { return };
         let Some((batches, accepted)) = lead.boarding.take() else { return };
         let header = FlightHeader {
             deployment: self.group.mesh.deployment,
             stream: self.group.id,
             signer: self.group.me,
             epoch: lead.pipeline.epoch,
-            plan,
-            code,
+            plan: plans.deal(),
+            code: *code,
             accepted,
             wall: out.wall,
             first: lead.register.ledger.next - batches.len() as u64,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_log::{Keeper, Writer};
+use rankcast_plan::{Dealer, Turn};
 use rankcast_topology::{Hash, LinkId, Mesh, NodeId, Role, Sample, StreamId, Topology, Verified};
 use rankcast_wire::{
     Action, Counter, Event, Extent, Identity, Lane, Outbox, Time,
@@ -190,7 +191,10 @@ impl World {
         let identity = self.identity(host);
         let process = if host < KEEPER {
             let mut writer = Writer::new(&identity, STREAM);
-            writer.set_plan(Hash([1; 32]), &mut Outbox::new(Lane::Stream(STREAM)));
+            writer.set_plan(
+                Dealer::new([(Hash([1; 32]), Turn::ONLY)]).unwrap(),
+                &mut Outbox::new(Lane::Stream(STREAM)),
+            );
             Process::Writer(Box::new(writer))
         } else {
             Process::Keeper(Box::new(Keeper::new(&identity, STREAM)))

@@ -168,7 +168,8 @@ impl Assembly<'_> {
         self.layout.trails[leg.way] = self.layout.trails[leg.way].max(carriage.trail);
 
         let flight = bytes / tariff.rate * tariff.flight as f64;
-        let (idle, busy) = (seconds(flight / way.capacity), seconds(2.0 * flight / footing.budget));
+        let idle = seconds(flight / way.capacity);
+        let busy = seconds(2.0 * flight / footing.budget.min(way.capacity));
         passage.first += way.delay;
         passage.start = passage.ready + way.delay;
         passage.ready = passage.start + idle;

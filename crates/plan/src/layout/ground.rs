@@ -28,6 +28,8 @@ pub struct Footing {
     pub spares: usize,
     /// The largest flow of a single feed: n at most.
     pub widest: usize,
+    /// Whether it lies off the tree that this turn is to follow while it can.
+    pub aside: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -35,6 +37,7 @@ pub struct Ground<'a> {
     pub graph: &'a Graph,
     pub tariff: Tariff,
     pub k: usize,
+    pub stream: StreamId,
     pub source: Vertex,
     /// Those with no choice of uplink first, then the nearest.
     pub receivers: Vec<Vertex>,
@@ -70,7 +73,22 @@ impl<'a> Ground<'a> {
         receivers.sort_by_key(|&receiver| {
             (graph.inbound[receiver].len() > 1, hops[receiver].unwrap_or(usize::MAX))
         });
-        let mut ground = Self { graph, tariff, k: topology.code.k.into(), source, receivers, footings };
+        let mut ground =
+            Self { graph, tariff, k: topology.code.k.into(), stream, source, receivers, footings };
+        ground.measure();
+        ground
+    }
+
+    /// The ground for one of the trees that together put `loads` on the ways. It is as if every flight went
+    /// down that tree, and had what all the trees leave over besides.
+    pub fn along(&self, tree: &[f64], loads: &[f64]) -> Self {
+        let mut ground = self.clone();
+        for ((footing, &bytes), load) in ground.footings.iter_mut().zip(tree).zip(loads) {
+            footing.aside = bytes == 0.0;
+            if footing.budget > 0.0 {
+                footing.budget = bytes + (footing.budget - load).max(0.0);
+            }
+        }
         ground.measure();
         ground
     }
@@ -105,6 +123,6 @@ impl Footing {
         // Loss that nobody declared may be congestion, which more spares would only feed.
         let met = measured.map_or(declared, |loss| loss.within(n, declared.spares(n).max(n / 2)));
         let spares = measured.unwrap_or(declared).spares(n);
-        Self { standing, budget, carriage: Carriage::new(link, met, 0), spares, widest: 0 }
+        Self { standing, budget, carriage: Carriage::new(link, met, 0), spares, widest: 0, aside: false }
     }
 }

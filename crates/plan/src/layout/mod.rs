@@ -29,8 +29,6 @@ use crate::{
 /// How often a layout is tried again, with what the last one showed.
 const LEAN_ROUNDS: usize = 5;
 const PROTECTING_ROUNDS: usize = 3;
-/// Spreading second flows over narrow ways is slow on a large mesh, so it stops after this many steps.
-const SPREADING_EFFORT: u64 = 300_000;
 
 /// A plan's body, and what is expected of it.
 #[derive(Clone, Debug, Default)]
@@ -46,8 +44,6 @@ pub struct Layout {
     trails: Vec<usize>,
     /// The ways whose load is beyond the stream's share.
     pub overloaded: Vec<WayId>,
-    /// The largest load, over the stream's share of its way.
-    pub fill: f64,
 }
 
 /// How a flight reaches one receiver.
@@ -60,26 +56,21 @@ pub struct Forecast {
 }
 
 /// Every receiver's first flow.
-struct Lean {
+pub struct Lean<'a> {
+    ground: Ground<'a>,
+    best: Attempt,
+}
+
+struct Attempt {
     legs: Legs,
     served: BTreeMap<Vertex, Served>,
     layout: Layout,
 }
 
 impl Layout {
-    pub fn new(mut ground: Ground, kind: PlanKind) -> Self {
-        let lean = Lean::settle(&mut ground);
-        match kind {
-            PlanKind::Lean => lean.layout,
-            PlanKind::NMinusOne => lean.protect(&mut ground),
-        }
-    }
-
     fn of(ground: &Ground, legs: Legs, served: &BTreeMap<Vertex, Served>) -> Self {
         let mut layout = assemble::assemble(ground, legs);
         let overloaded = |&way: &WayId| layout.loads[way] > ground.footings[way].budget;
-        let used = layout.loads.iter().zip(&ground.footings).filter(|(load, _)| **load > 0.0);
-        layout.fill = used.map(|(load, footing)| load / footing.budget).fold(0.0, f64::max);
         layout.overloaded = (0..layout.loads.len()).filter(overloaded).collect();
         layout
             .unserved
@@ -87,7 +78,8 @@ impl Layout {
         layout
     }
 
-    fn faults(&self) -> (usize, usize) {
+    /// What is wrong with it, the worse first.
+    pub fn faults(&self) -> (usize, usize) {
         (self.overloaded.len(), self.unserved.len())
     }
 
@@ -100,35 +92,16 @@ impl Layout {
     }
 }
 
-impl Lean {
-    /// A way's width depends on its trail, which is known only afterwards. And whether a flow can be
-    /// laid depends on those before it. So this tries until neither is in the way.
-    fn settle(ground: &mut Ground) -> Self {
-        let mut best = Self::attempt(ground);
-        let mut last = None;
-        for round in 0..LEAN_ROUNDS {
-            let Self { served, layout, .. } = last.as_ref().unwrap_or(&best);
-            if !layout.overloaded.is_empty() {
-                layout.teach(ground, round);
-            } else if served.values().all(|served| !served.jammed) {
-                break;
-            }
-            ground.receivers.sort_by_key(|receiver| !served[receiver].jammed);
-            let next = Self::attempt(ground);
-            (best, last) =
-                if next.layout.faults() < best.layout.faults() { (next, None) } else { (best, Some(next)) };
-        }
-        best
-    }
-
-    fn attempt(ground: &Ground) -> Self {
+impl Attempt {
+    fn new(ground: &Ground, effort: &mut u64) -> Self {
         let mut router = Router::shortest(ground);
         let served = ground.receivers.iter().map(|&receiver| (receiver, router.serve(receiver))).collect();
+        *effort += router.effort();
         Self { layout: Layout::of(ground, router.legs.clone(), &served), legs: router.legs, served }
     }
 
     /// Adds second paths. They lengthen trails, which must not cost anyone their first.
-    fn protect(mut self, ground: &mut Ground) -> Layout {
+    fn protect(mut self, ground: &mut Ground, patience: u64) -> Layout {
         let sound = |receiver: &Vertex| self.served[receiver].cut.is_none() && !self.served[receiver].exposed;
         ground.receivers.retain(sound);
         let mut effort = 0;
@@ -136,7 +109,7 @@ impl Lean {
             let mut router = Router::thrifty(ground, self.legs.clone());
             let narrow = ground.footings.iter().any(|footing| (1..ground.tariff.n).contains(&footing.widest));
             for &receiver in &ground.receivers {
-                router.protect(receiver, narrow && effort + router.effort() < SPREADING_EFFORT);
+                router.protect(receiver, narrow && effort + router.effort() < patience);
             }
             effort += router.effort();
             let layout = Layout::of(ground, router.legs, &self.served);
@@ -157,5 +130,43 @@ impl Lean {
             }
         }
         self.layout
+    }
+}
+
+impl<'a> Lean<'a> {
+    /// A way's width depends on its trail, which is known only afterwards. And whether a flow can be
+    /// laid depends on those before it. So this tries until neither is in the way, or its searches have
+    /// taken `patience` steps.
+    pub fn settle(mut ground: Ground<'a>, patience: u64) -> Self {
+        let (mut effort, mut last) = (0, None);
+        let mut best = Attempt::new(&ground, &mut effort);
+        for round in 0..LEAN_ROUNDS {
+            let Attempt { served, layout, .. } = last.as_ref().unwrap_or(&best);
+            if effort > patience {
+                break;
+            } else if !layout.overloaded.is_empty() {
+                layout.teach(&mut ground, round);
+            } else if served.values().all(|served| !served.jammed) {
+                break;
+            }
+            ground.receivers.sort_by_key(|receiver| !served[receiver].jammed);
+            let next = Attempt::new(&ground, &mut effort);
+            (best, last) =
+                if next.layout.faults() < best.layout.faults() { (next, None) } else { (best, Some(next)) };
+        }
+        Self { ground, best }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.best.layout
+    }
+
+    /// The layout of a plan of this kind. Spreading second flows over narrow ways is slow on a large mesh,
+    /// so it stops after `patience` steps.
+    pub fn finish(mut self, kind: PlanKind, patience: u64) -> Layout {
+        match kind {
+            PlanKind::Lean => self.best.layout,
+            PlanKind::NMinusOne => self.best.protect(&mut self.ground, patience),
+        }
     }
 }

@@ -21,6 +21,8 @@ const NARROW: i64 = 4;
 /// Links without caps say nothing of what a relay can send. So for each child that it has, another
 /// costs one part in this many of that link's length more.
 const CROWDING: i64 = 4;
+/// What it costs to leave a turn's tree: more than any length, and less than any way in bad standing.
+const ASIDE: i64 = 1 << 31;
 /// What it costs to pass a link or relay that a receiver's other path has passed.
 const SHARED: i64 = 1 << 38;
 
@@ -109,7 +111,7 @@ impl<'a> Search<'a> {
                 LENGTH * ((way.delay.as_micros() / 10) as i64 + HOP + SPARE * spares as i64).min(LONGEST);
             let length = if wide { length } else { NARROW * length };
             let fresh = fresh(length);
-            let laid = length + penalty(footing.standing);
+            let laid = length + penalty(footing.standing) + if footing.aside { ASIDE } else { 0 };
             let costs = [laid, laid + fresh, laid + fresh + SHARED];
             edges.extend(costs.map(|cost| Edge { tail: exit(way.tail), head: entry(way.head), cost }));
             let widest = if wide { usize::MAX } else { footing.widest };

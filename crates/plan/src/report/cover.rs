@@ -6,9 +6,10 @@ use rankcast_topology::{LinkId, NodeId, PlanKind, StreamId, Topology};
 
 use crate::{
     Conditions,
+    division::Division,
     graph::{Vertex, WayId},
-    layout::{Ask, Ground, Layout, Search},
-    planner::Division,
+    layout::{Ask, Ground, Search},
+    rota::Rota,
 };
 
 /// What the mesh can do for one receiver and stream, at the declared rates.
@@ -38,16 +39,16 @@ pub fn coverage(topology: &Topology) -> BTreeMap<(StreamId, NodeId), Cover> {
         let Some(ground) = division.ground(topology, id, stream.sources[0], &Conditions::default()) else {
             continue;
         };
-        let layout = Layout::new(ground.clone(), PlanKind::Lean);
-        all.extend(covers(&ground, &layout).into_iter().map(|(receiver, cover)| ((id, receiver), cover)));
+        let rota = Rota::new(&division, &ground, PlanKind::Lean);
+        all.extend(covers(&ground, &rota).into_iter().map(|(receiver, cover)| ((id, receiver), cover)));
     }
     all
 }
 
-pub(super) fn covers(ground: &Ground, layout: &Layout) -> BTreeMap<NodeId, Cover> {
+pub(super) fn covers(ground: &Ground, rota: &Rota) -> BTreeMap<NodeId, Cover> {
     let mut search = Search::new(ground, |_| 0);
     let cover = |&receiver: &Vertex| {
-        let cover = match layout.unserved.get(&receiver) {
+        let cover = match rota.unserved.get(&receiver) {
             Some(cut) => Cover::Unserved { cut: ground.graph.links(cut.iter().copied()) },
             None => weak_points(ground, &mut search, receiver),
         };

@@ -3,7 +3,7 @@
 use rankcast_topology::{LinkId, PlanKind, Topology};
 
 use super::commit::commit_limit;
-use crate::{Conditions, layout::Layout, planner::Division};
+use crate::{Conditions, division::Division, rota::Rota};
 
 /// The search spans this factor each side of the declared rates.
 const RANGE: f64 = (1 << 20) as f64;
@@ -37,8 +37,8 @@ fn shortage(topology: &Topology, scale: f64) -> Option<Vec<LinkId>> {
     let division = Division::new(topology, scale);
     topology.streams.iter().find_map(|(&id, stream)| {
         let ground = division.ground(topology, id, stream.sources[0], &Conditions::default())?;
-        let Layout { unserved, overloaded, .. } = Layout::new(ground, PlanKind::Lean);
-        let short = !unserved.is_empty() || !overloaded.is_empty();
-        short.then(|| division.graph.links(unserved.into_values().flatten().chain(overloaded)))
+        let rota = Rota::new(&division, &ground, PlanKind::Lean);
+        (!rota.is_sound())
+            .then(|| division.graph.links(rota.unserved.into_values().flatten().chain(rota.overloaded)))
     })
 }

@@ -17,9 +17,10 @@ pub use self::{
 };
 use crate::{
     Conditions,
+    division::Division,
     graph::{Graph, RESERVED, WayId},
-    layout::{Forecast, Layout},
-    planner::Division,
+    layout::Forecast,
+    rota::Rota,
 };
 
 /// The report behind `rankcast plan`. It displays as text for people.
@@ -51,7 +52,9 @@ pub struct StreamReport {
     pub goodput_mbit: Option<f64>,
     /// How many receivers take it.
     pub receivers: usize,
-    /// The plan's stages.
+    /// The plans among which its flights take turns.
+    pub turns: usize,
+    /// The most stages in one of them.
     pub stages: usize,
     /// The most hops to a receiver.
     pub depth: usize,
@@ -114,8 +117,8 @@ impl Report {
         let (scale, limits) = headroom::headroom(topology).unzip();
         let (mut streams, mut loads) = (Vec::new(), vec![Vec::new(); graph.ways.len()]);
         for &id in topology.streams.keys() {
-            let (stream, layout) = StreamReport::new(topology, &division, id, scale);
-            loads.iter_mut().zip(layout.loads).for_each(|(loads, load)| loads.push(load));
+            let (stream, rota) = StreamReport::new(topology, &division, id, scale);
+            loads.iter_mut().zip(rota.loads).for_each(|(loads, load)| loads.push(load));
             streams.push(stream);
         }
         let directions = graph.ways.iter().map(|way| (way.link, graph.nodes[way.head]));
@@ -136,19 +139,19 @@ impl Report {
 }
 
 impl StreamReport {
-    fn new(topology: &Topology, division: &Division, id: StreamId, scale: Option<f64>) -> (Self, Layout) {
+    fn new(topology: &Topology, division: &Division, id: StreamId, scale: Option<f64>) -> (Self, Rota) {
         let (stream, mut first, mut unserved) = (&topology.streams[&id], None, Vec::new());
         for &source in &stream.sources {
             let Some(ground) = division.ground(topology, id, source, &Conditions::default()) else {
                 continue;
             };
-            let layout = Layout::new(ground.clone(), topology.plan);
-            unserved.extend(layout.unserved.iter().map(|(&receiver, cut)| Shortfall {
+            let rota = Rota::new(division, &ground, topology.plan);
+            unserved.extend(rota.unserved.iter().map(|(&receiver, cut)| Shortfall {
                 receiver: topology.node_name(division.graph.nodes[receiver]),
                 source: topology.node_name(source),
                 cut: link_names(topology, division.graph.links(cut.iter().copied())),
             }));
-            first.get_or_insert_with(|| (cover::covers(&ground, &layout), layout));
+            first.get_or_insert_with(|| (cover::covers(&ground, &rota), rota));
         }
         if let Some((_, link)) = commit::commit_limit(topology, stream).filter(|&(scale, _)| scale < 1.0) {
             let ends = topology.links[&link].ends.iter().map(|end| end.node);
@@ -158,8 +161,10 @@ impl StreamReport {
                 cut: vec![topology.link_name(link)],
             }));
         }
-        let (covers, layout) = first.unwrap_or_default();
-        let most = |of: fn(&Forecast) -> usize| layout.forecasts.values().map(of).max().unwrap_or(0);
+        let (covers, rota) = first.unwrap_or_default();
+        let layouts = || rota.turns.iter().map(|(_, layout)| layout);
+        let forecasts = || layouts().flat_map(|layout| layout.forecasts.values());
+        let most = |of: fn(&Forecast) -> usize| forecasts().map(of).max().unwrap_or(0);
         let highest_rate = scale.map(|scale| (scale * f64::from(stream.rate)) as u64);
         let report = Self {
             name: stream.name.clone(),
@@ -167,7 +172,8 @@ impl StreamReport {
             highest_rate,
             goodput_mbit: highest_rate.map(|rate| rate as f64 * f64::from(stream.batch_bytes) * 8e-6),
             receivers: covers.len(),
-            stages: layout.stages.len(),
+            turns: rota.turns.len(),
+            stages: layouts().map(|layout| layout.stages.len()).max().unwrap_or(0),
             depth: most(|forecast| forecast.hops),
             delay_ms: most(|forecast| forecast.delay.as_micros() as usize) as f64 / 1e3,
             ancestors: most(|forecast| forecast.ancestors),
@@ -179,7 +185,7 @@ impl StreamReport {
                 .collect(),
             shared_sites: shared_sites(topology, stream),
         };
-        (report, layout)
+        (report, rota)
     }
 }
 

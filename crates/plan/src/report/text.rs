@@ -35,6 +35,12 @@ impl Display for Report {
             &format!("Catching up after {OUTAGE_S} s"),
             self.streams.iter().filter_map(catching_up).collect(),
         )?;
+        let rotas = self.streams.iter().filter(|stream| stream.turns > 1);
+        section(
+            f,
+            "Streams that fit only by taking turns among plans",
+            rotas.map(|stream| format!("{}: {} plans", stream.name, stream.turns)).collect(),
+        )?;
         section(f, "Receivers that hang on one relay or link", self.hanging())?;
         let sites = self.streams.iter().flat_map(|stream| &stream.shared_sites);
         section(

@@ -1,22 +1,23 @@
 //! The highest planned rates, beside the most that any plan could carry.
 //!
-//! The bounds pay the planner's prices for a feed, with the shortest possible trail. They pay nothing for
-//! whole packets, for cycles, or for planning streams apart. With `--nocapture` these print their figures.
+//! The bounds treat traffic as a fluid: any part of a stream costs that part of one whole feed, with the
+//! shortest possible trail. They pay nothing for splitting, for whole packets, for cycles, or for planning
+//! streams apart. With `--nocapture` these print their figures.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use good_lp::{Expression, ProblemVariables, Solution, SolverModel, microlp, variable};
 use petgraph::{algo::dijkstra, graphmap::DiGraphMap};
 use rankcast_plan::{
-    Conditions, Loss,
+    Conditions, Loss, Planner,
     report::Report,
     tariff::{Carriage, Tariff},
 };
 use rankcast_topology::{Mesh, NodeId, Role, Sample, Stream};
 
 use crate::{
-    judge::{assert_sound, max_flow},
-    meshes::{narrow, plan_stream},
+    judge::{assert_sound, fullest, max_flow},
+    meshes::narrow,
 };
 
 /// A direction that may carry live traffic. Figures are Mbit/s.
@@ -25,9 +26,8 @@ struct Direction {
     to: NodeId,
     /// After the reserved tenth.
     capacity: f64,
-    /// What one stream pays for a feed of rank n, and the part of it that even the thinnest feed costs.
+    /// What one stream pays for a feed of rank n.
     whole: f64,
-    toll: f64,
 }
 
 fn directions(mesh: &Mesh, stream: &Stream) -> Vec<Direction> {
@@ -45,9 +45,9 @@ fn directions(mesh: &Mesh, stream: &Stream) -> Vec<Direction> {
     live.map(|(link, from, to)| {
         let carriage =
             Carriage::new(link, Loss::independent(link.loss), 1 + hops.get(&from.node).unwrap_or(&0));
-        let [half, whole] = [22, 44].map(|flow| tariff.bytes(flow, &carriage) * 8e-6);
+        let whole = tariff.bytes(tariff.n, &carriage) * 8e-6;
         let capacity = 0.9e-6 * from.capacity.unwrap() as f64;
-        Direction { from: from.node, to, capacity, whole, toll: 2.0 * half - whole }
+        Direction { from: from.node, to, capacity, whole }
     })
     .collect()
 }
@@ -63,13 +63,15 @@ fn at_highest_rates(mut sample: Sample) -> Mesh {
         stream.rate = found.highest_rate.unwrap() as u32;
     }
     let mesh = sample.mesh();
-    for &stream in mesh.streams.keys() {
-        let planning = plan_stream(&mesh, stream, &Conditions::default());
+    let (planner, mut plans) = (Planner::new(&mesh), Vec::new());
+    for (&id, stream) in &mesh.streams {
+        let planning = planner.plan(id, stream.sources[0], &Conditions::default());
         assert_eq!(planning.unserved, []);
         assert_sound(&mesh, &planning);
+        plans.extend(planning.plans);
     }
-    let fullest = Report::new(&mesh).loads.remove(0);
-    assert!((0.85..0.900_001).contains(&fullest.share.unwrap()), "{fullest:?}");
+    let fullest = fullest(&mesh, &plans);
+    assert!((0.85..0.900_001).contains(&fullest), "{fullest}");
     mesh
 }
 
@@ -81,42 +83,16 @@ fn smallest_flow(mesh: &Mesh, stream: &Stream, worth: impl Fn(&Direction) -> f64
     receivers(mesh).map(flow).min().unwrap() as f64 / 1e6
 }
 
-#[test]
-fn one_source_carries_nine_tenths_of_its_smallest_max_flow() {
-    let mut ratios = Vec::new();
-    for seed in 0..20 {
-        let mesh = at_highest_rates(narrow((1, 30, 40), 3000.0, seed));
-        let stream = mesh.streams.values().next().unwrap();
-        // The least share of the capacity that leaves every receiver a flow of rank n.
-        let (mut too_little, mut enough) = (0.0, 1.01);
-        for _ in 0..10 {
-            let share = f64::midpoint(too_little, enough);
-            let flow = smallest_flow(&mesh, stream, |way| {
-                (share * way.capacity - way.toll) / (way.whole - way.toll)
-            });
-            *(if flow >= 1.0 { &mut enough } else { &mut too_little }) = share;
-        }
-        let goodput = f64::from(stream.rate * stream.batch_bytes) * 8e-6
-            / smallest_flow(&mesh, stream, |way| way.capacity);
-        ratios.push([enough, goodput]);
-    }
-    assert_nine_tenths("one source: of the max-flow, and goodput over it", &ratios);
-}
-
 /// The least share of the capacity with which the declared rates could be carried: each receiver has a
-/// flow of 1 within its stream's part of each direction. Without `tolls`, a part costs its share of a
-/// whole feed. With them it pays for its own spares and evidence, which takes integer variables.
-fn optimum(mesh: &Mesh, tolls: bool) -> f64 {
+/// flow of 1 within its stream's part of each direction.
+fn optimum(mesh: &Mesh, price: impl Fn(&Stream, &Direction) -> f64) -> f64 {
     let (mut variables, mut rules, mut totals) = (ProblemVariables::new(), Vec::new(), BTreeMap::new());
     let needed = variables.add(variable().min(0));
     for stream in mesh.streams.values() {
         let directions = directions(mesh, stream);
         let parts = variables.add_vector(variable().min(0).max(1), directions.len());
         for (at, (way, &part)) in directions.iter().zip(&parts).enumerate() {
-            let used = variables.add(if tolls { variable().binary() } else { variable().min(0) });
-            rules.push((part - used).leq(0));
-            *totals.entry(at).or_insert(-way.capacity * needed) +=
-                (way.whole - way.toll) * part + way.toll * used;
+            *totals.entry(at).or_insert(-way.capacity * needed) += price(stream, way) * part;
         }
         for receiver in receivers(mesh) {
             let mut gains = BTreeMap::from([(receiver, Expression::from(-1))]);
@@ -136,21 +112,55 @@ fn optimum(mesh: &Mesh, tolls: bool) -> f64 {
     variables.minimise(needed).using(microlp).with_all(rules).solve().unwrap().value(needed)
 }
 
-#[test]
-fn uneven_sources_together_carry_nine_tenths_of_the_optimum() {
-    let ratios = (0..20).map(|seed| {
-        let mesh = at_highest_rates(narrow((3, 6, 5), 3000.0, seed));
-        [optimum(&mesh, true), optimum(&mesh, false)]
-    });
-    assert_nine_tenths("three sources: of the optimum with tolls, and without", &Vec::from_iter(ratios));
+/// The coded rate over the smallest max-flow, and the goodput over that.
+fn one_source(seed: u64) -> [f64; 2] {
+    let mesh = at_highest_rates(narrow((1, 30, 40), 3000.0, seed));
+    let stream = mesh.streams.values().next().unwrap();
+    let goodput = f64::from(stream.rate * stream.batch_bytes) * 8e-6;
+    let coded = 1.0 / smallest_flow(&mesh, stream, |way| way.capacity / way.whole);
+    [coded, goodput / smallest_flow(&mesh, stream, |way| way.capacity)]
 }
 
-/// Prints both columns, and checks the first.
-fn assert_nine_tenths(title: &str, ratios: &[[f64; 2]]) {
-    for column in 0..2 {
-        let mut ratios: Vec<_> = ratios.iter().map(|ratios| ratios[column]).collect();
-        ratios.sort_by(f64::total_cmp);
-        println!("{title} [{column}]: {ratios:.3?}");
-    }
-    assert!(ratios.iter().all(|[ratio, _]| (0.9..1.01).contains(ratio)), "{ratios:.3?}");
+/// The coded rates over the optimum, and the goodput over an optimum that has no overhead at all.
+fn several_sources(counts: (usize, usize, usize), seed: u64) -> [f64; 2] {
+    let mesh = at_highest_rates(narrow(counts, 3000.0, seed));
+    let bare = |stream: &Stream, _: &Direction| f64::from(stream.rate * stream.batch_bytes) * 8e-6;
+    [optimum(&mesh, |_, way| way.whole), optimum(&mesh, bare)]
+}
+
+#[test]
+fn one_source_carries_nine_tenths_of_its_smallest_max_flow() {
+    assert_nine_tenths("one source", 0..20, one_source);
+}
+
+#[test]
+fn uneven_sources_together_carry_nine_tenths_of_the_optimum() {
+    assert_nine_tenths("three sources", 0..20, |seed| several_sources((3, 6, 5), seed));
+}
+
+#[test]
+#[ignore = "a survey of some minutes"]
+fn other_meshes() {
+    let base: u64 = std::env::var("BASE").map_or(100, |b| b.parse().unwrap());
+    survey("one source, 30 relays", base..base + 100, one_source);
+    survey("three sources, 6 relays", base..base + 100, |seed| several_sources((3, 6, 5), seed));
+    survey("six sources, 10 relays", base..base + 20, |seed| several_sources((6, 10, 6), seed));
+}
+
+/// Prints the spread of both ratios, and returns the coded ones.
+fn survey(title: &str, seeds: Range<u64>, ratios: impl Fn(u64) -> [f64; 2]) -> Vec<f64> {
+    let (coded, goodput): (Vec<_>, Vec<_>) = seeds.clone().map(|seed| ratios(seed).into()).unzip();
+    let spread = |ratios: &[f64]| {
+        let mut sorted = ratios.to_vec();
+        sorted.sort_by(f64::total_cmp);
+        format!("worst {:.3}, median {:.3}", sorted[0], sorted[sorted.len() / 2])
+    };
+    let under: Vec<_> = seeds.zip(&coded).filter(|(_, ratio)| **ratio < 0.9).collect();
+    println!("{title}: coded {}; goodput {}; seeds under 0.9: {under:.3?}", spread(&coded), spread(&goodput));
+    coded
+}
+
+fn assert_nine_tenths(title: &str, seeds: Range<u64>, ratios: impl Fn(u64) -> [f64; 2]) {
+    let coded = survey(title, seeds, ratios);
+    assert!(coded.iter().all(|ratio| (0.9..1.01).contains(ratio)), "{coded:.3?}");
 }

@@ -9,7 +9,7 @@ use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity}
 
 use crate::{
     judge::feeds,
-    meshes::{cap, narrow, plan_under},
+    meshes::{cap, narrow, only, plan_under},
 };
 
 /// `x` has a short path through `a` and a long one through `b`. `y` hangs on `a`.
@@ -37,7 +37,7 @@ fn uplinks(mesh: &Mesh, plan: &Plan, receiver: &str) -> Vec<String> {
 fn whatever_is_avoided_still_serves_those_with_no_other_path() {
     for kind in [PlanKind::Lean, PlanKind::NMinusOne] {
         let mesh = two_paths(kind).mesh();
-        assert!(uplinks(&mesh, &plan_under(&mesh, &Conditions::default()).plan, "x").contains(&"a".into()));
+        assert!(uplinks(&mesh, only(&plan_under(&mesh, &Conditions::default())), "x").contains(&"a".into()));
 
         let first = BTreeSet::from([direction(&mesh, "s", "a")]);
         let (mut relay, mut link) = (two_paths(kind), two_paths(kind));
@@ -54,8 +54,8 @@ fn whatever_is_avoided_still_serves_those_with_no_other_path() {
             (&link.mesh(), Conditions::default()),
         ] {
             let planning = plan_under(mesh, &conditions);
-            assert_eq!(uplinks(mesh, &planning.plan, "x"), ["c"], "{conditions:?}");
-            assert_eq!(uplinks(mesh, &planning.plan, "y"), ["a"], "{conditions:?}");
+            assert_eq!(uplinks(mesh, only(&planning), "x"), ["c"], "{conditions:?}");
+            assert_eq!(uplinks(mesh, only(&planning), "y"), ["a"], "{conditions:?}");
             let cuts: Vec<_> = planning.unserved.iter().flat_map(|unserved| &unserved.cut).collect();
             assert_eq!(cuts, conditions.down.iter().map(|(link, _)| link).collect::<Vec<_>>());
         }
@@ -69,9 +69,9 @@ fn a_liar_is_better_than_a_dead_link_and_worse_than_a_drained_one() {
     let mesh = sample.mesh();
     let mut conditions =
         Conditions { quarantined: [mesh.node_named("a").unwrap()].into(), ..Conditions::default() };
-    assert_eq!(uplinks(&mesh, &plan_under(&mesh, &conditions).plan, "x"), ["c"]);
+    assert_eq!(uplinks(&mesh, only(&plan_under(&mesh, &conditions)), "x"), ["c"]);
     conditions.down.insert(direction(&mesh, "c", "x"));
-    assert_eq!(uplinks(&mesh, &plan_under(&mesh, &conditions).plan, "x"), ["a"]);
+    assert_eq!(uplinks(&mesh, only(&plan_under(&mesh, &conditions)), "x"), ["a"]);
 }
 
 #[test]
@@ -82,8 +82,8 @@ fn no_stage_within_reach_waits_for_a_link_that_is_down() {
     let mesh = sample.mesh();
     let down = direction(&mesh, "s", "b");
     let planning = plan_under(&mesh, &Conditions { down: [down].into(), ..Conditions::default() });
-    assert!(feeds(&planning.plan).all(|(_, feed)| feed.link != Some(down.0)));
-    assert_eq!((planning.unserved.len(), planning.plan.sinks.len()), (1, 1), "it can still decode");
+    assert!(feeds(only(&planning)).all(|(_, feed)| feed.link != Some(down.0)));
+    assert_eq!((planning.unserved.len(), only(&planning).sinks.len()), (1, 1), "it can still decode");
 }
 
 #[test]
@@ -92,7 +92,8 @@ fn spares_follow_measured_loss_up_to_half_of_n_and_a_bad_link_gives_way_to_a_goo
     let mild = Loss { permille: 20, burst: 2 };
     for (loss, slice) in [(mild, 44 + mild.spares(44)), (Loss { permille: 800, burst: 9 }, 66)] {
         let lossy = ["x", "y"].map(|receiver| (direction(&mesh, "a", receiver), loss));
-        let plan = plan_under(&mesh, &Conditions { loss: lossy.into(), ..Conditions::default() }).plan;
+        let planning = plan_under(&mesh, &Conditions { loss: lossy.into(), ..Conditions::default() });
+        let plan = only(&planning).clone();
         assert_eq!(uplinks(&mesh, &plan, "x"), ["c"]);
         assert_eq!(plan.sink(mesh.node_named("y").unwrap()).unwrap().feeds[0].packets.len(), slice);
     }

@@ -41,11 +41,14 @@ fn plans_for_the_grid_are_sound_and_repeatable() {
             let planner = Planner::new(&mesh);
             let divided = start.elapsed();
             let planning = planner.plan(id, stream.sources[0], &Conditions::default());
-            let (planned, stages) = (start.elapsed() - divided, planning.plan.stages.len());
-            println!("{name}, {kind:?}: {divided:.0?} to divide, {planned:.0?} to plan {stages} stages");
+            let (planned, stages) = (
+                start.elapsed() - divided,
+                planning.plans.iter().map(|plan| plan.stages.len()).collect::<Vec<_>>(),
+            );
+            println!("{name}, {kind:?}: {divided:.0?} to divide, {planned:.0?} to plan {stages:?} stages");
             assert!(planning.unserved.is_empty() || name == "crowded");
             assert_sound(&mesh, &planning);
-            assert_eq!(planning.plan, plan_stream(&mesh, id, &Conditions::default()).plan);
+            assert_eq!(planning.plans, plan_stream(&mesh, id, &Conditions::default()).plans);
         }
     }
 }

@@ -6,7 +6,10 @@ use petgraph::{Graph, algo::dinics};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Rank, mix};
-use rankcast_plan::{Feed, Plan, Planning};
+use rankcast_plan::{
+    Feed, Plan, Planning, Turn, Unserved,
+    tariff::{Carriage, Tariff},
+};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role};
 
 /// What has failed.
@@ -94,8 +97,17 @@ pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<
     plan.sinks.iter().map(|sink| (sink.node, take(&sink.feeds, n, &made, &mut rng).0)).collect()
 }
 
-/// Asserts that a plan is well formed, and gives rank n to every receiver that it does not report.
-pub fn assert_sound(mesh: &Mesh, Planning { plan, unserved }: &Planning) {
+/// Asserts that the plans share out all flights, and that each is well formed and gives rank n to every
+/// receiver that is not reported.
+pub fn assert_sound(mesh: &Mesh, Planning { plans, unserved }: &Planning) {
+    assert_eq!(plans.iter().map(|plan| plan.turn.parts).sum::<u8>(), Turn::WHOLE);
+    for (place, plan) in (0..).zip(plans) {
+        assert_eq!(plan.turn.place, place);
+        assert_serves(mesh, plan, unserved);
+    }
+}
+
+fn assert_serves(mesh: &Mesh, plan: &Plan, unserved: &[Unserved]) {
     assert_well_formed(mesh, plan);
     let n = mesh.code.n();
     // One generation in 255 may lack a rank where a cut is exactly n wide, so the better of two counts.
@@ -131,4 +143,27 @@ fn assert_well_formed(mesh: &Mesh, plan: &Plan) {
             None => assert_eq!(parent.node, node),
         }
     }
+}
+
+/// The largest share of its capacity that any direction carries under all these plans. Each feed is
+/// charged for a statement from every one of its ancestors.
+pub fn fullest(mesh: &Mesh, plans: &[Plan]) -> f64 {
+    let mut loads = BTreeMap::new();
+    for plan in plans {
+        let (tariff, mut trails) = (Tariff::new(mesh.code, &mesh.streams[&plan.stream], 1.0), Vec::new());
+        for (id, stage) in plan.stages.iter().enumerate() {
+            let above = stage.feeds.iter().flat_map(|feed| &trails[usize::from(feed.parent)]);
+            let trail: BTreeSet<usize> = above.copied().chain([id]).collect();
+            trails.push(trail);
+        }
+        for (to, feed) in feeds(plan) {
+            let Some(id) = feed.link else { continue };
+            let link = &mesh.links[&id];
+            let carriage = Carriage::new(link, feed.loss, trails[usize::from(feed.parent)].len());
+            let bits = 8.0 * tariff.bytes(feed.flow.into(), &carriage) * plan.turn.share();
+            let capacity = link.seen_from(to).unwrap().1.capacity;
+            *loads.entry((id, to)).or_insert(0.0) += capacity.map_or(0.0, |capacity| bits / capacity as f64);
+        }
+    }
+    loads.into_values().fold(0.0, f64::max)
 }

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_plan::{
-    Conditions, Planning,
+    Conditions, Plan, Planning,
     generate::{Counts, generate},
 };
 use rankcast_topology::{Mesh, Role, Sample, StreamId, draft};
@@ -66,4 +66,10 @@ pub fn plan_under(mesh: &Mesh, conditions: &Conditions) -> Planning {
 /// Plans the first stream of a healthy mesh, and asserts that the plan is sound.
 pub fn plan(mesh: &Mesh) -> Planning {
     plan_under(mesh, &Conditions::default())
+}
+
+/// The plan of a stream that takes no turns.
+pub fn only(planning: &Planning) -> &Plan {
+    let [plan] = &planning.plans[..] else { panic!("{} plans", planning.plans.len()) };
+    plan
 }

@@ -2,11 +2,11 @@
 //! link, and half of one 43.
 
 use rankcast_plan::Plan;
-use rankcast_topology::{Mesh, PlanKind, Role, Sample, draft};
+use rankcast_topology::{Format, Mesh, PlanKind, Role, Sample, draft};
 
 use crate::{
-    judge::{Failure, feeds, ranks},
-    meshes::{cap, generated, plan},
+    judge::{Failure, feeds, fullest, ranks},
+    meshes::{cap, generated, only, plan},
 };
 
 const HALF: f64 = 50.0;
@@ -20,7 +20,7 @@ fn served(sample: &Sample) -> (Mesh, Plan) {
     let mesh = sample.mesh();
     let planning = plan(&mesh);
     assert_eq!(planning.unserved, []);
-    (mesh, planning.plan)
+    (mesh, only(&planning).clone())
 }
 
 fn stages_at(mesh: &Mesh, plan: &Plan, name: &str) -> usize {
@@ -152,7 +152,7 @@ fn a_receiver_that_cannot_be_carried_is_reported_with_its_cut_and_changes_nothin
     let [unserved] = &planning.unserved[..] else { panic!("{:?}", planning.unserved) };
     assert_eq!(mesh.node_name(unserved.receiver), "y");
     assert_eq!(unserved.cut.iter().map(|&link| mesh.link_name(link)).collect::<Vec<_>>(), ["a--c", "b--c"]);
-    assert_eq!((planning.plan.stages.len(), planning.plan.sinks.len()), (without.stages.len(), 1));
+    assert_eq!((only(&planning).stages.len(), only(&planning).sinks.len()), (without.stages.len(), 1));
 }
 
 /// Asserts that no one failure leaves a receiver below `rank`, unless it also cuts that receiver off.
@@ -191,4 +191,22 @@ fn n_minus_one_spreads_over_three_narrow_paths() {
     let sample = Sample::new().stream("s", &["a", "b", "c"]).receiver("x", &["a", "b", "c"]);
     assert_outlasts_any_failure(cap_all(sample.clone(), HALF), 44);
     assert_outlasts_any_failure(cap_all(sample, 40.0), 36);
+}
+
+#[test]
+fn flights_take_turns_where_split_flows_do_not_fit_and_every_node_can_follow() {
+    let sample = Sample::new().stream("s", &["a", "b", "c"]).receiver("x", &["a", "b", "c"]);
+    let mut sample = cap_all(sample, 60.0);
+    cap(&mut sample, 40.0, &[["c", "x"]]);
+    sample.draft.streams[0].rate = 160;
+    assert_eq!(served(&sample).1.sinks[0].feeds.len(), 3);
+
+    sample.draft.streams[0].rate = 200;
+    let (mesh, planning) = (sample.mesh(), plan(&sample.mesh()));
+    assert_eq!((planning.unserved.len(), planning.plans.len()), (0, 3));
+    assert!(fullest(&mesh, &planning.plans) <= 0.9);
+
+    sample.draft.format = Some(Format::One);
+    let planning = plan(&sample.mesh());
+    assert_eq!((planning.unserved.len(), planning.plans.len()), (1, 1));
 }

@@ -234,9 +234,9 @@ impl MeshLane {
             self.overview.keep(progress, now);
         }
         if let Some(steer) = &mut self.steer
-            && let Some(plan) = steer.plan(&self.me, &mut out.io)
+            && let Some(plans) = steer.plan(&self.me, &mut out.io)
         {
-            out.notes.push((Lane::Stream(steer.stream), Note::Plan(Box::new(plan))));
+            out.notes.push((Lane::Stream(steer.stream), Note::Plan(plans)));
         }
     }
 }

@@ -50,6 +50,8 @@ pub struct Steer {
     planner: Option<Planner>,
     /// Counts copies of plans.
     flood: Budget,
+    /// The copies that the last flood took.
+    copies: u64,
     /// The directions that their receiving ends call broken, and why.
     complaints: BTreeSet<(Direction, LinkFault)>,
     hurries: BTreeMap<NodeId, Budget>,
@@ -70,6 +72,7 @@ impl Steer {
             unserved: Vec::new(),
             planner: None,
             flood: Budget::new(COPIES_PER_SECOND, 0),
+            copies: 0,
             complaints: BTreeSet::new(),
             hurries: BTreeMap::new(),
             hurried: false,
@@ -97,7 +100,7 @@ impl Steer {
                 let (spacing, reserve) =
                     if broken { (URGENT_SPACING, PLANS_IN_A_ROW - 1) } else { (CALM_SPACING, 0) };
                 let mut flood = self.flood;
-                flood.credit(reserve * mesh.links.len() as u64);
+                flood.credit(reserve * self.copies);
                 // A conviction takes a proof and comes once, and the liar's errors cost more than a plan.
                 let afforded = if conditions.quarantined.is_subset(&planned.quarantined) {
                     flood.holds_at(0)
@@ -131,8 +134,8 @@ impl Steer {
         self.wanted.as_ref().map(|&(_, due)| due)
     }
 
-    /// A new plan, if one is due.
-    pub fn plan(&mut self, me: &Identity, out: &mut Outbox) -> Option<Plan> {
+    /// A new rota of plans, if one is due.
+    pub fn plan(&mut self, me: &Identity, out: &mut Outbox) -> Option<Vec<Plan>> {
         let (conditions, _) = self.wanted.take_if(|(_, due)| *due <= out.now)?;
         self.planner.take_if(|planner| planner.mesh().hash() != me.mesh.hash());
         let planner = self.planner.get_or_insert_with(|| Planner::new(&me.mesh));
@@ -142,7 +145,8 @@ impl Steer {
         self.streak =
             last.filter(|(.., at)| hurried && out.now.since(*at) < STREAK.0).map_or(0, |_| self.streak + 1);
         let doublings = (self.streak + 1).saturating_sub(PLANS_IN_A_ROW).min(STREAK.1);
-        self.flood.charge(out.now, (me.mesh.links.len() as u64) << doublings);
+        self.copies = (me.mesh.links.len() * planning.plans.len()) as u64;
+        self.flood.charge(out.now, self.copies << doublings);
         for unserved in planning.unserved.iter().filter(|unserved| !self.unserved.contains(unserved)).take(20)
         {
             let cut: Vec<_> = unserved.cut.iter().map(|&link| me.mesh.link_name(link)).collect();
@@ -155,7 +159,7 @@ impl Steer {
             out.event(Event::Alarm { kind: "unserved".into(), detail });
         }
         self.unserved = planning.unserved;
-        Some(planning.plan)
+        Some(planning.plans)
     }
 
     fn conditions(

@@ -116,7 +116,7 @@ impl Watch {
     pub fn tallies(&mut self, id: StreamId, tallies: Tallies, now: Time) {
         let stream = self.streams.entry(id).or_default();
         let expected = tallies.expected.saturating_sub(stream.judged.expected);
-        if expected < FEED_SAMPLE.0 || now.since(stream.judged_at) < FEED_SAMPLE.1 {
+        if expected < FEED_SAMPLE.0.max(tallies.sample) || now.since(stream.judged_at) < FEED_SAMPLE.1 {
             return;
         }
         let enough = tallies.enough.saturating_sub(stream.judged.enough);

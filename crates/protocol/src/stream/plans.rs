@@ -1,17 +1,18 @@
 //! A stream's recent plans, flooded from its source.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rankcast_carry::MissingPlan;
 use rankcast_evidence::Proof;
-use rankcast_plan::{BoundPlan, Plan};
+use rankcast_plan::{BoundPlan, Plan, Turn};
 use rankcast_topology::{Hash, LinkId, Mesh, Neighbour, NodeId, Role, Signed, StreamId};
 use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Note, Output};
 
-const PLANS_KEPT: usize = 4;
+/// Each has one number, and a plan for each of its turns.
+const ROTAS_KEPT: usize = 4;
 const TOPOLOGIES_KEPT: usize = 3;
 /// Plans are read and sent on the delivery path, so a message counts once more for each of these.
 const BYTES_PER_TOKEN: usize = 32 << 10;
@@ -30,7 +31,7 @@ pub struct Plans {
     meshes: VecDeque<Mesh>,
     /// Newest first.
     held: VecDeque<BoundPlan>,
-    /// From each link, a plan for a topology that has not come yet.
+    /// From each link, a plan for a topology that has not come yet. The rest of its rota is asked for.
     early: BTreeMap<LinkId, Signed<Plan>>,
     budgets: BTreeMap<LinkId, Budget>,
 }
@@ -69,7 +70,7 @@ impl Plans {
         self.meshes.iter().find(|mesh| mesh.hash() == hash)
     }
 
-    /// Keeps a plan, and passes it on if it is the newest.
+    /// Keeps a plan, and passes it on if none is newer.
     pub fn add(&mut self, bound: BoundPlan, from: Option<LinkId>, out: &mut Outbox) {
         let at = self.held.partition_point(|held| held.plan.number > bound.plan.number);
         if at == 0 {
@@ -80,7 +81,15 @@ impl Plans {
             }
         }
         self.held.insert(at, bound);
-        self.held.truncate(PLANS_KEPT);
+        if let Some(oldest) = self.oldest_kept() {
+            self.held.retain(|held| held.plan.number >= oldest);
+        }
+    }
+
+    /// The number below which no plan is kept, once there is one.
+    fn oldest_kept(&self) -> Option<(u64, u32)> {
+        let numbers: BTreeSet<_> = self.held.iter().map(|held| held.plan.number).collect();
+        numbers.into_iter().nth_back(ROTAS_KEPT - 1)
     }
 
     /// Returns a plan that is new here.
@@ -106,7 +115,8 @@ impl Plans {
         // A source learns from this whether its keepers have forgotten an epoch.
         let to_source = |far: Neighbour| self.meshes[0].source_key(self.stream, far.node).is_some();
         if up && (self.feeds(link) || self.meshes[0].neighbour(self.node, link).is_some_and(to_source)) {
-            self.send(link, self.held.front(), out);
+            let newest = self.held.iter().take_while(|held| held.plan.number == self.held[0].plan.number);
+            newest.for_each(|held| self.send(link, Some(held), out));
         }
     }
 
@@ -126,7 +136,9 @@ impl Plans {
             out.count(Counter::Malformed, 1);
             return None;
         };
-        if self.held.get(PLANS_KEPT - 1).is_some_and(|oldest| oldest.plan.number >= claimed.number) {
+        let crowded =
+            self.held.iter().filter(|held| held.plan.number == claimed.number).count() >= Turn::MOST;
+        if crowded || Some(claimed.number) < self.oldest_kept() {
             return None;
         }
         let Some(mesh) = self.mesh(claimed.topology).cloned() else {

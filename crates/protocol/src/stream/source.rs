@@ -3,7 +3,7 @@
 use rankcast_carry::Sender;
 use rankcast_log::Writer;
 use rankcast_order::Writing;
-use rankcast_plan::{BoundPlan, Plan};
+use rankcast_plan::{BoundPlan, Dealer, Plan};
 use rankcast_topology::{StreamId, Verified};
 use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, earliest};
 
@@ -21,8 +21,8 @@ pub struct Source {
     unsent: Vec<(Time, Flight)>,
     order: rankcast_order::Source,
     plans: Plans,
-    /// The newest plan, and the epoch in which it has been signed.
-    draft: Option<(Plan, Option<Epoch>)>,
+    /// The newest rota, and the epoch in which it has been signed.
+    draft: Option<(Vec<Plan>, Option<Epoch>)>,
     plans_signed: u32,
     bulletin: Bulletin,
 }
@@ -53,16 +53,25 @@ impl Source {
 
     /// Only the writer signs a plan, so that plans are ordered as epochs are.
     fn sign_plan(&mut self, out: &mut Outbox) {
-        let (Some((draft, signed_in)), Some(epoch)) = (&mut self.draft, self.writer.epoch()) else { return };
-        if draft.topology != self.me.mesh.hash() || signed_in.replace(epoch) == Some(epoch) {
+        let (Some((drafts, signed_in)), Some(epoch)) = (&mut self.draft, self.writer.epoch()) else { return };
+        let Some(first) = drafts.first().filter(|draft| draft.topology == self.me.mesh.hash()) else {
+            return;
+        };
+        if signed_in.replace(epoch) == Some(epoch) {
             return;
         }
         self.plans_signed += 1;
-        let plan = Verified::sign(Plan { number: (epoch, self.plans_signed), ..draft.clone() }, &self.me.key);
-        let hash = plan.hash();
-        self.writer.set_fill(plan.fill_permille);
-        self.plans.add(BoundPlan { plan, mesh: self.me.mesh.clone() }, None, out);
-        self.writer.set_plan(hash, out);
+        self.writer.set_fill(first.fill_permille);
+        let mut signed = Vec::new();
+        for draft in drafts {
+            let plan =
+                Verified::sign(Plan { number: (epoch, self.plans_signed), ..draft.clone() }, &self.me.key);
+            signed.push((plan.hash(), plan.turn));
+            self.plans.add(BoundPlan { plan, mesh: self.me.mesh.clone() }, None, out);
+        }
+        if let Some(dealer) = Dealer::new(signed) {
+            self.writer.set_plan(dealer, out);
+        }
     }
 
     fn writing(&self) -> Option<Writing> {
@@ -107,7 +116,7 @@ impl Machine for Source {
                 self.writer.set_mesh(mesh.clone(), io);
                 self.order.set_mesh(mesh, io);
             }
-            Input::Note(Note::Plan(plan)) => self.draft = Some((*plan, None)),
+            Input::Note(Note::Plan(plans)) => self.draft = Some((plans, None)),
             Input::Tick => {
                 self.send(io);
                 self.writer.tick(io);

@@ -1,18 +1,18 @@
-//! How streams divide capped links.
+//! Shares of the capped links, for streams that split their flows.
 //!
-//! Each source plans alone, so all must come to the same division from the topology alone. It starts
+//! The division starts
 //! in proportion to the declared rates. While some cut leaves a stream little room, each link's shares
 //! move toward the streams whose cuts through it are tightest: multiplicative weights over a pool of
 //! cuts, which max-flows refill. Every feed pays a toll in spares and evidence, so shares are also
-//! gathered onto few links. It uses only arithmetic that IEEE 754 defines exactly.
+//! gathered onto few links.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem};
 
 use rankcast_topology::{Role, StreamId, Topology};
 
 use crate::{
     Loss,
-    flow::{Edge, Network},
+    flow::{Edge, Flow, Network},
     graph::{Graph, Vertex, Way, WayId},
     tariff::{Carriage, Tariff},
 };
@@ -30,6 +30,8 @@ const SHARPNESS: u32 = 6;
 const CYCLES: [usize; 6] = [0, 16, 32, 32, 16, 8];
 const ROUNDS_IN_CYCLE: usize = 6;
 const STEPS_IN_ROUND: usize = 8;
+/// The search ends once its flows have visited so many vertices, and so many more for each stream and node.
+const EFFORT: (u64, u64) = (80_000, 12);
 /// No share falls below this, or it could not grow again.
 const LEAST_SHARE: f64 = 1e-3;
 
@@ -63,25 +65,50 @@ struct Claim {
     receivers: Vec<Vertex>,
 }
 
-impl Shares {
-    /// Divides the links for `scale` times the declared rates.
-    pub fn new(topology: &Topology, graph: &Graph, scale: f64) -> Self {
+/// The search for shares.
+pub struct Divider<'a> {
+    graph: &'a Graph,
+    claims: Vec<Claim>,
+    pub shares: Shares,
+}
+
+impl<'a> Divider<'a> {
+    /// Starts in proportion to the declared rates, for `scale` times those.
+    pub fn new(topology: &Topology, graph: &'a Graph, scale: f64) -> Self {
         let claims: Vec<_> =
             topology.streams.keys().map(|&id| Claim::new(topology, graph, id, scale)).collect();
-        let mut shares = Self::proportional(topology, graph, &claims);
-        if claims.len() == 1 || graph.ways.iter().all(|way| way.capacity.is_infinite()) {
-            return shares;
+        Self { graph, shares: Shares::proportional(topology, graph, &claims), claims }
+    }
+
+    /// Whether each source reaches each of its receivers by ways that are ample alone.
+    pub fn leaves_wide_paths(&self) -> bool {
+        self.claims.iter().enumerate().all(|(stream, claim)| {
+            let wide = |way| self.shares.worth(self.graph, &self.claims, stream, way) >= AMPLE;
+            claim.sources.iter().all(|&source| {
+                let reached = self.graph.outward(source, wide);
+                let taking = reached.iter().filter(|(at, _)| claim.receivers.binary_search(at).is_ok());
+                taking.count() == claim.receivers.len()
+            })
+        })
+    }
+
+    /// The best shares that it finds, after their worst level.
+    pub fn search(self) -> (f64, Shares) {
+        if self.claims.len() == 1 || self.leaves_wide_paths() {
+            return (AMPLE, self.shares);
         }
-        let (mut pool, mut best) = (BTreeSet::new(), (f64::INFINITY, shares.clone()));
+        let Self { graph, claims, mut shares } = self;
+        let mut effort = EFFORT.0 + EFFORT.1 * (claims.len() * graph.nodes.len()) as u64;
+        let (mut pool, mut least, mut best) = (BTreeSet::new(), f64::INFINITY, (0.0, shares.clone()));
         for gathering in CYCLES {
             for round in 0..ROUNDS_IN_CYCLE {
-                let tight = shares.tight_cuts(graph, &claims);
+                let Some(tight) = shares.tight_cuts(graph, &claims, &mut effort) else { return best };
                 if tight.is_empty() {
-                    return shares;
+                    return (AMPLE, shares);
                 }
-                let strain = shares.strain(graph, &claims, &tight);
-                if strain < best.0 {
-                    best = (strain, shares.clone());
+                let (strain, worst) = shares.strain(graph, &claims, &tight);
+                if strain < least {
+                    (least, best) = (strain, (worst, shares.clone()));
                 }
                 pool.extend(tight);
                 for step in round * STEPS_IN_ROUND..(round + 1) * STEPS_IN_ROUND {
@@ -89,9 +116,11 @@ impl Shares {
                 }
             }
         }
-        best.1
+        best
     }
+}
 
+impl Shares {
     fn proportional(topology: &Topology, graph: &Graph, claims: &[Claim]) -> Self {
         let wants = |(&stream, claim): (&StreamId, &Claim)| {
             let carries = |vertex: Vertex| topology.carries(graph.nodes[vertex], stream);
@@ -127,14 +156,15 @@ impl Shares {
     }
 
     /// What the search lowers: the reciprocal of the worst level, plus the levels that fall short of 1.
-    fn strain(&self, graph: &Graph, claims: &[Claim], cuts: &BTreeSet<Cut>) -> f64 {
+    /// The worst level comes with it.
+    fn strain(&self, graph: &Graph, claims: &[Claim], cuts: &BTreeSet<Cut>) -> (f64, f64) {
         let levels = || cuts.iter().map(|cut| self.level(graph, claims, cut));
-        1.0 / levels().fold(AMPLE, f64::min).max(0.01)
-            + levels().map(|level| (1.0 - level).max(0.0)).sum::<f64>()
+        let worst = levels().fold(AMPLE, f64::min).max(0.01);
+        (1.0 / worst + levels().map(|level| (1.0 - level).max(0.0)).sum::<f64>(), worst)
     }
 
-    /// Each receiver's smallest cut, where that is not ample.
-    fn tight_cuts(&self, graph: &Graph, claims: &[Claim]) -> BTreeSet<Cut> {
+    /// Each receiver's smallest cut, where that is not ample, if they are found with the `effort` that is left.
+    fn tight_cuts(&self, graph: &Graph, claims: &[Claim], effort: &mut u64) -> Option<BTreeSet<Cut>> {
         let mut cuts = BTreeSet::new();
         for (stream, claim) in claims.iter().enumerate() {
             let units = |way| (self.worth(graph, claims, stream, way) * UNITS) as i64;
@@ -144,11 +174,11 @@ impl Shares {
                     >= HOPELESS
             };
             for &source in &claim.sources {
-                let found = smallest_cuts(graph, &capacities, source, &claim.receivers);
+                let found = smallest_cuts(graph, &capacities, (source, &claim.receivers), effort)?;
                 cuts.extend(found.into_iter().filter(hopeful).map(|ways| (stream, ways)));
             }
         }
-        cuts
+        Some(cuts)
     }
 
     /// Moves each way's shares toward the streams whose cuts weigh most on it.
@@ -206,26 +236,34 @@ impl Claim {
 }
 
 /// The smallest cut of each receiver whose max-flow is not ample.
-fn smallest_cuts(graph: &Graph, capacities: &[i64], source: Vertex, receivers: &[Vertex]) -> Vec<Vec<WayId>> {
+fn smallest_cuts(
+    graph: &Graph,
+    capacities: &[i64],
+    (source, receivers): (Vertex, &[Vertex]),
+    effort: &mut u64,
+) -> Option<Vec<Vec<WayId>>> {
     let edges = graph.ways.iter().map(|way| Edge { tail: way.tail, head: way.head, cost: 0 }).collect();
     let mut network = Network::new(graph.nodes.len(), edges, source);
     let ample = (AMPLE * UNITS) as i64;
-    // A relay with an ample flow lies on the source's side of every tight cut. Letting flows start
-    // there keeps the searches local.
-    for (relay, _) in graph.outward(source, |_| true) {
-        if graph.roles[relay] == Role::Relay
-            && network.flow(relay, ample, |way| capacities[way]).value == ample
-        {
-            network.add_origin(relay);
+    let relays = graph.outward(source, |_| true).into_iter().map(|(vertex, _)| vertex);
+    let relays = relays.filter(|&vertex| graph.roles[vertex] == Role::Relay);
+    let mut cuts = Vec::new();
+    for vertex in relays.chain(receivers.iter().copied()) {
+        let Flow { value, mut cut, .. } = network.flow(vertex, ample, |way| capacities[way]);
+        *effort = effort.saturating_sub(mem::take(&mut network.effort));
+        if *effort == 0 {
+            return None;
+        }
+        if graph.roles[vertex] == Role::Receiver {
+            cut.retain(|&way| network.distance(graph.ways[way].tail).is_some());
+            cut.sort_unstable();
+            cuts.extend(Some(cut).filter(|cut| !cut.is_empty()));
+        } else if value == ample {
+            // It lies on the source's side of every tight cut. Letting flows start there keeps searches local.
+            network.add_origin(vertex);
         }
     }
-    let cut = |&receiver: &Vertex| {
-        let mut cut = network.flow(receiver, ample, |way| capacities[way]).cut;
-        cut.retain(|&way| network.distance(graph.ways[way].tail).is_some());
-        cut.sort_unstable();
-        Some(cut).filter(|cut| !cut.is_empty())
-    };
-    receivers.iter().filter_map(cut).collect()
+    Some(cuts)
 }
 
 /// The square root, taken `times` times.

@@ -1,0 +1,75 @@
+//! A stream's layouts: one for all its flights where that serves everyone, or else one for each turn.
+
+use std::{cmp, collections::BTreeMap};
+
+use rankcast_topology::PlanKind;
+
+use crate::{
+    Turn,
+    division::Division,
+    graph::{Vertex, WayId},
+    layout::{Ground, Layout, Lean},
+};
+
+/// The steps of search after which a layout is no longer improved. One that has trees to fall back on gets
+/// a part of that. Only meshes of hundreds of receivers come near it.
+const PATIENCE: u64 = 300_000;
+
+/// Layouts that take turns, and what is expected of them together.
+#[derive(Debug, Default)]
+pub struct Rota {
+    pub turns: Vec<(Turn, Layout)>,
+    /// The receivers that get less than rank n in some turn, and the ways to blame.
+    pub unserved: BTreeMap<Vertex, Vec<WayId>>,
+    /// For each way, the bytes a second.
+    pub loads: Vec<f64>,
+    /// The ways whose load is beyond the stream's share.
+    pub overloaded: Vec<WayId>,
+    /// The largest load, over the stream's share of its way.
+    pub fill: f64,
+}
+
+impl Rota {
+    /// A single layout goes before several: it sends a flight over all its links at once, and leaves one plan
+    /// to flood.
+    pub fn new(division: &Division, ground: &Ground, kind: PlanKind) -> Self {
+        let single = |patience| vec![(Turn::ONLY, Lean::settle(ground.clone(), patience))];
+        let best = match division.turns(ground) {
+            None => single(PATIENCE),
+            Some(turns) if turns.len() == 1 => settle(turns, PATIENCE),
+            Some(turns) => match single(PATIENCE / 8) {
+                single if faults(&single) == (0, 0) => single,
+                single => cmp::min_by_key(single, settle(turns, PATIENCE / 2), |turns| faults(turns)),
+            },
+        };
+        let mut rota = Self { loads: vec![0.0; ground.footings.len()], ..Self::default() };
+        let patience = PATIENCE / 3 / best.len() as u64;
+        for (turn, lean) in best {
+            let layout = lean.finish(kind, patience);
+            rota.loads.iter_mut().zip(&layout.loads).for_each(|(sum, load)| *sum += turn.share() * load);
+            rota.overloaded.extend(&layout.overloaded);
+            for (&receiver, cut) in &layout.unserved {
+                rota.unserved.entry(receiver).or_default().extend(cut);
+            }
+            rota.turns.push((turn, layout));
+        }
+        let used = rota.loads.iter().zip(&ground.footings).filter(|(load, _)| **load > 0.0);
+        rota.fill = used.map(|(load, footing)| load / footing.budget).fold(0.0, f64::max);
+        rota
+    }
+
+    /// Whether it serves everyone within the stream's shares.
+    pub fn is_sound(&self) -> bool {
+        self.unserved.is_empty() && self.overloaded.is_empty()
+    }
+}
+
+fn settle(turns: Vec<(Turn, Ground)>, patience: u64) -> Vec<(Turn, Lean)> {
+    let each = patience / turns.len() as u64;
+    turns.into_iter().map(|(turn, ground)| (turn, Lean::settle(ground, each))).collect()
+}
+
+/// The faults of the worst turn.
+fn faults(turns: &[(Turn, Lean)]) -> (usize, usize) {
+    turns.iter().map(|(_, lean)| lean.layout().faults()).max().unwrap_or_default()
+}
