@@ -7,7 +7,10 @@ use rankcast_topology::{
 };
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-use crate::Loss;
+use crate::{
+    Loss,
+    tariff::{LONGEST_CROSSING, Tariff},
+};
 
 /// An index into [`Plan::stages`].
 pub type StageId = u16;
@@ -118,6 +121,15 @@ impl Plan {
             let source = plan.stages.first()?.node;
             topology.source_key(plan.stream, source).filter(|_| plan.topology == topology.hash())
         })
+    }
+
+    /// The most batches that a flight should hold. A larger one would stay on the fullest link so long that
+    /// waits run out behind it, or packets are shed. Without caps there is no limit.
+    pub fn largest_flight(&self, topology: &Topology) -> usize {
+        let Some(stream) = topology.streams.get(&self.stream) else { return 1 };
+        let tariff = Tariff::new(topology.code, stream, 1.0);
+        let each = f64::from(self.fill_permille) / 1000.0 / (tariff.rate * self.turn.share());
+        tariff.flight.max((LONGEST_CROSSING / each) as usize)
     }
 
     /// A receiver's inputs.

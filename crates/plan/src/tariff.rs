@@ -6,6 +6,8 @@ use crate::Loss;
 
 /// The most packets in one feed's slice. A link that needs more is narrow, whatever its capacity.
 const MOST_SLICE: usize = 200;
+/// A flight should cross a link within this many seconds, where the planner has a choice.
+pub(crate) const LONGEST_CROSSING: f64 = 0.025;
 /// What a frame adds to its packets, and what it adds to a shard of evidence.
 const FRAME_HEAD: usize = 6;
 const SHARD_HEAD: usize = 11;

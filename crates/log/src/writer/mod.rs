@@ -62,6 +62,7 @@ pub struct Writer {
     /// Tells this copy of the source from any other.
     run: u64,
     plan: Option<(Dealer, Code)>,
+    largest_flight: usize,
     roll: Roll,
     role: Role,
     candidacy: Candidacy,
@@ -93,6 +94,7 @@ impl Writer {
             run: rng.random(),
             rng,
             plan: None,
+            largest_flight: FLIGHT_BATCHES,
             roll: Roll::default(),
             role: Role::Waiting,
             candidacy: Candidacy::default(),
@@ -180,7 +182,9 @@ impl Writer {
     }
 
     /// Says what share of its fullest link the plan takes at the declared rate. Near 1, bursts are held back.
-    pub fn set_fill(&mut self, permille: u16) {
+    /// Flights then hold at most `largest_flight` batches.
+    pub fn set_fill(&mut self, permille: u16, largest_flight: usize) {
+        self.largest_flight = largest_flight.min(FLIGHT_BATCHES);
         self.admission.adjust(&self.group.stream, Some(f64::from(permille) / 1000.0));
     }
 
@@ -307,7 +311,7 @@ impl Writer {
                     let (batches, accepted) = lead.boarding.get_or_insert((Vec::new(), arrived));
                     *accepted = arrived.min(*accepted);
                     batches.push(batch);
-                    if batches.len() == FLIGHT_BATCHES {
+                    if batches.len() >= self.largest_flight {
                         self.close(out);
                     }
                 }

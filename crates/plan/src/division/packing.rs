@@ -14,7 +14,7 @@ use super::trees;
 use crate::{
     Loss, Turn,
     graph::{Graph, Vertex, WayId},
-    tariff::{Carriage, Tariff},
+    tariff::{Carriage, LONGEST_CROSSING, Tariff},
 };
 
 /// Links that are no fuller than this leave no reason for another turn.
@@ -23,8 +23,6 @@ pub const ROOMY: f64 = 0.8;
 const GAIN: f64 = 1.01;
 /// A turn has no fewer parts than this, so that its links carry enough to be judged by.
 const LEAST_PARTS: u8 = 4;
-/// A way takes whole flights only if one crosses it within this many seconds.
-const LONGEST_CROSSING: f64 = 0.025;
 /// A tree is refused if a way of it is this many hops from the source.
 const DEEPEST: usize = 64;
 /// The fullness of a way is raised to the power of 2^sharpness. A cycle starts sharp, so that first trees

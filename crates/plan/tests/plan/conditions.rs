@@ -134,7 +134,8 @@ fn a_fast_stream_on_a_long_uncapped_path_gets_more_spares() {
         let mut sample = sample.receiver("x", &[&format!("r{}", hops - 1)]);
         sample.draft.streams[0].rate = rate;
         sample.draft.links.iter_mut().for_each(|link| link.capacity_mbit = mbit.map(Capacity::Both));
-        let plan = plan_under(&sample.mesh(), &Conditions::default()).plan;
+        let planning = plan_under(&sample.mesh(), &Conditions::default());
+        let plan = only(&planning);
         let feeds = plan.stages.iter().flat_map(|stage| &stage.feeds).chain(&plan.sinks[0].feeds);
         feeds.map(|feed| feed.packets.len()).collect::<BTreeSet<_>>()
     };

@@ -61,7 +61,8 @@ impl Source {
             return;
         }
         self.plans_signed += 1;
-        self.writer.set_fill(first.fill_permille);
+        let largest = drafts.iter().map(|draft| draft.largest_flight(&self.me.mesh)).min();
+        self.writer.set_fill(first.fill_permille, largest.unwrap_or(1));
         let mut signed = Vec::new();
         for draft in drafts {
             let plan =
