@@ -10,6 +10,8 @@ Each node signs its progress every 2 s. With six streams a line is about 1 KB, s
 | A second log, written once a day | A monitor that restarts forgets what it wrote today, and one that is down at the hour misses a day. |
 | **A second log, thinned as its parts go** | It needs no state. Recent days are in full, and older ones have each receiver's last word, which is the one that matters when a receiver dies. |
 
+With four full parts for 900 receivers, thinning one of 64 MiB left 2.6 MB, and the monitor peaked at 30 MB of memory.
+
 The same sum showed an older fault. One hostile node may have a monitor log 2 KB every 2 s, also 86 MB a day, so it could push
 its own naming out in three days. Namings and topology changes are now kept when their part goes. Expiries are not: one cut-off
 receiver can report them without end.

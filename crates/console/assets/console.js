@@ -5,6 +5,7 @@ import { MeshMap } from "./map.js";
 const POLL_MS = 1000;
 const STATES = ["live", "behind", "silent", "unheard"];
 const MOST_ROWS = 200;
+const SHORT_LIST = 8;
 const byId = (id) => document.getElementById(id);
 const number = (value, digits = 0) => value.toLocaleString("en", { maximumFractionDigits: digits });
 const percent = (part, whole) => (whole ? `${number((100 * part) / whole, 1)}%` : "–");
@@ -63,9 +64,9 @@ function renderFigures(substations) {
   byId("figures").replaceChildren(...figures.map(figure));
 }
 
-function listed(title, names) {
-  const more = names.length > 8 ? `, and ${number(names.length - 8)} more` : "";
-  return names.length ? element("p", "", element("span", "quiet", `${title}: `), names.slice(0, 8).join(", "), more) : "";
+function listed(title, names, most = SHORT_LIST) {
+  const more = names.length > most ? `, and ${number(names.length - most)} more` : "";
+  return names.length ? element("p", "", element("span", "quiet", `${title}: `), names.slice(0, most).join(", "), more) : "";
 }
 
 function liarCard(named) {
@@ -75,13 +76,14 @@ function liarCard(named) {
         download: `${named.relay}.proof`,
       })
     : element("span", "quiet", "witnessed, with no proof");
+  const most = named.relay === selected ? Infinity : SHORT_LIST;
   const card = element(
     "article",
     named.relay === chosen() ? "selected" : "",
     element("p", "", element("strong", "liar", named.relay), `: ${named.offence} · `, proof),
-    listed("Errors entered on", named.entry_links),
-    listed("Substations affected", named.affected),
-    listed("Witnesses", named.witnesses),
+    listed("Errors entered on", named.entry_links, most),
+    listed("Substations affected", named.affected, most),
+    listed("Witnesses", named.witnesses, most),
   );
   card.onclick = () => {
     selected = named.relay;

@@ -86,7 +86,7 @@ export class MeshMap {
 
   // In a crowd, only the links between relays stand out.
   drawLinks(pen, room) {
-    const trunk = (link) => room > 100 || (link.from.role === "relay" && link.to.role === "relay");
+    const trunk = (link) => room > 150 || (link.from.role === "relay" && link.to.role === "relay");
     const kind = (link) => this.marks.links.get(link.name) ?? (trunk(link) ? "link" : "uplink");
     for (const [name, width] of [["uplink", 1], ["link", 1.5], ["down", 2], ["faulty", 2], ["entry", 3]]) {
       pen.beginPath();

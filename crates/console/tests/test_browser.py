@@ -89,6 +89,21 @@ def test_what_nodes_say_stays_text(page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_selecting_a_liar_lists_every_substation_that_it_affected(page):
+    def doctor(route):
+        status = route.fetch().json()
+        liar = {"relay": "relay1", "proof": None, "offence": "", "entry_links": [], "witnesses": []}
+        status["named"] = [liar | {"affected": [f"yard{number}" for number in range(300)]}]
+        route.fulfill(json=status)
+
+    page.route("**/status.json", doctor)
+    card = page.locator("#named article")
+    expect(card).to_contain_text("and 292 more")
+    card.click()
+    expect(card).to_contain_text("yard299")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_dead_source_is_listed_and_its_last_rate_is_not_counted(page):
     def doctor(route):
         status = route.fetch().json()

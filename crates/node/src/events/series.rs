@@ -19,7 +19,7 @@ use crate::{
 const PART_BYTES: u64 = 64 << 20;
 const RECENT_PARTS: u32 = 4;
 const KEPT_EVENT_PARTS: u32 = 2;
-/// Five years of 900 receivers.
+/// Three to five years of 900 receivers.
 const KEPT_PROGRESS_PARTS: u32 = 60;
 const DAY_US: u64 = 86_400_000_000;
 
