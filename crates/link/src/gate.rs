@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rankcast_topology::SEAL_BYTES;
 use rankcast_wire::{Lane, LinkHealth, Time};
 
-use crate::{Terms, messages::Waits, pacer::Pacer};
+use crate::{Terms, messages::Reports, pacer::Pacer};
 
 /// Long enough for a gap to be reached in a queue, and then judged.
 const EXCUSE: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ pub struct Gate {
     heard: AtomicU64,
     traffic: AtomicU64,
     excused_until: AtomicU64,
-    waits: Mutex<Waits>,
+    reports: Mutex<Reports>,
 }
 
 impl Gate {
@@ -43,7 +43,7 @@ impl Gate {
             heard: AtomicU64::new(0),
             traffic: AtomicU64::new(0),
             excused_until: AtomicU64::new(0),
-            waits: Mutex::default(),
+            reports: Mutex::default(),
         }
     }
 
@@ -90,8 +90,8 @@ impl Gate {
         self.pacer.as_ref().map(|pacer| pacer.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
-    pub(crate) fn waits(&self) -> MutexGuard<'_, Waits> {
-        self.waits.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {
+        self.reports.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn health(&self) -> MutexGuard<'_, LinkHealth> {

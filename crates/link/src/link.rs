@@ -149,8 +149,8 @@ impl Link {
             Some(live) if slot_in(datagram) == Some(PULSE) => {
                 let mut pulses = Vec::new();
                 live.pulses.open_run(now, PULSE, datagram, datagram.len(), &mut pulses);
-                let Some([flags, wait @ ..]) = pulses.first().map(|pulse| &pulse[..]) else { return false };
-                self.gate.waits().hear(wait);
+                let Some([flags, report @ ..]) = pulses.first().map(|pulse| &pulse[..]) else { return false };
+                self.gate.reports().hear(report);
                 live.hear(&mut self.events);
                 self.events.extend(live.liveness.pulse(*flags).then_some(Event::TooNarrow));
             }
@@ -241,7 +241,7 @@ impl Link {
         let allowance = self.gate.pacer().map_or(Ok(usize::MAX), |pacer| pacer.message_allowance(now));
         // QUIC goes first, as the neighbour cannot open a pulse before the handshake's last packet.
         // News of waiting goes before the acknowledgements that it explains.
-        let news = self.gate.waits().is_news().then_some(0);
+        let news = self.gate.reports().is_news().then_some(0);
         if let (Ok(bytes), None) = (allowance, news) {
             let datagrams = bytes.div_ceil(most).min(MAX_BATCH_BYTES / most).min(MAX_BATCH_DATAGRAMS);
             if let Some(segment) = live.transmit(instant, datagrams, buffer) {
@@ -250,7 +250,8 @@ impl Link {
         }
         let flags = live.liveness.next_pulse().or(news).ok_or(allowance.err())?;
         let mut pulse = vec![flags];
-        self.gate.waits().tell(&mut pulse);
+        let health = *self.gate.health();
+        self.gate.reports().tell(health, &mut pulse);
         if flags & PADDED != 0 {
             pulse.resize(most - SEAL_BYTES, 0);
         }

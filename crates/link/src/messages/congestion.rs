@@ -19,8 +19,8 @@ use quinn_proto::{
 use super::{
     jitter::Jitter,
     loss::{Finding, Loss, Tally},
+    reports::{MOST_LAG, Report},
     share::Share,
-    waits::{MOST_LAG, Waits},
 };
 use crate::{Gate, Terms};
 
@@ -36,6 +36,8 @@ const LOG_QUEUE: Duration = Duration::from_millis(30);
 const LEAST_QUEUE: Duration = Duration::from_millis(1);
 /// How long an overflow lowers the queue that is allowed.
 const SHALLOW_FOR: Duration = Duration::from_secs(10);
+/// A report of missing frames may be about those sent this long ago.
+const REPORT_AGE: Duration = Duration::from_millis(300);
 /// The smallest window, and the first on a link with no declared capacity, in packets.
 const LEAST: f64 = 8.0;
 const FIRST: f64 = 40.0;
@@ -57,8 +59,9 @@ pub(super) struct Yielding {
     window: f64,
     share: Share,
     loss: Loss,
-    /// The gate's, as last seen.
-    waits: Waits,
+    /// This end's report and the neighbour's, as last seen.
+    near: Report,
+    far: Report,
     /// The smoothed queue, as far as a busy host can explain it.
     busy: Duration,
     /// The least round trip of the path, or the declared one until there is a sample.
@@ -101,7 +104,8 @@ impl Yielding {
             first: if provisioned { f64::INFINITY } else { FIRST },
             window: 0.0,
             loss: Loss::new(f64::from(terms.loss_permille) / 1e3),
-            waits: Waits::default(),
+            near: Report::default(),
+            far: Report::default(),
             busy: Duration::ZERO,
             base: None,
             declared_round_trip: terms.round_trip,
@@ -122,7 +126,7 @@ impl Yielding {
     /// Sets the window, within what the link can hold.
     fn resize(&mut self, packets: f64) {
         let path = self.base.unwrap_or(self.declared_round_trip).mul_f64(1.25);
-        let span = path + HOST_DELAY + self.jitter.reach() + self.waits.far.total() + self.waits.near.total();
+        let span = path + HOST_DELAY + self.jitter.reach() + self.far.wait() + self.near.wait();
         let most = (self.rate * span.as_secs_f64()).min(MAX_WINDOW.into()) / self.packet;
         self.window = packets.min(most.max(2.0 * LEAST)).max(LEAST);
     }
@@ -133,17 +137,16 @@ impl Yielding {
     }
 
     fn end_round(&mut self, now: Instant, round_trip: Duration) {
-        self.heed_waits(now);
+        self.read_reports(now);
         let ended = std::mem::replace(&mut self.round, Round { began: Some(now), ..Round::default() });
         if ended.flight <= 2.0 * LEAST {
             self.jitter.sample(round_trip.saturating_sub(self.base.unwrap_or(round_trip)));
         }
         self.last_round = ended;
-        self.shallow.take_if(|(_, at)| now - *at > SHALLOW_FOR);
-        let queue =
-            self.shallow.map_or(self.queue, |(shallow, _)| shallow.min(self.queue)).max(self.jitter.reach());
         // This end's own waiting is not in the samples.
-        let allowed = self.base.unwrap_or(round_trip) + self.waits.far.total() + queue;
+        let empty = self.base.unwrap_or(round_trip) + self.far.wait();
+        let queue = self.allowed_queue(now, round_trip.saturating_sub(empty));
+        let allowed = empty + queue;
         let stuck = self.stuck.take();
         if round_trip > allowed && self.window <= LEAST {
             let (since, least) =
@@ -161,10 +164,29 @@ impl Yielding {
         }
     }
 
-    fn heed_waits(&mut self, now: Instant) {
-        let before = std::mem::replace(&mut self.waits, *self.gate.waits());
+    /// The queue that messages may cause, given the one that stands.
+    fn allowed_queue(&mut self, now: Instant, standing: Duration) -> Duration {
+        self.shallow.take_if(|(_, at)| now - *at > SHALLOW_FOR);
+        // A full queue drops frames, which come in bursts, and may spare packets that follow acknowledgements.
+        if self.loss.is_far_above(f64::from(self.far.missing) / 100.0)
+            && self.shallow.is_none_or(|(_, at)| now - at > REPORT_AGE)
+        {
+            self.overflowed(now, standing);
+        }
+        self.shallow.map_or(self.queue, |(shallow, _)| shallow.min(self.queue)).max(self.jitter.reach())
+    }
+
+    fn overflowed(&mut self, now: Instant, queue: Duration) {
+        if queue > 2 * LEAST_QUEUE {
+            self.shallow = Some((queue / 2, now));
+        }
+    }
+
+    fn read_reports(&mut self, now: Instant) {
+        let (reports, before) = (self.gate.reports(), self.far);
+        (self.near, self.far) = (reports.near, reports.far);
         // A neighbour that starts to hold longer has found that much of the loss and delay was reordering.
-        if self.waits.far.hold > before.far.hold * 17 / 16 {
+        if self.far.hold > before.hold * 17 / 16 {
             self.loss.dismiss(now);
             self.cut_at = None;
         }
@@ -178,10 +200,7 @@ impl Yielding {
         let fate = Tally { acked: acked as f64 / self.packet, lost: lost as f64 / self.packet, flight };
         match self.loss.count(now, sent, fate, self.window) {
             Some(Finding::Congestion) => {
-                // A full queue drops bursts of frames long before it drops much of this, so stay well short of it.
-                if self.overflow > 2 * LEAST_QUEUE {
-                    self.shallow = Some((self.overflow / 2, now));
-                }
+                self.overflowed(now, self.overflow);
                 self.cut(now, 0.7);
             }
             Some(Finding::Unclear) => self.cut(now, 0.5),
@@ -202,7 +221,7 @@ impl Controller for Yielding {
         let least = |known: Option<Duration>| known.map_or(now - sent, |known| known.min(now - sent));
         let round_trip = least(self.round.round_trip);
         let base = least(self.base);
-        (self.base, self.queued) = (Some(base), (now - sent).saturating_sub(base + self.waits.far.total()));
+        (self.base, self.queued) = (Some(base), (now - sent).saturating_sub(base + self.far.wait()));
         self.busy = rtt.get().saturating_sub(base).min(MOST_LAG);
         self.round.round_trip = Some(round_trip);
         self.round.filled |= !app_limited;
@@ -217,7 +236,7 @@ impl Controller for Yielding {
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost: u64) {
-        self.heed_waits(now);
+        self.read_reports(now);
         self.count(now, sent, 0, lost);
     }
 

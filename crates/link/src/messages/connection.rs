@@ -63,7 +63,7 @@ impl Connection {
         let Self { quic, incoming, numbering: Some(numbering), sorter, .. } = self else { return };
         sorter.release(now, &mut Sorted { quic, incoming, numbering });
         let lag = self.unanswered.take().map(|reached| now.since(reached)).unwrap_or_default();
-        gate.waits().measure(now, sorter.hold(), lag);
+        gate.reports().measure(now, sorter.hold(), lag);
     }
 
     /// When it next needs [`Connection::sort`].

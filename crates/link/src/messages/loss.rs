@@ -80,6 +80,11 @@ impl Loss {
         self.trial.as_ref().map(|trial| trial.window)
     }
 
+    /// Whether frames that lose this share fare far worse than messages do.
+    pub(super) fn is_far_above(&self, share: f64) -> bool {
+        share > heavy(self.own.max(self.mean))
+    }
+
     /// Forgets the loss so far, and any trial of it.
     pub(super) fn dismiss(&mut self, now: Instant) {
         (self.tally, self.since, self.trial) = (Tally::default(), Some(now), None);

@@ -9,19 +9,19 @@ mod jitter;
 mod loss;
 mod numbering;
 mod outgoing;
+mod reports;
 mod share;
 mod sorter;
 mod tls;
 mod transport;
-mod waits;
 
 pub(crate) use connection::{Arrival, Connection};
 pub(crate) use endpoint::Endpoint;
 use incoming::Incoming;
 pub(crate) use outgoing::Outgoing;
 use rankcast_wire::Topic;
+pub(crate) use reports::Reports;
 pub use tls::Keyring;
-pub(crate) use waits::Waits;
 
 /// Each topic's place here is its number on the wire, and its rank in urgency.
 const TOPICS: [Topic; 7] =

@@ -5,15 +5,19 @@ use rankcast_wire::Topic;
 
 use crate::pair::{LANE, Pair, ms};
 
-/// Keeps repairs waiting for 4 s, beside `frames` every millisecond. Returns the MB a second of
-/// repairs, the share of frames lost, and their 99th percentile wait.
 fn contend(pair: &mut Pair, frames: usize) -> (f64, f64, Duration) {
+    contend_in_bursts(pair, frames, 1)
+}
+
+/// Keeps repairs waiting for 4 s, beside `frames` a millisecond, which come `every` so many. Returns the MB
+/// a second of repairs, the share of frames lost, and their 99th percentile wait.
+fn contend_in_bursts(pair: &mut Pair, frames: usize, every: usize) -> (f64, f64, Duration) {
     let repair = Bytes::from(vec![0; 100_000]);
     pair.ends[1].messages.clear();
-    for _ in 0..4_000 {
+    for _ in 0..4_000 / every {
         while pair.send(0, LANE, Topic::Repair, repair.clone()) {}
-        pair.offer(0, LANE, vec![pair.now.0.to_be_bytes().to_vec().into(); frames]);
-        pair.run(ms(1));
+        pair.offer(0, LANE, vec![pair.now.0.to_be_bytes().to_vec().into(); frames * every]);
+        pair.run(ms(every as u64));
         pair.ends[1].messages.iter_mut().rev().take(8).for_each(|message| message.3 = Bytes::new());
     }
     let rate = pair.ends[1].messages.len() as f64 * 0.1 / 4.0;
@@ -82,4 +86,22 @@ fn an_end_that_is_far_behind_is_sent_little() {
     let mut pair = Pair::settled(|_| {});
     pair.ends[1].lag = ms(60);
     assert!(pair.refill(500) < 2);
+}
+
+#[test]
+fn repairs_yield_where_a_queue_overflows_on_bursts_of_frames_alone() {
+    let (rate, lost, _) = contend_in_bursts(&mut bottleneck(ms(10)), 5, 10);
+    assert!(rate > 6.0 && lost < 0.05, "{rate} {lost}");
+}
+
+#[test]
+fn frames_that_are_lost_at_random_do_not_choke_repairs() {
+    for in_order in [false, true] {
+        // 35 MB a second.
+        let mut pair = Pair::settled(|_| {});
+        (pair.bottleneck, pair.queue) = (Duration::from_micros(40), ms(250));
+        (pair.delay, pair.jitter, pair.in_order, pair.loss) = (ms(2), ms(2), in_order, [0.05; 2]);
+        let rate = contend(&mut pair, 2).0;
+        assert!(rate > 25.0, "{in_order}: {rate}");
+    }
 }

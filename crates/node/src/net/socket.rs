@@ -173,6 +173,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_batch_says_when_it_reached_the_machine() {
+        let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = udp.local_addr().unwrap();
+        let (socket, wait) = (Socket::new(udp, address, None).unwrap(), std::time::Duration::from_millis(20));
+        // The kernel starts to stamp a little after it is first asked to.
+        let stamped = (0..100).any(|_| {
+            let sent = clock::now();
+            socket.send(address, 0, b"hello", 5).unwrap();
+            std::thread::sleep(wait);
+            socket
+                .receive(&mut [0; 16])
+                .unwrap()
+                .is_some_and(|batch| (sent..sent + wait).contains(&batch.reached))
+        });
+        assert!(stamped);
+    }
+
+    #[test]
     fn branches_take_their_senders_and_the_port_stays_exclusive() {
         let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
         let (udp, senders) = (bind(), [bind(), bind(), bind()]);
