@@ -6,6 +6,7 @@ Half of the nodes are never restarted, since a restart would hide a leak.
 
 import argparse
 import json
+import os
 import subprocess
 import tempfile
 import time
@@ -56,6 +57,11 @@ def sample(lab: int, work: Path) -> dict[str, float]:
     return totals
 
 
+def stolen() -> float:
+    """Seconds for which a virtual machine's host has withheld its cores, since it started."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def latencies(records: Path) -> list[float]:
     """Each batch's time from source1 to receiver8, neither of which is restarted, in milliseconds."""
     with (records / "nodes/source1/published-source1.jsonl").open() as lines:
@@ -69,7 +75,7 @@ def row(name: str, series: list[float], quantile: float) -> str:
     parts = [
         sorted(series[len(series) * i // COLUMNS : len(series) * (i + 1) // COLUMNS]) for i in range(COLUMNS)
     ]
-    return f"{name:<24}" + "".join(f"{part[int(quantile * (len(part) - 1))]:>10.1f}" for part in parts)
+    return f"{name:<28}" + "".join(f"{part[int(quantile * (len(part) - 1))]:>10.1f}" for part in parts)
 
 
 def main() -> int:
@@ -84,7 +90,9 @@ def main() -> int:
         lab = subprocess.Popen([args.rankcast, "lab", "run", file, "--work-dir", work, "--out", records])
         series: dict[str, list[float]] = defaultdict(list)
         for _ in range(args.duration // SAMPLE_GAP_S):
+            before = stolen()
             time.sleep(SAMPLE_GAP_S)
+            series["stolen, core-s"].append(stolen() - before)
             if lab.poll() is not None:
                 return lab.returncode
             for name, value in sample(lab.pid, work).items():
@@ -92,7 +100,7 @@ def main() -> int:
         status = lab.wait()
         print(f"\nIn {COLUMNS} equal parts of the run:")
         for name, values in series.items():
-            print(row(f"{name} (most)", values, 1.0))
+            print(row(f"{name} (median)", values, 0.5), row(f"{name} (most)", values, 1.0), sep="\n")
         delays = latencies(records)
         print(row("latency, ms (p50)", delays, 0.5), row("latency, ms (p99)", delays, 0.99), sep="\n")
         return status
