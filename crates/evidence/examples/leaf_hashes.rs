@@ -39,7 +39,7 @@ fn main() {
         blake2s_simd::many::hash_many(&mut jobs);
         jobs.iter().for_each(|job| _ = black_box(job.to_hash()));
     });
-    // This interface is hidden, and "for benchmarks only". It shows what a public one would be worth.
+    // The interface that `leaves/lanes.rs` uses, on the whole blocks of each packet.
     time("BLAKE3, 16 at a time", || {
         let blocks: Vec<&[u8; 1408]> = packets().filter_map(<[u8]>::first_chunk).collect();
         let (platform, mut out) = (blake3::platform::Platform::detect(), [0; 32 * PACKETS]);

@@ -5,7 +5,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed, Plan, Sink, Stage};
-use rankcast_topology::{Mesh, Role, Sample, StreamId, Verified};
+use rankcast_topology::{Format, Mesh, Role, Sample, StreamId, Verified};
 use rankcast_wire::{Batch, BatchInfo, FlightHeader, Identity, Time, batch_hash};
 
 /// n is 10, so each link has two spares.
@@ -25,9 +25,13 @@ pub fn node(stage: &str) -> &str {
 impl Grid {
     /// Edges such as `s>a a>x`, with each stage's inputs before its outputs.
     pub fn new(edges: &str) -> Self {
+        Self::in_format(edges, Format::NEWEST)
+    }
+
+    fn in_format(edges: &str, format: Format) -> Self {
         let edges: Vec<_> = edges.split_whitespace().filter_map(|edge| edge.split_once('>')).collect();
         let mut sample = Sample::new().stream("s", &[edges[0].1]).node("x", Role::Receiver);
-        (sample.draft.k, sample.draft.t) = (Some(6), 2);
+        (sample.draft.k, sample.draft.t, sample.draft.format) = (Some(6), 2, Some(format));
         let mut links = vec![edges[0]];
         for (from, to) in edges.iter().map(|&(from, to)| (node(from), node(to))) {
             if from != to && !links.contains(&(from, to)) && !links.contains(&(to, from)) {
@@ -46,7 +50,7 @@ impl Grid {
         Self { sample, plan, stages }
     }
 
-    /// Up to eight stages, some of them a relay's second, each with one to three parents.
+    /// Up to eight stages, some of them a relay's second, each with one to three parents, in either format.
     pub fn random(rng: &mut impl Rng) -> Self {
         let mut stages = vec!["s".to_owned()];
         for relay in 0..rng.random_range(2..=8) {
@@ -63,7 +67,7 @@ impl Grid {
         }
         let edges: Vec<_> =
             edges.into_iter().map(|(from, to)| format!("{}>{}", stages[from], stages[to])).collect();
-        Self::new(&edges.join(" "))
+        Self::in_format(&edges.join(" "), if rng.random() { Format::One } else { Format::Two })
     }
 
     pub fn identity(&self, name: &str) -> Identity {

@@ -19,7 +19,7 @@ use anyhow::{Result, ensure};
 use rankcast_node::{Folder, Hooks, Node, now};
 use rankcast_protocol::Machine;
 use rankcast_topology::Role;
-use rankcast_wire::{Lane, Time};
+use rankcast_wire::{Counter, Lane, Time};
 use serde::Serialize;
 
 use self::{
@@ -44,6 +44,9 @@ pub struct RelayReport {
     pub offered: usize,
     /// Batches that a receiver never decoded, summed over receivers.
     pub missing: usize,
+    /// How often the other nodes dropped traffic that they could not keep up with. Unless this is 0, `missing`
+    /// and the latency are not the relay's alone.
+    pub dropped_elsewhere: u64,
     /// From when a batch was due to be offered until it and all before it were decoded.
     pub latency_ms: Latency,
     /// The relay's user and system time, for each batch.
@@ -70,15 +73,28 @@ pub fn feed_relay(scenario: &Scenario, relay: &str, options: &Options) -> Result
     let zero = now() + 2 * LEAD;
     let (stand_ins, watched) = stand_ins(&cast, options.flight.into(), zero)?;
     let offered = scenario.streams.iter().map(|spec| load(&cast, spec).len()).sum::<usize>();
-    let _nodes = start_others(&cast, root.path(), stand_ins)?;
+    let others = start_others(&cast, root.path(), stand_ins)?;
 
     sleep(zero.since(now()));
     let idle = process.cpu_us()?;
     sleep(Duration::from_secs_f64(scenario.duration) + PATIENCE);
     let (cpu_us, max_rss_mb) = (process.cpu_us()? - idle, process.max_rss_kb()? as f64 * 1024.0 / 1e6);
     let (missing, latency_ms) = judge(&watched, zero);
+    let drops = |node: &Node| {
+        let counters = node.handle().counters();
+        counters[Counter::Overflowed] + counters[Counter::FramesShed] + counters[Counter::FlightsShed]
+    };
+    let dropped_elsewhere = others.iter().map(drops).sum();
     let cpu_us_per_batch = cpu_us as f64 / offered.max(1) as f64;
-    Ok(RelayReport { ok: missing == 0, offered, missing, latency_ms, cpu_us_per_batch, max_rss_mb })
+    Ok(RelayReport {
+        ok: missing == 0,
+        offered,
+        missing,
+        dropped_elsewhere,
+        latency_ms,
+        cpu_us_per_batch,
+        max_rss_mb,
+    })
 }
 
 fn stand_ins(cast: &Cast, flight: usize, zero: Time) -> Result<(StandIns, Watched)> {
@@ -138,6 +154,7 @@ impl fmt::Display for RelayReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { offered, missing, latency_ms: Latency { p50, p99, p999, max }, .. } = self;
         writeln!(f, "offered    {offered} batches; over all receivers, {missing} never came")?;
+        writeln!(f, "elsewhere  {} drops at nodes that could not keep up", self.dropped_elsewhere)?;
         writeln!(f, "latency    p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} ms")?;
         write!(f, "cost       {:.1} µs a batch, {:.0} MB", self.cpu_us_per_batch, self.max_rss_mb)
     }
