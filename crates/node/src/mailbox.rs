@@ -71,7 +71,7 @@ const CLASSES: usize = 5;
 
 /// Each class's bytes. A relay has more room for frames, as all below it must repair what it sheds.
 fn budgets(role: Role) -> [usize; CLASSES] {
-    [if role == Role::Relay { 64 << 20 } else { 16 << 20 }, 48 << 20, 16 << 20, 64 << 20, 128 << 20]
+    [if role == Role::Relay { 64 << 20 } else { 32 << 20 }, 48 << 20, 16 << 20, 64 << 20, 128 << 20]
 }
 
 /// What any mail costs beyond its bytes.

@@ -162,7 +162,7 @@ impl Gathering {
         let with = |standing| {
             packets.iter().filter(move |held| held.standing == standing).map(|held| &held.bytes[..])
         };
-        let mut basis = Vec::with_capacity(self.shape.n + 1);
+        let mut basis = Vec::with_capacity(self.shape.n + self.shape.t() + 1);
         basis.extend(with(Standing::Basis));
         let judge = &mut receiver.desk.judge;
         match judge.decode(terms, self.generation, Sorted { basis, spares: with(Standing::Spare).collect() })

@@ -67,6 +67,7 @@ impl Judge {
             terms.shape(generation).filter(|shape| packets.basis.len() >= shape.k).ok_or(Failure::Short)?;
         let Sorted { basis, spares } = packets;
         let mut packets: Vec<&[u8]> = basis;
+        let mut reserve = 0;
         let failure = if packets.len() < shape.n {
             // Each spare may be a deviation, which makes up for an erasure.
             packets.extend(spares);
@@ -75,12 +76,16 @@ impl Judge {
             if !spares.is_empty() {
                 self.blend(shape, &spares);
                 packets.push(&self.blend);
+                // If the blend shows an error, each further spare gives away another of its dimensions.
+                reserve = (spares.len() - 1).min(shape.t().saturating_sub(1));
+                packets.extend(&spares[..reserve]);
             }
             Failure::Refused
         };
 
         let mut payload = self.rooms.take(shape.capacity());
-        let errata = self.decoder.decode(shape, &packets, &mut payload).map_err(|_| failure)?;
+        let errata =
+            self.decoder.decode_with_reserve(shape, &packets, reserve, &mut payload).map_err(|_| failure)?;
         if errata.rank() > shape.t() {
             return Err(failure);
         }

@@ -134,7 +134,7 @@ impl Gate {
         let mut frames = frames.into_iter().filter_map(Frame::parse).peekable();
         let mut malformed = left;
         while let Some(serial) = frames.peek().map(|frame| frame.head.serial) {
-            let (mut slot, mut packets) = (inbox.take(serial, out.now), Vec::with_capacity(left.min(64)));
+            let (mut slot, mut packets) = (inbox.take(serial, out.now), Vec::with_capacity(left.min(256)));
             while let Some(frame) = frames.next_if(|frame| frame.head.serial == serial) {
                 let ignored = matches!(slot.state, State::Refused);
                 malformed -= usize::from(ignored || slot.unpacker.push(frame, &mut packets).is_some());

@@ -92,11 +92,23 @@ impl Decoder {
         packets: &[&[u8]],
         batch: &mut [u8],
     ) -> Result<Errata, Undecodable> {
+        self.decode_with_reserve(shape, packets, 0, batch)
+    }
+
+    /// [`Decoder::decode`], but the last `reserve` packets are left unread if the others have rank n and
+    /// no deviation. Each spare costs a clean decode a little, and saves one with errors far more.
+    pub fn decode_with_reserve(
+        &mut self,
+        shape: Shape,
+        packets: &[&[u8]],
+        reserve: usize,
+        batch: &mut [u8],
+    ) -> Result<Errata, Undecodable> {
         if !shape.is_valid() {
             return Err(Undecodable { independent: 0 });
         }
         let batch = &mut batch[..shape.capacity()];
-        let reduced = self.reducer.reduce(self.engine, shape, packets, batch, &mut self.word);
+        let reduced = self.reducer.reduce(self.engine, shape, (packets, reserve), batch, &mut self.word);
         let independent = shape.n - self.reducer.erased.len();
         reduced.and_then(|()| self.correct(shape, batch)).ok_or(Undecodable { independent })
     }

@@ -33,7 +33,7 @@ impl Reducer {
         &mut self,
         engine: Engine,
         shape: Shape,
-        packets: &[&[u8]],
+        (packets, reserve): (&[&[u8]], usize),
         batch: &mut [u8],
         word: &mut Word,
     ) -> Option<()> {
@@ -57,7 +57,13 @@ impl Reducer {
 
         self.deviations.clear();
         self.tails.reshape(SPARES, len);
-        for spares in self.spares.chunks(SPARES) {
+        let unreserved = self.spares.partition_point(|&spare| self.places[spare] + reserve < packets.len());
+        let (first, reserved) = self.spares.split_at(unreserved);
+        let turns = first.chunks(SPARES).map(|spares| (spares, true));
+        for (spares, always) in turns.chain(reserved.chunks(SPARES).map(|spares| (spares, false))) {
+            if !always && self.deviations.rank() == 0 && self.erased.is_empty() {
+                break;
+            }
             for (i, &spare) in spares.iter().enumerate() {
                 self.tails.row_mut(i).copy_from_slice(&packets[self.places[spare]][n..]);
             }

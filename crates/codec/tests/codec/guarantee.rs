@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_codec::craft::{Forgery, RandomError};
 use rankcast_codec::{Decoder, Engine, Errata, Shape, Undecodable};
 
-use crate::channel::{Generation, LIES, Lie, decode, rank_of, seeded};
+use crate::channel::{Generation, LIES, Lie, decode, rank_of, seeded, slices};
 
 /// Decodes one generation, and holds the outcome to the guarantee.
 fn trial(decoder: &mut Decoder, mut sent: Generation, lies: &[Lie], rng: &mut ChaCha8Rng) -> Option<Errata> {
@@ -111,6 +111,23 @@ fn unmixed_and_repeated_packets() {
             assert!(trial(&mut decoder, sent, &vec![lie; rank], &mut rng).is_some());
         }
     }
+}
+
+#[test]
+fn a_reserve_is_read_only_once_something_is_amiss() {
+    let (mut rng, mut decoder) = (seeded(8), Decoder::new([8; 32]));
+    let shape = Shape::new(36, 44, 3).unwrap();
+    let mut deviations = |tainted: std::ops::Range<usize>| {
+        let mut sent = Generation::mixed(shape, 0, &mut rng);
+        sent.packets = sent.truth.packets().chain(sent.truth.packets().take(4)).map(<[u8]>::to_vec).collect();
+        let error = RandomError::new(shape, 4, &mut rng);
+        sent.packets[tainted].iter_mut().for_each(|packet| error.add_to(packet, &mut rng));
+        let mut batch = vec![0; shape.capacity()];
+        let errata = decoder.decode_with_reserve(shape, &slices(&sent.packets), 3, &mut batch).unwrap();
+        assert_eq!(batch, sent.batch);
+        errata.deviations
+    };
+    assert_eq!([deviations(45..48), deviations(44..48), deviations(0..48)], [0, 4, 4]);
 }
 
 #[test]

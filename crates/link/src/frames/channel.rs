@@ -8,6 +8,7 @@ use rankcast_topology::SEAL_BYTES;
 use rankcast_wire::{Lane, LinkHealth, Time};
 
 use super::{
+    chunks::{CHUNK_BYTES, Chunks},
     session::{Key, Secret, Session},
     window::Window,
 };
@@ -18,9 +19,7 @@ use crate::{
 
 const HEAD_BYTES: usize = 6;
 const TAG_BYTES: usize = SEAL_BYTES - HEAD_BYTES;
-/// Opened frames share allocations of about this size: large enough to be cheap, and small enough that
-/// one frame that is kept pins little else.
-const CHUNK_BYTES: usize = 12 << 10;
+/// The most frames that share a chunk.
 const CHUNK_FRAMES: usize = 16;
 /// Datagrams of the session before may arrive for this long. They fail the seal, but are not damage.
 const STRAGGLERS: Duration = Duration::from_millis(250);
@@ -32,12 +31,13 @@ pub struct Channel {
     gate: Arc<Gate>,
     sealers: BTreeMap<Slot, Key>,
     openers: BTreeMap<Slot, Box<Opener>>,
+    chunks: Chunks,
 }
 
 impl Channel {
     /// A channel that counts what it opens in `gate`.
     pub fn new(session: Arc<Session>, gate: Arc<Gate>) -> Self {
-        Self { session, gate, sealers: BTreeMap::new(), openers: BTreeMap::new() }
+        Self { session, gate, sealers: BTreeMap::new(), openers: BTreeMap::new(), chunks: Chunks::default() }
     }
 
     /// Seals frames in `buffer`, and passes each batch to `send` with its segment size. No frame
@@ -97,8 +97,8 @@ impl Channel {
         let opener = self.openers.entry(slot).or_insert_with(|| Opener::new(secret, slot));
         let mut health = LinkHealth::default();
         let segment = segment.max(1);
-        for sealed in run.chunks(segment * CHUNK_BYTES.div_ceil(segment).min(CHUNK_FRAMES)) {
-            let (mut chunk, mut lens) = (vec![0; sealed.len()], [None; CHUNK_FRAMES]);
+        for sealed in run.chunks(segment * (CHUNK_BYTES / segment).clamp(1, CHUNK_FRAMES)) {
+            let (mut chunk, mut lens) = (self.chunks.take(sealed.len()), [None; CHUNK_FRAMES]);
             for ((datagram, room), len) in
                 sealed.chunks(segment).zip(chunk.chunks_mut(segment)).zip(&mut lens)
             {
@@ -110,7 +110,7 @@ impl Channel {
                     None => health.damaged += u64::from(now.since(self.session.began) > STRAGGLERS),
                 }
             }
-            let (chunk, starts) = (Bytes::from(chunk), (0..).step_by(segment));
+            let (chunk, starts) = (self.chunks.share(chunk), (0..).step_by(segment));
             frames.extend(starts.zip(lens).filter_map(|(start, len)| Some(chunk.slice(start..start + len?))));
         }
         opener.window.settle(now, &mut health);

@@ -1,6 +1,7 @@
 //! Sealed datagrams: `slot (2 B) | low 32 bits of the number | ciphertext | tag (16 B)`.
 
 mod channel;
+mod chunks;
 mod session;
 mod window;
 

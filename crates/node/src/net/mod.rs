@@ -48,6 +48,8 @@ pub(crate) struct Net {
     /// Each link by its near and far address.
     routes: BTreeMap<(SocketAddr, SocketAddr), LinkId>,
     backlog: Backlog,
+    /// Other workers' frames from the socket that is being read. Joined, they wake those workers less.
+    passing: Backlog,
     shelf: Shelf,
     buffer: Vec<u8>,
     upkeep: upkeep::Upkeep,
@@ -81,6 +83,7 @@ impl Net {
             links: BTreeMap::new(),
             routes: BTreeMap::new(),
             backlog: Backlog::new(BACKLOG_BYTES),
+            passing: Backlog::new(BACKLOG_BYTES),
             shelf: Shelf::new(sizing::stocked_bytes(&folder.mesh, folder.node).min(BACKLOG_BYTES)),
             buffer: Vec::new(),
             upkeep: upkeep::Upkeep::default(),
@@ -109,6 +112,7 @@ impl Net {
         let mut drained = true;
         for &socket in readable {
             drained &= (0..ROUND_READS).any(|_| !self.read(socket, local));
+            self.pass_on();
         }
         self.work_off(local);
         drained && self.backlog.is_empty()
@@ -152,18 +156,27 @@ impl Net {
                     self.hear(link, reached, bytes.chunks(segment), local);
                     true
                 }
-                Kind::Frames(lane) if self.shared.placement.worker(lane) != 0 => {
-                    let run = run();
-                    let weight = run.weight();
-                    self.shared.mailbox(lane).offer(Mail::Datagrams(lane, run), Class::Frames, weight)
-                }
+                Kind::Frames(lane) if self.shared.placement.worker(lane) != 0 => self.passing.offer(run()),
                 _ => self.backlog.offer(run()),
             };
             if !taken {
-                self.shared.count(Counter::FramesShed, bytes.len().div_ceil(segment) as u64);
-                self.links.entry(link).and_modify(|slot| slot.outlet.gate.excuse_loss(clock::now()));
+                self.shed(link, bytes.len().div_ceil(segment));
             }
         }
+    }
+
+    fn pass_on(&mut self) {
+        while let Some(run @ Run { link, kind: Kind::Frames(lane), .. }) = self.passing.next() {
+            let (weight, datagrams) = (run.weight(), run.datagrams().count());
+            if !self.shared.mailbox(lane).offer(Mail::Datagrams(lane, run), Class::Frames, weight) {
+                self.shed(link, datagrams);
+            }
+        }
+    }
+
+    fn shed(&mut self, link: LinkId, datagrams: usize) {
+        self.shared.count(Counter::FramesShed, datagrams as u64);
+        self.links.entry(link).and_modify(|slot| slot.outlet.gate.excuse_loss(clock::now()));
     }
 
     fn work_off(&mut self, local: &mut Worker) {
