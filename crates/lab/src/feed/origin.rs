@@ -1,9 +1,9 @@
-//! A stream's source and keepers without their log: they sign heads, and serve recent repairs.
+//! A stream's source and keepers without their log: they sign heads, and serve repairs from memory.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rankcast_order::{Keeper, Source, Writing};
+use rankcast_order::{Keeper, Read, Source, Writing};
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Action, Extent, Flight, Lane, Outbox, Time, Topic};
 
@@ -15,6 +15,7 @@ pub struct Origin {
     /// The link to the relay.
     link: LinkId,
     extent: Extent,
+    committed: Vec<Flight>,
     out: Outbox,
 }
 
@@ -33,7 +34,7 @@ impl Origin {
             keeper.set_extent(&extent, true, &mut out);
             keeper.link(far.link, true, &mut out);
         }
-        Self { source, keepers, link: tape.link, extent, out }
+        Self { source, keepers, link: tape.link, extent, committed: Vec::new(), out }
     }
 
     /// Moves the source's clock.
@@ -43,6 +44,7 @@ impl Origin {
 
     pub fn commit(&mut self, flight: &Flight) {
         self.extent.next = flight.header().seqs().end;
+        self.committed.push(flight.clone());
         self.source.committed(flight, &mut self.out);
     }
 
@@ -65,7 +67,13 @@ impl Origin {
                     continue;
                 };
                 let mut answers = Outbox { now: self.out.now, ..Outbox::new(self.out.lane) };
+                keeper.set_extent(&self.extent, true, &mut answers);
                 keeper.message(link, topic, &bytes, &mut answers);
+                while let Some(Read { ticket, seqs }) = keeper.next_read() {
+                    let before = |seq| self.committed.partition_point(|flight| flight.header().first < seq);
+                    let flights = before(seqs.start + 1).saturating_sub(1)..before(seqs.end);
+                    keeper.read_done(ticket, &self.committed[flights], &mut answers);
+                }
                 for (link, topic, bytes) in messages(&mut answers) {
                     self.source.message(link, topic, &bytes, &mut self.out);
                 }

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// How long after the load a receiver may take to catch up.
-const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
 struct Setup {

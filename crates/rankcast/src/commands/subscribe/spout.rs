@@ -24,6 +24,9 @@ const LOOKS: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(
 /// A pipe that has never been read by then is filled, as its reader may be waiting for the end.
 const FIRST_READ: Duration = Duration::from_secs(1);
 const BUFFER_BYTES: usize = 1 << 20;
+/// A reader that takes this much in a round gets a longer pipe. The usual one holds a single large batch, so
+/// the two ends take turns.
+const QUICK_ROUND_BYTES: usize = 4 * BUFFER_BYTES;
 
 pub struct Spout {
     end: Arc<End>,
@@ -85,6 +88,10 @@ impl Spout {
                 let pace = ROUND.div_duration_f64(self.began.elapsed()).min(2.0);
                 (self.allowance, self.given) = (Some((self.given as f64 * pace) as usize), 0);
                 self.began = Instant::now();
+                if self.allowance >= Some(QUICK_ROUND_BYTES) {
+                    // The kernel may refuse, which only costs speed.
+                    _ = rustix::pipe::fcntl_setpipe_size(&self.end.file, BUFFER_BYTES);
+                }
             }
             if self.buffer.is_empty() {
                 written.clear();
