@@ -33,7 +33,7 @@ const AMPLE: u64 = 4;
 /// From this load on it does so under any cap, as time is then scarcer than the capacity that spares take.
 const HEAVY_LOAD: u64 = 48_000_000;
 /// The first requests there are this long a part of the stream, within these bounds.
-const FRAMED_BURST_US: u64 = 20_000;
+const FRAMED_BURST_US: u64 = 50_000;
 const FRAMED_BURST: RangeInclusive<u64> = MAX_BURST..=32;
 /// What a node adds to a request's way.
 const HOP: Duration = Duration::from_millis(1);
@@ -118,6 +118,8 @@ pub(crate) struct Route {
     pub burst: usize,
     /// Whether batches may come as frames.
     pub framed: bool,
+    /// The stream's declared batches a second.
+    pub rate: u64,
 }
 
 impl Routes {
@@ -186,6 +188,11 @@ impl Routes {
         self.mesh.links.values().all(|link| is_ample(link, load))
     }
 
+    /// Whether repairs come as frames on every link, and so cost less than the live feed.
+    pub fn is_framed(&self) -> bool {
+        self.peers.values().all(|peer| peer.cut.is_some())
+    }
+
     pub fn peer(&self, link: LinkId) -> Option<Peer> {
         self.peers.get(&link).copied()
     }
@@ -228,6 +235,7 @@ impl Routes {
                 distance: claim.unwrap_or(own + peer.cost) + peer.cost,
                 burst: peer.burst,
                 framed: peer.cut.is_some(),
+                rate: self.rate(),
             }
         };
         self.upstream().map(route).collect()

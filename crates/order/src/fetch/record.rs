@@ -9,7 +9,9 @@ use crate::routes::Route;
 
 /// The window grows until answers wait this long in queues.
 const QUEUE_TARGET: Duration = Duration::from_millis(100);
-/// Frames share the live feed's queues, so they may fill less.
+/// Frames share the live feed's queues, so they may fill less once they come at this many times the stream's
+/// rate. Until then the delay may be a starved node's, which a smaller window would not cure.
+const GAINING: f64 = 2.0;
 const FRAMED_QUEUE_TARGET: Duration = Duration::from_millis(20);
 /// Above this it shrinks whatever the distance, and below its first size too. Each stream's window does, so
 /// together they hold about this much of whatever a link really carries.
@@ -120,7 +122,8 @@ impl Record {
         let window = self.window::<K>(route);
         // A window that is already small only follows gross delay, since other traffic may cause the rest.
         let framed = self.framed::<K>(route, now);
-        let queue = if framed { FRAMED_QUEUE_TARGET } else { QUEUE_TARGET };
+        let gains = window as f64 >= GAINING * route.rate as f64 * took.as_secs_f64();
+        let queue = if framed && gains { FRAMED_QUEUE_TARGET } else { QUEUE_TARGET };
         let target = if self.growth > 0 { 3 * route.distance + queue } else { MAX_ROUND_TRIP };
         self.answers = self.answers.wrapping_add(1);
         let wary = framed && self.lost_at.is_some_and(|at| now.since(at) < WARY);

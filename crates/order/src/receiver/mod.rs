@@ -16,7 +16,7 @@ use alarms::{Alarms, Look};
 use bytes::Bytes;
 use clock::Clock;
 use cursor::Cursor;
-use feed::Feed;
+use feed::{Feed, Need};
 use horizon::Horizon;
 use nonces::Nonces;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId, Verified};
@@ -95,7 +95,11 @@ impl Receiver {
     fn size(&mut self) {
         self.subscriptions.share_memory(&self.routes);
         let len = self.routes.declared().map_or(0, |stream| stream.batch_bytes as usize);
-        self.feed.size(self.routes.rate(), self.subscriptions.room(len), self.routes.is_ample());
+        self.feed.size(
+            self.routes.rate(),
+            self.subscriptions.room(len),
+            self.routes.is_framed() && self.routes.is_ample(),
+        );
     }
 
     /// Takes a batch from the live feed. They may come in any order, and more than once.
@@ -215,8 +219,7 @@ impl Receiver {
             self.ripening.announce(self.horizon.next..head.extent.next, self.routes.distance(), now);
         }
         self.horizon.head(head);
-        let lag = self.subscriptions.front().map_or(0, |front| self.horizon.lag(front.position));
-        self.feed.measured(self.missing(), lag, now);
+        self.feed.measured(self.need(now), now);
     }
 
     /// Takes a reading that the source signed. Ties are sought only while such readings come.
@@ -251,8 +254,7 @@ impl Receiver {
             out,
         );
         self.ripening.update(now);
-        let awaited = self.subscriptions.front().is_some_and(|front| front.is_reading(now));
-        let poll = self.feed.update(self.missing(), spilled, awaited, now);
+        let poll = self.feed.update(self.need(now), spilled, now);
         self.subscriptions.fetch(self.ripe(), &self.horizon, &mut self.supply.fetcher);
         self.supply.fetcher.pump(&self.routes, out);
 
@@ -278,9 +280,14 @@ impl Receiver {
         if self.feed.is_on() { self.ripening.ripe() } else { self.horizon.next }
     }
 
-    /// How many repairs the foremost subscription needs.
-    fn missing(&self) -> u64 {
-        self.subscriptions.missing(&self.horizon).saturating_sub(self.horizon.lag(self.ripe()))
+    fn need(&self, now: Time) -> Need {
+        let front = self.subscriptions.front();
+        Need {
+            lag: front.map_or(0, |front| self.horizon.lag(front.position)),
+            missing: self.subscriptions.missing(&self.horizon).saturating_sub(self.horizon.lag(self.ripe())),
+            awaited: front.is_some_and(|front| front.is_reading(now)),
+            distance: self.routes.distance(),
+        }
     }
 
     fn look(&self, now: Time) -> Look {
