@@ -31,6 +31,19 @@ so only the larger steps mean much:
 
 None changes the picture. Larger flights do: at 2,000 a second, with flights of 6, the figures were 608 and 211.
 
+Later the live log and fast repairs did move to frames, above the link, where spares take the place of retransmission. That left
+QUIC the small messages, refills and slow repairs, and we looked again for savings. A profile of `link_cost` at 100 MB/s is flat: the kernel
+is 30%, and nothing else is over 7%. Fewer acknowledgements were built and timed on quiet 4-core hosts, with 1% loss between
+source and keepers. These are µs a batch at source and keeper, as means of six runs that took turns and differed by up to 40%:
+
+| acknowledge | 100 a second | 500 | 2,000 |
+| --- | --- | --- | --- |
+| at once | 1,399, 956 | 746, 423 | 368, 165 |
+| every fourth packet, or within 1 ms | 1,389, 945 | 730, 402 | 361, 157 |
+| or within 5 ms | 1,406, 979 | 667, 381 | 341, 149 |
+
+The second is within the noise. The third adds 4 ms to the recovery of a lost last packet, which a commit waits for. Neither was kept.
+
 ## The window
 
 The first window was fixed at rate × round trip, since loss-based control treats 1% loss as congestion. In virtual time it carries
@@ -55,6 +68,18 @@ With real processes, 100 batches a second, an undeclared 85 Mbit/s link and outa
 300 to 21 ms, in two runs of each. The price: catching up uses only spare capacity, so the slowest batch took 2.0 s, not 1.3.
 quinn's BBR was not tried: it aims for a fair share against traffic that backs off, and frames do not.
 
+Loss of messages alone missed one case. With 50 frames every 10 ms and a 10 ms queue, repair cost 49% of the frames and lost too little
+of its own to notice. Pulses now carry the share of frames that the neighbour misses, and that fell to 1.3%. A queue under 1 ms still costs a third of them.
+
+A busy thread looked like a queue too, as one that is always behind leaves no least sample to find. With a receiver 20 ms behind, the window
+stayed at its smallest for over half a second, at under 1 MB/s. Round trips now count from the kernel's time of arrival, and each end tells the other how far it lags. The
+same case reaches 330 MB/s in its second quarter of a second. Only 30 ms are excused: a node further behind must be sent less, or repair starves its live feed.
+
+## Pacing
+
+The pacer's bucket stays apart from `wire::Budget`. That counts whole microseconds a token, and refuses what it lacks. The pacer
+needs a hundredth of that for a byte, lets the last datagram overdraw, and changes its depth while it keeps its credit. One type would be both of them and a switch.
+
 ## Liveness
 
 - A link that goes down drops its connection. Keeping it would leave QUIC's backed-off timers to decide when a healed link works.
@@ -67,19 +92,4 @@ quinn's BBR was not tried: it aims for a fair share against traffic that backs o
 
 ## Reordering
 
-The second checker found that reordering alone collapsed messages. With 2 ms of jitter on keepers' links, acknowledgements took 15 s,
-and an empty keeper on real hosts refilled at 4 MB/s. QUIC took late packets for lost, and the window shrank to its least.
-The simulator, which stops above QUIC, showed nothing. In virtual time, of 400 messages at 20 MB/s and 1% loss, these arrived in time:
-
-| delay + jitter, ms | 1 + 1 | 2 + 2 | 10 + 3 | 1 + 4 | 2 + 10 | cost |
-| --- | --- | --- | --- | --- | --- | --- |
-| lost after 1.25 round trips | 157 | 97 | 400 | 32 | 13 | |
-| after 2 | 400 | 400 | 400 | 62 | 17 | a log's p99 at 1% loss goes from under 8 ms to 9 |
-| after 3 | 400 | 400 | 400 | 400 | 30 | to 13 |
-| ignoring loss where packets are overtaken | 400 | 269 | 221 | 340 | 13 | up to 8 times the bytes |
-
-No fixed figure suits both kinds of path, and quinn cannot change it on a live connection. So a link starts impatient, and
-starts a new session with twice the patience when many packets are overtaken, and again only if its window then collapses. Raising it on any heavy loss was worse:
-about one run in twelve kept raising it on the third path, and lost throughput. The first
-three paths then carry the load, and the test holds them to it. **The last two are not solved:** 1 + 4 keeps up but leaves 2 or 3
-messages late in most runs, and 2 + 10 carried 16 to 287 in the runs that reached it. They were taken out of the test unsolved.
+See [messages on disorderly paths](disorder.md).

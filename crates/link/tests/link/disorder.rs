@@ -92,3 +92,14 @@ fn a_run_repeats_exactly() {
     };
     assert!(run() == run());
 }
+
+#[test]
+#[ignore = "prints the table in docs/links.md"]
+fn speeds() {
+    let paths = [(1, 0, 0.01), (2, 0, 0.1), (1, 4, 0.01), (2, 10, 0.01), (10, 0, 0.3)];
+    let paths = paths.into_iter().map(|(delay, jitter, loss)| path(delay, jitter, loss));
+    for mut pair in paths.chain([hosts(false)]) {
+        let rates = [(); 3].map(|()| pair.refill(1_000));
+        println!("{:?} + {:?}, loss {}: {rates:?} MB/s", pair.delay, pair.jitter, pair.loss[0]);
+    }
+}

@@ -1,0 +1,56 @@
+# Messages on disorderly paths
+
+**Problem.** The second checker ran on six hosts with 2 ms of delay, 2 ms of jitter, 2% loss, 1% of packets 10 ms late and 1% repeated.
+An empty keeper took 40 s to refill, and a receiver that lived on repair ended 2,136 batches short. The simulator stops above QUIC, and showed nothing.
+
+## The first patch
+
+We blamed QUIC's rule that a packet is lost once it is 1.125 round trips late. quinn cannot change that on a live connection, so a link
+that saw packets overtaken began a new session with twice the patience, up to 9 round trips. A fixed patience of 2 or 3 had raised a log's p99 at 1% loss from
+under 8 ms to 9 or 13. The patch carried jitter up to the link's delay and no more, and two paths were taken out of its test unsolved. It was removed by commit 0a77a4f.
+
+## Four causes
+
+The fault came back at the first try on the hosts: a stream stood for 36 s. In virtual time, one condition at a time, there were four causes.
+
+1. **Late packets were resent,** and shrank the window. That much was known.
+2. **quinn discards a packet that 129 others have passed,** as its guard against repeats spans no more. No patience helps: with 2 ms of jitter
+   and no loss at all, a link stopped at 85 MB/s. `noq-proto` 1.6, a fork that can take back a wrong verdict of loss, has the same guard.
+3. **The window took random loss near 3% for congestion.** It learned a path's own loss only at its smallest, and soon forgot it. A false alarm could also
+   take the jitter for a shallow queue, and hold the window down for 10 s. With the hosts' conditions and jitter that keeps order, this was
+   enough for 32 of 400 messages to arrive. Plain 5% loss took a link from 520 to 18 MB/s.
+4. **quinn ends a connection that holds 1,024 pieces of a stream.** With the other three mended, 30% loss over 20 ms still cost 12 sessions in 3 s.
+
+## Options
+
+| design | outcome |
+| --- | --- |
+| A new window alone | 370 MB/s where jitter keeps order, but 9 at 2 + 2 ms and 1 at 2 + 10 where it does not |
+| Our own retransmission on sealed frames | not built. Nodes are upgraded one at a time, so QUIC's streams would have had to stay beside it |
+| Numbering QUIC's datagrams in a header of our own | not built. It changes the wire, and needs a second seal to be safe from forgery |
+| **Sorting by QUIC's own numbers,** and reassembling streams outside quinn | kept. Nothing changes on the wire. The price is a wrapper around the TLS session, to get at the header key |
+
+In virtual time. The first figure is the MB/s of waiting repairs after two seconds. The second is how many of 400 messages at 20 MB/s arrived in time, in a second round.
+
+| delay + jitter in ms, loss | with the patch | now |
+| --- | --- | --- |
+| the hosts' conditions | 77, 400, after a new session | 201, 400 |
+| the same, with jitter that keeps order | 276, 32 | 193, 400 |
+| 2, 5% | 18, 352 | 575, 400 |
+| 1 + 4, 1% | 14, 347 | 346, 400 |
+| 2 + 10, 1% | 0, 18 | 152, 400 |
+
+With real processes, `scenarios/bench/disorder.toml` without its late and repeated packets had a slowest acknowledgement of 19 and 25 s
+before, and of 0.10 s twice after. With them it was 0.11 and 0.14 s.
+
+## Details that mattered
+
+- **The hold is for the many, not for all.** Every real loss waits it out, so stragglers of up to 3% are better resent.
+  But a full window's stragglers come together and still raise it, which is why the second row fell.
+- **Sorting looks like a queue** to the sender, so pulses report the hold. A hold that grows also dismisses the loss just seen. Without that, the trial found that loss had ended when it sent less,
+  called it congestion, and the first second was slow.
+- **Only authentic packets move the sorter.** A damaged header gives a random number, and links that damage packets are expected.
+- **Jitter that keeps order cannot be sorted away,** and is measured while little is in flight. Its steps alone mistook bursts of frames for jitter, and cost 22% of
+  them behind a 40 ms queue. Its low samples alone mistook a standing queue, and tripled the frames' wait. The lesser of the two did neither.
+- **Limiting the send buffer by the loss** did not stop the fourth cause. quinn counts pieces, not gaps, and keeps packets apart while it holds under 1.4 MB.
+- **The tests varied** because quinn drew its own seed, which picks the packet numbers that it skips. The driver now passes one in.
