@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 /// Loss is judged over at least this many packets, so that one short burst proves nothing.
 const JUDGED: f64 = 200.0;
+/// A trial may end sooner once it has lost this many, as a small window crawls through such loss.
+const PLAIN: f64 = 16.0;
 /// Loss is heavy above this share plus twice the path's own.
 const EXCESS: f64 = 0.03;
 const MOST_OWN: f64 = 0.3;
@@ -98,8 +100,11 @@ impl Loss {
         }
         self.tally.add(fate);
         if self.trial.is_some() {
+            let Tally { acked, lost, .. } = self.tally;
+            let plain = acked >= 2.0 * PLAIN && lost >= PLAIN;
             // Losses show later than acknowledgements, so one window would understate them.
-            let trial = self.trial.take_if(|trial| self.tally.total() >= JUDGED.max(2.0 * trial.window))?;
+            let trial =
+                self.trial.take_if(|trial| plain || acked + lost >= JUDGED.max(2.0 * trial.window))?;
             return self.end(now, &trial);
         }
         let sample = window.max(JUDGED);
