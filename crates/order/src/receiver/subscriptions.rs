@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// What all of a receiver's streams may hold together, and what one may.
-const MEMORY: usize = 120 << 20;
+const MEMORY: usize = 96 << 20;
 const STREAM_MEMORY: usize = 48 << 20;
 const MAX_SUBSCRIPTIONS: usize = 256;
 
