@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, NodeId, Stream, StreamId};
-use rankcast_wire::{Counter, Event, Identity, Outbox, Time, Topic};
+use rankcast_wire::{Counter, Event, Identity, Outbox, Time, Topic, encode};
 use serde::Serialize;
 
 use crate::message::{Message, State};
@@ -18,6 +18,17 @@ pub const BEAT: Duration = Duration::from_millis(100);
 pub const SILENCE: Duration = Duration::from_secs(1);
 /// How often one kind of alarm is repeated.
 const ALARM_GAP: Duration = Duration::from_secs(10);
+
+/// What a frame that holds a whole message starts with. Other frames start with a number that is never 0.
+const HURRIED: [u8; 8] = [0; 8];
+
+/// Takes the messages that were [hurried](Group::hurry) out of a run of frames, without their copies.
+pub fn take_hurried(frames: &mut Vec<Bytes>) -> Vec<Bytes> {
+    let hurried = frames.extract_if(.., |frame| frame.starts_with(&HURRIED));
+    let mut messages: Vec<_> = hurried.map(|frame| frame.slice(HURRIED.len()..)).collect();
+    messages.dedup();
+    messages
+}
 
 /// The members, and the links to them that work.
 pub struct Group {
@@ -100,6 +111,14 @@ impl Group {
     pub fn send(&self, to: NodeId, message: &impl Serialize, out: &mut Outbox) {
         if let Some(link) = self.link_to(to) {
             out.send(link, Topic::Log, message);
+        }
+    }
+
+    /// Sends a short message as a frame, which costs half as much and may be lost or overtaken.
+    /// A copy goes in the same system call.
+    pub fn hurry(&self, to: NodeId, message: &impl Serialize, out: &mut Outbox) {
+        if let Some(link) = self.link_to(to) {
+            out.frames(link, vec![encode(&(HURRIED, message)); 2]);
         }
     }
 

@@ -38,9 +38,16 @@ pub struct State {
     pub oldest: Seq,
 }
 
-/// After a report, says that the keeper takes entries as frames. Builds that do not know it read past it.
-pub const TAKES_PIECES: u8 = 1;
-/// After a fetch, says likewise that the keeper takes an answer in parts.
+/// Follows a report, and so says that the keeper takes frames. Builds that do not know it read past it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Serial {
+    /// Drawn when the keeper starts.
+    pub run: u64,
+    /// Counts that run's reports, which may pass each other.
+    pub count: u64,
+}
+
+/// After a fetch, says that the keeper takes an answer in parts. It is read past likewise.
 pub const TAKES_PARTS: u8 = 1;
 
 /// A message. Some are followed by framed entries.
@@ -54,7 +61,7 @@ pub enum Message {
     Append,
     /// Source to keeper: a commit mark, which is also its heartbeat.
     Mark(Mark),
-    /// Keeper to source, after each sync and at each beat. [`TAKES_PIECES`] may follow.
+    /// Keeper to source, after each sync and at each beat. A [`Serial`] may follow.
     Report(Report),
     /// Keeper to keeper, at each beat.
     Gossip(State),

@@ -15,7 +15,7 @@ use rankcast_wire::{Counter, Extent, Flight, Identity, Outbox, Seq, Time, disk};
 use replica::Replica;
 
 use crate::{
-    group::Group,
+    group::{Group, take_hurried},
     store::{Harm, Label, Loaded, Loader, Progress, token},
 };
 
@@ -62,12 +62,15 @@ impl Keeper {
         }
     }
 
-    /// Takes frames, which hold pieces of entries.
-    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
+    /// Takes frames, which hold marks and pieces of entries.
+    pub fn frames(&mut self, link: LinkId, mut frames: Vec<Bytes>, out: &mut Outbox) {
+        let marks = take_hurried(&mut frames);
         let from = self.group.mesh.neighbour(self.group.me, link).map(|far| far.node);
         match from.filter(|from| self.group.stream.sources.contains(from)) {
-            Some(source) => _ = self.run(out, |replica, _, out| replica.pieces(source, frames, out)),
-            None => out.count(Counter::Malformed, frames.len() as u64),
+            Some(source) => {
+                self.run(out, |replica, group, out| replica.frames(source, frames, marks, group, out));
+            }
+            None => out.count(Counter::Malformed, (frames.len() + marks.len()) as u64),
         }
     }
 

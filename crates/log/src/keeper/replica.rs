@@ -9,14 +9,14 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, disk};
+use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, decode, disk};
 
 use super::{Served, catch_up::CatchUp, merge::Merge, reads::Reads};
 use crate::{
     entry::Entry,
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
-    message::{Echo, Incarnation, Mark, Message, Promise, Report, State, TAKES_PARTS, TAKES_PIECES},
+    message::{Echo, Incarnation, Mark, Message, Promise, Report, Serial, State, TAKES_PARTS},
     pieces::Arrivals,
     store::{Label, Loaded, Sizing, Store, token},
 };
@@ -65,6 +65,11 @@ pub struct Replica {
     promise_due: bool,
     echo: Option<Echo>,
     report_due: bool,
+    serial: Serial,
+    /// The writer last spoke in frames, so it takes them.
+    hurried: bool,
+    /// A mark came as a message since the last report. The writer may have missed frames.
+    probed: bool,
     /// When the fence's holder was last heard.
     holder_heard: Time,
     /// `oldest` at recent beats.
@@ -72,13 +77,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(label: Label, loaded: Loaded, rng: ChaCha8Rng, now: Time) -> Self {
+    pub fn new(label: Label, loaded: Loaded, mut rng: ChaCha8Rng, now: Time) -> Self {
         let State { incarnations, fence, whole, commit, oldest, .. } = loaded.state.clone();
         let commit = if loaded.index.holds(commit) { commit.index } else { 0 };
         let mut catch_up = CatchUp::default();
         loaded.missing.iter().for_each(|&at| catch_up.note_damage(at, now));
         Self {
             store: Store::new(label, loaded),
+            serial: Serial { run: rng.random(), count: 0 },
             rng,
             fence,
             incarnations,
@@ -96,6 +102,8 @@ impl Replica {
             promise_due: false,
             echo: None,
             report_due: false,
+            hurried: false,
+            probed: false,
             holder_heard: now,
             lingering: VecDeque::new(),
         }
@@ -129,9 +137,11 @@ impl Replica {
             Message::Claim { epoch, run } => {
                 self.claim(Grant { fence: Fence { epoch, source: Some(from) }, run }, group, out.now)
             }
-            Message::Append => self.append(from, rest, group, out),
-            Message::Mark(mark) if self.obey(from, mark.epoch, group, out.now) => self.mark(mark),
-            Message::Mark(_) => self.report(from, group, out),
+            Message::Append => {
+                self.hurried = false;
+                self.append(from, rest, group, out);
+            }
+            Message::Mark(mark) => self.mark(from, mark, false, group, out),
             Message::Gossip(state) => self.gossip(from, state, group, out.now),
             Message::Fetch { shape, bytes } => {
                 self.answer_fetch(from, &shape, bytes, rest.first() == Some(&TAKES_PARTS), group, out)
@@ -155,12 +165,26 @@ impl Replica {
         }
     }
 
-    /// Takes pieces of a writer's entries.
-    pub fn pieces(&mut self, source: NodeId, pieces: Vec<Bytes>, out: &mut Outbox) {
+    /// Takes a writer's frames.
+    pub fn frames(
+        &mut self,
+        source: NodeId,
+        pieces: Vec<Bytes>,
+        marks: Vec<Bytes>,
+        group: &Group,
+        out: &mut Outbox,
+    ) {
         let tip = self.store.index().tip();
         for piece in pieces {
             if !self.arrivals.add(source, piece, tip) {
                 out.count(Counter::Malformed, 1);
+            }
+            self.hurried = true;
+        }
+        for mark in marks {
+            match decode(&mark) {
+                Some(Message::Mark(mark)) => self.mark(source, mark, true, group, out),
+                _ => out.count(Counter::Malformed, 1),
             }
         }
     }
@@ -174,7 +198,7 @@ impl Replica {
                     self.learn_commit(self.marked);
                 }
             }
-            Some(_) => self.report(source, group, out),
+            Some(_) => self.report(source, false, group, out),
             None => out.count(Counter::Malformed, 1),
         }
     }
@@ -199,12 +223,17 @@ impl Replica {
         passes
     }
 
-    fn mark(&mut self, Mark { epoch, beat, sent, commit, oldest }: Mark) {
+    fn mark(&mut self, source: NodeId, mark: Mark, hurried: bool, group: &Group, out: &mut Outbox) {
+        let Mark { epoch, beat, sent, commit, oldest } = mark;
+        if !self.obey(source, epoch, group, out.now) {
+            return self.report(source, false, group, out);
+        }
+        (self.hurried, self.probed) = (hurried, self.probed || !hurried);
         let index = self.store.index();
         self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
         self.report_due = true;
         self.oldest = self.oldest.max(oldest);
-        self.marked = commit.unwrap_or_default();
+        self.marked = self.marked.max(commit.unwrap_or_default());
         self.learn_commit(self.marked);
     }
 
@@ -320,23 +349,25 @@ impl Replica {
         self.store.synced().map(|state| State { counts: self.counts(), ..state.clone() })
     }
 
-    fn report(&self, to: NodeId, group: &Group, out: &mut Outbox) {
-        if let Some(state) = self.told() {
-            let quiet = out.now.since(self.holder_heard) >= SILENCE;
-            group.send(to, &(Message::Report(Report { state, echo: self.echo, quiet }), TAKES_PIECES), out);
-        }
+    fn report(&mut self, to: NodeId, hurry: bool, group: &Group, out: &mut Outbox) {
+        let Some(state) = self.told() else { return };
+        let quiet = out.now.since(self.holder_heard) >= SILENCE;
+        self.serial.count += 1;
+        let report = (Message::Report(Report { state, echo: self.echo, quiet }), self.serial);
+        if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }
     }
 
     fn report_to_holder(&mut self, group: &Group, out: &mut Outbox) {
         self.report_due = false;
+        let hurry = !std::mem::take(&mut self.probed) && self.hurried;
         if let Some(source) = self.fence.source {
-            self.report(source, group, out);
+            self.report(source, hurry, group, out);
         }
     }
 
     /// Tells every source and peer where this keeper stands.
-    pub fn announce(&self, group: &Group, out: &mut Outbox) {
-        group.stream.sources.iter().for_each(|&source| self.report(source, group, out));
+    pub fn announce(&mut self, group: &Group, out: &mut Outbox) {
+        group.stream.sources.iter().for_each(|&source| self.report(source, false, group, out));
         if let Some(gossip) = self.told().map(Message::Gossip) {
             group.peers().for_each(|peer| group.send(peer, &gossip, out));
         }

@@ -8,18 +8,31 @@ use std::{collections::VecDeque, time::Duration};
 use rankcast_topology::Link;
 use rankcast_wire::Time;
 
+use crate::group::Group;
+
 /// How far, beyond its link's round trip, a mark may overtake frames.
 const OVERTAKING: Duration = Duration::from_millis(10);
 const LEAST_REST: Duration = Duration::from_millis(50);
 const MOST_REST: Duration = Duration::from_secs(30);
 /// Frames that have served for this long have a clean record again.
 const PROBATION: Duration = Duration::from_secs(2);
+/// A keeper that lags gets this many times the declared rate, or else so many bytes a second.
+const CATCH_UP_PACE: u64 = 3;
+const LEAST_CATCH_UP: u64 = 32 << 20;
+const CATCH_UP_BURST: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub struct Follower {
     pub sent: u64,
     /// When `sent` was last moved back. Echoes from before then are out of date.
     pub rewound: Time,
+    /// Whether it gets frames now, and how long they may take to be answered.
+    pub framed: bool,
+    pub grace: Duration,
+    /// The last entry that went as a message, until it is synced.
+    posted: Option<u64>,
+    /// When the committed bytes sent so far are paid for.
+    paced: Time,
     /// The entries that went as frames and that no mark has asked after, and when each must have arrived.
     airborne: VecDeque<(u64, Time)>,
     /// How long it goes without frames after `rewound`.
@@ -27,14 +40,39 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// Whether it may be sent frames on this link. Spares would take from a capped link's capacity.
-    pub fn takes_frames(&self, link: &Link, now: Time) -> bool {
-        now >= self.rewound + self.rest && link.ends.iter().all(|end| end.capacity.is_none())
+    /// Decides by which means it is sent what comes next. Spares would take from a capped link's capacity.
+    pub fn review(&mut self, link: &Link, takes_frames: bool, synced: u64, now: Time) {
+        let uncapped = link.ends.iter().all(|end| end.capacity.is_none());
+        self.framed = takes_frames && uncapped && now >= self.rewound + self.rest;
+        self.grace = 2 * link.delay + OVERTAKING;
+        self.posted.take_if(|posted| *posted <= synced);
     }
 
-    /// The next entry goes as frames.
-    pub fn launch(&mut self, link: &Link, now: Time) {
-        self.airborne.push_back((self.sent + 1, now + 2 * link.delay + OVERTAKING));
+    /// The next entry has gone as frames.
+    pub fn launched(&mut self, now: Time) {
+        self.sent += 1;
+        self.airborne.push_back((self.sent, now + self.grace));
+    }
+
+    /// The next entry has gone as a message.
+    pub fn posted(&mut self) {
+        self.sent += 1;
+        self.posted = Some(self.sent);
+    }
+
+    /// A mark that overtook a message would make that look lost.
+    pub fn takes_hurried_marks(&self) -> bool {
+        self.framed && self.posted.is_none()
+    }
+
+    /// Whether it may be sent so many committed bytes now. A whole window at once would hold up commits.
+    pub fn may_catch_up(&mut self, bytes: u64, group: &Group, now: Time) -> bool {
+        let allowed = self.paced <= now + CATCH_UP_BURST;
+        if allowed {
+            let rate = (CATCH_UP_PACE * group.declared_bytes(Duration::from_secs(1))).max(LEAST_CATCH_UP);
+            self.paced = self.paced.max(now) + Duration::from_micros(bytes * 1_000_000 / rate);
+        }
+        allowed
     }
 
     /// When the first entry after `index` that went as frames must have arrived.
@@ -58,6 +96,6 @@ impl Follower {
         } else {
             LEAST_REST
         };
-        *self = Self { sent: tip, rewound: now, airborne: VecDeque::new(), rest };
+        *self = Self { sent: tip, rewound: now, rest, ..Self::default() };
     }
 }

@@ -45,13 +45,14 @@ impl Held {
 
     /// Returns its flight, if it is one.
     pub fn commit(&mut self, now: Time) -> Option<Flight> {
-        (self.committed, self.pieces) = (Some(now), None);
+        (self.committed, self.pieces, self.message) = (Some(now), None, None);
         self.flight.take()
     }
 
     pub fn message(&mut self) -> Bytes {
         let join = || [&[Message::Append.to_vec().into()], &self.parts[..]].concat().concat().into();
-        self.message.get_or_insert_with(join).clone()
+        // Only until it commits is it likely to go to several keepers.
+        if self.committed.is_some() { join() } else { self.message.get_or_insert_with(join).clone() }
     }
 
     /// Its frames, cut once to suit the worst of the keepers' links.

@@ -27,14 +27,14 @@ use rankcast_topology::{Code, LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
     Counter, Epoch, Extent, Flight, FlightHeader, Hashed, Identity, Outbox, Seq, Time,
     api::{Answer, Reply, Request, Ticket},
-    earliest,
+    decode, earliest,
 };
 use register::Register;
 use roll::Roll;
 
 use crate::{
-    group::{BEAT, Group, SILENCE},
-    message::{Message, TAKES_PIECES},
+    group::{BEAT, Group, SILENCE, take_hurried},
+    message::Message,
 };
 
 /// The most takeovers that wait for an answer.
@@ -113,10 +113,14 @@ impl Writer {
     pub fn message(&mut self, link: LinkId, bytes: Bytes, out: &mut Outbox) -> Vec<Flight> {
         match self.group.receive(link, &bytes, out) {
             Some((keeper, Message::Report(report), rest)) => {
+                let serial = decode(&rest);
+                if self.roll.is_stale(keeper, serial) {
+                    return Vec::new();
+                }
                 if let (Role::Leading(lead), Some(echo)) = (&mut self.role, report.echo) {
                     lead.pipeline.echoed(keeper, echo, out);
                 }
-                self.roll.hear(keeper, report, rest.first() == Some(&TAKES_PIECES), out.now);
+                self.roll.hear(keeper, report, serial, out.now);
             }
             Some((keeper, Message::Promise(promise), _)) => self.promised(keeper, promise, out),
             Some(_) => out.count(Counter::Malformed, 1),
@@ -125,6 +129,11 @@ impl Writer {
         let flights = self.commit(out);
         self.settle(out);
         flights
+    }
+
+    /// Takes the log's own frames out of `frames`. Returns the same as [`Writer::message`].
+    pub fn frames(&mut self, link: LinkId, frames: &mut Vec<Bytes>, out: &mut Outbox) -> Vec<Flight> {
+        take_hurried(frames).into_iter().flat_map(|report| self.message(link, report, out)).collect()
     }
 
     /// Takes a publish, a question about one, or a takeover.
@@ -191,7 +200,7 @@ impl Writer {
     /// Asks the keepers now to confirm that this is still the writer.
     pub fn confirm(&mut self, out: &mut Outbox) {
         if let Role::Leading(lead) = &mut self.role {
-            lead.pipeline.mark(self.expiry.oldest(), &self.group, out);
+            lead.pipeline.mark(self.expiry.oldest(), false, &self.group, out);
         }
     }
 
@@ -237,7 +246,7 @@ impl Writer {
         Some(self.cadence.close_at(self.lead()?.boarding.as_ref()?.0.len()))
     }
 
-    /// When to ask the keepers whether they have lost an entry that no majority has reported.
+    /// When to ask the keepers whether they have lost frames that a commit waits for.
     fn overdue_at(&self) -> Option<Time> {
         self.lead()?.pipeline.overdue_at()
     }

@@ -32,6 +32,8 @@ pub struct Pipeline {
     dropped: u64,
     bytes: u64,
     followers: BTreeMap<NodeId, Follower>,
+    /// When the last marks must have been answered, if any went as frames.
+    marks_due: Option<Time>,
     /// A majority has synced the entries up to here.
     stored: u64,
     /// A majority has synced a mark that says so up to here.
@@ -57,6 +59,7 @@ impl Pipeline {
             dropped: adopted.index,
             bytes: 0,
             followers: BTreeMap::new(),
+            marks_due: None,
             stored: adopted.index,
             committed: adopted.index,
             next: None,
@@ -115,42 +118,49 @@ impl Pipeline {
             follower.sent = follower.sent.max(synced);
             let link = group.link_to(keeper).filter(|_| synced >= self.dropped);
             if let Some((id, link)) = link.and_then(|id| Some((id, group.mesh.links.get(&id)?))) {
-                let framed = roll.take_pieces.contains(&keeper) && follower.takes_frames(link, out.now);
+                follower.review(link, roll.takes_frames(keeper), synced, out.now);
                 // Flights are no use to a keeper until it has the log that this epoch continues.
                 let last = if synced > self.adopted.index { self.tip() } else { self.adopted.index + 1 };
                 let limit = self.bytes_upto(synced) + window(group);
                 while follower.sent < last && self.bytes_upto(follower.sent) < limit {
                     let held = &mut self.held[(follower.sent - self.dropped) as usize];
-                    if framed && held.is_urgent() {
+                    if follower.framed && held.is_urgent() {
                         out.frames(id, held.pieces(group));
-                        follower.launch(link, out.now);
-                    } else {
+                        follower.launched(out.now);
+                    } else if held.committed.is_none() || follower.may_catch_up(held.bytes(), group, out.now)
+                    {
                         out.send_bytes(id, Topic::Log, held.message());
+                        follower.posted();
+                    } else {
+                        break;
                     }
-                    follower.sent += 1;
                 }
             }
             self.followers.insert(keeper, follower);
         }
     }
 
-    /// When frames of an entry that no majority has synced must have arrived.
+    /// When frames that a commit waits for must have been answered.
     pub fn overdue_at(&self) -> Option<Time> {
-        earliest(self.followers.values().map(|follower| follower.due_after(self.stored)))
+        let entries = self.followers.values().map(|follower| follower.due_after(self.stored));
+        earliest(entries.chain([self.marks_due.filter(|_| self.committed < self.stored)]))
     }
 
-    /// Sends each keeper a mark.
-    pub fn mark(&mut self, oldest: Seq, group: &Group, out: &mut Outbox) {
+    /// Sends each keeper a mark: as a message, which is sure to be answered, unless it may `hurry`.
+    pub fn mark(&mut self, oldest: Seq, hurry: bool, group: &Group, out: &mut Outbox) {
         let mut followers = std::mem::take(&mut self.followers);
+        self.marks_due = None;
         for (&keeper, follower) in &mut followers {
             let commit =
                 Some(self.position(self.stored.min(follower.sent))).filter(|at| at.epoch == self.epoch);
             let sent = self.position(follower.landed(out.now));
-            group.send(
-                keeper,
-                &Message::Mark(Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest }),
-                out,
-            );
+            let mark = Message::Mark(Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest });
+            if hurry && follower.takes_hurried_marks() {
+                group.hurry(keeper, &mark, out);
+                self.marks_due = self.marks_due.max(Some(out.now + follower.grace));
+            } else {
+                group.send(keeper, &mark, out);
+            }
         }
         self.followers = followers;
     }
@@ -182,7 +192,7 @@ impl Pipeline {
         self.confirmed = self.confirmed.max(roll.majority(group, out.now, echoed));
         if stored > self.stored {
             self.stored = stored;
-            self.mark(oldest, group, out);
+            self.mark(oldest, true, group, out);
         }
         let mut flights = Vec::new();
         // After a long pause, a successor may be about to expire what these reports vouch for.

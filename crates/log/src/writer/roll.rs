@@ -1,6 +1,6 @@
 //! What a source has heard from its keepers, and which of it counts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rankcast_topology::NodeId;
 use rankcast_wire::Time;
@@ -8,7 +8,7 @@ use rankcast_wire::Time;
 use crate::{
     epoch::Fence,
     group::{Group, SILENCE},
-    message::{Report, State},
+    message::{Report, Serial, State},
 };
 
 /// Whether a keeper's word counts beside that of `others`.
@@ -31,19 +31,26 @@ pub fn counts<'a>(
 #[derive(Default)]
 pub struct Roll {
     reports: BTreeMap<NodeId, (Report, Time)>,
-    /// Those whose last report said that they take entries as frames.
-    pub take_pieces: BTreeSet<NodeId>,
+    /// The serials of those reports that had one.
+    serials: BTreeMap<NodeId, Serial>,
     /// The highest fence in recent reports. Sources that went by older ones could each defer to the other.
     pub highest: Fence,
 }
 
 impl Roll {
-    pub fn hear(&mut self, keeper: NodeId, report: Report, takes_pieces: bool, now: Time) {
-        if takes_pieces {
-            self.take_pieces.insert(keeper);
-        } else {
-            self.take_pieces.remove(&keeper);
-        }
+    /// Whether a report has been overtaken by a later one.
+    pub fn is_stale(&self, keeper: NodeId, serial: Option<Serial>) -> bool {
+        let pair = serial.zip(self.serials.get(&keeper));
+        pair.is_some_and(|(serial, last)| serial.run == last.run && serial.count <= last.count)
+    }
+
+    pub fn takes_frames(&self, keeper: NodeId) -> bool {
+        self.serials.contains_key(&keeper)
+    }
+
+    pub fn hear(&mut self, keeper: NodeId, report: Report, serial: Option<Serial>, now: Time) {
+        self.serials.remove(&keeper);
+        self.serials.extend(serial.map(|serial| (keeper, serial)));
         self.reports.insert(keeper, (report, now));
         self.highest = self.recent(now).map(|(_, report)| report.state.fence).max().unwrap_or_default();
     }

@@ -304,6 +304,9 @@ impl World {
             (Process::Writer(writer), Input::Message(link, bytes)) => {
                 released = writer.message(link, bytes, out)
             }
+            (Process::Writer(writer), Input::Frame(link, frame)) => {
+                released = writer.frames(link, &mut vec![frame], out)
+            }
             (Process::Writer(writer), Input::LinkUp(link)) => writer.link(link, true, out),
             (Process::Writer(writer), Input::Request(request)) => writer.request(request, out),
             (Process::Writer(writer), Input::Witness(epoch)) => writer.witness(epoch, out),

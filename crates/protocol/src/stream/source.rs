@@ -42,6 +42,13 @@ impl Source {
         }
     }
 
+    fn committed(&mut self, flights: Vec<Flight>, out: &mut Outbox) {
+        for flight in flights {
+            self.order.committed(&flight, out);
+            self.unsent.push((out.now, flight));
+        }
+    }
+
     fn send(&mut self, out: &mut Outbox) {
         for (_, flight) in self.unsent.drain(..) {
             // A flight whose plan has gone by now reaches receivers by repair.
@@ -89,13 +96,15 @@ impl Machine for Source {
         let io = &mut out.io;
         match input {
             Input::Request(request) => self.writer.request(request, io),
-            Input::Frames { link, frames } => self.order.frames(link, frames, io),
+            Input::Frames { link, mut frames } => {
+                let flights = self.writer.frames(link, &mut frames, io);
+                self.committed(flights, io);
+                self.order.frames(link, frames, io);
+            }
             Input::Message { link, topic, bytes } => match topic {
                 Topic::Log => {
-                    for flight in self.writer.message(link, bytes, io) {
-                        self.order.committed(&flight, io);
-                        self.unsent.push((io.now, flight));
-                    }
+                    let flights = self.writer.message(link, bytes, io);
+                    self.committed(flights, io);
                 }
                 Topic::Head | Topic::Repair => self.order.message(link, topic, &bytes, io),
                 Topic::Feed => self.sender.message(link, &bytes, io),
