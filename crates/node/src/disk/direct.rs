@@ -5,7 +5,7 @@ use std::{
     fs::{File, OpenOptions},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
@@ -16,22 +16,34 @@ use rustix::fs::OFlags;
 /// The most in one system call.
 const STAGE_BYTES: usize = 1 << 20;
 
+/// The file that was last appended to directly, and memory that is aligned as a disk needs it.
+#[derive(Default)]
+pub(super) struct Direct {
+    last: Option<(PathBuf, Option<File>)>,
+    stage: Vec<u8>,
+}
+
 /// Opens a file for direct appends, if its file system has them, and is more than the cache itself.
-pub(super) fn open(path: &Path) -> Option<File> {
+fn open(path: &Path) -> Option<File> {
     let file = OpenOptions::new().append(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok()?;
     (fstatfs(&file).ok()?.filesystem_type() != TMPFS_MAGIC).then_some(file)
 }
 
-/// Memory that is aligned as a disk needs it.
-#[derive(Default)]
-pub(super) struct Stage(Vec<u8>);
+impl Direct {
+    /// Forgets the open file, whose name may come to mean another.
+    pub(super) fn close(&mut self) {
+        self.last = None;
+    }
 
-impl Stage {
-    /// Appends `parts`, which make whole blocks.
-    pub(super) fn write(&mut self, mut file: &File, parts: &[Bytes]) -> io::Result<()> {
-        self.0.resize(BLOCK_BYTES + STAGE_BYTES, 0);
-        let start = self.0.as_ptr().align_offset(BLOCK_BYTES);
-        let (stage, mut filled) = (&mut self.0[start..][..STAGE_BYTES], 0);
+    /// Appends whole blocks to a file of whole blocks. Returns false if the file system cannot.
+    pub(super) fn append(&mut self, path: PathBuf, parts: &[Bytes]) -> io::Result<bool> {
+        self.last.take_if(|(last, _)| *last != path);
+        let (_, Some(file)) = self.last.get_or_insert_with(|| (path.clone(), open(&path))) else {
+            return Ok(false);
+        };
+        self.stage.resize(BLOCK_BYTES + STAGE_BYTES, 0);
+        let start = self.stage.as_ptr().align_offset(BLOCK_BYTES);
+        let (stage, mut filled) = (&mut self.stage[start..][..STAGE_BYTES], 0);
         for mut part in parts.iter().map(|part| &part[..]) {
             while !part.is_empty() {
                 let taken;
@@ -44,6 +56,6 @@ impl Stage {
                 }
             }
         }
-        file.write_all(&stage[..filled])
+        file.write_all(&stage[..filled]).map(|()| true)
     }
 }

@@ -13,25 +13,21 @@ use bytes::Bytes;
 use rankcast_wire::disk::{BLOCK_BYTES, Op, Outcome};
 use rustix::fs::{Advice, fadvise};
 
-use super::{
-    direct::{self, Stage},
-    remover::Remover,
-};
+use super::{direct::Direct, remover::Remover};
 use crate::{Disk, Error, Reading, folder};
 
-const MAX_OPEN_FILES: usize = 32;
+/// Linux grows a table of 64 descriptors only after a pause of about 15 ms, so a keeper stays within it.
+const MAX_OPEN_FILES: usize = 16;
 
 pub(crate) struct Files {
     folder: PathBuf,
     open: BTreeMap<String, Open>,
-    stage: Stage,
+    direct: Direct,
     remover: Remover,
 }
 
 struct Open {
     file: Arc<File>,
-    /// The same file for direct writes, once they have been tried.
-    direct: Option<Option<Arc<File>>>,
     /// Whether this process has seen to it that the file's name is durable.
     named: bool,
 }
@@ -44,7 +40,7 @@ impl Files {
                 .and_then(|()| folder::sync_parent(&folder))
                 .map_err(Error::file(&folder))?;
         }
-        Ok(Self { folder, open: BTreeMap::new(), stage: Stage::default(), remover: Remover::start()? })
+        Ok(Self { folder, open: BTreeMap::new(), direct: Direct::default(), remover: Remover::start()? })
     }
 
     fn run(&mut self, op: Op) -> io::Result<Outcome> {
@@ -64,7 +60,7 @@ impl Files {
                 }
             }
             Op::Replace { file, bytes } => {
-                self.open.remove(&file);
+                self.close(&file);
                 folder::replace(&self.path(&file)?, &bytes)?;
             }
             Op::Remove { file } => self.remove(&file)?,
@@ -73,8 +69,13 @@ impl Files {
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        self.open.remove(name);
+        self.close(name);
         self.remover.remove(&self.path(name)?)
+    }
+
+    fn close(&mut self, name: &str) {
+        self.open.remove(name);
+        self.direct.close();
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
@@ -99,14 +100,10 @@ impl Files {
 
     fn append(&mut self, name: String, parts: &[Bytes]) -> io::Result<()> {
         let path = self.path(&name)?;
-        let Open { file, direct, .. } = self.open(name, true)?;
+        let file = self.open(name, true)?.file.clone();
         let len = parts.iter().map(|part| part.len() as u64).sum::<u64>();
-        if (len | file.metadata()?.len()).is_multiple_of(BLOCK_BYTES as u64)
-            && let Some(direct) = direct.get_or_insert_with(|| direct::open(&path).map(Arc::new)).clone()
-        {
-            return self.stage.write(&direct, parts);
-        }
-        append(file, parts)
+        let whole_blocks = (len | file.metadata()?.len()).is_multiple_of(BLOCK_BYTES as u64);
+        if whole_blocks && self.direct.append(path, parts)? { Ok(()) } else { append(&file, parts) }
     }
 
     fn open(&mut self, name: String, create: bool) -> io::Result<&mut Open> {
@@ -118,7 +115,7 @@ impl Files {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let file = OpenOptions::new().read(true).append(true).create(create).open(path)?;
-                entry.insert(Open { file: file.into(), direct: None, named: false })
+                entry.insert(Open { file: file.into(), named: false })
             }
         })
     }
