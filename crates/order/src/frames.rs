@@ -3,13 +3,16 @@
 //! A batch then costs every hop less than it does live, so a node that could carry the live feed can
 //! also catch up. Whoever asks sets the pace, notices what was lost, and falls back on messages.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::{Buf, Bytes};
 use rankcast_pieces::{Partial, Piece};
 use rankcast_plan::Loss;
 use rankcast_topology::Link;
-use rankcast_wire::{REPAIR_FRAME, is_repair};
+use rankcast_wire::{REPAIR_FRAME, Time, is_repair};
 
 /// [`REPAIR_FRAME`], then the sender's count of such messages.
 const LABEL_BYTES: usize = 5;
@@ -58,10 +61,22 @@ impl Cut {
 /// Puts one link's messages back together.
 #[derive(Default)]
 pub struct Joiner {
-    /// One that has been passed on stays as `None`, so that its spares start nothing.
-    open: BTreeMap<u32, Option<Partial>>,
+    /// Each with its first piece's arrival. One that has been passed on stays as `None`, so that its spares
+    /// start nothing.
+    open: BTreeMap<u32, Option<(Time, Partial)>>,
     order: VecDeque<u32>,
     held_bytes: usize,
+}
+
+/// A message that has come whole.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Joined {
+    /// The sender's count.
+    pub serial: u32,
+    /// The message.
+    pub bytes: Bytes,
+    /// From its first piece to its last. They left back to back, so this shows the path's narrowest link.
+    pub spread: Duration,
 }
 
 /// A frame that is no piece of a repair, or does not fit the others.
@@ -69,8 +84,8 @@ pub struct Joiner {
 pub struct Malformed;
 
 impl Joiner {
-    /// Takes a frame, and returns the message that it completes, with its serial.
-    pub fn add(&mut self, mut frame: Bytes) -> Result<Option<(u32, Bytes)>, Malformed> {
+    /// Takes a frame, and returns the message that it completes.
+    pub fn add(&mut self, mut frame: Bytes, now: Time) -> Result<Option<Joined>, Malformed> {
         if frame.len() < LABEL_BYTES || frame.get_u8() != REPAIR_FRAME {
             return Err(Malformed);
         }
@@ -79,22 +94,22 @@ impl Joiner {
         self.trim();
         let slot = self.open.entry(serial).or_insert_with(|| {
             self.order.push_back(serial);
-            Some(Partial::default())
+            Some((now, Partial::default()))
         });
-        let Some(partial) = slot else { return Ok(None) };
+        let Some((_, partial)) = slot else { return Ok(None) };
         let before = partial.weight();
         partial.add(piece).then_some(()).ok_or(Malformed)?;
         self.held_bytes += partial.weight() - before;
-        let Some(whole) = slot.take_if(|partial| partial.is_whole()) else { return Ok(None) };
+        let Some((began, whole)) = slot.take_if(|(_, partial)| partial.is_whole()) else { return Ok(None) };
         self.held_bytes -= whole.weight();
-        Ok(Some((serial, whole.join().ok_or(Malformed)?)))
+        Ok(Some(Joined { serial, bytes: whole.join().ok_or(Malformed)?, spread: now.since(began) }))
     }
 
     fn trim(&mut self) {
         while (self.order.len() > MAX_OPEN || self.held_bytes > MAX_HELD_BYTES)
             && let Some(oldest) = self.order.pop_front()
         {
-            self.held_bytes -= self.open.remove(&oldest).flatten().map_or(0, |partial| partial.weight());
+            self.held_bytes -= self.open.remove(&oldest).flatten().map_or(0, |(_, partial)| partial.weight());
         }
     }
 }
@@ -114,8 +129,11 @@ mod tests {
         let (repairs, mut joiner) = (sift(&mut frames), Joiner::default());
         assert_eq!(frames.len(), 1, "the live feed's frame stays");
         let twice = repairs.iter().chain(&repairs);
-        let joined: Vec<_> = twice.filter_map(|frame| joiner.add(frame.clone()).unwrap()).collect();
-        assert_eq!((joined, joiner.held_bytes), (vec![(7, message)], 0));
+        let joined: Vec<_> = twice.filter_map(|frame| joiner.add(frame.clone(), Time(0)).unwrap()).collect();
+        assert_eq!(
+            (joined, joiner.held_bytes),
+            (vec![Joined { serial: 7, bytes: message, spread: Duration::ZERO }], 0)
+        );
     }
 
     #[test]
@@ -123,10 +141,10 @@ mod tests {
         let mut joiner = Joiner::default();
         for serial in 0..1000 {
             for frame in CUT.frames(serial, vec![0; 50_000].into()).into_iter().take(30) {
-                assert!(joiner.add(frame).unwrap().is_none());
+                assert!(joiner.add(frame, Time(0)).unwrap().is_none());
             }
         }
         assert!(joiner.held_bytes <= MAX_HELD_BYTES + 2000 && joiner.open.len() <= MAX_OPEN);
-        assert!(joiner.add(Bytes::from_static(&[REPAIR_FRAME; 40])).is_err());
+        assert!(joiner.add(Bytes::from_static(&[REPAIR_FRAME; 40]), Time(0)).is_err());
     }
 }

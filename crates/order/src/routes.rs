@@ -32,6 +32,9 @@ const FRAMED_LOAD: u64 = 4_000_000;
 const AMPLE: u64 = 4;
 /// From this load on it does so under any cap, as time is then scarcer than the capacity that spares take.
 const HEAVY_LOAD: u64 = 48_000_000;
+/// A link with no cap must show that room, or this many bytes a second, in messages of at least this length.
+const FAST: u64 = 200_000_000;
+const TIMED_BYTES: usize = 8 << 10;
 /// The first requests there are this long a part of the stream, within these bounds.
 const FRAMED_BURST_US: u64 = 50_000;
 const FRAMED_BURST: RangeInclusive<u64> = MAX_BURST..=32;
@@ -59,6 +62,8 @@ pub(crate) struct Peer {
     pub parcel: usize,
     /// How repairs to it are cut, if it may have them as frames.
     pub cut: Option<Cut>,
+    /// The bytes a second at which its frames must come, unless a pacer keeps them within its capacity.
+    fast: Option<u64>,
     /// The link's delay, plus the time that a parcel takes on it.
     cost: Duration,
     burst: usize,
@@ -85,6 +90,7 @@ impl Peer {
             (bytes_in(BURST_US, inbound.capacity) / batch_bytes.max(1)).clamp(2, MAX_BURST)
         };
         Some(Self {
+            fast: inbound.capacity.is_none().then_some(FAST.min(AMPLE * load)),
             cut: framed.then(|| Cut::new(link)),
             node: neighbour.node,
             role: neighbour.role,
@@ -93,6 +99,11 @@ impl Peer {
             burst: burst as usize,
             heard: None,
         })
+    }
+
+    /// Whether a message whose frames came over `spread` shows the path to have room for them, if it shows anything.
+    pub fn is_fast(&self, len: usize, spread: Duration) -> Option<bool> {
+        self.fast.filter(|_| len >= TIMED_BYTES).map(|rate| len as f64 >= rate as f64 * spread.as_secs_f64())
     }
 }
 

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use rankcast_codec::Shape;
 use rankcast_order::{
-    frames::{Cut, Joiner},
+    frames::{Cut, Joined, Joiner},
     message::{Body, RepairMessage},
 };
 use rankcast_topology::LinkId;
-use rankcast_wire::{Action, Seq, Topic, decode, encode};
+use rankcast_wire::{Action, Seq, Time, Topic, decode, encode};
 
 use super::{
     Relay, Script,
@@ -24,7 +24,7 @@ pub fn rewrite(relay: &Relay, choices: &mut Choices, actions: &mut [Action]) {
                 *bytes = falsify(relay, choices, *link, bytes).unwrap_or(bytes.clone());
             }
             Action::Frames { link, frames } if is_lied_to(relay, *link) => {
-                if let Some((serial, bytes)) = join(frames)
+                if let Some(Joined { serial, bytes, .. }) = join(frames)
                     && let Some(false_bytes) = falsify(relay, choices, *link, &bytes)
                     && let Some(link) = relay.me.mesh.links.get(link)
                 {
@@ -36,10 +36,10 @@ pub fn rewrite(relay: &Relay, choices: &mut Choices, actions: &mut [Action]) {
     }
 }
 
-/// The repair that some frames hold, if they hold one, and its serial.
-pub fn join(frames: &[Bytes]) -> Option<(u32, Bytes)> {
+/// The repair that some frames hold, if they hold one.
+pub fn join(frames: &[Bytes]) -> Option<Joined> {
     let mut joiner = Joiner::default();
-    frames.iter().map_while(|frame| joiner.add(frame.clone()).ok()).flatten().next()
+    frames.iter().map_while(|frame| joiner.add(frame.clone(), Time(0)).ok()).flatten().next()
 }
 
 fn is_lied_to(relay: &Relay, link: LinkId) -> bool {

@@ -37,7 +37,7 @@ fn flight(action: &Action) -> Option<Seq> {
     };
     let header = match action {
         Action::Frames { frames, .. } => match join(frames) {
-            Some((_, bytes)) => repair(&bytes)?,
+            Some(joined) => repair(&joined.bytes)?,
             None => Parcel::parse(frames)?.label.header,
         },
         Action::Message { topic: Topic::Repair, bytes, .. } => repair(bytes)?,

@@ -179,11 +179,6 @@ impl<K: Key> Fetcher<K> {
         }
     }
 
-    /// `link` sent a coded answer that decoded, with or without errors to mend.
-    pub fn decoded(&mut self, link: LinkId, clean: bool) {
-        self.record(link).decoded(clean);
-    }
-
     /// A link came up or went down, so whatever was asked on it is lost.
     pub fn link(&mut self, link: LinkId) {
         for key in self.wants.keys().copied().collect::<Vec<_>>() {
@@ -396,7 +391,8 @@ impl<K: Key> Fetcher<K> {
         true
     }
 
-    fn record(&mut self, link: LinkId) -> &mut Record {
+    /// How a link has answered.
+    pub fn record(&mut self, link: LinkId) -> &mut Record {
         self.records.entry(link).or_default()
     }
 

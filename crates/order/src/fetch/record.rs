@@ -30,16 +30,19 @@ const MAX_DOUBLINGS: u32 = 6;
 const MEMORY: Duration = Duration::from_secs(60);
 /// So many coded answers in a row with no error show that plain ones are worth another try.
 const TRUE_RUN: u32 = 64;
-/// After frames were lost, the window grows for this long only with one answer in so many.
-const WARY: Duration = Duration::from_secs(1);
+/// After frames were lost, for this long the window keeps its queue short, and grows with one answer in so many.
+const WARY: Duration = Duration::from_secs(2);
 const WARY_GROWTH: u32 = 16;
 /// A link that loses frames even with a window this small is asked for messages, for this long.
 const LEAST_FRAMED_WINDOW: usize = 4;
-const UNFRAMED: Duration = Duration::from_secs(10);
+const UNFRAMED: Duration = Duration::from_secs(20);
+/// So is one on which this many messages in a row came slowly: the path is narrower than the topology says, and
+/// only messages keep clear of the live feed there.
+const SLOW_RUN: u32 = 8;
 
 /// One link's record.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Record {
+pub(crate) struct Record {
     /// Requests that are neither answered nor overdue.
     pub waiting: usize,
     /// Until then it is taken to lack everything.
@@ -60,6 +63,7 @@ pub(super) struct Record {
     /// When the window was last cut for lost frames.
     lost_at: Option<Time>,
     unframed_until: Time,
+    slow_run: u32,
 }
 
 /// The order in which links are asked.
@@ -78,7 +82,7 @@ impl Record {
         K::first_window(route).saturating_add_signed(self.growth / 2).clamp(K::LEAST_WINDOW, MAX_WINDOW)
     }
 
-    pub fn preference<K: Key>(&self, route: Route, filling: bool, now: Time) -> Preference {
+    pub(super) fn preference<K: Key>(&self, route: Route, filling: bool, now: Time) -> Preference {
         let round_trip = self.round_trip(route, now);
         let load = self.waiting as f64 / self.window::<K>(route) as f64;
         // Nonces cannot fill a link, and each one that leaves the way to the log wanders alone.
@@ -122,12 +126,12 @@ impl Record {
         let window = self.window::<K>(route);
         // A window that is already small only follows gross delay, since other traffic may cause the rest.
         let framed = self.framed::<K>(route, now);
+        let wary = framed && self.lost_at.is_some_and(|at| now.since(at) < WARY);
         let gains = window as f64 >= GAINING * route.rate as f64 * took.as_secs_f64();
-        let queue = if framed && gains { FRAMED_QUEUE_TARGET } else { QUEUE_TARGET };
+        let queue = if wary || (framed && gains) { FRAMED_QUEUE_TARGET } else { QUEUE_TARGET };
         let target = if self.growth > 0 { 3 * route.distance + queue } else { MAX_ROUND_TRIP };
         self.answers = self.answers.wrapping_add(1);
-        let wary = framed && self.lost_at.is_some_and(|at| now.since(at) < WARY);
-        let may_grow = !wary || self.answers.is_multiple_of(WARY_GROWTH);
+        let may_grow = !(framed && self.slow_run > 0) && (!wary || self.answers.is_multiple_of(WARY_GROWTH));
         if took > 2 * MAX_ROUND_TRIP && self.growth > 0 {
             self.growth = 0;
         } else if took > target.min(MAX_ROUND_TRIP) {
@@ -140,6 +144,14 @@ impl Record {
     /// Whether to ask for answers as frames.
     pub fn framed<K: Key>(&self, route: Route, now: Time) -> bool {
         K::FRAMED && route.framed && now >= self.unframed_until
+    }
+
+    /// A message's frames came `fast`, or were spread out.
+    pub fn timed(&mut self, fast: bool, now: Time) {
+        self.slow_run = if fast { 0 } else { self.slow_run.saturating_add(1) };
+        if self.slow_run >= SLOW_RUN {
+            self.unframed_until = now + UNFRAMED;
+        }
     }
 
     /// The frames that answered a request sent at `sent` were lost. The window is halved once for all

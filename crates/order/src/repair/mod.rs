@@ -17,7 +17,7 @@ use rankcast_wire::{
 
 use crate::{
     fetch::{Desk, Fetcher, refuse},
-    frames::Joiner,
+    frames::{Joined, Joiner},
     message::{Body, RepairMessage},
     routes::Routes,
 };
@@ -71,9 +71,12 @@ impl Supply {
                 self.joiners.clear();
                 break;
             }
-            match self.joiners.entry(link).or_default().add(frame) {
+            match self.joiners.entry(link).or_default().add(frame, out.now) {
                 Ok(None) => {}
-                Ok(Some((_, bytes))) => {
+                Ok(Some(Joined { bytes, spread, .. })) => {
+                    if let Some(fast) = routes.peer(link).and_then(|peer| peer.is_fast(bytes.len(), spread)) {
+                        self.fetcher.record(link).timed(fast, out.now);
+                    }
                     let message = parse(&bytes, out);
                     arrivals.extend(
                         message.into_iter().flat_map(|message| self.take(link, message, routes, out)),
@@ -141,7 +144,7 @@ impl Supply {
             match checked {
                 Some((Some(batch), clean)) => {
                     if coded {
-                        self.fetcher.decoded(link, clean);
+                        self.fetcher.record(link).decoded(clean);
                     }
                     arrivals.push((batch, self.fetcher.answered(seq(index), link, &ways, out.now)))
                 }

@@ -172,14 +172,16 @@ fn frames_that_are_lost_are_asked_for_again() {
 }
 
 #[test]
-fn a_link_that_loses_all_frames_is_asked_for_messages() {
-    let mut world = fast();
-    let x = world.subscribe("x", Start::At(1));
-    (world.live.loss, world.frame_loss) = (1.0, 1.0);
-    world.load(100, 48_000, secs(4));
-    let framed = world.framed;
-    world.load(100, 48_000, secs(2));
-    world.run(ms(500));
-    world.assert_complete(x);
-    assert_eq!(world.framed, framed);
+fn a_link_that_loses_frames_or_spreads_them_out_is_asked_for_messages() {
+    for (frame_loss, spread) in [(1.0, ms(0)), (0.0, ms(10))] {
+        let mut world = fast();
+        let x = world.subscribe("x", Start::At(1));
+        (world.live.loss, world.frame_loss, world.spread) = (1.0, frame_loss, spread);
+        world.load(100, 48_000, secs(3));
+        let framed = world.framed;
+        world.load(100, 48_000, secs(1));
+        world.run(ms(500));
+        world.assert_complete(x);
+        assert!(framed > 0 && world.framed == framed, "{framed}, then {}", world.framed);
+    }
 }

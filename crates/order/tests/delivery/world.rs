@@ -12,11 +12,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_order::{
     Receiver, Writing,
-    frames::{Cut, Joiner},
+    frames::{Cut, Joined, Joiner},
 };
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
-    Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Topic,
+    Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Time, Topic,
     api::{Answer, Delivery, Request, Start},
 };
 
@@ -76,6 +76,8 @@ pub struct World {
     /// The share of repairs' frames that are lost, and how many repairs have gone as frames.
     pub frame_loss: f64,
     pub framed: usize,
+    /// How long a repair's frames take to arrive.
+    pub spread: Duration,
     /// Messages and bytes sent.
     pub sent: BTreeMap<(NodeId, Topic), (usize, usize)>,
     pub rng: ChaCha8Rng,
@@ -119,6 +121,7 @@ impl World {
             drops: 0.0,
             frame_loss: 0.0,
             framed: 0,
+            spread: Duration::ZERO,
             sent: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: BTreeMap::new(),
@@ -358,12 +361,15 @@ impl World {
     /// Frames fare as the message that they hold would, and some are lost besides.
     fn send_frames(&mut self, from: NodeId, link: LinkId, frames: Vec<Bytes>) {
         let mut joiner = Joiner::default();
-        let (serial, bytes) = frames.into_iter().find_map(|frame| joiner.add(frame).unwrap()).unwrap();
+        let Joined { serial, bytes, .. } =
+            frames.into_iter().find_map(|frame| joiner.add(frame, Time(0)).unwrap()).unwrap();
         self.framed += 1;
         if let Some((delay, to, bytes)) = self.carry(from, link, Topic::Repair, bytes) {
             let mut frames = Cut::new(&self.mesh.links[&link]).frames(serial, bytes);
             frames.retain(|_| !self.rng.random_bool(self.frame_loss));
+            let rest = frames.split_off(frames.len() / 2);
             self.after(delay, to, Input::Frames(link, frames));
+            self.after(delay + self.spread, to, Input::Frames(link, rest));
         }
     }
 
