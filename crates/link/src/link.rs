@@ -270,7 +270,7 @@ impl Link {
             connection,
             pulses: Channel::new(session.clone(), self.gate.clone()),
             unannounced: Some(session),
-            liveness: Liveness::new(now, self.terms.node, &self.gate, self.history),
+            liveness: Liveness::new(now, &self.terms, &self.gate, self.history),
             outgoing: Outgoing::new(&self.terms),
             chase: false,
         });

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 use rankcast_topology::NodeId;
 use rankcast_wire::Time;
 
-use crate::Gate;
+use crate::{Gate, Terms};
 
 /// How often to send, and how long a silence starts the rounds.
 struct Watch {
@@ -72,6 +72,9 @@ impl History {
 pub(crate) struct Liveness {
     node: NodeId,
     history: History,
+    /// Whether rounds are at their longest from the start. Ending the session of a receiver that is only
+    /// slow would lose its traffic, and cost it a handshake and every plan again.
+    patient: bool,
     /// The flags of pulses to send.
     due: VecDeque<u8>,
     beats: u32,
@@ -84,12 +87,13 @@ pub(crate) struct Liveness {
 
 impl Liveness {
     /// A new session is watched closely, so that a lost first pulse costs little.
-    pub(crate) fn new(now: Time, node: NodeId, gate: &Gate, history: History) -> Self {
+    pub(crate) fn new(now: Time, terms: &Terms, gate: &Gate, history: History) -> Self {
         gate.note_heard(now);
         gate.note_traffic(now);
         let mut liveness = Self {
-            node,
+            node: terms.node,
             history,
+            patient: terms.to_receiver,
             due: VecDeque::new(),
             beats: 0,
             last_beat: now,
@@ -120,7 +124,7 @@ impl Liveness {
     pub(crate) fn knock(&mut self, now: Time, gate: &Gate) {
         gate.watch_closely(now);
         if self.round(gate, gate.heard()).0 > 0 {
-            self.history = History::default();
+            (self.history, self.patient) = (History::default(), false);
         }
     }
 
@@ -172,7 +176,8 @@ impl Liveness {
     fn round(&self, gate: &Gate, heard: Time) -> (usize, Time) {
         match self.asking {
             Some((since, round, at)) if since == heard => {
-                (round, at + ROUND * (1 << self.history.doublings(at)))
+                let doublings = if self.patient { RELAPSE.1 } else { self.history.doublings(at) };
+                (round, at + ROUND * (1 << doublings))
             }
             _ => (0, heard + watch(gate, heard).silence),
         }

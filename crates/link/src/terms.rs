@@ -29,6 +29,8 @@ pub struct Terms {
     /// Whether it leads to a receiver that takes so few batches that a close watch would wake it more often
     /// than they do. A relay's death still shows as quickly on its links to other relays.
     pub sparse: bool,
+    /// Whether the neighbour is a receiver. Nobody else waits for one, so there is no hurry to find it gone.
+    pub to_receiver: bool,
     /// The declared round trip.
     pub round_trip: Duration,
     /// The declared loss, in thousandths.
@@ -48,13 +50,14 @@ impl Terms {
     pub fn new(topology: &Topology, node: NodeId, id: LinkId) -> Option<Self> {
         let link = topology.links.get(&id)?;
         let (near, far) = link.seen_from(node)?;
+        let receives = |end| topology.nodes.get(&end).is_some_and(|node| node.role == Role::Receiver);
         let sparse = |end: NodeId| {
             let taken = topology.streams.iter().filter(|&(&stream, _)| topology.carries(end, stream));
-            topology.nodes.get(&end).is_some_and(|node| node.role == Role::Receiver)
-                && taken.map(|(_, stream)| u64::from(stream.rate)).sum::<u64>() < SPARSE_RATE
+            receives(end) && taken.map(|(_, stream)| u64::from(stream.rate)).sum::<u64>() < SPARSE_RATE
         };
         Some(Self {
             sparse: sparse(near.node) || sparse(far.node),
+            to_receiver: receives(far.node),
             deployment: topology.deployment,
             link: id,
             node,
