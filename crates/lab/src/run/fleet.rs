@@ -1,7 +1,7 @@
 //! This host's node processes, and their folders.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     env,
     fs::{self, File, OpenOptions},
     io::{self, ErrorKind, PipeWriter, Read, Write},
@@ -9,13 +9,14 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    thread::available_parallelism,
 };
 
 use anyhow::{Context, Result};
 use rankcast_node::{Config, ConsoleConfig, folder};
-use rankcast_topology::SecretKey;
+use rankcast_topology::{Role, SecretKey};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpriority_process, kill_process, setpriority_process};
 use serde::Serialize;
 
 use super::{
@@ -32,9 +33,14 @@ use crate::{
 
 /// A node's standard error, in its records.
 const STDERR: &str = "stderr.log";
+/// The kernel shares a busy machine equally among processes, but a relay works for dozens of receivers. So where
+/// receivers outnumber the cores they run at this lower priority, and a relay gets about nine times their share.
+const CROWDED_NICENESS: i32 = 10;
 
 struct Member {
     setup: Setup,
+    /// Whether it runs at [`CROWDED_NICENESS`].
+    yields: bool,
     process: Option<Child>,
     /// A process that has been sent its kill, and may still hold the folder.
     dying: Option<Child>,
@@ -59,6 +65,9 @@ impl Fleet {
         words: PipeWriter,
         embed: Option<NonZeroUsize>,
     ) -> Result<Self> {
+        let receivers = scenario.with_role(Role::Receiver).map(|node| &node.name);
+        let receivers: BTreeSet<_> = receivers.filter(|name| site.nodes.contains(*name)).collect();
+        let crowded = receivers.len() > available_parallelism()?.get();
         let member = |name: &String| {
             let folder = site.folder(name);
             if !folder.join(folder::TOPOLOGY).exists() {
@@ -81,7 +90,8 @@ impl Fleet {
                 embedding: embed.map_or(Ok(None), |cores| Embedding::new(scenario, name, cores))?,
                 orders: Vec::new(),
             };
-            Ok((name.clone(), Member { setup, process: None, dying: None, snapshots: Vec::new() }))
+            let yields = crowded && receivers.contains(name);
+            Ok((name.clone(), Member { setup, yields, process: None, dying: None, snapshots: Vec::new() }))
         };
         // This link leads to the lab's own program even after a new build has replaced the file.
         let program = Path::new("/proc").join(std::process::id().to_string()).join("exe");
@@ -118,7 +128,12 @@ impl Fleet {
         member.bury();
         member.restore(disk).with_context(|| format!("cannot restore {node}'s disk"))?;
         command.stderr(OpenOptions::new().append(true).create(true).open(member.record(STDERR))?);
-        member.process = Some(command.spawn().with_context(|| format!("cannot start {node}"))?);
+        let process = member.process.insert(command.spawn().with_context(|| format!("cannot start {node}"))?);
+        if member.yields {
+            // It starts its threads only after its setup, so they inherit this.
+            let niceness = getpriority_process(None)? + CROWDED_NICENESS;
+            setpriority_process(Some(Pid::from_child(process)), niceness)?;
+        }
         Ok(())
     }
 
