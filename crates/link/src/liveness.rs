@@ -25,6 +25,9 @@ const ROUND: Duration = Duration::from_millis(18);
 /// Rounds last twice as long for each session that has ended within this time of the next, up to
 /// 16 times. A neighbour that is only overloaded must not be given a handshake's work again and again.
 const RELAPSE: (Duration, u32) = (Duration::from_secs(30), 4);
+/// Rounds are at their longest in a session of under this age that has carried no traffic. Nodes that start
+/// together are slow, and nothing waits for them yet.
+const YOUTH: Duration = Duration::from_secs(4);
 /// A neighbour that answers only after this many rounds has nearly lost its session, which counts the same.
 const NEAR_MISS: usize = 5;
 /// The asks in each round. They grow to outlast a burst of loss.
@@ -77,6 +80,7 @@ pub(crate) struct Liveness {
     patient: bool,
     /// The flags of pulses to send.
     due: VecDeque<u8>,
+    began: Time,
     beats: u32,
     last_beat: Time,
     /// The silence being asked about, the rounds so far, and when the last could first be answered.
@@ -95,6 +99,7 @@ impl Liveness {
             history,
             patient: terms.to_receiver,
             due: VecDeque::new(),
+            began: now,
             beats: 0,
             last_beat: now,
             asking: None,
@@ -176,7 +181,8 @@ impl Liveness {
     fn round(&self, gate: &Gate, heard: Time) -> (usize, Time) {
         match self.asking {
             Some((since, round, at)) if since == heard => {
-                let doublings = if self.patient { RELAPSE.1 } else { self.history.doublings(at) };
+                let young = heard < self.began + YOUTH && gate.traffic() <= Some(self.began);
+                let doublings = if self.patient || young { RELAPSE.1 } else { self.history.doublings(at) };
                 (round, at + ROUND * (1 << doublings))
             }
             _ => (0, heard + watch(gate, heard).silence),

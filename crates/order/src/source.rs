@@ -91,7 +91,8 @@ impl Pulse {
     }
 
     fn beat(&mut self, now: Time) {
-        if self.tail.take().is_some_and(|tail| tail <= now) {
+        // A regular beat that covers a last flight counts too, or a sparse stream would get both kinds.
+        if self.tail.take().is_some_and(|tail| tail.min(self.last_beat + HEARTBEAT) <= now) {
             self.tails.take(now, 1);
         }
         (self.regular, self.last_beat, self.flights) = (now + HEARTBEAT, now, 0);

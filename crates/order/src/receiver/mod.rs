@@ -93,6 +93,7 @@ impl Receiver {
     }
 
     fn size(&mut self) {
+        self.nonces.size(&self.routes.mesh);
         self.subscriptions.share_memory(&self.routes);
         let len = self.routes.declared().map_or(0, |stream| stream.batch_bytes as usize);
         self.feed.size(

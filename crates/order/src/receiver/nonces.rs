@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rankcast_topology::Topology;
 use rankcast_wire::Time;
 
 use crate::{Head, Nonce, fetch::ASK_LIFE};
@@ -12,6 +13,10 @@ const RENEWAL: Duration = Duration::from_secs(16);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// With no tie at all, the source counts as silent, so the tries stay this close.
 const UNTIED_RETRY: Duration = Duration::from_secs(3);
+/// A slow mesh gives every receiver a loose tie. Their next tries are spread over this long for each node and stream.
+const SPREAD_EACH: Duration = Duration::from_millis(2);
+/// A tie that is no looser than this keeps the source live until then.
+const USABLE: Duration = Duration::from_millis(1500);
 const MAX_OPEN: usize = 8;
 
 /// A nonce that awaits its head.
@@ -35,6 +40,7 @@ pub(super) struct Nonces {
     rested: Time,
     /// Nonces from this number on were drawn since the source's epoch was first heard of.
     epoch_from: u64,
+    spread: Duration,
 }
 
 impl Nonces {
@@ -48,7 +54,13 @@ impl Nonces {
             tied: false,
             rested: Time(0),
             epoch_from: 0,
+            spread: Duration::ZERO,
         }
+    }
+
+    /// Notes how many others may be asking.
+    pub fn size(&mut self, topology: &Topology) {
+        self.spread = (SPREAD_EACH * (topology.nodes.len() * topology.streams.len()) as u32).min(RENEWAL);
     }
 
     /// The number of the next nonce.
@@ -88,6 +100,8 @@ impl Nonces {
             // Receivers that started together drift apart.
             self.next_tie = now + RENEWAL + RENEWAL * drawn.nonce[0].into() / 256;
             self.retry = FIRST_RETRY;
+        } else if head.clock.is_some() && now.since(drawn.at) <= USABLE {
+            self.next_tie = self.next_tie.max(now + self.spread * drawn.nonce[0].into() / 256);
         }
         Some(drawn)
     }

@@ -64,7 +64,10 @@ impl Board {
             let links = findings.links.iter().filter(|(_, finding)| finding.down || finding.false_packets);
             links.map(|(link, finding)| (*link, finding.down)).collect::<Vec<_>>()
         };
-        let urgent = grave(&findings) != last.map(|last| grave(&last.findings)).unwrap_or_default();
+        // So may an excuse, without which sources would soon plan around this node.
+        let said = |stream| last.is_some_and(|last| last.findings.starved.contains(stream));
+        let urgent = grave(&findings) != last.map(|last| grave(&last.findings)).unwrap_or_default()
+            || !findings.starved.iter().all(said);
         if !((urgent || budget.has(now, REPORTS_IN_A_ROW)) && budget.take(now, 1)) {
             return;
         }
@@ -175,6 +178,14 @@ impl Board {
                 .iter()
                 .filter(move |(link, _)| mesh.neighbour(node, *link).is_some());
             own.map(move |(link, finding)| ((*link, node), finding))
+        })
+    }
+
+    /// Whether a neighbour says that this node withholds a stream.
+    pub fn is_charged(&self, me: &Identity, stream: StreamId) -> bool {
+        me.mesh.neighbours(me.node).iter().any(|far| {
+            let mut findings = self.findings_of(&me.mesh, far.node..=far.node);
+            findings.any(|((link, _), finding)| link == far.link && finding.withheld.contains(&stream))
         })
     }
 

@@ -208,10 +208,8 @@ impl MeshLane {
     fn review(&mut self, out: &mut Output) {
         let (now, named) = (out.io.now, self.named());
         let mut findings = self.watch.findings(now);
-        if self.role == Some(Role::Receiver) {
-            // Being starved only excuses a sender, and a receiver sends nothing.
-            findings.starved.clear();
-        }
+        // Being starved only answers a charge. Every relay of a slow mesh is, and each report floods it.
+        findings.starved.retain(|&stream| self.board.is_charged(&self.me, stream));
         self.board.publish(&self.me, findings, now);
         self.overview.review(&self.me, self.role == Some(Role::Monitor), &mut self.board, &mut out.io);
         if let Some(steer) = &mut self.steer {

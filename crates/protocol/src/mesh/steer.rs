@@ -41,6 +41,8 @@ pub struct Steer {
     pub stream: StreamId,
     /// The topology and conditions of the plan in force, and when it was made.
     planned: Option<(Hash, Conditions, Time)>,
+    /// The plans in force.
+    rota: Vec<Plan>,
     /// The newest conditions, and when to plan for them.
     wanted: Option<(Conditions, Time)>,
     probation: BTreeMap<Direction, Probation>,
@@ -66,6 +68,7 @@ impl Steer {
         Self {
             stream,
             planned: None,
+            rota: Vec::new(),
             wanted: None,
             probation: BTreeMap::new(),
             silent: BTreeMap::new(),
@@ -134,7 +137,7 @@ impl Steer {
         self.wanted.as_ref().map(|&(_, due)| due)
     }
 
-    /// A new rota of plans, if one is due.
+    /// A new rota of plans, if one is due and it differs from the one in force.
     pub fn plan(&mut self, me: &Identity, out: &mut Outbox) -> Option<Vec<Plan>> {
         let (conditions, _) = self.wanted.take_if(|(_, due)| *due <= out.now)?;
         self.planner.take_if(|planner| planner.mesh().hash() != me.mesh.hash());
@@ -142,13 +145,22 @@ impl Steer {
         let planning = planner.plan(self.stream, me.node, &conditions);
         let last = self.planned.replace((me.mesh.hash(), conditions, out.now));
         let hurried = std::mem::take(&mut self.hurried);
+        self.tell_unserved(planning.unserved, me, out);
+        // Most faults are on links that this stream does not use.
+        if self.rota == planning.plans {
+            return None;
+        }
         self.streak =
             last.filter(|(.., at)| hurried && out.now.since(*at) < STREAK.0).map_or(0, |_| self.streak + 1);
         let doublings = (self.streak + 1).saturating_sub(PLANS_IN_A_ROW).min(STREAK.1);
         self.copies = (me.mesh.links.len() * planning.plans.len()) as u64;
         self.flood.charge(out.now, self.copies << doublings);
-        for unserved in planning.unserved.iter().filter(|unserved| !self.unserved.contains(unserved)).take(20)
-        {
+        self.rota = planning.plans;
+        Some(self.rota.clone())
+    }
+
+    fn tell_unserved(&mut self, all: Vec<Unserved>, me: &Identity, out: &mut Outbox) {
+        for unserved in all.iter().filter(|unserved| !self.unserved.contains(unserved)).take(20) {
             let cut: Vec<_> = unserved.cut.iter().map(|&link| me.mesh.link_name(link)).collect();
             let detail = format!(
                 "{} cannot get all of {}: mend or widen {}",
@@ -158,8 +170,7 @@ impl Steer {
             );
             out.event(Event::Alarm { kind: "unserved".into(), detail });
         }
-        self.unserved = planning.unserved;
-        Some(planning.plans)
+        self.unserved = all;
     }
 
     fn conditions(

@@ -28,6 +28,8 @@ const FEED_SAMPLE: (u64, Duration) = (4, Duration::from_millis(250));
 const SHORT_FOR: Duration = Duration::from_millis(700);
 /// A verdict on a feed lapses unless traffic renews it.
 const FEED_MEMORY: Duration = Duration::from_secs(10);
+/// How long being starved still excuses a node once it is fed again. Its children judge a sparse stream that late.
+const EXCUSE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Seen {
@@ -120,8 +122,9 @@ impl Watch {
             return;
         }
         let enough = tallies.enough.saturating_sub(stream.judged.enough);
-        // A starved node says so sooner than its children blame it.
-        stream.starved_at = (4 * enough < 3 * expected).then_some(now);
+        // A starved node knows so sooner than its children blame it, and for longer.
+        let lately = stream.starved_at.filter(|&at| now.since(at) < EXCUSE);
+        stream.starved_at = (4 * enough < 3 * expected).then_some(now).or(lately);
         for (link, tally) in &tallies.links {
             let Some(seen) = self.links.get_mut(link) else { continue };
             let before = stream.judged.links.get(link).copied().unwrap_or_default();
