@@ -25,9 +25,6 @@ const ROUND: Duration = Duration::from_millis(18);
 /// Rounds last twice as long for each session that has ended within this time of the next, up to
 /// 16 times. A neighbour that is only overloaded must not be given a handshake's work again and again.
 const RELAPSE: (Duration, u32) = (Duration::from_secs(30), 4);
-/// Rounds are at their longest in a session of under this age that has carried no traffic. Nodes that start
-/// together are slow, and nothing waits for them yet.
-const YOUTH: Duration = Duration::from_secs(4);
 /// A neighbour that answers only after this many rounds has nearly lost its session, which counts the same.
 const NEAR_MISS: usize = 5;
 /// The asks in each round. They grow to outlast a burst of loss.
@@ -181,7 +178,8 @@ impl Liveness {
     fn round(&self, gate: &Gate, heard: Time) -> (usize, Time) {
         match self.asking {
             Some((since, round, at)) if since == heard => {
-                let young = heard < self.began + YOUTH && gate.traffic() <= Some(self.began);
+                // Nodes that start together are slow, and no traffic waits for them yet.
+                let young = heard < self.began + BUSY_FOR && gate.traffic() <= Some(self.began);
                 let doublings = if self.patient || young { RELAPSE.1 } else { self.history.doublings(at) };
                 (round, at + ROUND * (1 << doublings))
             }

@@ -152,7 +152,12 @@ impl<'a> Conductor<'a> {
                 let next = self.logbook.progress.position(&node.name, index);
                 (index, Position { deployment: deployment.clone(), stream: stream.name.clone(), next })
             });
-            self.clients.record(receiver, self.endpoint(&node.name), positions.collect())?;
+            self.clients.record(
+                receiver,
+                self.endpoint(&node.name),
+                positions.collect(),
+                self.fleet.yields(&node.name),
+            )?;
         }
         let publisher = |index: usize| {
             let stream = &scenario.streams[index];

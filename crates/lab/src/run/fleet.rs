@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use rankcast_node::{Config, ConsoleConfig, folder};
 use rankcast_topology::{Role, SecretKey};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
-use rustix::process::{Pid, Signal, getpriority_process, kill_process, setpriority_process};
+use rustix::process::{Pid, Signal, kill_process, setpriority_process};
 use serde::Serialize;
 
 use super::{
@@ -34,8 +34,8 @@ use crate::{
 /// A node's standard error, in its records.
 const STDERR: &str = "stderr.log";
 /// The kernel shares a busy machine equally among processes, but a relay works for dozens of receivers. So where
-/// receivers outnumber the cores they run at this lower priority, and a relay gets about nine times their share.
-const CROWDED_NICENESS: i32 = 10;
+/// receivers outnumber the cores they and their recorders run at a lower priority, and get about a ninth of a relay's share.
+pub const CROWDED_NICENESS: i32 = 10;
 
 struct Member {
     setup: Setup,
@@ -105,6 +105,11 @@ impl Fleet {
         Ok(fleet)
     }
 
+    /// Whether a node runs at [`CROWDED_NICENESS`].
+    pub fn yields(&self, node: &str) -> bool {
+        self.members[node].yields
+    }
+
     fn member(&mut self, node: &str) -> &mut Member {
         self.members.get_mut(node).expect("only this host's nodes are given orders")
     }
@@ -131,8 +136,8 @@ impl Fleet {
         let process = member.process.insert(command.spawn().with_context(|| format!("cannot start {node}"))?);
         if member.yields {
             // It starts its threads only after its setup, so they inherit this.
-            let niceness = getpriority_process(None)? + CROWDED_NICENESS;
-            setpriority_process(Some(Pid::from_child(process)), niceness)?;
+            // It fails only where the lab itself runs at a lower priority still.
+            let _ = setpriority_process(Some(Pid::from_child(process)), CROWDED_NICENESS);
         }
         Ok(())
     }

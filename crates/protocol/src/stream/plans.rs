@@ -1,12 +1,15 @@
 //! A stream's recent plans, flooded from its source.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
+    time::Duration,
+};
 
 use rankcast_carry::MissingPlan;
 use rankcast_evidence::Proof;
 use rankcast_plan::{BoundPlan, Plan, Turn};
 use rankcast_topology::{Hash, LinkId, Mesh, Neighbour, NodeId, Role, Signed, StreamId};
-use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Topic, decode, encode};
+use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Time, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Note, Output};
@@ -16,6 +19,9 @@ const ROTAS_KEPT: usize = 4;
 const TOPOLOGIES_KEPT: usize = 3;
 /// Plans are read and sent on the delivery path, so a message counts once more for each of these.
 const BYTES_PER_TOKEN: usize = 32 << 10;
+/// Frames overtake their plan on a busy link. For this long, a neighbour that asks for it will get the copy that is
+/// on its way, and another would only lengthen the queue.
+const ON_ITS_WAY: Duration = Duration::from_secs(3);
 
 /// What neighbours say about plans.
 #[derive(Serialize, Deserialize)]
@@ -31,9 +37,11 @@ pub struct Plans {
     meshes: VecDeque<Mesh>,
     /// Newest first.
     held: VecDeque<BoundPlan>,
-    /// From each link, a plan for a topology that has not come yet. The rest of its rota is asked for.
-    early: BTreeMap<LinkId, Signed<Plan>>,
+    /// From each link, the latest rota's worth of plans for a topology that has not come yet.
+    early: BTreeMap<LinkId, Vec<Signed<Plan>>>,
     budgets: BTreeMap<LinkId, Budget>,
+    /// When each plan was lately sent over each link.
+    sent: BTreeMap<(LinkId, Hash), Time>,
 }
 
 impl Plans {
@@ -45,6 +53,7 @@ impl Plans {
             held: VecDeque::new(),
             early: BTreeMap::new(),
             budgets: BTreeMap::new(),
+            sent: BTreeMap::new(),
         }
     }
 
@@ -74,11 +83,9 @@ impl Plans {
     pub fn add(&mut self, bound: BoundPlan, from: Option<LinkId>, out: &mut Outbox) {
         let at = self.held.partition_point(|held| held.plan.number > bound.plan.number);
         if at == 0 {
-            let message = encode(&Message::Plan(bound.plan.signed().clone()));
             let links = self.meshes[0].neighbours(self.node).iter().map(|neighbour| neighbour.link);
-            for link in links.filter(|&link| Some(link) != from && self.feeds(link)) {
-                out.send_bytes(link, Topic::Plan, message.clone());
-            }
+            let links = links.filter(|&link| Some(link) != from && self.feeds(link)).collect();
+            self.send(links, &bound, out);
         }
         self.held.insert(at, bound);
         if let Some(oldest) = self.oldest_kept() {
@@ -102,21 +109,22 @@ impl Plans {
         match decode(bytes) {
             Some(Message::Plan(signed)) => return self.offer(link, signed, out),
             Some(Message::Want(hash)) => {
-                let size = self.get(hash).map_or(0, |bound| bound.plan.signed().size());
-                self.budget(link).charge(out.now, (size / BYTES_PER_TOKEN) as u64);
-                self.send(link, self.get(hash), out);
+                let bound = self.get(hash)?.clone();
+                self.budget(link).charge(out.now, (bound.plan.signed().size() / BYTES_PER_TOKEN) as u64);
+                self.send(vec![link], &bound, out);
             }
             None => out.count(Counter::Malformed, 1),
         }
         None
     }
 
-    pub fn link(&self, link: LinkId, up: bool, out: &mut Outbox) {
+    pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
+        self.sent.retain(|&(other, _), _| other != link);
         // A source learns from this whether its keepers have forgotten an epoch.
         let to_source = |far: Neighbour| self.meshes[0].source_key(self.stream, far.node).is_some();
         if up && (self.feeds(link) || self.meshes[0].neighbour(self.node, link).is_some_and(to_source)) {
             let newest = self.held.iter().take_while(|held| held.plan.number == self.held[0].plan.number);
-            newest.for_each(|held| self.send(link, Some(held), out));
+            newest.cloned().collect::<Vec<_>>().iter().for_each(|held| self.send(vec![link], held, out));
         }
     }
 
@@ -124,8 +132,9 @@ impl Plans {
     pub fn set_mesh(&mut self, mesh: Mesh, out: &mut Outbox) -> Vec<BoundPlan> {
         self.meshes.push_front(mesh);
         self.meshes.truncate(TOPOLOGIES_KEPT);
-        let early = std::mem::take(&mut self.early);
-        early.into_iter().filter_map(|(link, signed)| self.offer(link, signed, out)).collect()
+        let early = std::mem::take(&mut self.early).into_iter();
+        let early = early.flat_map(|(link, plans)| plans.into_iter().rev().map(move |signed| (link, signed)));
+        early.filter_map(|(link, signed)| self.offer(link, signed, out)).collect()
     }
 
     fn offer(&mut self, link: LinkId, signed: Signed<Plan>, out: &mut Outbox) -> Option<BoundPlan> {
@@ -142,7 +151,9 @@ impl Plans {
             return None;
         }
         let Some(mesh) = self.mesh(claimed.topology).cloned() else {
-            self.early.insert(link, signed);
+            let early = self.early.entry(link).or_default();
+            early.insert(0, signed);
+            early.truncate(Turn::MOST);
             return None;
         };
         // A key that the newest topology has dropped must not sign new plans under an older one.
@@ -156,9 +167,16 @@ impl Plans {
         Some(bound)
     }
 
-    fn send(&self, link: LinkId, bound: Option<&BoundPlan>, out: &mut Outbox) {
-        if let Some(bound) = bound {
-            out.send(link, Topic::Plan, &Message::Plan(bound.plan.signed().clone()));
+    fn send(&mut self, links: Vec<LinkId>, bound: &BoundPlan, out: &mut Outbox) {
+        self.sent.retain(|_, &mut at| out.now.since(at) < ON_ITS_WAY);
+        let mut message = None;
+        for link in links {
+            if let Entry::Vacant(unsent) = self.sent.entry((link, bound.plan.hash())) {
+                unsent.insert(out.now);
+                let message =
+                    message.get_or_insert_with(|| encode(&Message::Plan(bound.plan.signed().clone())));
+                out.send_bytes(link, Topic::Plan, message.clone());
+            }
         }
     }
 
