@@ -51,6 +51,8 @@ pub(crate) struct Routes {
     /// Kept apart from `peers`, since a link may come up before the topology that has it arrives.
     up: BTreeSet<LinkId>,
     last_news: Time,
+    /// When the heartbeat before the latest first came.
+    earlier_news: Time,
 }
 
 /// The far end of a link.
@@ -143,6 +145,7 @@ impl Routes {
             peers: BTreeMap::new(),
             up: BTreeSet::new(),
             last_news: Time(0),
+            earlier_news: Time(0),
         };
         routes.set_mesh(identity.mesh.clone());
         routes
@@ -217,7 +220,7 @@ impl Routes {
     pub fn heard(&mut self, link: LinkId, distance: Duration, news: bool, now: Time) {
         self.peers.entry(link).and_modify(|peer| peer.heard = Some((now, distance.min(MAX_DISTANCE))));
         if news {
-            self.last_news = now;
+            (self.earlier_news, self.last_news) = (self.last_news, now);
         }
     }
 
@@ -226,8 +229,11 @@ impl Routes {
         if matches!(self.role, Role::Source | Role::Keeper) {
             return Duration::ZERO;
         }
-        let through = self.upstream().filter_map(|(_, peer)| Some(self.claim(peer)? + peer.cost));
-        through.min().unwrap_or(MAX_DISTANCE)
+        // Claims that came with the latest heartbeat go first. Older ones may rest on a relay that has died since,
+        // or on this node's own claim, and would keep a dead end looking near for seconds.
+        let through =
+            |(_, peer): (LinkId, Peer)| Some((peer.heard?.0 < self.last_news, self.claim(peer)? + peer.cost));
+        self.upstream().filter_map(through).min().map_or(MAX_DISTANCE, |(_, distance)| distance)
     }
 
     /// Every link on which this node may ask.
@@ -242,7 +248,8 @@ impl Routes {
             };
             Route {
                 link,
-                near,
+                // One that has missed two heartbeats may be dead, long before its link is found down.
+                near: near && peer.heard.is_some_and(|(at, _)| at >= self.earlier_news),
                 distance: claim.unwrap_or(own + peer.cost) + peer.cost,
                 burst: peer.burst,
                 framed: peer.cut.is_some(),
@@ -262,5 +269,40 @@ impl Routes {
 
     fn claim(&self, peer: Peer) -> Option<Duration> {
         peer.heard.filter(|&(at, _)| self.last_news.since(at) < ROUTE_LIFE).map(|(_, distance)| distance)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+
+    use super::*;
+
+    #[test]
+    fn a_neighbour_that_falls_silent_stops_counting_within_two_heartbeats() {
+        let sample =
+            Sample::new().stream("s", &["a", "b"]).link("a", "c").link("b", "c").receiver("x", &["c"]);
+        let mesh = sample.mesh();
+        let [a, b] = ["a", "b"].map(|name| {
+            let (me, far) = (mesh.node_named("c").unwrap(), mesh.node_named(name).unwrap());
+            mesh.neighbours(me).iter().find(|neighbour| neighbour.node == far).unwrap().link
+        });
+        let stream = *mesh.streams.keys().next().unwrap();
+        let me =
+            Identity { node: mesh.node_named("c").unwrap(), key: Sample::key("c"), mesh, entropy: [0; 32] };
+        let mut routes = Routes::new(&me, stream, Role::Relay);
+        let near = |routes: &Routes| {
+            Vec::from_iter(routes.routes().iter().filter(|way| way.near).map(|way| way.link))
+        };
+        let [short, long] = [2, 50].map(Duration::from_millis);
+        [a, b].into_iter().for_each(|link| routes.set_link(link, true));
+        routes.heard(a, short, true, Time(100_000));
+        routes.heard(b, long, false, Time(150_000));
+        assert_eq!(near(&routes), [a]);
+
+        routes.heard(b, long, true, Time(250_000));
+        assert!(routes.distance() > long);
+        routes.heard(b, long, true, Time(350_000));
+        assert_eq!(near(&routes), [b]);
     }
 }
