@@ -131,3 +131,47 @@ fn forged_knocks_do_not_take_down_a_slow_link_that_works() {
     }
     pair.assert_never_down();
 }
+
+#[test]
+fn a_near_miss_earns_patience_without_a_lost_session() {
+    let mut pair = Pair::settled(|_| {});
+    pair.run_busy(ms(500));
+    for stall in [150, 280] {
+        pair.ends[1].paused = true;
+        pair.run_busy(ms(stall));
+        pair.ends[1].paused = false;
+        pair.run_busy(ms(1_000));
+    }
+    pair.assert_never_down();
+}
+
+#[test]
+fn a_receiver_may_stall_for_two_seconds_and_is_still_found_dead_or_restarted() {
+    let mut pair = Pair::settled(|terms| terms.to_receiver = terms.dials);
+    pair.run_busy(ms(500));
+    pair.ends[1].paused = true;
+    pair.run_busy(ms(2_000));
+    pair.ends[1].paused = false;
+    pair.run_busy(ms(500));
+    pair.assert_never_down();
+    let restart = pair.now;
+    pair.restart(1, &[NAMES[1]]);
+    pair.run(ms(2_000));
+    assert!(pair.changed(1, true, restart) < ms(400));
+    let cut = pair.now;
+    pair.loss = [1.0; 2];
+    pair.run_busy(ms(4_000));
+    assert!(pair.changed(0, false, cut) < ms(3_000));
+}
+
+#[test]
+fn a_neighbour_that_is_slow_just_after_its_start_keeps_its_session() {
+    let mut pair = Pair::new(|_| {});
+    pair.run(ms(200));
+    pair.ends[1].paused = true;
+    pair.run(ms(1_500));
+    pair.ends[1].paused = false;
+    pair.run(ms(1_000));
+    assert_eq!(pair.up(), [true; 2]);
+    pair.assert_never_down();
+}

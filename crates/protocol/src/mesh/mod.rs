@@ -15,6 +15,8 @@ pub mod report;
 mod routes;
 mod steer;
 mod store;
+#[cfg(test)]
+mod tests;
 mod versions;
 mod watch;
 

@@ -193,3 +193,30 @@ impl Plans {
         self.budgets.entry(link).or_insert(Budget::new(50.0, 100))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rankcast_plan::{Conditions, Planner};
+    use rankcast_topology::{Sample, Verified};
+
+    use super::*;
+
+    #[test]
+    fn a_plan_that_is_on_its_way_is_not_sent_again() {
+        let mesh = Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh();
+        let [source, node, receiver] = ["s", "r", "x"].map(|name| mesh.node_named(name).unwrap());
+        let plan = Planner::new(&mesh).plan(StreamId(0), source, &Conditions::default()).plans.remove(0);
+        let (plan, link) = (Verified::sign(plan, &Sample::key("s")), mesh.neighbours(receiver)[0].link);
+        let want = encode(&Message::Want(plan.hash()));
+        let me = Identity { node, key: Sample::key("r"), mesh: mesh.clone(), entropy: [0; 32] };
+        let (mut plans, mut out) = (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))));
+        plans.add(BoundPlan { plan, mesh }, None, &mut out);
+        plans.message(link, &want, &mut out);
+        assert_eq!(out.actions.len(), 1);
+        plans.link(link, true, &mut out);
+        assert_eq!(out.actions.len(), 2, "a new session has lost what was queued");
+        out.now = out.now + ON_ITS_WAY;
+        plans.message(link, &want, &mut out);
+        assert_eq!(out.actions.len(), 3);
+    }
+}

@@ -18,12 +18,18 @@ use crate::rig::{Rig, two_paths};
 /// Runs after each of a mesh lane's inputs, and every millisecond.
 type Mischief = fn(&Identity, Option<u64>, &mut Output);
 
-struct Meddler {
+pub struct Meddler {
     lane: Box<dyn Machine>,
     me: Identity,
     mischief: Mischief,
     beats: u64,
     due: Time,
+}
+
+impl Meddler {
+    pub fn wrap(lane: Box<dyn Machine>, me: &Identity, mischief: Mischief) -> Box<dyn Machine> {
+        Box::new(Self { lane, me: me.clone(), mischief, beats: 0, due: Time(0) })
+    }
 }
 
 impl Machine for Meddler {
@@ -62,7 +68,7 @@ fn rig(sample: &Sample, mischief: Mischief) -> (Rig, Arc<Mutex<Vec<Time>>>) {
     let factory = move |me: &Identity, lane| -> Box<dyn Machine> {
         let (honest, noted) = (machine(me, lane), Arc::clone(&noted));
         if lane == Lane::Mesh && me.mesh.node_name(me.node).starts_with('h') {
-            return Box::new(Meddler { lane: honest, me: me.clone(), mischief, beats: 0, due: Time(0) });
+            return Meddler::wrap(honest, me, mischief);
         }
         let tap = move |input: &Input, out: &Output| {
             if let Input::Note(Note::Plan(_)) = input {
@@ -103,11 +109,11 @@ fn one_way_to_the_monitor() -> Sample {
     relays.receiver("x", &["a"]).receiver("h", &["a"]).attach("m", Role::Monitor, &["b"])
 }
 
-fn tell_all(me: &Identity, message: &MeshMessage, out: &mut Output) {
+pub fn tell_all(me: &Identity, message: &MeshMessage, out: &mut Output) {
     me.mesh.neighbours(me.node).iter().for_each(|far| out.io.send(far.link, Topic::Gossip, message));
 }
 
-fn progress(me: &Identity, beat: u64) -> Progress {
+pub fn progress(me: &Identity, beat: u64) -> Progress {
     Progress {
         deployment: me.mesh.deployment,
         node: me.node,
@@ -121,12 +127,12 @@ fn progress(me: &Identity, beat: u64) -> Progress {
     }
 }
 
-fn tell_monitor(me: &Identity, progress: Progress, out: &mut Output) {
+pub fn tell_monitor(me: &Identity, progress: Progress, out: &mut Output) {
     let (monitor, progress) = (me.mesh.node_named("m").unwrap(), Verified::sign(progress, &me.key));
     tell_all(me, &MeshMessage::Progress { monitor, progress: progress.signed().clone() }, out);
 }
 
-fn report(me: &Identity, beat: u64, links: Vec<(LinkId, Finding)>, out: &mut Output) {
+pub fn report(me: &Identity, beat: u64, links: Vec<(LinkId, Finding)>, out: &mut Output) {
     let findings = Findings { links, starved: Vec::new() };
     let report = Report { deployment: me.mesh.deployment, node: me.node, number: beat << 8, findings };
     tell_all(me, &MeshMessage::Report(Verified::sign(report, &me.key).signed().clone()), out);

@@ -1,0 +1,178 @@
+//! What keeps a large, slow mesh from feeding on its own reports and plans. The budgets are shares of the
+//! whole mesh, so they show only with more links than a simulated test can afford.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rankcast_carry::Tallies;
+use rankcast_topology::{LinkId, Mesh, NodeId, Sample, StreamId, Verified};
+use rankcast_wire::{Action, Identity, Lane, Outbox, Time, Topic, decode, encode};
+
+use super::{
+    MeshLane,
+    board::Board,
+    message::Message,
+    report::{Finding, Findings, Report},
+    steer::Steer,
+    watch::Watch,
+};
+use crate::{Input, Machine, Note, Output};
+
+const STREAM: StreamId = StreamId(0);
+const STEP_MS: u64 = 10;
+
+fn ms(millis: u64) -> Time {
+    Time(millis * 1000)
+}
+
+/// The relays `a` and `b`, with `x0` to `x499` on both: over a thousand links.
+fn wide() -> Mesh {
+    let relays = Sample::new().stream("s", &["a", "b"]);
+    (0..500).fold(relays, |sample, n| sample.receiver(&format!("x{n}"), &["a", "b"])).mesh()
+}
+
+fn identity(mesh: &Mesh, name: &str) -> Identity {
+    let node = mesh.node_named(name).unwrap();
+    Identity { node, key: Sample::key(name), mesh: mesh.clone(), entropy: [0; 32] }
+}
+
+fn uplinks(me: &Identity) -> [LinkId; 2] {
+    [0, 1].map(|at| me.mesh.neighbours(me.node)[at].link)
+}
+
+fn down(links: &[LinkId]) -> Findings {
+    let links = links.iter().map(|&link| (link, Finding { down: true, ..Finding::default() }));
+    Findings { links: links.collect(), starved: Vec::new() }
+}
+
+fn withheld(link: LinkId) -> Findings {
+    let finding = Finding { withheld: vec![STREAM], ..Finding::default() };
+    Findings { links: vec![(link, finding)], starved: Vec::new() }
+}
+
+/// A source that has made its first plan, and what it has heard since.
+struct Source {
+    me: Identity,
+    steer: Steer,
+    board: Board,
+    named: BTreeSet<NodeId>,
+    out: Outbox,
+}
+
+impl Source {
+    fn new() -> Self {
+        let (me, out) = (identity(&wide(), "s"), Outbox::new(Lane::Mesh));
+        let mut this =
+            Self { me, steer: Steer::new(STREAM), board: Board::default(), named: BTreeSet::new(), out };
+        assert_eq!(this.run(10_000), 1);
+        this
+    }
+
+    /// Returns how many plans it floods in this time.
+    fn run(&mut self, millis: u64) -> usize {
+        self.steer.review(&self.me.mesh, &mut self.board, self.named.clone(), self.out.now);
+        let mut step = |_: &u64| {
+            self.out.now = self.out.now + Duration::from_millis(STEP_MS);
+            self.steer.plan(&self.me, &mut self.out).is_some()
+        };
+        (0..millis / STEP_MS).filter(&mut step).count()
+    }
+
+    /// A receiver loses both its uplinks, which changes any plan.
+    fn lose(&mut self, receiver: usize) {
+        let receiver = identity(&self.me.mesh, &format!("x{receiver}"));
+        self.board.publish(&receiver, down(&uplinks(&receiver)), self.out.now);
+    }
+
+    /// Loses a receiver every half second, and returns how many plans that brings.
+    fn crumble(&mut self, receivers: std::ops::Range<usize>) -> usize {
+        let mut lose = |receiver| {
+            self.lose(receiver);
+            self.run(500)
+        };
+        receivers.map(&mut lose).sum()
+    }
+}
+
+#[test]
+fn the_first_breakages_are_planned_around_at_once_and_a_streak_of_them_ever_more_slowly() {
+    let mut source = Source::new();
+    assert_eq!(source.crumble(0..3), 3);
+    source.crumble(3..40);
+    // The budget alone would allow a plan every two seconds.
+    assert!(matches!(source.crumble(40..120), 4..=6));
+}
+
+#[test]
+fn a_conviction_is_planned_around_at_once_when_the_budget_for_plans_is_spent() {
+    let mut source = Source::new();
+    source.crumble(0..20);
+    let next = (20..).find(|&receiver| source.crumble(receiver..receiver + 1) == 1).unwrap();
+    assert_eq!(source.crumble(next + 1..next + 2), 0);
+    source.named.insert(source.me.mesh.node_named("a").unwrap());
+    assert_eq!(source.run(50), 1);
+}
+
+#[test]
+fn a_fault_that_leaves_the_plan_as_it_is_floods_nothing() {
+    let mut source = Source::new();
+    let keeper = identity(&source.me.mesh, "s-k1");
+    source.board.publish(&keeper, down(&uplinks(&keeper)[1..]), source.out.now);
+    assert_eq!(source.run(10_000), 0);
+}
+
+#[test]
+fn short_feeds_leave_a_node_the_reports_that_a_dead_link_needs() {
+    let me = identity(&wide(), "x0");
+    let (mut board, links) = (Board::default(), uplinks(&me));
+    (0..10).for_each(|at| board.publish(&me, withheld(links[at % 2]), ms(100 * at as u64)));
+    assert_eq!(board.revision, 1);
+    board.publish(&me, down(&links[..1]), ms(1000));
+    assert_eq!(board.revision, 2);
+}
+
+#[test]
+fn a_flapping_node_keeps_to_its_share_of_the_meshs_reports() {
+    let me = identity(&wide(), "x0");
+    let (mut board, links) = (Board::default(), uplinks(&me));
+    (0..1000).for_each(|at| board.publish(&me, down(&[links[at % 2]]), ms(100 * at as u64)));
+    // Four in a row, and then a five-hundredth of 100 a second.
+    assert!(matches!(board.revision, 12..=14), "{}", board.revision);
+}
+
+#[test]
+fn neighbours_in_a_large_mesh_get_longer_to_start() {
+    let (me, mut watch) = (identity(&wide(), "x0"), Watch::default());
+    watch.set_mesh(&me.mesh, me.node, ms(0));
+    assert_eq!(watch.findings(ms(5000)), Findings::default());
+    assert_eq!(watch.findings(ms(5100)), down(&uplinks(&me)));
+}
+
+/// Gives a lane an input and a tick, and returns the findings of its own that it sends.
+fn said(lane: &mut MeshLane, input: Input, millis: u64) -> Option<Findings> {
+    let mut out = Output::new(Lane::Mesh);
+    for (input, at) in [(input, millis), (Input::Tick, millis + STEP_MS)] {
+        out.io.now = ms(at);
+        lane.handle(input, &mut out);
+    }
+    out.io.actions.iter().find_map(|action| {
+        let Action::Message { bytes, .. } = action else { return None };
+        let Message::Report(signed) = decode(bytes)? else { return None };
+        signed.peek().ok().filter(|report| report.node == lane.me.node).map(|report| report.findings)
+    })
+}
+
+#[test]
+fn a_starved_relay_says_so_only_when_it_is_charged() {
+    let mesh = wide();
+    let (mut relay, child) = (MeshLane::new(&identity(&mesh, "a")), identity(&mesh, "x0"));
+    let tallies = Box::new(Tallies { expected: 10, ..Tallies::default() });
+    assert_eq!(said(&mut relay, Input::Note(Note::Tallies(STREAM, tallies)), 1000), None);
+    assert_eq!(said(&mut relay, Input::Health { links: Vec::new(), counters: Box::default() }, 1250), None);
+
+    let link = uplinks(&child)[0];
+    let report =
+        Report { deployment: mesh.deployment, node: child.node, number: 1, findings: withheld(link) };
+    let bytes = encode(&Message::Report(Verified::sign(report, &child.key).signed().clone()));
+    let answer = said(&mut relay, Input::Message { link, topic: Topic::Gossip, bytes }, 1500);
+    assert_eq!(answer.map(|findings| findings.starved), Some(vec![STREAM]));
+}
