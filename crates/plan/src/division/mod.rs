@@ -61,17 +61,19 @@ impl Division {
 
 fn divide(topology: &Topology, graph: &Graph, scale: f64) -> (Shares, Vec<Grove>) {
     let divider = Divider::new(topology, graph, scale);
-    // Under the first format some nodes may hold only one plan of each number, and divide as they always did.
-    let tries_trees = topology.format > Format::One && !divider.leaves_wide_paths();
-    let Some((peak, groves)) = tries_trees.then(|| pack(topology, graph, scale)).flatten() else {
-        return (divider.search().1, Vec::new());
+    // Under the first format, other sources may run a release that knows only this search.
+    if topology.format == Format::One || divider.leaves_wide_paths() {
+        return (divider.search(false).1, Vec::new());
+    }
+    let Some((peak, groves)) = pack(topology, graph, scale) else {
+        return (divider.search(true).1, Vec::new());
     };
     let shares = around(&groves, graph, divider.shares.clone());
     if peak <= 1.0 {
         return (shares, groves);
     }
     // Either may leave some receivers short. The one that comes nearer to fitting leaves fewer.
-    let (level, by_cuts) = divider.search();
+    let (level, by_cuts) = divider.search(true);
     (if level * peak > 1.0 { by_cuts } else { shares }, Vec::new())
 }
 

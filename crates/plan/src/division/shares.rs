@@ -30,7 +30,7 @@ const SHARPNESS: u32 = 6;
 const CYCLES: [usize; 6] = [0, 16, 32, 32, 16, 8];
 const ROUNDS_IN_CYCLE: usize = 6;
 const STEPS_IN_ROUND: usize = 8;
-/// The search ends once its flows have visited so many vertices, and so many more for each stream and node.
+/// A hurried search ends once its flows have visited so many vertices, and so many more for each stream and node.
 const EFFORT: (u64, u64) = (80_000, 12);
 /// No share falls below this, or it could not grow again.
 const LEAST_SHARE: f64 = 1e-3;
@@ -92,13 +92,14 @@ impl<'a> Divider<'a> {
         })
     }
 
-    /// The best shares that it finds, after their worst level.
-    pub fn search(self) -> (f64, Shares) {
+    /// The best shares that it finds, after their worst level. If `hurried`, it keeps within [`EFFORT`].
+    pub fn search(self, hurried: bool) -> (f64, Shares) {
         if self.claims.len() == 1 || self.leaves_wide_paths() {
             return (AMPLE, self.shares);
         }
         let Self { graph, claims, mut shares } = self;
-        let mut effort = EFFORT.0 + EFFORT.1 * (claims.len() * graph.nodes.len()) as u64;
+        let size = (claims.len() * graph.nodes.len()) as u64;
+        let mut effort = if hurried { EFFORT.0 + EFFORT.1 * size } else { u64::MAX };
         let (mut pool, mut least, mut best) = (BTreeSet::new(), f64::INFINITY, (0.0, shares.clone()));
         for gathering in CYCLES {
             for round in 0..ROUNDS_IN_CYCLE {

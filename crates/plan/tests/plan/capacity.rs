@@ -141,10 +141,9 @@ fn uneven_sources_together_carry_nine_tenths_of_the_optimum() {
 #[test]
 #[ignore = "a survey of some minutes"]
 fn other_meshes() {
-    let base: u64 = std::env::var("BASE").map_or(100, |b| b.parse().unwrap());
-    survey("one source, 30 relays", base..base + 100, one_source);
-    survey("three sources, 6 relays", base..base + 100, |seed| several_sources((3, 6, 5), seed));
-    survey("six sources, 10 relays", base..base + 20, |seed| several_sources((6, 10, 6), seed));
+    survey("one source, 30 relays", 1000..1200, one_source);
+    survey("three sources, 6 relays", 1000..1200, |seed| several_sources((3, 6, 5), seed));
+    survey("six sources, 10 relays", 1000..1030, |seed| several_sources((6, 10, 6), seed));
 }
 
 /// Prints the spread of both ratios, and returns the coded ones.

@@ -29,26 +29,30 @@ fn the_generated_grid_is_10_to_15_hops_across() {
 
 #[test]
 fn plans_for_the_grid_are_sound_and_repeatable() {
-    // Its rates are about the most that it can carry, which is when planning is slowest.
-    let mut crowded = narrow(GRID, 2000.0, 1);
-    crowded.draft.streams.iter_mut().for_each(|stream| stream.rate /= 3);
-    for (name, mut sample) in [("uncapped", generated(GRID, 1)), ("crowded", crowded)] {
+    let narrow_at = |percent: u32| {
+        let mut sample = narrow(GRID, 2000.0, 1);
+        sample.draft.streams.iter_mut().for_each(|stream| stream.rate = stream.rate * percent / 100);
+        sample
+    };
+    // The narrow grid carries 41% of its declared rates, and no more. Planning is slowest from there on.
+    let grids = [("uncapped", generated(GRID, 1)), ("full", narrow_at(41)), ("overloaded", narrow_at(60))];
+    for (name, mut sample) in grids {
         for kind in [PlanKind::Lean, PlanKind::NMinusOne] {
             sample.draft.plan = kind;
             let mesh = sample.mesh();
-            let (&id, stream) = mesh.streams.iter().next().unwrap();
             let start = Instant::now();
             let planner = Planner::new(&mesh);
             let divided = start.elapsed();
-            let planning = planner.plan(id, stream.sources[0], &Conditions::default());
-            let (planned, stages) = (
-                start.elapsed() - divided,
-                planning.plans.iter().map(|plan| plan.stages.len()).collect::<Vec<_>>(),
-            );
-            println!("{name}, {kind:?}: {divided:.0?} to divide, {planned:.0?} to plan {stages:?} stages");
-            assert!(planning.unserved.is_empty() || name == "crowded");
-            assert_sound(&mesh, &planning);
-            assert_eq!(planning.plans, plan_stream(&mesh, id, &Conditions::default()).plans);
+            let timed = mesh.streams.iter().map(|(&id, stream)| {
+                let start = Instant::now();
+                (planner.plan(id, stream.sources[0], &Conditions::default()), start.elapsed())
+            });
+            let (plannings, times): (Vec<_>, Vec<_>) = timed.unzip();
+            println!("{name}, {kind:?}: {divided:.0?} to divide, {times:.0?} to plan each stream");
+            assert_eq!(plannings.iter().any(|planning| !planning.unserved.is_empty()), name == "overloaded");
+            let most = plannings.iter().max_by_key(|planning| planning.plans.len()).unwrap();
+            assert_sound(&mesh, most);
+            assert_eq!(most.plans, plan_stream(&mesh, most.plans[0].stream, &Conditions::default()).plans);
         }
     }
 }
