@@ -21,15 +21,18 @@ impl Sheet {
         }
     }
 
+    #[inline]
     pub fn row(&self, index: usize) -> &[u8] {
         &self.onward(index)[..self.len]
     }
 
     /// A row and all that follows it.
+    #[inline]
     pub fn onward(&self, index: usize) -> &[u8] {
         &Block::bytes(&self.blocks)[index * self.stride..]
     }
 
+    #[inline]
     pub fn row_mut(&mut self, index: usize) -> &mut [u8] {
         &mut Block::bytes_mut(&mut self.blocks)[index * self.stride..][..self.len]
     }
@@ -40,6 +43,7 @@ impl Sheet {
     }
 
     /// The first `count` rows, as the input of a product.
+    #[inline]
     pub fn input(&self, count: usize) -> List<'_> {
         (0..count).map(|index| self.row(index)).collect()
     }

@@ -36,7 +36,7 @@ impl Block {
     /// Whether every lane is zero.
     #[inline]
     pub fn is_zero(&self) -> bool {
-        *self == Self::ZERO
+        self.0.as_chunks().0.iter().fold(0, |any, &word| any | u64::from_ne_bytes(word)) == 0
     }
 
     /// Blocks as one run of bytes.

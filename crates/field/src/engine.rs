@@ -19,7 +19,9 @@ enum Kind {
     #[cfg(target_arch = "x86_64")]
     Avx512(Avx512),
     #[cfg(target_arch = "x86_64")]
-    Avx2(Avx2),
+    Avx2Gfni(Avx2<true>),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(Avx2<false>),
     #[cfg(target_arch = "aarch64")]
     Neon(Neon),
     Naive,
@@ -36,8 +38,13 @@ macro_rules! kernels {
                 $kernel(lanes, $($arg),*)
             }
             #[cfg(target_arch = "x86_64")]
+            #[target_feature(enable = "avx2,gfni")]
+            fn avx2_gfni(lanes: Avx2<true>, $($arg: $type),*) $(-> $out)? {
+                $kernel(lanes, $($arg),*)
+            }
+            #[cfg(target_arch = "x86_64")]
             #[target_feature(enable = "avx2")]
-            fn avx2(lanes: Avx2, $($arg: $type),*) $(-> $out)? {
+            fn avx2(lanes: Avx2<false>, $($arg: $type),*) $(-> $out)? {
                 $kernel(lanes, $($arg),*)
             }
             // Kept apart, so that the other engines do not pay for its stack frame.
@@ -49,6 +56,9 @@ macro_rules! kernels {
                 #[cfg(target_arch = "x86_64")]
                 // SAFETY: `lanes` exists only if these features were detected.
                 Kind::Avx512(lanes) => unsafe { avx512(lanes, $($arg),*) },
+                #[cfg(target_arch = "x86_64")]
+                // SAFETY: `lanes` exists only if these features were detected.
+                Kind::Avx2Gfni(lanes) => unsafe { avx2_gfni(lanes, $($arg),*) },
                 #[cfg(target_arch = "x86_64")]
                 // SAFETY: `lanes` exists only if this feature was detected.
                 Kind::Avx2(lanes) => unsafe { avx2(lanes, $($arg),*) },
@@ -74,6 +84,8 @@ impl Engine {
             #[cfg(target_arch = "x86_64")]
             Avx512::detect().map(Kind::Avx512),
             #[cfg(target_arch = "x86_64")]
+            Avx2::detect().map(Kind::Avx2Gfni),
+            #[cfg(target_arch = "x86_64")]
             Avx2::detect().map(Kind::Avx2),
             #[cfg(target_arch = "aarch64")]
             Neon::detect().map(Kind::Neon),
@@ -87,11 +99,13 @@ impl Engine {
         Self::available().find(|engine| engine.name() == name)
     }
 
-    /// `avx512-gfni`, `avx2`, `neon` or `naive`.
+    /// `avx512-gfni`, `avx2-gfni`, `avx2`, `neon` or `naive`.
     pub fn name(self) -> &'static str {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             Kind::Avx512(_) => "avx512-gfni",
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx2Gfni(_) => "avx2-gfni",
             #[cfg(target_arch = "x86_64")]
             Kind::Avx2(_) => "avx2",
             #[cfg(target_arch = "aarch64")]

@@ -17,6 +17,8 @@ const MAX_KNOWN: usize = 128;
 const KNOWN_FOR: Duration = Duration::from_secs(2);
 /// A stream of this declared rate fills their memory in a moment, so it is prepared at the start.
 const BUSY_RATE: u32 = 1_000;
+/// A liar can waste one decode in so many.
+const WARY_FOR: u8 = 32;
 /// The mean time between audits of clean generations.
 const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 /// In a sparse stream that would be a large share of them, so a sample that is due takes one in this many.
@@ -34,6 +36,8 @@ pub struct Desk {
     next_sample: Option<Time>,
     secret: ChaCha8Rng,
     refusal_events: Budget,
+    /// How many more receptions have their packets ranked before they are decoded.
+    wary: u8,
 }
 
 impl Desk {
@@ -51,6 +55,7 @@ impl Desk {
             next_sample: None,
             secret: ChaCha8Rng::from_seed(identity.seed("audit samples")),
             refusal_events: Budget::new(10.0, 100),
+            wary: 0,
         }
     }
 
@@ -69,6 +74,17 @@ impl Desk {
         let header = terms.header();
         let (batch, _) = self.known.get(&(header.first + u64::from(generation)))?;
         (batch.info().hash == header.batches.get(usize::from(generation))?.hash).then_some(batch)
+    }
+
+    /// Whether to decode a reception without ranking its packets first.
+    pub fn hopes(&mut self) -> bool {
+        self.wary = self.wary.saturating_sub(1);
+        self.wary == 0
+    }
+
+    /// Notes that such a decode was wasted.
+    pub fn disappoint(&mut self) {
+        self.wary = WARY_FOR;
     }
 
     /// Whether to audit a generation with this finding. A yes is charged to the budget.

@@ -90,6 +90,12 @@ impl Gathering {
         cue: Cue,
         receiver: &mut Receiver,
     ) -> Outcome {
+        if packets.len() < self.shape.n && !(cue.due || cue.feed_finished) {
+            return Outcome::Waiting;
+        }
+        if let Some((batch, finding)) = self.decode_unranked(terms, packets, receiver) {
+            return Outcome::Decoded(batch, finding);
+        }
         for held in packets.iter_mut().filter(|held| held.standing == Standing::New) {
             held.standing = if self.rank.insert(&held.bytes) { Standing::Basis } else { Standing::Spare };
         }
@@ -114,6 +120,28 @@ impl Gathering {
             receiver.collected.failed.push(terms.header().first + u64::from(self.generation));
         }
         Outcome::Failed
+    }
+
+    /// The first n packets are nearly always independent, which decoding shows by itself. If they are not, or
+    /// anything else is amiss, this leaves no trace.
+    fn decode_unranked(
+        &mut self,
+        terms: &Terms,
+        packets: &[Held],
+        receiver: &mut Receiver,
+    ) -> Option<(Batch, Finding)> {
+        let (basis, spares) = packets.split_at_checked(self.shape.n)?;
+        if packets.iter().any(|held| held.standing != Standing::New) || !receiver.desk.hopes() {
+            return None;
+        }
+        let [basis, spares] = [basis, spares].map(|some| some.iter().map(|held| &held.bytes[..]).collect());
+        let decoded = receiver.desk.judge.decode(terms, self.generation, Sorted { basis, spares });
+        let Some((batch, errata)) = decoded.ok().filter(|(_, errata)| errata.erasures == 0) else {
+            receiver.desk.disappoint();
+            return None;
+        };
+        receiver.out.count(Counter::Receptions, u64::from(self.tries == 0));
+        Some((batch, self.finding(errata, packets, receiver)))
     }
 
     /// Ends the gathering because the batch came another way. Returns what is already known to be amiss.

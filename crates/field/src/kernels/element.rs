@@ -3,7 +3,7 @@
 // Index loops over small arrays unroll into registers.
 #![allow(clippy::needless_range_loop)]
 
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, lanes_below, window};
 use crate::{Block, DEGREE, scalar};
 
 /// θ^s multiplies lane p by z^(sp).
@@ -55,6 +55,15 @@ pub fn add_times<L: Lanes>(lanes: L, sum: &mut Block, a: &Block, b: &Block, powe
     // broadcasting each byte from memory.
     let a = std::hint::black_box(a);
     let b = twisted(lanes, b, power);
+    if !L::ROOMY {
+        // Here a shift goes through memory, so it pays to go there once.
+        let (doubled, mut product) = (lanes.doubled(b), lanes.zero());
+        for power in 0..DEGREE {
+            product = lanes.xor(product, lanes.scale(a[power], lanes.load(window(&doubled, DEGREE - power))));
+        }
+        sum.0 = lanes.bytes(lanes.xor(lanes.load(sum), lanes.and(product, lanes_below(DEGREE))));
+        return;
+    }
     let mut steps = [lanes.operand(b); STEP];
     for small in 1..STEP {
         steps[small] = lanes.operand(lanes.shift(b, small));

@@ -80,6 +80,8 @@ pub fn run<L: Lanes>(lanes: L, matrix: Matrix, inputs: &[&[u8]], out: Rows, add:
         // A last strip of one block would spend more on loading coefficients than on multiplying.
         let blocks = match (len - start).div_ceil(BLOCK) {
             _ if !L::ROOMY => 1,
+            // Tall tiles load each input half as often.
+            4.. if product.out.count >= 8 => 2,
             5 => 3,
             left => left.min(4),
         };
@@ -99,6 +101,11 @@ impl Product<'_> {
     fn strip<L: Lanes, const C: usize, const SHORT: bool>(&mut self, lanes: L, start: usize) {
         let mut row = 0;
         while row < self.out.count {
+            if C == 2 && self.out.count - row >= 8 {
+                self.tile::<L, 8, C, SHORT>(lanes, row, start);
+                row += 8;
+                continue;
+            }
             match self.out.count - row {
                 1 => self.tile::<L, 1, C, SHORT>(lanes, row, start),
                 2 => self.tile::<L, 2, C, SHORT>(lanes, row, start),

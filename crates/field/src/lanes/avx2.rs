@@ -1,25 +1,25 @@
-//! AVX2, which multiplies by looking up each nibble in a table of 16 products.
+//! AVX2, which multiplies by looking up each nibble in a table of 16 products, or with GFNI if it has that.
 
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use super::{Lanes, NIBBLES};
-use crate::BLOCK;
+use crate::{BLOCK, scalar};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Avx2(());
+pub struct Avx2<const GFNI: bool>(());
 
-impl Avx2 {
+impl<const GFNI: bool> Avx2<GFNI> {
     pub fn detect() -> Option<Self> {
-        is_x86_feature_detected!("avx2").then_some(Self(()))
+        (is_x86_feature_detected!("avx2") && (!GFNI || is_x86_feature_detected!("gfni"))).then_some(Self(()))
     }
 }
 
-impl Lanes for Avx2 {
+impl<const GFNI: bool> Lanes for Avx2<GFNI> {
     type Vector = [__m256i; 2];
-    /// The tables for the low and the high nibble.
+    /// The tables for the low and the high nibble. With GFNI, the factor itself, twice.
     type Factor = [__m256i; 2];
-    /// The low nibbles and the high ones.
+    /// The low nibbles and the high ones. With GFNI, the vector itself, twice.
     type Operand = [Self::Vector; 2];
 
     #[inline(always)]
@@ -42,6 +42,10 @@ impl Lanes for Avx2 {
 
     #[inline(always)]
     fn factor(self, a: u8) -> Self::Factor {
+        if GFNI {
+            // SAFETY: `self` proves the instruction set.
+            return [unsafe { _mm256_set1_epi8(a as i8) }; 2];
+        }
         let [low, high] = &NIBBLES[usize::from(a)];
         // SAFETY: `self` proves the instruction set, and each table is 16 bytes.
         unsafe {
@@ -54,6 +58,9 @@ impl Lanes for Avx2 {
 
     #[inline(always)]
     fn operand(self, a: Self::Vector) -> Self::Operand {
+        if GFNI {
+            return [a; 2];
+        }
         // SAFETY: `self` proves the instruction set.
         let high = unsafe { [_mm256_srli_epi16::<4>(a[0]), _mm256_srli_epi16::<4>(a[1])] };
         [self.and(a, &[15; BLOCK]), self.and(high, &[15; BLOCK])]
@@ -63,6 +70,9 @@ impl Lanes for Avx2 {
     fn mul(self, tables: Self::Factor, [low, high]: Self::Operand) -> Self::Vector {
         // SAFETY: `self` proves the instruction set.
         unsafe {
+            if GFNI {
+                return [_mm256_gf2p8mul_epi8(tables[0], low[0]), _mm256_gf2p8mul_epi8(tables[1], low[1])];
+            }
             self.xor(
                 [_mm256_shuffle_epi8(tables[0], low[0]), _mm256_shuffle_epi8(tables[0], low[1])],
                 [_mm256_shuffle_epi8(tables[1], high[0]), _mm256_shuffle_epi8(tables[1], high[1])],
@@ -75,6 +85,29 @@ impl Lanes for Avx2 {
         let mask = self.load(mask);
         // SAFETY: `self` proves the instruction set.
         unsafe { [_mm256_and_si256(a[0], mask[0]), _mm256_and_si256(a[1], mask[1])] }
+    }
+
+    #[inline(always)]
+    fn mul_lanes(self, a: Self::Vector, b: &[u8; BLOCK]) -> Self::Vector {
+        let (mut b, mut sum) = (self.load(b), self.zero());
+        if GFNI {
+            return self.mul(b, self.operand(a));
+        }
+        for _ in 0..8 {
+            for half in 0..2 {
+                // SAFETY: `self` proves the instruction set.
+                unsafe {
+                    let zero = _mm256_setzero_si256();
+                    let (sum_top, b_top) =
+                        (_mm256_cmpgt_epi8(zero, sum[half]), _mm256_cmpgt_epi8(zero, b[half]));
+                    let carry = _mm256_and_si256(sum_top, _mm256_set1_epi8(scalar::double(0x80) as i8));
+                    let doubled = _mm256_xor_si256(_mm256_add_epi8(sum[half], sum[half]), carry);
+                    sum[half] = _mm256_xor_si256(doubled, _mm256_and_si256(b_top, a[half]));
+                    b[half] = _mm256_add_epi8(b[half], b[half]);
+                }
+            }
+        }
+        sum
     }
 
     #[inline(always)]

@@ -107,10 +107,16 @@ pub trait Lanes: Copy {
     /// x^power · a in F, for a power below 51.
     #[inline(always)]
     fn shift(self, a: Self::Vector, power: usize) -> Self::Vector {
+        self.and(self.load(window(&self.doubled(a), DEGREE - power)), lanes_below(DEGREE))
+    }
+
+    /// g · a and then a, so that x^power · a starts `power` bytes before the second.
+    #[inline(always)]
+    fn doubled(self, a: Self::Vector) -> [u8; DEGREE + BLOCK] {
         let mut doubled = [0; DEGREE + BLOCK];
         doubled[..BLOCK].copy_from_slice(&self.bytes(self.scale(scalar::G, a)));
         doubled[DEGREE..].copy_from_slice(&self.bytes(a));
-        self.and(self.load(window(&doubled, DEGREE - power)), lanes_below(DEGREE))
+        doubled
     }
 }
 
