@@ -99,9 +99,12 @@ impl Site {
     fn check_room(&self, scenario: &Scenario) -> Result<()> {
         let held = scenario.duration.min(f64::from(scenario.retention) + LINGER);
         let need = scenario.streams.iter().map(|stream| {
-            let rate = stream.traffic.rates.iter().copied().fold(0.0, f64::max);
+            let rates = &stream.traffic.rates;
+            let seconds = rates.iter().chain(rates.last().into_iter().cycle());
+            let offered: f64 = seconds.take(scenario.duration.ceil() as usize).sum();
+            let batches = offered.min(held * rates.iter().copied().fold(0.0, f64::max));
             let copies = stream.keepers.iter().filter(|keeper| self.nodes.contains(*keeper)).count();
-            copies as f64 * rate * held * (stream.traffic.mean_size() + 200.0)
+            copies as f64 * batches * (stream.traffic.mean_size() + 200.0)
         });
         let (need, disk) = (need.sum::<f64>() / 1e9, rustix::fs::statvfs(&self.roots[1])?);
         let free = disk.f_bavail as f64 * disk.f_frsize as f64 / 1e9;
