@@ -38,6 +38,8 @@ const TIMED_BYTES: usize = 8 << 10;
 /// The first requests there are this long a part of the stream, within these bounds.
 const FRAMED_BURST_US: u64 = 50_000;
 const FRAMED_BURST: RangeInclusive<u64> = MAX_BURST..=32;
+/// What all streams may ask for at once as frames, beyond what the distance holds. More overflows a busy node.
+const FRAMED_BYTES: u64 = 12 << 20;
 /// What a node adds to a request's way.
 const HOP: Duration = Duration::from_millis(1);
 
@@ -131,6 +133,8 @@ pub(crate) struct Route {
     pub burst: usize,
     /// Whether batches may come as frames.
     pub framed: bool,
+    /// The most to ask for at once if they do.
+    pub most_framed: usize,
     /// The stream's declared batches a second.
     pub rate: u64,
 }
@@ -239,6 +243,9 @@ impl Routes {
     /// Every link on which this node may ask.
     pub fn routes(&self) -> Vec<Route> {
         let own = self.distance();
+        let batch_bytes = self.declared().map_or(1, |stream| u64::from(stream.batch_bytes).max(1));
+        let queued = FRAMED_BYTES / batch_bytes / self.streams() as u64;
+        let most_framed = (queued + 4 * self.rate() * own.as_millis() as u64 / 1000) as usize;
         let route = |(link, peer): (LinkId, Peer)| {
             let claim = self.claim(peer);
             let near = match self.role {
@@ -253,6 +260,7 @@ impl Routes {
                 distance: claim.unwrap_or(own + peer.cost) + peer.cost,
                 burst: peer.burst,
                 framed: peer.cut.is_some(),
+                most_framed,
                 rate: self.rate(),
             }
         };

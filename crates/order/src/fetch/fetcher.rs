@@ -263,7 +263,8 @@ impl<K: Key> Fetcher<K> {
         let debt = |route: &Route| self.debts.get(&(route.link, owner)).copied().unwrap_or_default();
         // Filling each slot as it came free would cut flights into single batches, each with the whole header.
         let has_room = |route: &Route| {
-            let (waiting, window) = (record(route).waiting + debt(route), record(route).window::<K>(*route));
+            let (waiting, window) =
+                (record(route).waiting + debt(route), record(route).window::<K>(*route, now));
             if opened.contains(&route.link) { waiting < window } else { 4 * waiting <= 3 * window }
         };
         let spent = want.life(now) < LEAST_LIFE;

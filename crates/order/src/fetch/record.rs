@@ -32,13 +32,19 @@ const MEMORY: Duration = Duration::from_secs(60);
 const TRUE_RUN: u32 = 64;
 /// After frames were lost, for this long the window keeps its queue short, and grows with one answer in so many.
 const WARY: Duration = Duration::from_secs(2);
+const WARY_QUEUE_TARGET: Duration = Duration::from_millis(10);
 const WARY_GROWTH: u32 = 16;
 /// A link that loses frames even with a window this small is asked for messages, for this long.
 const LEAST_FRAMED_WINDOW: usize = 4;
 const UNFRAMED: Duration = Duration::from_secs(20);
-/// So is one on which this many messages in a row came slowly: the path is narrower than the topology says, and
-/// only messages keep clear of the live feed there.
-const SLOW_RUN: u32 = 8;
+/// So is one on which this share of the messages lately came slowly: the path is narrower than the topology
+/// says, and only messages keep clear of the live feed there. A smaller share keeps the window at its first size.
+const NARROW: f32 = 0.35;
+const SUSPECT: f32 = 0.15;
+/// What is assumed at first, so that a path shows itself fast before the window grows.
+const UNTRIED: f32 = 0.2;
+/// About so many messages count as lately.
+const TIMED: f32 = 16.0;
 
 /// One link's record.
 #[derive(Clone, Copy, Default)]
@@ -63,7 +69,7 @@ pub(crate) struct Record {
     /// When the window was last cut for lost frames.
     lost_at: Option<Time>,
     unframed_until: Time,
-    slow_run: u32,
+    slow_share: Option<f32>,
 }
 
 /// The order in which links are asked.
@@ -78,13 +84,19 @@ pub(super) struct Preference {
 
 impl Record {
     /// How many requests may wait at once.
-    pub fn window<K: Key>(&self, route: Route) -> usize {
-        K::first_window(route).saturating_add_signed(self.growth / 2).clamp(K::LEAST_WINDOW, MAX_WINDOW)
+    pub fn window<K: Key>(&self, route: Route, now: Time) -> usize {
+        let first = K::first_window(route);
+        let most = match self.framed::<K>(route, now) {
+            false => MAX_WINDOW,
+            true if self.slow_share > Some(SUSPECT) => first,
+            true => route.most_framed.clamp(first, MAX_WINDOW),
+        };
+        first.saturating_add_signed(self.growth / 2).clamp(K::LEAST_WINDOW, most)
     }
 
     pub(super) fn preference<K: Key>(&self, route: Route, filling: bool, now: Time) -> Preference {
         let round_trip = self.round_trip(route, now);
-        let load = self.waiting as f64 / self.window::<K>(route) as f64;
+        let load = self.waiting as f64 / self.window::<K>(route, now) as f64;
         // Nonces cannot fill a link, and each one that leaves the way to the log wanders alone.
         let clogged = K::SHARED && self.growth <= 0 && round_trip > 3 * route.distance + SLOW;
         Preference {
@@ -123,21 +135,29 @@ impl Record {
         if measured.is_none() {
             self.growth = self.growth.min(0);
         }
-        let window = self.window::<K>(route);
+        let window = self.window::<K>(route, now);
         // A window that is already small only follows gross delay, since other traffic may cause the rest.
         let framed = self.framed::<K>(route, now);
         let wary = framed && self.lost_at.is_some_and(|at| now.since(at) < WARY);
         let gains = window as f64 >= GAINING * route.rate as f64 * took.as_secs_f64();
-        let queue = if wary || (framed && gains) { FRAMED_QUEUE_TARGET } else { QUEUE_TARGET };
-        let target = if self.growth > 0 { 3 * route.distance + queue } else { MAX_ROUND_TRIP };
+        let grown_target = match (wary, framed && gains) {
+            (true, _) => 2 * route.distance + WARY_QUEUE_TARGET,
+            (false, true) => 3 * route.distance + FRAMED_QUEUE_TARGET,
+            (false, false) => 3 * route.distance + QUEUE_TARGET,
+        };
+        let target = if self.growth > 0 { grown_target } else { MAX_ROUND_TRIP };
         self.answers = self.answers.wrapping_add(1);
-        let may_grow = !(framed && self.slow_run > 0) && (!wary || self.answers.is_multiple_of(WARY_GROWTH));
+        let may_grow = !wary || self.answers.is_multiple_of(WARY_GROWTH);
         if took > 2 * MAX_ROUND_TRIP && self.growth > 0 {
             self.growth = 0;
         } else if took > target.min(MAX_ROUND_TRIP) {
             self.growth -= isize::from(window > K::LEAST_WINDOW);
-        } else if may_grow && window < MAX_WINDOW && 2 * (self.waiting + 1) >= window {
+        } else if may_grow && 2 * (self.waiting + 1) >= window {
             self.growth += if self.growth < 0 { 1 } else { 2 };
+            // Growth past a limit would only have to be undone.
+            self.growth = self
+                .growth
+                .min(2 * (self.window::<K>(route, now) as isize - K::first_window(route) as isize) + 1);
         }
     }
 
@@ -148,8 +168,12 @@ impl Record {
 
     /// A message's frames came `fast`, or were spread out.
     pub fn timed(&mut self, fast: bool, now: Time) {
-        self.slow_run = if fast { 0 } else { self.slow_run.saturating_add(1) };
-        if self.slow_run >= SLOW_RUN {
+        if now < self.unframed_until {
+            return;
+        }
+        let share = self.slow_share.get_or_insert(UNTRIED);
+        *share += (f32::from(!fast) - *share) / TIMED;
+        if *share > NARROW {
             self.unframed_until = now + UNFRAMED;
         }
     }
@@ -160,7 +184,7 @@ impl Record {
         if self.lost_at.is_some_and(|at| sent < at) {
             return;
         }
-        let window = self.window::<K>(route);
+        let window = self.window::<K>(route, now);
         self.lost_at = Some(now);
         self.growth = 2 * ((window / 2).max(K::LEAST_WINDOW) as isize - K::first_window(route) as isize);
         if window <= LEAST_FRAMED_WINDOW {

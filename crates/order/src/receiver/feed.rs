@@ -3,8 +3,8 @@
 //! Far behind, live batches would only be dropped for want of memory, and their coded packets take the
 //! capacity and the time that catching up needs. So the feed goes off as soon as one is dropped.
 //!
-//! In a *quick* mesh, where every link has room to spare and a repair costs less than a live batch, nothing is
-//! lost by that. There it goes off for any gap that lasts, since a live feed starves repair at a busy node, and
+//! In a *quick* mesh every link has room to spare, and a repair costs less than a live batch. There the feed goes
+//! off once memory is bound to fill before the gap has closed, since a live feed starves repair at a busy node. It
 //! comes back as soon as the lag is small.
 //!
 //! Otherwise it comes back when the lag is small and has stopped shrinking. So the first receiver of a region
@@ -18,12 +18,10 @@ use rankcast_wire::Time;
 /// So many seconds of the declared rate are far behind, even if memory would hold them.
 const FAR_SECONDS: u64 = 4;
 const LEAST_FAR: u64 = 8;
-/// In a quick mesh, a gap of this part of a second or of memory turns the feed off, and half of that is a small lag.
-const QUICK_PART: u64 = 4;
-/// A gap that repair clears within this long is no reason to turn the feed off.
+/// A lag is small if it is this part of a second, and of memory. Twice as much is a gap.
+const SMALL_PART: u64 = 8;
+/// Repair's progress with a gap is judged over this long.
 const SETTLE: Duration = Duration::from_millis(250);
-/// The same in a quick mesh, on top of two round trips to the log.
-const QUICK_SETTLE: Duration = Duration::from_millis(50);
 /// Without a repair for this long the feed comes back on, and stays on for as long unless one arrives.
 const STALLED: Duration = Duration::from_secs(4);
 /// Whether the lag shrinks is judged over this long.
@@ -40,37 +38,47 @@ pub(super) struct Need {
     pub missing: u64,
     /// Whether its client is reading.
     pub awaited: bool,
-    /// How far the log is.
-    pub distance: Duration,
+}
+
+impl Need {
+    /// Whether memory with `room` fills before the gap has closed, if things go on as they have since `before`.
+    fn overflows(self, before: Self, room: u64) -> bool {
+        let held = |need: Self| need.lag.saturating_sub(need.missing);
+        let (came, closed) =
+            (held(self).saturating_sub(held(before)), before.missing.saturating_sub(self.missing));
+        came.saturating_mul(self.missing) > room.saturating_sub(held(self)).saturating_mul(closed)
+    }
 }
 
 /// Whether the live feed is wanted.
 #[derive(Default)]
 pub(super) struct Feed {
     off: bool,
-    settles: Option<Time>,
-    settled: bool,
+    /// While there is a gap: how things stood, and when to judge what has come of it.
+    gap: Option<(Need, Time)>,
     /// When the feed went off or a repair arrived, whichever is later.
     progress: Time,
     on_until: Time,
     next_poll: Time,
     /// How many were missing when the trend was last judged, and when that was.
     mark: Option<(u64, Time)>,
-    /// The missing batches that count as far behind, as near enough to poll, and as a gap in a quick mesh.
+    /// The batches that memory holds, and that count as far behind, as near enough to poll, and as a small lag.
+    room: u64,
     far: u64,
     near: u64,
-    quick_gap: Option<u64>,
+    small: u64,
+    quick: bool,
     poll: Option<Duration>,
 }
 
 impl Feed {
     /// Sizes the limits for `rate` batches a second, of which memory has `room` for so many.
     pub fn size(&mut self, rate: u64, room: u64, quick: bool) {
+        (self.room, self.quick) = (room, quick);
         self.far = (FAR_SECONDS * rate).min(room).max(LEAST_FAR);
         self.near = self.far + rate;
-        self.quick_gap = quick.then_some((rate.min(room) / QUICK_PART).max(LEAST_FAR));
-        let gap = self.quick_gap.unwrap_or(self.far / QUICK_PART);
-        let poll = Duration::from_millis(1000 * gap / (4 * rate)).clamp(POLLS[0], POLLS[1]);
+        self.small = (if quick { rate.min(room) } else { self.far } / SMALL_PART).max(LEAST_FAR / 2);
+        let poll = Duration::from_millis(1000 * self.small / (2 * rate)).clamp(POLLS[0], POLLS[1]);
         // More polls than batches would cost the mesh more than the feed does.
         self.poll = (u128::from(rate) * poll.as_millis() >= 1000).then_some(poll);
     }
@@ -86,29 +94,27 @@ impl Feed {
 
     /// A head has just shown how far the log reaches.
     pub fn measured(&mut self, Need { lag, missing, .. }: Need, now: Time) {
-        let was_off = self.off;
-        self.off &= self.quick_gap.is_none_or(|gap| lag > gap / 2);
+        self.off &= !(self.quick && lag <= self.small);
         let (before, at) = *self.mark.get_or_insert((missing, now));
         if now.since(at) >= TREND {
             self.off &= missing > self.far || missing + self.far / 16 < before;
             self.mark = Some((missing, now));
         }
-        if was_off && !self.off {
-            self.settles = None;
-        }
     }
 
     /// Takes whether a batch has just `spilled` out of memory. Returns whether to ask for a head.
     pub fn update(&mut self, need: Need, spilled: bool, now: Time) -> bool {
-        let (gap, settle) =
-            self.quick_gap.map_or((self.far, SETTLE), |gap| (gap, QUICK_SETTLE + 4 * need.distance));
-        let may_stop = now >= self.on_until;
-        self.settles = (may_stop && need.missing > gap).then(|| self.settles.unwrap_or(now + settle));
-        self.settled = self.settles.is_some_and(|at| at <= now);
+        let may_stop = !self.off && need.awaited && now >= self.on_until;
+        let least_gap = if self.quick { 2 * self.small } else { self.far };
+        let has_gap = may_stop && need.missing > least_gap;
+        self.gap = has_gap.then(|| self.gap.unwrap_or((need, now + SETTLE)));
+        let hopeless = self.gap.take_if(|(_, due)| *due <= now).is_some_and(|(before, _)| {
+            need.missing > if self.quick { self.room } else { self.far } || need.overflows(before, self.room)
+        });
         if self.off && now.since(self.progress) >= STALLED {
             (self.off, self.on_until) = (false, now + STALLED);
-        } else if !self.off && may_stop && need.awaited && (spilled || self.settled) {
-            (self.off, self.progress, self.mark) = (true, now, None);
+        } else if hopeless || (may_stop && spilled) {
+            (self.off, self.progress, self.mark, self.gap) = (true, now, None, None);
         }
         let poll = self.poll.filter(|_| self.off && now >= self.next_poll);
         if let Some(poll) = poll {
@@ -121,7 +127,7 @@ impl Feed {
         match (self.off, self.poll) {
             (true, Some(_)) => Some(self.next_poll),
             (true, None) => Some(self.progress + STALLED),
-            (false, _) => self.settles.filter(|_| !self.settled),
+            (false, _) => self.gap.map(|(_, due)| due),
         }
     }
 }

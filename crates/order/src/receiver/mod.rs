@@ -287,7 +287,6 @@ impl Receiver {
             lag: front.map_or(0, |front| self.horizon.lag(front.position)),
             missing: self.subscriptions.missing(&self.horizon).saturating_sub(self.horizon.lag(self.ripe())),
             awaited: front.is_some_and(|front| front.is_reading(now)),
-            distance: self.routes.distance(),
         }
     }
 
