@@ -2,6 +2,7 @@
 
 mod desk;
 mod fetcher;
+mod path;
 mod record;
 mod want;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankcast_wire::Time;
 
-use super::{Key, MAX_WINDOW};
+use super::{Key, MAX_WINDOW, path::Path};
 use crate::routes::Route;
 
 /// The window grows until answers wait this long in queues.
@@ -30,21 +30,9 @@ const MAX_DOUBLINGS: u32 = 6;
 const MEMORY: Duration = Duration::from_secs(60);
 /// So many coded answers in a row with no error show that plain ones are worth another try.
 const TRUE_RUN: u32 = 64;
-/// After frames were lost, for this long the window keeps its queue short, and grows with one answer in so many.
-const WARY: Duration = Duration::from_secs(2);
+/// After frames were lost, the window keeps its queue this short, and grows with one answer in so many.
 const WARY_QUEUE_TARGET: Duration = Duration::from_millis(10);
 const WARY_GROWTH: u32 = 16;
-/// A link that loses frames even with a window this small is asked for messages, for this long.
-const LEAST_FRAMED_WINDOW: usize = 4;
-const UNFRAMED: Duration = Duration::from_secs(20);
-/// So is one on which this share of the messages lately came slowly: the path is narrower than the topology
-/// says, and only messages keep clear of the live feed there. A smaller share keeps the window at its first size.
-const NARROW: f32 = 0.35;
-const SUSPECT: f32 = 0.15;
-/// What is assumed at first, so that a path shows itself fast before the window grows.
-const UNTRIED: f32 = 0.2;
-/// About so many messages count as lately.
-const TIMED: f32 = 16.0;
 
 /// One link's record.
 #[derive(Clone, Copy, Default)]
@@ -66,10 +54,7 @@ pub(crate) struct Record {
     coded_until: Time,
     true_run: u32,
     answers: u32,
-    /// When the window was last cut for lost frames.
-    lost_at: Option<Time>,
-    unframed_until: Time,
-    slow_share: Option<f32>,
+    pub path: Path,
 }
 
 /// The order in which links are asked.
@@ -88,7 +73,7 @@ impl Record {
         let first = K::first_window(route);
         let most = match self.framed::<K>(route, now) {
             false => MAX_WINDOW,
-            true if self.slow_share > Some(SUSPECT) => first,
+            true if self.path.may_be_narrow() => first,
             true => route.most_framed.clamp(first, MAX_WINDOW),
         };
         first.saturating_add_signed(self.growth / 2).clamp(K::LEAST_WINDOW, most)
@@ -135,18 +120,22 @@ impl Record {
         if measured.is_none() {
             self.growth = self.growth.min(0);
         }
-        let window = self.window::<K>(route, now);
-        // A window that is already small only follows gross delay, since other traffic may cause the rest.
-        let framed = self.framed::<K>(route, now);
-        let wary = framed && self.lost_at.is_some_and(|at| now.since(at) < WARY);
-        let gains = window as f64 >= GAINING * route.rate as f64 * took.as_secs_f64();
-        let grown_target = match (wary, framed && gains) {
+        self.answers = self.answers.wrapping_add(1);
+        self.steer::<K>(took, route, now);
+    }
+
+    /// Moves the window after an answer that took so long.
+    fn steer<K: Key>(&mut self, took: Duration, route: Route, now: Time) {
+        let (window, framed) = (self.window::<K>(route, now), self.framed::<K>(route, now));
+        let wary = framed && self.path.has_lately_lost(now);
+        let gains = framed && window as f64 >= GAINING * route.rate as f64 * took.as_secs_f64();
+        let target = match (wary, gains) {
+            // A window that is already small only follows gross delay, since other traffic may cause the rest.
+            _ if self.growth <= 0 => MAX_ROUND_TRIP,
             (true, _) => 2 * route.distance + WARY_QUEUE_TARGET,
             (false, true) => 3 * route.distance + FRAMED_QUEUE_TARGET,
             (false, false) => 3 * route.distance + QUEUE_TARGET,
         };
-        let target = if self.growth > 0 { grown_target } else { MAX_ROUND_TRIP };
-        self.answers = self.answers.wrapping_add(1);
         let may_grow = !wary || self.answers.is_multiple_of(WARY_GROWTH);
         if took > 2 * MAX_ROUND_TRIP && self.growth > 0 {
             self.growth = 0;
@@ -155,40 +144,20 @@ impl Record {
         } else if may_grow && 2 * (self.waiting + 1) >= window {
             self.growth += if self.growth < 0 { 1 } else { 2 };
             // Growth past a limit would only have to be undone.
-            self.growth = self
-                .growth
-                .min(2 * (self.window::<K>(route, now) as isize - K::first_window(route) as isize) + 1);
+            self.growth = self.growth.min(growth::<K>(self.window::<K>(route, now), route) + 1);
         }
     }
 
     /// Whether to ask for answers as frames.
     pub fn framed<K: Key>(&self, route: Route, now: Time) -> bool {
-        K::FRAMED && route.framed && now >= self.unframed_until
+        K::FRAMED && route.framed && self.path.takes_frames(now)
     }
 
-    /// A message's frames came `fast`, or were spread out.
-    pub fn timed(&mut self, fast: bool, now: Time) {
-        if now < self.unframed_until {
-            return;
-        }
-        let share = self.slow_share.get_or_insert(UNTRIED);
-        *share += (f32::from(!fast) - *share) / TIMED;
-        if *share > NARROW {
-            self.unframed_until = now + UNFRAMED;
-        }
-    }
-
-    /// The frames that answered a request sent at `sent` were lost. The window is halved once for all
-    /// that were on their way.
+    /// The frames that answered a request sent at `sent` were lost.
     pub fn lost<K: Key>(&mut self, sent: Time, route: Route, now: Time) {
-        if self.lost_at.is_some_and(|at| sent < at) {
-            return;
-        }
         let window = self.window::<K>(route, now);
-        self.lost_at = Some(now);
-        self.growth = 2 * ((window / 2).max(K::LEAST_WINDOW) as isize - K::first_window(route) as isize);
-        if window <= LEAST_FRAMED_WINDOW {
-            self.unframed_until = now + UNFRAMED;
+        if self.path.lost(sent, window, now) {
+            self.growth = growth::<K>((window / 2).max(K::LEAST_WINDOW), route);
         }
     }
 
@@ -229,4 +198,9 @@ impl Record {
     pub fn coded(&self, now: Time) -> bool {
         now < self.coded_until && self.true_run < TRUE_RUN
     }
+}
+
+/// The growth that gives a window of this size.
+fn growth<K: Key>(window: usize, route: Route) -> isize {
+    2 * (window as isize - K::first_window(route) as isize)
 }

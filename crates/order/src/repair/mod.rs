@@ -75,7 +75,7 @@ impl Supply {
                 Ok(None) => {}
                 Ok(Some(Joined { bytes, spread, .. })) => {
                     if let Some(fast) = routes.peer(link).and_then(|peer| peer.is_fast(bytes.len(), spread)) {
-                        self.fetcher.record(link).timed(fast, out.now);
+                        self.fetcher.record(link).path.timed(fast, out.now);
                     }
                     let message = parse(&bytes, out);
                     arrivals.extend(
