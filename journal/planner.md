@@ -43,6 +43,43 @@ A link's width depends on its trail, which is known only after planning. So the 
 plans again, up to six times. Running N-1 inside that loop took 1 to 2 s on a crowded grid, and left 168 receivers
 unserved whom a lean plan served. Now first flows are settled first, and second ones may not lengthen a trail that has no room.
 
+## Turns
+
+Against a plain linear program, half of the seeds were under 0.90, and the worst was 0.76. We had blamed the greedy order and
+the separate planning of streams. An integer program that charges each feed its toll showed otherwise. On the test's 20 seeds the planner
+was at 0.91 to 1.00 of that, but the integer optimum itself was under 0.90 of the linear one on five (0.865 to 0.895). So no single plan could
+pass, however it was found. The toll is 7 to 13% of a whole feed, and a balanced load needs many split flows.
+
+The way round is to split in time. A flight goes whole down one tree, and flights are dealt among trees, so a link that has a third
+of a stream pays a third of one toll. Each tree is an ordinary plan, and a flight already names its plan, so the evidence rules
+did not change. Alternating slices within one plan would have changed `admissible`, and was not built.
+
+| worst of 20 seeds, over the plain bound | three sources | one source |
+| --- | --- | --- |
+| one plan with split flows | 0.83 | not measured |
+| up to 4 trees | 0.98 | 0.81 |
+| up to 8 trees | 0.99 | 0.98 |
+
+So on these random meshes mixing adds next to nothing to capacity: trees come within 1% of the coded optimum at the median. It is needed where a
+link must serve two receivers with different needs at once, as in the butterfly, and there split flows are still chosen.
+The worst of 200 new one-source seeds was 0.902, which is no margin. We have not looked at whether it lacks trees or mixing. Turns that
+are themselves split flows would cover the second.
+
+On the narrow grid one or two trees for each stream carry 0.42 and 0.46 of the declared rates on two seeds, where split flows carried
+0.29 and 0.30, since trails stay short. Shares built around trees also fail more gently. An eighth past the limit, 7 to 24 receivers of
+a stream were short, against 156 to 467 under shares by cuts, whose search had then been shortened.
+
+What went wrong on the way:
+
+- Trees that were first grown under a blunt cost wandered, 36 hops where 13 would do. A cycle now starts sharp.
+- A fixed order of turns can put every large flight on one tree. Turns follow the golden ratio's multiples.
+- A clump of batches went as one flight down one narrow link, which shed it: 878 of 8,632 deliveries were repaired. Split flows had a
+  like fault, with a third of receptions first short. Flights now have a size limit that follows the plan's fill, and both are 0.
+
+Planning time had no bound but counts of rounds, and a grid at three times its limit took 2 s to divide. Searches now count their steps.
+Giving up sooner on new orders of receivers made no measurable difference.
+Under format 1 the division has no such limit, since a source of an earlier release must come to the same shares.
+
 ## Lean is the default
 
 N-1 turns a stall of about 350 ms into none, for 1.85 times the bytes. The full load is already 7 Gbit/s at each
@@ -51,8 +88,22 @@ in a stall, so operators who cannot bear one opt in.
 
 The lean stall was 636 ms at first. Busy links are found down in 200 ms and idle ones up to 600 ms later, so each new
 plan went through the dead relay by another link. Sources now avoid a whole relay once two neighbours have lost it.
-With that and other changes to repair, 40 seeds of `scenarios/relay-death-lean.toml` give 276 to 374 ms. Sending recent flights again under the new plan
-would save the repairs that follow. It is not built, because it needs pacing of its own.
+
+At 2,000 batches a second one seed still waited 723 ms. The new plan was in force after about 250, and the rest was repair. A relay
+took its distance from the log as the least claim of the last 2.5 s, so claims that rested on the dead relay lived on, and requests went down
+dead ends until their budget of detours was spent.
+
+| longest wait, simulated | 50 seeds at 100 a second | 16 seeds at 2,000 a second |
+| --- | --- | --- |
+| before | 251 to 480 ms | 275 to 537 ms |
+| distances from the latest heartbeat | 251 to 597 ms | |
+| and a neighbour that missed two heartbeats is asked last | 251 to 440 ms | 210 to 274 ms |
+
+Sending recent flights again under the new plan would save the repairs. It is not built: it doubles the load of every relay for a
+third of a second, just when the mesh is weakest.
+
+Under N-1 we looked for a stall, and found none. In four runs on real processes the slowest batch within 300 ms of the death took 17 to 22 ms,
+and the slowest later on 19 to 31. Runs over 50 ms came on a busy machine, and had commits of 49 ms or more.
 
 ## What running it showed
 
