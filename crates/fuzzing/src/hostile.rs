@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_plan::Plan;
 use rankcast_protocol::{Input, Machine, Output, PlanMessage, machine};
 use rankcast_sim::{Conditions, Happening, World};
-use rankcast_topology::{Mesh, NodeId, PlanKind, Role, Sample, Signed, StreamId};
+use rankcast_topology::{Mesh, NodeId, PlanKind, Role, Sample, Signed, StreamId, draft::Capacity};
 use rankcast_wire::{
     Action, Budget, Event, Identity, Lane, Time, Topic,
     api::{Answer, Delivery, Publish, Request, Start},
@@ -36,6 +36,22 @@ pub fn sample() -> Sample {
         links.iter().fold(Sample::new().stream("s", &["a", "b"]), |sample, (a, b)| sample.link(a, b));
     let receivers = relays.receiver("x", &["c", "e"]).receiver("y", &["d", "e"]);
     receivers.receiver(HOSTILE_RECEIVER, &["c", "d"]).attach("m", Role::Monitor, &["b", "e"])
+}
+
+/// Three paths that are so narrow that the source's flights take turns among several plans.
+fn narrow() -> Sample {
+    let relays = ["a", "b", "c"];
+    let sample = Sample::new().stream("s", &relays).attach("m", Role::Monitor, &relays);
+    let mut sample =
+        ["x", "y", HOSTILE_RECEIVER].iter().fold(sample, |sample, name| sample.receiver(name, &relays));
+    for link in &mut sample.draft.links {
+        let mbit = if link.ends == ["s", "c"] { 40.0 } else { 60.0 };
+        link.capacity_mbit =
+            link.ends.iter().any(|end| relays.contains(&&**end)).then_some(Capacity::Both(mbit));
+    }
+    sample.draft.plan = PlanKind::Lean;
+    sample.draft.streams[0].rate = 200;
+    sample
 }
 
 /// How the hostile nodes behave.
@@ -114,6 +130,8 @@ pub fn plan_in(input: &Input) -> Option<Signed<Plan>> {
 pub struct Siege {
     pub world: World,
     pub mesh: Mesh,
+    /// All but namings.
+    pub events: Vec<Event>,
     hostility: Arc<Mutex<Hostility>>,
     sizes: Vec<usize>,
     delivered: BTreeMap<NodeId, usize>,
@@ -157,7 +175,7 @@ impl Siege {
                 delivered.insert(id, 0);
             }
         }
-        Self { world, mesh, hostility, sizes: Vec::new(), delivered }
+        Self { world, mesh, events: Vec::new(), hostility, sizes: Vec::new(), delivered }
     }
 
     pub fn node(&self, name: &str) -> NodeId {
@@ -198,7 +216,7 @@ impl Siege {
                         assert_eq!(*batch.payload(), payload(*count, self.sizes[*count - 1]));
                     }
                 }
-                Happening::Event(..) => {}
+                Happening::Event(_, event) => self.events.push(event),
             }
         }
     }
@@ -217,9 +235,23 @@ pub fn run(seed: u64) {
     let mut sample = sample();
     sample.draft.quarantine = rng.random_bool(0.3);
     sample.draft.plan = if rng.random() { PlanKind::Lean } else { sample.draft.plan };
+    besiege(&sample, ["a", "b", "c", "d", "e"][seed as usize % 5], seed, rng);
+}
+
+/// The same, under a rota of plans.
+///
+/// # Panics
+/// As [`run`] does.
+pub fn run_with_turns(seed: u64) {
+    let mut sample = narrow();
+    sample.draft.quarantine = seed % 4 == 0;
+    besiege(&sample, ["a", "b", "c"][seed as usize % 3], seed, ChaCha8Rng::seed_from_u64(seed));
+}
+
+fn besiege(sample: &Sample, relay: &'static str, seed: u64, mut rng: ChaCha8Rng) {
     let layers = if rng.random() { LAYERS.to_vec() } else { LAYERS.sample(&mut rng, 2).copied().collect() };
-    let (relay, chance) = (["a", "b", "c", "d", "e"][seed as usize % 5], rng.random_range(0.05..0.9));
-    let mut siege = Siege::new(&sample, Hostility { relay, layers, chance, seed }, |_, _, lane| lane);
+    let chance = rng.random_range(0.05..0.9);
+    let mut siege = Siege::new(sample, Hostility { relay, layers, chance, seed }, |_, _, lane| lane);
     siege.wait(1500);
     siege.degrade(relay, Conditions { corruption: rng.random_range(0.0..0.03), ..Conditions::default() });
     for _ in 0..60 {
@@ -231,4 +263,17 @@ pub fn run(seed: u64) {
         assert_eq!(siege.delivered[&siege.node(name)], siege.sizes.len(), "batches at {name}");
     }
     siege.world.request(siege.node("m"), Lane::Mesh, Request::Status { ticket: 0 });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_narrow_mesh_takes_turns() {
+        let mesh = narrow().mesh();
+        let source = mesh.streams[&StreamId(0)].sources[0];
+        let planning = rankcast_plan::plan(&mesh, StreamId(0), source, &Default::default());
+        assert!(planning.plans.len() > 1 && planning.unserved.is_empty());
+    }
 }

@@ -10,6 +10,7 @@ use rankcast_wire::{Action, MAX_MESSAGE_BYTES, api::Request};
 
 use crate::{
     layers::{Forger, LAYERS},
+    pieces::cargo,
     recording::{RECORDING, Tape},
 };
 
@@ -33,7 +34,9 @@ static PLACES: LazyLock<Vec<(&Tape, usize, SecretKey)>> = LazyLock::new(|| {
 
 fn kind(input: &Input) -> Option<(LinkId, String)> {
     match input {
-        Input::Frames { link, frames } => Some((*link, format!("{} frames", frames.len()))),
+        Input::Frames { link, frames } => {
+            Some((*link, format!("{:?} in {} frames", cargo(frames), frames.len())))
+        }
         Input::Message { link, topic, bytes } => Some((*link, format!("{topic:?} {:?}", bytes.first()))),
         _ => None,
     }
@@ -88,7 +91,9 @@ mod tests {
     fn the_seeds_hold_every_topic_and_every_layer() {
         let kinds: BTreeSet<_> =
             PLACES.iter().filter_map(|(tape, at, _)| Some(kind(&tape.inputs[*at].2)?.1)).collect();
-        for topic in ["frames", "Plan", "Head", "Feed", "Log", "Gossip", "Evidence", "Repair"] {
+        let frames = ["Parcel in", "Repair in", "Entry in", "Rest in"];
+        let messages = ["Plan", "Head", "Feed", "Log", "Gossip", "Evidence", "Repair Some"];
+        for topic in frames.into_iter().chain(messages) {
             assert!(kinds.iter().any(|kind| kind.contains(topic)), "no {topic} in {kinds:?}");
         }
         assert_eq!(seeds().iter().map(|seed| seed[2]).collect::<BTreeSet<_>>().len(), LAYERS.len());

@@ -4,16 +4,18 @@ use bytes::Bytes;
 use rankcast_carry::{Framing, Label, Parcel};
 use rankcast_evidence::{Statement, craft::Rewrite};
 use rankcast_plan::Plan;
-use rankcast_protocol::{Input, MeshMessage};
+use rankcast_protocol::{Input, MeshMessage, PlanMessage};
 use rankcast_topology::{LinkId, Mesh, SecretKey, Signable, Signed, Verified};
 use rankcast_wire::{Topic, decode, encode};
+
+use crate::pieces;
 
 /// A part of a message, or of a run of frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Layer {
     /// The bytes on the link.
     Whole,
-    /// What the sender signs: a statement, a report or progress.
+    /// What the sender signs: a statement, a plan, a report or progress.
     Signed,
     /// A parcel's label.
     Label,
@@ -25,10 +27,20 @@ pub enum Layer {
     Proof,
     /// A message with its topic, which need not be one that its sender has any part in.
     Topic,
+    /// The repair or the log entry that pieces make up.
+    Pieces,
 }
 
-pub const LAYERS: [Layer; 7] =
-    [Layer::Whole, Layer::Signed, Layer::Label, Layer::Voucher, Layer::Packet, Layer::Proof, Layer::Topic];
+pub const LAYERS: [Layer; 8] = [
+    Layer::Whole,
+    Layer::Signed,
+    Layer::Label,
+    Layer::Voucher,
+    Layer::Packet,
+    Layer::Proof,
+    Layer::Topic,
+    Layer::Pieces,
+];
 
 /// What a sender knows.
 pub struct Forger<'a> {
@@ -39,7 +51,7 @@ pub struct Forger<'a> {
 }
 
 /// Gives the bytes to put in a layer's place.
-type Change<'a> = &'a mut dyn FnMut(&[u8]) -> Vec<u8>;
+pub type Change<'a> = &'a mut dyn FnMut(&[u8]) -> Vec<u8>;
 
 impl Forger<'_> {
     /// The input with one layer changed, if it has that layer and the result can be sent.
@@ -54,11 +66,13 @@ impl Forger<'_> {
                 Some(Input::Message { link, topic, bytes: self.message(topic, bytes, layer, change)? })
             }
             Input::Frames { link, ref frames } => {
+                let max_frame = self.mesh.links[&link].max_frame();
                 let mut frames = match layer {
+                    Layer::Pieces => pieces::rewrite(frames, max_frame, change)?,
                     Layer::Whole => decode(&change(&encode(frames)))?,
                     _ => self.parcel(link, Parcel::parse(frames)?, layer, change)?,
                 };
-                frames.retain(|frame| frame.len() <= self.mesh.links[&link].max_frame());
+                frames.retain(|frame| frame.len() <= max_frame);
                 Some(Input::Frames { link, frames })
             }
             _ => None,
@@ -68,6 +82,11 @@ impl Forger<'_> {
     fn message(&self, topic: Topic, bytes: &[u8], layer: Layer, change: Change) -> Option<Bytes> {
         if layer == Layer::Whole {
             return Some(change(bytes).into());
+        }
+        if (layer, topic) == (Layer::Signed, Topic::Plan) {
+            let PlanMessage::Plan(mut plan) = decode(bytes)? else { return None };
+            self.sign_again(&mut plan, change)?;
+            return Some(encode(&PlanMessage::Plan(plan)));
         }
         let mut message = decode(bytes).filter(|_| topic == Topic::Gossip)?;
         match (layer, &mut message) {
@@ -95,7 +114,7 @@ impl Forger<'_> {
                 parcel.voucher = [&encode(&trail), leaves].concat().into();
             }
             Layer::Packet => self.spoil(&mut parcel, plan.stages[usize::from(feed.parent)].width, change)?,
-            Layer::Whole | Layer::Proof | Layer::Topic => return None,
+            Layer::Whole | Layer::Proof | Layer::Topic | Layer::Pieces => return None,
         }
         parcel.packets.retain(|packet| parcel.label.packets.contains(&packet.index));
         Some(parcel.frames(Framing::new(&self.mesh.links[&link], feed)))

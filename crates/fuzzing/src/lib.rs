@@ -9,9 +9,11 @@ mod lane;
 mod layers;
 mod link;
 mod mutate;
+mod pieces;
+mod progress;
 mod recording;
 
-pub use hostile::run as hostile_mesh;
+pub use hostile::{run as hostile_mesh, run_with_turns as hostile_rota};
 pub use mutate::mutate;
 
 /// One fuzzer's work.
@@ -35,5 +37,7 @@ pub const DISK: Target = Target { name: "disk", run: files::disk, seeds: files::
 pub const PROOF: Target = Target { name: "proof", run: files::proof, seeds: files::proof_seeds };
 /// Topology files, as text and signed.
 pub const TOPOLOGY: Target = Target { name: "topology", run: files::topology, seeds: files::topology_seeds };
+/// Lines of a monitor's record of progress.
+pub const PROGRESS: Target = Target { name: "progress", run: progress::run, seeds: progress::seeds };
 /// Every target.
-pub const TARGETS: [Target; 5] = [LANE, LINK, DISK, PROOF, TOPOLOGY];
+pub const TARGETS: [Target; 6] = [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS];

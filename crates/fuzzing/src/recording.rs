@@ -8,7 +8,7 @@ use rankcast_protocol::{Input, Machine, Output};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Mesh, NodeId, Signed};
 use rankcast_wire::{
-    Identity, Lane, Time,
+    Event, Identity, Lane, Time,
     disk::{MemoryDisk, Op, Outcome, Request},
 };
 
@@ -24,6 +24,7 @@ pub struct Recording {
     pub tapes: Vec<Tape>,
     pub plans: Vec<Signed<Plan>>,
     pub files: Vec<(NodeId, String, Bytes)>,
+    pub events: Vec<Event>,
 }
 
 /// One lane's inputs, each with its monotonic and wall time.
@@ -98,7 +99,7 @@ fn record() -> Recording {
     plans.sort_by_key(Signed::hash);
     plans.dedup_by_key(|plan| plan.hash());
     let files = siege.mesh.nodes.keys().flat_map(|&node| files(node, siege.world.disk(node))).collect();
-    Recording { mesh: siege.mesh, tapes, plans, files }
+    Recording { mesh: siege.mesh, tapes, plans, files, events: siege.events }
 }
 
 fn files(node: NodeId, disk: &mut MemoryDisk) -> Vec<(NodeId, String, Bytes)> {

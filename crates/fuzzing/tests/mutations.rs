@@ -4,7 +4,9 @@ use std::panic::catch_unwind;
 
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use rankcast_fuzzing::{DISK, LANE, LINK, PROOF, TOPOLOGY, Target, hostile_mesh, mutate};
+use rankcast_fuzzing::{
+    DISK, LANE, LINK, PROGRESS, PROOF, TOPOLOGY, Target, hostile_mesh, hostile_rota, mutate,
+};
 
 /// No input here is longer than about 20 KB.
 const MOST_BYTES: u64 = 32 << 20;
@@ -59,4 +61,14 @@ fn no_topology_file_harms_the_parser_or_the_planner() {
 #[test]
 fn a_relay_and_a_receiver_that_sign_garbage_break_no_promise() {
     all(15, hostile_mesh);
+}
+
+#[test]
+fn nor_do_they_where_flights_take_turns() {
+    all(6, hostile_rota);
+}
+
+#[test]
+fn no_changed_line_of_progress_verifies() {
+    mutated(PROGRESS, 0, 2000);
 }
