@@ -20,6 +20,8 @@ from rankcast import Batch, Gap, Oldest, Publisher, Subscriber
 
 LAB_BUILD = os.environ["RANKCAST"]
 SCREENSHOTS = Path(os.environ["RANKCAST_SCREENSHOTS"])
+PATIENCE = 40
+"""How many seconds delivery may stop for."""
 
 
 class Traffic:
@@ -54,13 +56,13 @@ class Traffic:
 
     def flows(self, after: str) -> None:
         count, start = len(self.sent) + 5, time.monotonic()
-        until(f"batches after {after}", lambda: self._reaches(count))
+        until(f"batches after {after}", lambda: self._reaches(count), PATIENCE)
         print(f"after {after}: {count} batches delivered, {time.monotonic() - start:.1f} s later")
 
     def finish(self) -> None:
         self._enough.set()
         self._publishing.result()
-        until("the last batches", lambda: self._reaches(len(self.sent)))
+        until("the last batches", lambda: self._reaches(len(self.sent)), PATIENCE)
         assert all(received == self.sent for received in self.received.values())
         print(f"all {len(self.sent)} batches reached both gateways")
 

@@ -27,6 +27,17 @@ fn up_runs_the_deployment_and_stops_it_cleanly() {
 }
 
 #[test]
+fn a_node_of_any_role_ends_with_success_when_told_to() {
+    let grid = Grid::new();
+    for name in ["source-1", "standby-1", "keeper-1", "relay-1", "receiver-1", "monitor"] {
+        let mut node = grid.spawn(&format!("node {name}"));
+        eventually("its socket", || grid.path(&format!("{name}/api.sock")).exists());
+        node.signal(Signal::TERM);
+        assert!(node.wait().success(), "{name}");
+    }
+}
+
+#[test]
 fn a_node_that_cannot_start_says_why() {
     let mut grid = Grid::new();
     grid.fails("init .", "not empty");

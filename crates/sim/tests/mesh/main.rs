@@ -28,7 +28,11 @@ fn a_healthy_mesh_reports_every_node_and_no_fault() {
     assert!(status.nodes.iter().all(|node| node.heard_ms_ago.is_some_and(|ago| ago <= 2100)));
     let standing = status.nodes.iter().find(|node| node.name == "x").unwrap().streams["s"];
     assert_eq!((standing.state, standing.newest, standing.lag), (State::Live, 150, 0));
-    assert!(rig.events.iter().all(|(_, event)| matches!(event, Event::Progress { .. })), "{:?}", rig.events);
+    let recorded = rig.events.iter().map(|(node, event)| match event {
+        Event::Progress { by, streams, .. } if node == "m" && by == "x" => streams["s"].state,
+        other => panic!("{node}: {other:?}"),
+    });
+    assert_eq!(recorded.collect::<Vec<_>>(), [State::Silent, State::Live], "as it starts, and from then on");
 }
 
 #[test]
