@@ -28,6 +28,8 @@ const CREDIT_STEP: u32 = 16;
 /// it for each costs as much as decoding the batch.
 const BURST: Duration = Duration::from_micros(500);
 const NAP: Duration = Duration::from_millis(1);
+/// A stream that spent its credit on one nap is held back by naps, so the reader takes none for this long.
+const WAKEFUL: Duration = Duration::from_millis(20);
 
 /// Where to start in a stream. There is no default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,7 @@ pub struct Feed {
     queue: Queue,
     /// When the last two events that were read had arrived.
     arrivals: [Time; 2],
+    wakeful_until: Time,
 }
 
 struct Stream {
@@ -69,6 +72,8 @@ struct Stream {
     subscription: Subscription,
     /// Batches read since credit last went back.
     read: u32,
+    /// Batches read since the reader last waited.
+    run: u32,
 }
 
 impl Feed {
@@ -80,6 +85,7 @@ impl Feed {
             streams: Vec::new(),
             queue: Queue::default(),
             arrivals: [Time(0), now()],
+            wakeful_until: Time(0),
         };
         for (name, start) in starts {
             if feed.streams.iter().any(|stream| *stream.name == *name) {
@@ -94,7 +100,7 @@ impl Feed {
             };
             let subscription =
                 node.subscribe(stream, from, CREDIT, on_answer).map_err(|_| Error::Interrupted)?;
-            feed.streams.push(Stream { name: name.into(), subscription, read: 0 });
+            feed.streams.push(Stream { name: name.into(), subscription, read: 0, run: 0 });
         }
         if feed.streams.is_empty() {
             return Err(Error::Refused("give at least one stream, and where to start in it".into()));
@@ -110,8 +116,14 @@ impl Feed {
     /// Blocks until the next event. After an error there are no more. In a burst, an event may wait
     /// a millisecond for those behind it.
     pub fn recv(&mut self) -> Result<Event, Error> {
-        if now().since(self.arrivals[0]) < BURST && self.queue.is_empty() {
-            thread::sleep(NAP);
+        if self.queue.is_empty() {
+            let longest = self.streams.iter_mut().map(|stream| std::mem::take(&mut stream.run)).max();
+            if longest >= Some(CREDIT - CREDIT_STEP) {
+                self.wakeful_until = now() + WAKEFUL;
+            }
+            if now().since(self.arrivals[0]) < BURST && now() >= self.wakeful_until {
+                thread::sleep(NAP);
+            }
         }
         pollster::block_on(poll_fn(|context| self.poll_recv(context)))
     }
@@ -146,7 +158,7 @@ impl Feed {
             *age = age.map(|age| age + now().since(arrived));
             let valid_for = batch.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
             *stale |= valid_for.is_some() && *age > valid_for;
-            stream.read += 1;
+            (stream.read, stream.run) = (stream.read + 1, stream.run.saturating_add(1));
             if stream.read == CREDIT_STEP {
                 stream.subscription.credit(std::mem::take(&mut stream.read));
             }
