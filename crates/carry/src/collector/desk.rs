@@ -13,8 +13,8 @@ use super::{judge::Judge, rooms::Rooms};
 
 /// The newest batches are kept, to check late packets and flights that the source sends again.
 const MAX_KNOWN: usize = 128;
-/// By then their flights have long lapsed. A sparse stream would otherwise fill megabytes with what nobody reads.
-const KNOWN_FOR: Duration = Duration::from_secs(2);
+/// By then their flights have lapsed. A sparse stream would otherwise fill megabytes with what nobody reads.
+const KNOWN_FOR: Duration = Duration::from_secs(1);
 /// A stream of this declared rate fills their memory in a moment, so it is prepared at the start.
 const BUSY_RATE: u32 = 1_000;
 /// A liar can waste one decode in so many.
