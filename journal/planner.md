@@ -99,6 +99,8 @@ dead ends until their budget of detours was spent.
 | distances from the latest heartbeat | 251 to 597 ms | |
 | and a neighbour that missed two heartbeats is asked last | 251 to 440 ms | 210 to 274 ms |
 
+The worst of those 50 seeds later took 493 ms, after other changes, and the next 356. We have not traced it.
+
 Sending recent flights again under the new plan would save the repairs. It is not built: it doubles the load of every relay for a
 third of a second, just when the mesh is weakest.
 
