@@ -32,7 +32,7 @@ impl Relay {
     /// Takes [repairs' frames](crate::frames::sift).
     pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
         self.depot.frames(link, frames, &self.routes, out);
-        self.depot.pump(&self.routes, out);
+        self.depot.pump(self.heads.gone(), &self.routes, out);
     }
 
     /// A link came up or went down.
@@ -62,7 +62,7 @@ impl Relay {
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         self.heads.pump(None, &self.routes, out);
-        self.depot.pump(&self.routes, out);
+        self.depot.pump(self.heads.gone(), &self.routes, out);
     }
 
     /// When [`Self::tick`] is next due.

@@ -145,7 +145,7 @@ impl Source {
     /// Takes [repairs' frames](crate::frames::sift).
     pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
         self.depot.frames(link, frames, &self.routes, out);
-        self.depot.pump(&self.routes, out);
+        self.depot.pump(self.heads.gone(), &self.routes, out);
     }
 
     /// A link came up or went down.
@@ -177,7 +177,7 @@ impl Source {
         }
         self.heads.pump(Some(&mut self.witness), &self.routes, out);
         self.witness.pump(view, &self.routes, out);
-        self.depot.pump(&self.routes, out);
+        self.depot.pump(self.heads.gone(), &self.routes, out);
     }
 
     /// When [`Self::tick`] is next due.

@@ -2,6 +2,7 @@
 //! signer.
 
 mod board;
+mod expiry;
 mod head;
 mod witness;
 
@@ -38,6 +39,7 @@ pub(crate) enum Heard {
 /// A node's share in spreading heads.
 pub(crate) struct Heads {
     board: Board,
+    expiry: expiry::Expiry,
     desk: Desk<Nonce>,
     fetcher: Fetcher<Nonce>,
     forgeries: Forgeries,
@@ -47,6 +49,7 @@ impl Heads {
     pub fn new() -> Self {
         Self {
             board: Board::default(),
+            expiry: Default::default(),
             desk: Desk::new(),
             fetcher: Fetcher::new(),
             forgeries: Forgeries::default(),
@@ -68,7 +71,9 @@ impl Heads {
         match message {
             HeadMessage::Beat { head, distance_us } => {
                 let distance = Duration::from_micros(distance_us.into());
-                return self.board.take(link, head, distance, routes, out).map(Heard::Beat);
+                let head = self.board.take(link, head, distance, routes, out)?;
+                self.expiry.heard(head.extent.oldest, out.now);
+                return Some(Heard::Beat(head));
             }
             HeadMessage::Fresh(head) => return self.fresh(link, head, routes, out).map(Heard::Fresh),
             HeadMessage::Poll(number) => return Some(Heard::Poll(number)),
@@ -108,6 +113,11 @@ impl Heads {
             .into_iter()
             .for_each(|link| out.send_bytes(link, Topic::Head, bytes.clone()));
         Some(head)
+    }
+
+    /// Below this number no batch is worth asking for.
+    pub fn gone(&self) -> Seq {
+        self.expiry.gone()
     }
 
     /// A link came up or went down.

@@ -256,7 +256,7 @@ impl Receiver {
         );
         self.ripening.update(now);
         let poll = self.feed.update(self.need(now), spilled, now);
-        self.subscriptions.fetch(self.ripe(), &self.horizon, &mut self.supply.fetcher);
+        self.subscriptions.fetch(self.heads.gone()..self.ripe(), &self.horizon, &mut self.supply.fetcher);
         self.supply.fetcher.pump(&self.routes, out);
 
         let unasked =

@@ -173,8 +173,14 @@ impl Subscriptions {
         spilled
     }
 
-    /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of memory goes.
-    pub fn fetch(&mut self, ripe: Seq, horizon: &Horizon, fetcher: &mut Fetcher<Seq>) {
+    /// Wants what is missing among the `ripe` numbers, as far ahead of each subscription as its share of memory
+    /// goes. What lies below them is given up.
+    pub fn fetch(&mut self, ripe: Range<Seq>, horizon: &Horizon, fetcher: &mut Fetcher<Seq>) {
+        let Range { start: gone, end: ripe } = ripe;
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.position < gone) {
+            fetcher.release(Owner::Subscription(cursor.ticket), ..gone);
+            cursor.fetched_to = cursor.fetched_to.max(gone);
+        }
         if self.cursors.iter().all(|cursor| cursor.fetched_to.max(cursor.position) >= ripe) {
             return;
         }

@@ -214,12 +214,14 @@ impl Depot {
         self.supply.link(link);
     }
 
-    pub fn pump(&mut self, routes: &Routes, out: &mut Outbox) {
+    /// Batches below `gone` are served only from memory.
+    pub fn pump(&mut self, gone: Seq, routes: &Routes, out: &mut Outbox) {
         let (mut answers, mut lacks) = (Vec::new(), Vec::new());
         for asked in self.desk.admit(out.now) {
             match self.cache.get(asked.key).filter(|_| !asked.reminder) {
                 Some(batch) => answers.push((asked.link, batch.clone())),
-                None => lacks.extend((!self.supply.fetcher.adopt(asked)).then_some((asked.link, asked.key))),
+                None if asked.key >= gone && self.supply.fetcher.adopt(asked) => {}
+                None => lacks.push((asked.link, asked.key)),
             }
         }
         self.dispatch.send(answers, &self.desk, routes, out);

@@ -203,3 +203,17 @@ fn a_standby_that_a_receiver_learns_of_late_only_costs_time() {
     assert!(world.accused.is_empty());
     world.assert_complete(x);
 }
+
+#[test]
+fn a_relay_passes_on_no_request_for_what_has_long_expired() {
+    let mut world = World::new(&chain(), 1);
+    world.load(100, 1000, secs(1));
+    world.run(secs(55));
+    let (x, b) = (world.id("x"), world.id("b"));
+    let ask =
+        Ask { keys: (1..100).map(|seq| (seq, 3000)).collect(), reminder: false, coded: false, framed: false };
+    world.send(x, world.mesh.neighbours(x)[0].link, Topic::Repair, encode(&RepairMessage::Ask(ask)));
+    world.run(secs(1));
+    assert!(world.sent.contains_key(&(b, Topic::Repair)), "it says that it lacks them");
+    assert!(!world.sent.contains_key(&(world.id("a"), Topic::Repair)));
+}

@@ -6,7 +6,7 @@ use rankcast_wire::{
 };
 
 use crate::{
-    chain,
+    chain, ring,
     world::{Input, World, ms, secs},
 };
 
@@ -85,4 +85,25 @@ fn an_ended_subscription_fetches_no_more() {
     let (sent, next) = (world.sent[&(world.id("x"), Topic::Repair)], world.clients[x].next);
     world.run(secs(5));
     assert_eq!((world.sent[&(world.id("x"), Topic::Repair)], world.clients[x].next), (sent, next));
+}
+
+#[test]
+fn a_subscription_that_stalls_past_expiry_asks_for_nothing_that_is_gone() {
+    let mut world = World::new(&ring(), 1);
+    let (stalled, reading) = (world.subscribe("x", Start::At(1)), world.subscribe("x", Start::At(1)));
+    world.clients[stalled].reads = false;
+    world.load(100, 48_000, secs(15));
+    world.run(secs(45));
+    // It reads on until batches that have left memory, and have long expired, are within its reach.
+    world.input(world.id("x"), Input::Request(Request::Credit { ticket: stalled as u64, credit: 700 }));
+    world.run(secs(5));
+    let asked = |world: &World| world.sent.get(&(world.id("x"), Topic::Repair)).copied();
+    let before = asked(&world);
+    world.run(secs(5));
+    assert_eq!(asked(&world), before);
+
+    (world.live.loss, world.live.hints) = (0.5, true);
+    world.load(100, 48_000, secs(1));
+    world.run(ms(100));
+    world.assert_complete(reading);
 }
