@@ -116,10 +116,7 @@ impl Pipeline {
             let synced = self.synced(keeper, roll);
             let mut follower = self.followers.remove(&keeper).unwrap_or_default();
             follower.sent = follower.sent.max(synced);
-            // Beside a majority that is linked, the others are left to copy from their peers.
-            let earlier = group.stream.keepers.iter().take_while(|&&other| other != keeper);
-            let spare = earlier.filter(|&&other| group.link_to(other).is_some()).count() >= group.quorum();
-            let link = group.link_to(keeper).filter(|_| synced >= self.dropped && !spare);
+            let link = group.link_to(keeper).filter(|_| synced >= self.dropped);
             if let Some((id, link)) = link.and_then(|id| Some((id, group.mesh.links.get(&id)?))) {
                 follower.review(link, roll.takes_frames(keeper), synced, out.now);
                 // Flights are no use to a keeper until it has the log that this epoch continues.
