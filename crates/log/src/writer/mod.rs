@@ -268,7 +268,7 @@ impl Writer {
 
     fn commit(&mut self, out: &mut Outbox) -> Vec<Flight> {
         let Role::Leading(lead) = &mut self.role else { return Vec::new() };
-        let flights = lead.pipeline.advance(&self.roll, &self.group, out);
+        let flights = lead.pipeline.advance(&self.roll, self.expiry.oldest(), &self.group, out);
         if let Some(next) = lead.pipeline.next {
             self.acknowledged = next;
             self.cadence.committed(next, out.now);
@@ -288,10 +288,6 @@ impl Writer {
         self.admit(out);
         if let Role::Leading(lead) = &mut self.role {
             lead.pipeline.send(&self.roll, &self.group, out);
-            // A mark waits for the flight that is boarding, so that one wake-up at each keeper serves both.
-            if lead.pipeline.mark_owed && lead.boarding.is_none() {
-                lead.pipeline.mark(self.expiry.oldest(), true, &self.group, out);
-            }
             self.intake.answer(lead.pipeline.next.unwrap_or(0), lead.pipeline.confirmed, out);
         }
         self.answer_takeovers(out);

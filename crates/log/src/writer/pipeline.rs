@@ -34,8 +34,6 @@ pub struct Pipeline {
     followers: BTreeMap<NodeId, Follower>,
     /// When the last marks must have been answered, if any went as frames.
     marks_due: Option<Time>,
-    /// Whether keepers have yet to hear of `stored`.
-    pub mark_owed: bool,
     /// A majority has synced the entries up to here.
     stored: u64,
     /// A majority has synced a mark that says so up to here.
@@ -62,7 +60,6 @@ impl Pipeline {
             bytes: 0,
             followers: BTreeMap::new(),
             marks_due: None,
-            mark_owed: false,
             stored: adopted.index,
             committed: adopted.index,
             next: None,
@@ -152,7 +149,7 @@ impl Pipeline {
     /// Sends each keeper a mark: as a message, which is sure to be answered, unless it may `hurry`.
     pub fn mark(&mut self, oldest: Seq, hurry: bool, group: &Group, out: &mut Outbox) {
         let mut followers = std::mem::take(&mut self.followers);
-        (self.marks_due, self.mark_owed) = (None, false);
+        self.marks_due = None;
         for (&keeper, follower) in &mut followers {
             let commit =
                 Some(self.position(self.stored.min(follower.sent))).filter(|at| at.epoch == self.epoch);
@@ -182,7 +179,7 @@ impl Pipeline {
     }
 
     /// Works out what the keepers' reports add up to. Returns the flights that are now committed.
-    pub fn advance(&mut self, roll: &Roll, group: &Group, out: &mut Outbox) -> Vec<Flight> {
+    pub fn advance(&mut self, roll: &Roll, oldest: Seq, group: &Group, out: &mut Outbox) -> Vec<Flight> {
         let reached = |position: fn(&Report) -> Position| {
             let ours = |report: &Report| {
                 (report.state.fence.epoch == self.epoch).then(|| self.reach(position(report)))
@@ -195,7 +192,7 @@ impl Pipeline {
         self.confirmed = self.confirmed.max(roll.majority(group, out.now, echoed));
         if stored > self.stored {
             self.stored = stored;
-            self.mark_owed = true;
+            self.mark(oldest, true, group, out);
         }
         let mut flights = Vec::new();
         // After a long pause, a successor may be about to expire what these reports vouch for.
