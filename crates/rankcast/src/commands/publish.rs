@@ -21,6 +21,12 @@ use crate::{
     framing::{Batches, Framing},
 };
 
+const READ_BYTES: usize = 64 << 10;
+/// A usual pipe holds so few batches of this size that its ends take turns, so it is widened.
+/// Small batches would only grow old in a wide one.
+const LARGE_BYTES: usize = 8 << 10;
+const PIPE_BYTES: usize = 1 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The source's folder, or tls://HOST:PORT
@@ -81,7 +87,15 @@ fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Bytes>>> {
                 (name, Box::new(input))
             }
         };
-        let batches = Batches::new(BufReader::new(input), format, size);
+        let mut narrow = file == Path::new("-");
+        let batches =
+            Batches::new(BufReader::with_capacity(READ_BYTES, input), format, size).inspect(move |batch| {
+                if narrow && batch.as_ref().is_ok_and(|batch| batch.len() >= LARGE_BYTES) {
+                    narrow = false;
+                    // It may be no pipe, or the kernel may refuse, which only costs speed.
+                    _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), PIPE_BYTES);
+                }
+            });
         Ok(batches.map(move |batch| batch.with_context(|| format!("cannot send {name}"))))
     };
     let files = if args.files.is_empty() { vec!["-".into()] } else { args.files.clone() };
