@@ -4,7 +4,7 @@
 use std::{
     fs::{File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -26,7 +26,9 @@ pub(super) struct Direct {
 /// Opens a file for direct appends, if its file system has them, and is more than the cache itself.
 fn open(path: &Path) -> Option<File> {
     let file = OpenOptions::new().append(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok()?;
-    (fstatfs(&file).ok()?.filesystem_type() != TMPFS_MAGIC).then_some(file)
+    // Larger blocks would refuse the writes, and larger pages would be part cached and part not.
+    let fits = file.metadata().ok()?.blksize().max(rustix::param::page_size() as u64) <= BLOCK_BYTES as u64;
+    (fits && fstatfs(&file).ok()?.filesystem_type() != TMPFS_MAGIC).then_some(file)
 }
 
 impl Direct {
