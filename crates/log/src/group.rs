@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_topology::{LinkId, Mesh, NodeId, Stream, StreamId};
+use rankcast_topology::{Link, LinkId, Mesh, NodeId, Stream, StreamId};
 use rankcast_wire::{Counter, Event, Identity, Outbox, Time, Topic, encode};
 use serde::Serialize;
 
@@ -28,6 +28,11 @@ pub fn take_hurried(frames: &mut Vec<Bytes>) -> Vec<Bytes> {
     let mut messages: Vec<_> = hurried.map(|frame| frame.slice(HURRIED.len()..)).collect();
     messages.dedup();
     messages
+}
+
+/// Whether entries may cross a link as frames. Their spares would take from a declared capacity.
+pub fn is_uncapped(link: &Link) -> bool {
+    link.ends.iter().all(|end| end.capacity.is_none())
 }
 
 /// The members, and the links to them that work.

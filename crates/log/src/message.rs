@@ -47,8 +47,12 @@ pub struct Serial {
     pub count: u64,
 }
 
-/// After a fetch, says that the keeper takes an answer in parts. It is read past likewise.
-pub const TAKES_PARTS: u8 = 1;
+/// Follows a fetch, and so says that the keeper takes an answer in parts. It is read past likewise.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Parts {
+    /// If they may come as frames, the epoch to label them with. Their indices count from 1.
+    pub label: Option<Epoch>,
+}
 
 /// A message. Some are followed by framed entries.
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,7 +70,7 @@ pub enum Message {
     /// Keeper to keeper, at each beat.
     Gossip(State),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
-    /// [`TAKES_PARTS`] may follow.
+    /// [`Parts`] may follow.
     Fetch { shape: Shape, bytes: u64 },
     /// Answers a fetch: entries follow, maybe none, from a log with this tip.
     Entries { tip: Position, fence: Fence, commit: Position },

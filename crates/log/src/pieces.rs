@@ -1,11 +1,12 @@
-//! Entries that travel as frames, each labelled with its entry's position.
+//! Entries that travel as frames, each labelled with its entry's position. The parts of a peer's answer
+//! travel alike, under a position that the keeper who asked made up.
 
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use rankcast_pieces::{Partial, Piece};
 use rankcast_plan::Loss;
-use rankcast_topology::NodeId;
+use rankcast_topology::{Link, NodeId};
 use rankcast_wire::{MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES};
 
 use crate::epoch::Position;
@@ -15,9 +16,12 @@ const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_BATCHES + 1) * MAX_BATCH_BYTES;
 /// Twice a writer's widest window. Past this all are dropped, and the writer sends them again.
 const MAX_BYTES: usize = 32 << 20;
 
-/// Cuts an entry's frame, which is `parts` end to end, for links that carry `max_frame` bytes and lose `loss`.
-pub fn cut(at: Position, parts: &[Bytes], max_frame: usize, loss: Loss) -> Vec<Bytes> {
-    rankcast_pieces::cut([at.epoch, at.index].map(u64::to_le_bytes).as_flattened(), parts, max_frame, loss)
+/// Cuts what is `parts` end to end, to suit the worst of `links`.
+pub fn cut<'a>(at: Position, parts: &[Bytes], links: impl IntoIterator<Item = &'a Link>) -> Vec<Bytes> {
+    let worst = |(frame, loss), link: &Link| (link.max_frame().min(frame), link.loss.max(loss));
+    let (max_frame, loss) = links.into_iter().fold((usize::MAX, 0.0), worst);
+    let label = [at.epoch, at.index].map(u64::to_le_bytes);
+    rankcast_pieces::cut(label.as_flattened(), parts, max_frame, Loss::independent(loss))
 }
 
 fn parse(mut frame: Bytes) -> Option<(Position, Piece)> {

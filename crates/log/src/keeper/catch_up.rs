@@ -4,16 +4,18 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::NodeId;
+use rand::RngExt;
+use rankcast_topology::{Link, NodeId};
 use rankcast_wire::{Counter, Outbox, Time};
 
 use super::{reads::Reader, replica::Replica};
 use crate::{
     entry::{Entry, frames},
     epoch::{Fence, Position, era},
-    group::{BEAT, Group, SILENCE},
+    group::{BEAT, Group, SILENCE, is_uncapped},
     ledger::Ledger,
-    message::{Message, Shape, TAKES_PARTS},
+    message::{Message, Parts, Shape},
+    pieces::Arrivals,
 };
 
 /// How long damage may go unmended once operators have ordered the log restarted.
@@ -23,7 +25,10 @@ const MENDING_TIME: Duration = Duration::from_secs(3);
 const MIN_CHUNK: u64 = 256 << 10;
 const MAX_CHUNK: u64 = 12 << 20;
 /// An answer comes in parts of this size, so that reading, sending and writing overlap, and none takes long.
-const PART_BYTES: u64 = 1 << 20;
+const PART_BYTES: u64 = 768 << 10;
+/// After each loss a link's messages stand still for a round trip, which between distant keepers holds them
+/// near a full stream's own rate. So answers come as frames, and for this long as messages if one fails.
+const REST: Duration = Duration::from_secs(30);
 /// The largest answer to a keeper that takes no parts.
 const MAX_WHOLE: u64 = 6 << 20;
 /// How long an answer should take: many round trips, and well short of the silence after which its
@@ -44,6 +49,11 @@ pub struct CatchUp {
     answered: u64,
     /// How much to ask for next.
     chunk: u64,
+    /// The label of the last part taken, while an answer in frames is under way.
+    framed: Option<Position>,
+    parts: Arrivals,
+    /// When it may next ask for frames.
+    rested: Time,
     /// When the next fetch may go.
     due: Time,
     /// Entries whose stored bytes are bad.
@@ -57,6 +67,17 @@ impl CatchUp {
             self.damaged_since = now;
         }
         self.damaged.insert(at);
+    }
+
+    /// Starts on an answer that will come over `link`. One in frames that is still under way has failed.
+    fn expect(&mut self, link: &Link, label: u64, now: Time) -> Parts {
+        if self.framed.is_some() {
+            self.rested = now + REST;
+        }
+        let label = Some(label).filter(|_| is_uncapped(link) && now >= self.rested);
+        (self.framed, self.parts) = (label.map(|epoch| Position { epoch, index: 0 }), Arrivals::default());
+        (self.asked, self.answered) = (now, 0);
+        Parts { label }
     }
 
     /// Sizes the next fetch by how fast the last was answered.
@@ -85,10 +106,11 @@ impl Replica {
         else {
             return;
         };
+        let Some(link) = group.link_to(peer).and_then(|link| group.mesh.links.get(&link)) else { return };
+        let parts = self.catch_up.expect(link, self.rng.random_range(1..=u64::MAX), out.now);
         // If no answer comes, the next fetch is a small one.
         let bytes = std::mem::take(&mut self.catch_up.chunk).clamp(MIN_CHUNK, MAX_CHUNK);
-        group.send(peer, &(Message::Fetch { shape: index.shape(from.index), bytes }, TAKES_PARTS), out);
-        (self.catch_up.asked, self.catch_up.answered) = (out.now, 0);
+        group.send(peer, &(Message::Fetch { shape: index.shape(from.index), bytes }, parts), out);
         (self.catch_up.peer, self.catch_up.fruitful, self.catch_up.due) =
             (Some(peer), false, out.now + SILENCE);
     }
@@ -102,6 +124,25 @@ impl Replica {
         better
             .map(|(&node, _)| node)
             .min_by_key(|&node| Some(node) < last || (Some(node) == last && !fruitful))
+    }
+
+    /// Takes pieces of a peer's answer.
+    pub fn take_parts(&mut self, peer: NodeId, frames: Vec<Bytes>, group: &mut Group, out: &mut Outbox) {
+        let Some(taken) = self.catch_up.framed.filter(|_| self.catch_up.peer == Some(peer)) else { return };
+        for frame in frames.into_iter().filter(|frame| frame.starts_with(&taken.epoch.to_le_bytes())) {
+            out.count(Counter::Malformed, (!self.catch_up.parts.add(peer, frame, taken)).into());
+        }
+        while let Some(taken) = &mut self.catch_up.framed
+            && let Some((_, part)) = self.catch_up.parts.take_after(*taken)
+        {
+            taken.index += 1;
+            match Message::parse(&part) {
+                Some((part @ (Message::Part { .. } | Message::Entries { .. }), rest)) => {
+                    self.message(peer, part, rest, group, out)
+                }
+                _ => out.count(Counter::Malformed, 1),
+            }
+        }
     }
 
     /// Notes how a part of an answer went.
@@ -119,6 +160,7 @@ impl Replica {
     pub fn fetched(&mut self, from: NodeId, tip: Position, fruitful: bool, now: Time) {
         self.fetching(from, tip, fruitful, now);
         if self.catch_up.peer == Some(from) {
+            self.catch_up.framed = None;
             self.catch_up.resize(now.since(self.catch_up.asked));
             self.catch_up.due = if self.catch_up.fruitful { now } else { now + BEAT };
         }
@@ -129,7 +171,7 @@ impl Replica {
         peer: NodeId,
         shape: &Shape,
         bytes: u64,
-        in_parts: bool,
+        parts: Option<Parts>,
         group: &Group,
         out: &mut Outbox,
     ) {
@@ -140,7 +182,7 @@ impl Replica {
             let base = Message::Base { asked, tip, fence, oldest: self.oldest, base: index.base().clone() };
             return group.send(peer, &base, out);
         };
-        let (part, most) = if in_parts { (PART_BYTES, MAX_CHUNK) } else { (MAX_WHOLE, 1) };
+        let (part, most) = if parts.is_some() { (PART_BYTES, MAX_CHUNK) } else { (MAX_WHOLE, 1) };
         let (mut spans, mut last, mut left) = (Vec::new(), shared, bytes.min(most));
         while left > 0
             && spans.len() < self.reads.room() / 2
@@ -150,18 +192,19 @@ impl Replica {
             left = left.saturating_sub(places.iter().map(|(_, place)| u64::from(place.len)).sum());
             spans.push(((op, places), index.at(last.min(self.commit)).0));
         }
-        let Some((final_span, commit)) = spans.pop() else {
+        if spans.is_empty() {
             let commit = index.at(shared.min(self.commit)).0;
             return group.send(peer, &Message::Entries { tip, fence, commit }, out);
-        };
-        for (span, commit) in spans {
-            self.reads.start(Reader::Peer(peer, Message::Part { tip, fence, commit }.to_vec()), span, out);
         }
-        self.reads.start(
-            Reader::Peer(peer, Message::Entries { tip, fence, commit }.to_vec()),
-            final_span,
-            out,
-        );
+        let count = spans.len() as u64;
+        for ((span, commit), index) in spans.into_iter().zip(1..) {
+            let message = match index < count {
+                true => Message::Part { tip, fence, commit },
+                false => Message::Entries { tip, fence, commit },
+            };
+            let label = parts.and_then(|parts| parts.label).map(|epoch| Position { epoch, index });
+            self.reads.start(Reader::Peer { peer, message: message.to_vec().into(), label }, span, out);
+        }
     }
 
     /// Whether a peer's log is better. If so, this keeper now refuses what that log has overruled.

@@ -62,15 +62,18 @@ impl Keeper {
         }
     }
 
-    /// Takes frames, which hold marks and pieces of entries.
+    /// Takes frames, which hold marks and pieces of entries, or of a peer's answer.
     pub fn frames(&mut self, link: LinkId, mut frames: Vec<Bytes>, out: &mut Outbox) {
         let marks = take_hurried(&mut frames);
         let from = self.group.mesh.neighbour(self.group.me, link).map(|far| far.node);
-        match from.filter(|from| self.group.stream.sources.contains(from)) {
-            Some(source) => {
+        match from {
+            Some(source) if self.group.stream.sources.contains(&source) => {
                 self.run(out, |replica, group, out| replica.frames(source, frames, marks, group, out));
             }
-            None => out.count(Counter::Malformed, (frames.len() + marks.len()) as u64),
+            Some(peer) if self.group.stream.keepers.contains(&peer) => {
+                self.run(out, |replica, group, out| replica.take_parts(peer, frames, group, out));
+            }
+            _ => out.count(Counter::Malformed, (frames.len() + marks.len()) as u64),
         }
     }
 

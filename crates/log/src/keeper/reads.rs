@@ -14,6 +14,7 @@ use crate::{
     entry::{Body, Entry, assemble},
     epoch::Position,
     group::Group,
+    pieces,
     store::{Place, token},
 };
 
@@ -25,8 +26,8 @@ const REPAIR_BYTES: u64 = 1 << 20;
 pub enum Reader {
     /// The caller of `Keeper::read`, by its ticket.
     Repair(u64),
-    /// A peer, with the message that the frames will follow.
-    Peer(NodeId, Vec<u8>),
+    /// A peer, with the message that the entries will follow, and its label if it goes in pieces.
+    Peer { peer: NodeId, message: Bytes, label: Option<Position> },
 }
 
 /// The reads under way, by token.
@@ -86,10 +87,14 @@ impl Replica {
         let sound = self.check(&places, done.result, group, out);
         match reader {
             Reader::Repair(ticket) => Some(Served { ticket, flights: flights(sound, group, out) }),
-            Reader::Peer(peer, mut message) => {
-                message.reserve_exact(sound.iter().map(|stored| stored.frame.len()).sum());
-                sound.iter().for_each(|stored| message.extend_from_slice(&stored.frame));
-                out.send_bytes(group.link_to(peer)?, Topic::Log, message.into());
+            Reader::Peer { peer, message, label } => {
+                let parts: Vec<_> =
+                    [message].into_iter().chain(sound.into_iter().map(|stored| stored.frame)).collect();
+                let link = group.link_to(peer)?;
+                match label.zip(group.mesh.links.get(&link)) {
+                    Some((at, terms)) => out.frames(link, pieces::cut(at, &parts, [terms])),
+                    None => out.send_bytes(link, Topic::Log, parts.concat().into()),
+                }
                 None
             }
         }

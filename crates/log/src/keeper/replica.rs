@@ -16,7 +16,7 @@ use crate::{
     entry::Entry,
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
-    message::{Echo, Incarnation, Mark, Message, Promise, Report, Serial, State, TAKES_PARTS},
+    message::{Echo, Incarnation, Mark, Message, Promise, Report, Serial, State},
     pieces::Arrivals,
     store::{Label, Loaded, Sizing, Store, token},
 };
@@ -144,7 +144,7 @@ impl Replica {
             Message::Mark(mark) => self.mark(from, mark, false, group, out),
             Message::Gossip(state) => self.gossip(from, state, group, out.now),
             Message::Fetch { shape, bytes } => {
-                self.answer_fetch(from, &shape, bytes, rest.first() == Some(&TAKES_PARTS), group, out)
+                self.answer_fetch(from, &shape, bytes, decode(&rest), group, out)
             }
             Message::Part { tip, fence, commit } => {
                 let fruitful = self.take_entries(tip, fence, rest, group, out);

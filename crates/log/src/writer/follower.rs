@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use rankcast_topology::Link;
 use rankcast_wire::Time;
 
-use crate::group::Group;
+use crate::group::{Group, is_uncapped};
 
 /// How far, beyond its link's round trip, a mark may overtake frames.
 const OVERTAKING: Duration = Duration::from_millis(10);
@@ -40,10 +40,9 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// Decides by which means it is sent what comes next. Spares would take from a capped link's capacity.
+    /// Decides by which means it is sent what comes next.
     pub fn review(&mut self, link: &Link, takes_frames: bool, synced: u64, now: Time) {
-        let uncapped = link.ends.iter().all(|end| end.capacity.is_none());
-        self.framed = takes_frames && uncapped && now >= self.rewound + self.rest;
+        self.framed = takes_frames && is_uncapped(link) && now >= self.rewound + self.rest;
         self.grace = 2 * link.delay + OVERTAKING;
         self.posted.take_if(|posted| *posted <= synced);
     }

@@ -1,7 +1,6 @@
 //! An entry that a keeper may still need, and the two forms in which it travels.
 
 use bytes::Bytes;
-use rankcast_plan::Loss;
 use rankcast_wire::{Flight, Seq, Time};
 
 use crate::{
@@ -55,7 +54,7 @@ impl Held {
         if self.committed.is_some() { join() } else { self.message.get_or_insert_with(join).clone() }
     }
 
-    /// Its frames, cut once to suit the worst of the keepers' links.
+    /// Its frames, cut once for all keepers.
     pub fn pieces(&mut self, group: &Group) -> Vec<Bytes> {
         let cut = || {
             let links = group
@@ -63,10 +62,7 @@ impl Held {
                 .keepers
                 .iter()
                 .filter_map(|&keeper| group.mesh.links.get(&group.link_to(keeper)?));
-            let (max_frame, loss) = links.fold((usize::MAX, 0.0), |(frame, loss), link| {
-                (link.max_frame().min(frame), link.loss.max(loss))
-            });
-            pieces::cut(self.at, &self.parts, max_frame, Loss::independent(loss))
+            pieces::cut(self.at, &self.parts, links)
         };
         self.pieces.get_or_insert_with(cut).clone()
     }
