@@ -44,3 +44,13 @@ The first publisher moved to the next source after 3 s without an outcome. With 
 the second waited longer than that behind the first's window, dropped a healthy connection, and started the clock toward giving up.
 Loss is now judged by HTTP/2 pings, which a busy source still answers, and a source without keepers says so itself within 2 s. The
 timer stays, at 30 s, for a source that hangs.
+
+## Publishing through a real source
+
+The stand-in hid the worst gap. Through a real source, a publisher that awaits each acknowledgement got 329 batches a second at every size and through
+every interface, because a flight of one waited 3 ms for company that could not come. It now leaves at once if no commit is under way,
+and such a publisher gets 440 to 660. One run of three had 108 to 199 in some cells, which we did not trace.
+
+In a stream, small batches stop at 20,000 to 30,000 a second whatever the interface. The limit is behind it: the source's encoder and the relay take 31 and 68 µs for a batch of 100 B.
+
+`rankcast publish` took 48 KB batches from a pipe at a third of the Rust client's rate. Widening the pipe took it from 32,600 and 32,400 to 57,000 and 41,700.

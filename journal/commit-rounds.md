@@ -35,14 +35,10 @@ Timestamps at each step, on a faster but shared machine (Zen 5), put the second 
 We had guessed that appending was the slow part, and that overwriting recycled files would help. Three writers of 290 KB at once took
 1.04 ms to append and sync, and 0.93 ms to overwrite and sync, on ext4 without a journal. That did not pay for recycling.
 
-## The missed target
+## The target
 
-The aim is a p99 under 10 ms, and `docs/log.md` has 20 to 27. Neither one round nor [smaller flights](flight-size.md) reached it,
-and nor did keepers in memory. The simulator, which charges no CPU time, gives 6.4 ms. The best run on the shared Zen 5 gave 10.4 ms.
-There the steps that wait for the source's threads had the longest tails for their size: 180 µs at the median and 1,500 at p99 for the last.
-
-Acknowledgements now leave before the flight is encoded, with no gain that the noise let us measure. Untried: a thread for each keeper's link,
-encoding on another thread than the writer's, and sending batches to keepers while their flight fills.
+The aim is a p99 under 10 ms. With flights as messages, neither one round nor [smaller flights](flight-size.md) reached it,
+and nor did keepers in memory. [Frames and direct I/O](log-transport.md) did, with both rounds.
 
 ## Why two
 

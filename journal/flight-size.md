@@ -23,7 +23,7 @@ one relay, on a quiet 32-core AMD EPYC machine, at commit f57879a. Three runs ea
 
 ## Why it was 3 ms
 
-The gap now [follows the commit time](full-load.md#the-gap-between-flights).
+The gap now [follows the commit time and the load](full-load.md#the-gap-between-flights).
 
 Going down to 1 ms takes 4 ms off the median, costs 15 to 28% more CPU, and does nothing for the tail, because the busier threads queue.
 Going up to 8 ms saves 9 to 10% outside the keepers, and spends the whole 50 ms allowance on a single relay.

@@ -1,0 +1,66 @@
+# How flights reach keepers
+
+Figures are from a virtual machine of 8 AMD EPYC (Zen 5) cores, with one source at 2,000 batches of 48,000 B a second,
+and 1 ms and 1% loss on every link. CPU times are µs a batch. The machine's speed drifts by a fifth, so only neighbouring runs compare.
+
+## The problem
+
+Three copies of the log over QUIC took 232 of a source's 510, and receiving one took 103 of a keeper's 260. A flight is some 400
+datagrams, so at 1% loss nearly every one waited for a retransmission, and each mark waited behind it.
+
+## Flights as frames
+
+An entry is cut into blocks of up to 64 pieces, each with the spares that plans would give it, once for all keepers. The median
+acknowledgement went from 14.9 to 6.8 ms, and the p99 from 21.9 to 9.1 (one run each). With keepers 10 ms apart the median went from 99 to 47 ms.
+
+CPU hardly fell at first, to 462 and 221. Quicker commits had shortened the gap, and [smaller flights](full-load.md#the-gap-between-flights) ate the gain.
+
+Frames are never sent again and never slow down. Giving them both would be a second transport, so they have neither. A mark
+already shows a keeper what it lacks, and the source then goes back to messages, for longer each time. Capped links
+stay on messages, since spares would take a tenth of what `rankcast plan` counts on.
+
+A mark can overtake frames, so it asks only after entries that left two link delays and 10 ms ago. The log's rules are untouched: the model
+lets any request arrive late or never, and a source act on replies of any age.
+
+## Marks and reports as frames
+
+Half of a keeper's time was then a flight's four small messages, with their acknowledgements and wake-ups. Each now goes twice in one system call.
+An old report that replaced a newer one could stall a commit until the next beat, so reports carry a serial.
+
+| three runs each | source | keeper |
+| --- | --- | --- |
+| flights of about 4, messages | 432, 466, 495 | 179, 194, 204 |
+| frames | 326, 392, 415 | 152, 186, 190 |
+
+## Refilling
+
+A keeper asked for one segment's worth at a time, sized to three times the stream's rate, and its peer's syncs waited for each read.
+Reads now have their own thread, an answer comes in parts, and it grows until it takes 250 ms or holds 12 MiB.
+
+That was not enough with keepers 10 ms apart: 1.9 GB had not arrived after 16 s. We take the cause to be that each loss stops a
+stream for a round trip. With the parts as frames it took 5.0 s. A stream of 50 batches a second refilled 20 s of log in 0.8 s.
+
+## Stalls
+
+We logged every disk operation and every round of a worker that took over 5 ms, with its CPU time, beside the slowest acknowledgements.
+
+| what the trace showed | cause | now |
+| --- | --- | --- |
+| `perf`: 110 µs a batch at each keeper in the page allocator | the cache takes 12 fresh pages a batch, and a virtual machine's host must first supply them | direct I/O |
+| a round of the source of 15 to 37 ms, all CPU, 0.3 s after a keeper came back | it joined a whole window of messages at once, into fresh pages | a keeper that lags is paced |
+| syncs of 6 to 8 ms at all keepers, while a segment's last `close` took 7 to 11 | the disk discards the whole segment | freed 2 MiB at a time |
+| one sync of 15 ms at each keeper, some 25 segments after its start | we infer the growth of its table of descriptors past 64 | it keeps fewer open |
+| syncs of 12 to 22 ms at all keepers, 30 s into a run | we infer the system writing back the lab's records | the lab writes them as it goes |
+| every thread and every disk operation slow together, for 40 to 60 ms, up to twice a minute | the host, it seems: nothing of ours was at work | **remains** |
+
+Three writers of 284 KB and then 4 KB, each synced, took these medians on ext4 without a journal:
+
+| | data, ms | mark, ms | CPU, µs for 48 KB |
+| --- | --- | --- | --- |
+| append, cached, with pages that were used before | 0.75 | 0.36 | 64 |
+| **append, direct** | 0.67 | 0.33 | 48 |
+| direct, into room from `fallocate` | 0.80 | 0.34 | 48 |
+| direct, over an old file | 0.41 | 0.17 | 30 |
+
+Recycling files would take 0.4 ms off a commit. We did not build it: an old file's frames have sound checksums, so telling them from
+a torn write needs a new format, and there is nothing to recycle for the first 48 s. Padding needed none, as a frame may hold bytes after its value.
