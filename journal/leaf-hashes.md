@@ -20,16 +20,25 @@ with SHA-256 costs 44. Each packet needs a leaf of its own, because any of them 
 
 ## The choice
 
-BLAKE2b through `blake2b_simd::many`. It is the fastest with a documented interface, though only by 12 to 20% over SHA-256, and level with BLAKE2s in one run. Its salt takes the packet's index and its
-personalisation the tree level, so nothing is copied or padded.
+**First, BLAKE2b** through `blake2b_simd::many`, the fastest with a documented interface. The `blake3` crate hashes many inputs only through a
+module marked "undocumented and unstable, for benchmarks only", where the caller sets the chunk and root flags. We would not rest every proof on that.
+We guessed that it would save a sixth of a relay's time.
 
-BLAKE3 at 16 packets a time is over three times as fast, and we expected to use it. But the crate offers it only through a
-module marked "undocumented and unstable, for benchmarks only". A caller has to set the chunk and root flags itself, which is
-writing the tree mode by hand, under the one hash that every proof rests on. In a profile of a relay at 2,000 batches a second,
-leaves were 22 to 25% of its time, so the gain would be about a sixth of a relay's CPU, and none of a receiver's.
+**Now BLAKE3,** because leaves had become a quarter of a relay: 76 µs a batch, against 28 with BLAKE3. What answers the earlier doubt:
 
-If BLAKE3 gains a public interface for many inputs, change `hash_all` in `leaves.rs` and raise the statement's version.
-`blake2b_simd` has vector code for x86 only. On ARM, SHA-256 instructions would probably win; we did not measure that.
+- A leaf is defined as the plain `blake3::keyed_hash` of the packet, filled up with zeros to whole blocks, under a key that holds the level and the length.
+  Any BLAKE3 can check a proof. `leaves/lanes.rs` only changes the order of the work.
+- A test compares it with that public function for every length up to 4,200 B and for larger trees, and another pins a root.
+- The crate's version is pinned exactly. If a release drops the module, the public function gives the same leaves, ten times slower.
+
+Lanes cannot have keys of their own, so the index has left the leaf. A leaf's place in its group, and the group's under the root, bind it instead.
+
+**The switch is in the topology.** Every node on a path must hash alike, and so must whoever checks a proof years later. Negotiating on each link cannot
+give that. A new signing context would have made old nodes take honest statements for forgeries, and name their senders. A statement already binds its
+topology, so `format` there decides, and an old node cannot read a topology that has one. BLAKE2b stays for format 1.
+
+A slice of 49 takes four passes of 16 lanes, where a flight's slices together would take 3.1 each. That would save about 5 µs a batch, and is not built.
+We did not measure either hash on ARM.
 
 ## The tree
 
