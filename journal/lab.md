@@ -6,6 +6,7 @@ Each node shapes what it sends, inside its own process. A proxy for each link wo
 segmentation offload, and `netem` needs root. The shaper keeps a batch whole unless its datagrams fall due more than 200 µs
 apart. It has two costs: its time counts as the node's (about 5% in a profile of 325 nodes, beside the `sendmsg` that it
 makes for the node), and a kill also loses what the node had on the wire. So a kill on a liar's last lie waits out the link's delay.
+A short, fixed delay is [spent before sealing](relay-cost.md#designs-tried).
 
 ## How a kill loses writes
 

@@ -12,6 +12,9 @@ use crate::{
     tariff::{LONGEST_CROSSING, Tariff},
 };
 
+/// A flight's bytes times its hops that take relays about 12 ms in all.
+const MOST_BYTES_TIMES_HOPS: usize = 64 * 48_000;
+
 /// An index into [`Plan::stages`].
 pub type StageId = u16;
 
@@ -124,12 +127,24 @@ impl Plan {
     }
 
     /// The most batches that a flight should hold. A larger one would stay on the fullest link so long that
-    /// waits run out behind it, or packets are shed. Without caps there is no limit.
+    /// waits run out behind it, or packets are shed. And each hop works through a flight before it sends any of
+    /// it, so on a long path the batches that gather in a stall must not travel as one lump.
     pub fn largest_flight(&self, topology: &Topology) -> usize {
         let Some(stream) = topology.streams.get(&self.stream) else { return 1 };
         let tariff = Tariff::new(topology.code, stream, 1.0);
         let each = f64::from(self.fill_permille) / 1000.0 / (tariff.rate * self.turn.share());
-        tariff.flight.max((LONGEST_CROSSING / each) as usize)
+        let lump = MOST_BYTES_TIMES_HOPS / (self.hops() * stream.batch_bytes as usize).max(1);
+        tariff.flight.max(lump.min((LONGEST_CROSSING / each) as usize))
+    }
+
+    /// The most stages that a flight passes on its way to any receiver.
+    fn hops(&self) -> usize {
+        let mut depths: Vec<usize> = Vec::new();
+        for stage in &self.stages {
+            let parents = stage.feeds.iter().filter_map(|feed| depths.get(usize::from(feed.parent)));
+            depths.push(1 + parents.max().unwrap_or(&0));
+        }
+        depths.into_iter().max().unwrap_or(0)
     }
 
     /// A receiver's inputs.

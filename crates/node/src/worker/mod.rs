@@ -149,6 +149,8 @@ impl Worker {
         let frames = self.ports.open(lane, run);
         if !frames.is_empty() {
             self.input(lane, Input::Frames { link, frames });
+            // Through a backlog, earlier flights must leave while later ones are worked on.
+            self.ports.release(clock::now());
         }
     }
 

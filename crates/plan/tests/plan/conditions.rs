@@ -126,15 +126,29 @@ fn plans_stay_sound_under_any_mix_of_trouble() {
     }
 }
 
+/// A line of relays from the source to one receiver.
+fn line(hops: usize, rate: u32, mbit: Option<f64>) -> Mesh {
+    let chain = (1..hops - 1).map(|at| (format!("r{at}"), format!("r{}", at + 1)));
+    let sample = chain.fold(Sample::new().stream("s", &["r1"]), |sample, (a, b)| sample.link(&a, &b));
+    let mut sample = sample.receiver("x", &[&format!("r{}", hops - 1)]);
+    sample.draft.streams[0].rate = rate;
+    sample.draft.links.iter_mut().for_each(|link| link.capacity_mbit = mbit.map(Capacity::Both));
+    sample.mesh()
+}
+
+#[test]
+fn a_long_path_keeps_flights_small() {
+    let largest = |hops| {
+        let mesh = line(hops, 500, None);
+        only(&plan_under(&mesh, &Conditions::default())).largest_flight(&mesh)
+    };
+    assert_eq!([2, 4, 12].map(largest), [32, 16, 5]);
+}
+
 #[test]
 fn a_fast_stream_on_a_long_uncapped_path_gets_more_spares() {
-    let slices = |hops: usize, rate: u32, mbit: Option<f64>| {
-        let chain = (1..hops - 1).map(|at| (format!("r{at}"), format!("r{}", at + 1)));
-        let sample = chain.fold(Sample::new().stream("s", &["r1"]), |sample, (a, b)| sample.link(&a, &b));
-        let mut sample = sample.receiver("x", &[&format!("r{}", hops - 1)]);
-        sample.draft.streams[0].rate = rate;
-        sample.draft.links.iter_mut().for_each(|link| link.capacity_mbit = mbit.map(Capacity::Both));
-        let planning = plan_under(&sample.mesh(), &Conditions::default());
+    let slices = |hops, rate, mbit| {
+        let planning = plan_under(&line(hops, rate, mbit), &Conditions::default());
         let plan = only(&planning);
         let feeds = plan.stages.iter().flat_map(|stage| &stage.feeds).chain(&plan.sinks[0].feeds);
         feeds.map(|feed| feed.packets.len()).collect::<BTreeSet<_>>()
