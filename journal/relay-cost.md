@@ -58,7 +58,17 @@ With cheaper relays the median fell to 25 ms, and the p99.9 was still 77 and 81.
 generation in 10^5 on each link, which over twelve links at 2,000 a second is one in about five seconds. A tainted one cannot be decoded, its repair crosses the whole path twice, and
 a hundred batches wait behind it. So long, fast, uncapped paths now get spares for twice the loss: 51 packets for 49. Capped links keep their capacity, and that tail.
 
-TAIL
+The other cause is lumps. Batches that gather while a source stalls leave as one flight of 16, and every hop works through it before it sends any. So a flight's bytes
+times the plan's hops are now held to 3 MB, though never below the stream's usual flight. With 480 batches a second in clumps of 16, over the twelve hops:
+
+| largest flight | median of each run, ms | p99.9 | a relay's CPU |
+| --- | --- | --- | --- |
+| 16 | 53, 48, 44 | 90, 68, 65 | 236, 227, 216 |
+| **7** | 35, 34, 33 | 82, 78, 55 | 238, 236, 219 |
+| 4 | 32, 31, 31 | 71, 74, 77 | 245, 253, 244 |
+
+The largest clumps fill those 8 cores, so the tails show little. What remains is the first 0.1 s of a load that starts from nothing: on six hops it takes 20 to 35 ms,
+against 15 later, with or without a liar. We take that for new pages and waking cores, and have not shown it.
 
 ## Where the time goes now
 
