@@ -49,6 +49,8 @@ pub(crate) struct Record {
     growth: isize,
     /// The mean round trip, and its mean deviation.
     round_trip: Option<(Duration, Duration)>,
+    /// The mean round trip while the window is no larger than at first, which is then the path's own.
+    unloaded: Duration,
     strikes: u32,
     suspended_until: Time,
     coded_until: Time,
@@ -128,13 +130,18 @@ impl Record {
     fn steer<K: Key>(&mut self, took: Duration, route: Route, now: Time) {
         let (window, framed) = (self.window::<K>(route, now), self.framed::<K>(route, now));
         let wary = framed && self.path.has_lately_lost(now);
-        let gains = framed && window as f64 >= GAINING * route.rate as f64 * took.as_secs_f64();
+        let gains = window as f64 >= GAINING * route.rate as f64 * took.as_secs_f64();
+        if self.growth <= 0 {
+            self.unloaded = (7 * self.unloaded + took.min(MAX_ROUND_TRIP)) / 8;
+        }
         let target = match (wary, gains) {
             // A window that is already small only follows gross delay, since other traffic may cause the rest.
             _ if self.growth <= 0 => MAX_ROUND_TRIP,
             (true, _) => 2 * route.distance + WARY_QUEUE_TARGET,
-            (false, true) => 3 * route.distance + FRAMED_QUEUE_TARGET,
-            (false, false) => 3 * route.distance + QUEUE_TARGET,
+            (false, true) if framed => 3 * route.distance + FRAMED_QUEUE_TARGET,
+            (false, true) => 3 * route.distance + QUEUE_TARGET,
+            // Jitter and resent packets can make a path far slower than its declared distance.
+            (false, false) => (3 * route.distance).max(2 * self.unloaded) + QUEUE_TARGET,
         };
         let may_grow = !wary || self.answers.is_multiple_of(WARY_GROWTH);
         if took > 2 * MAX_ROUND_TRIP && self.growth > 0 {
