@@ -43,6 +43,16 @@ In virtual time. The first figure is the MB/s of waiting repairs after two secon
 With real processes, `scenarios/bench/disorder.toml` without its late and repeated packets had a slowest acknowledgement of 19 and 25 s
 before, and of 0.10 s twice after. With them it was 0.11 and 0.14 s.
 
+On the six hosts, the same checker then held every rule in three runs of three: with the seed that had failed, with that seed and nine power cuts, and with another.
+
+## A fifth cause, above the link
+
+A far worse run had 10 ms of jitter, 4% loss, 10% of packets late and 5% repeated. Two receivers that lived on repair got 20 to 70 batches a second of 100, and
+6,745 deliveries expired too soon. Over three hops an answer took longer than the repair window's target, which came from declared delays, so the window
+never left its first size. Until it gains on the stream, the target now follows the round trip measured at that size. In
+`scenarios/bench/disorder-three-hops.toml` the receiver had been over 40 s late and losing ground in two runs. In three runs now it is under a second late at the end.
+That run has not been repeated on hosts.
+
 ## Details that mattered
 
 - **The hold is for the many, not for all.** Every real loss waits it out, so stragglers of up to 3% are better resent.
