@@ -6,7 +6,10 @@ use rankcast_wire::{Counter, Time};
 use serde::Serialize;
 
 use super::{author::Offer, taker::Taken};
-use crate::{check::Latency, records::Micros};
+use crate::{
+    check::Latency,
+    records::{Micros, SECOND},
+};
 
 /// How a fed receiver did.
 #[derive(Clone, Debug, Serialize)]
@@ -21,6 +24,8 @@ pub struct Report {
     pub wrong: usize,
     /// From when a batch was due to be offered until the application had it.
     pub latency_ms: Latency,
+    /// The same without the first second's batches.
+    pub warm_latency_ms: Latency,
     /// The most that the relay sent a flight late. It is part of the latency.
     pub feeder_late_ms: f64,
     /// The whole process's user and system time, for each batch.
@@ -33,24 +38,28 @@ pub struct Report {
 
 impl Report {
     pub(super) fn new(offers: &[Vec<Offer>], zero: Time, taken: Taken) -> Self {
-        let (mut next, mut spans) = (vec![0; offers.len()], Vec::new());
+        let (mut next, mut spans, mut warm) = (vec![0; offers.len()], Vec::new(), Vec::new());
         for got in &taken.deliveries {
             let next = &mut next[got.stream];
             let exact = |offer: &&Offer| (got.seq, got.hash) == (*next as u64 + 1, offer.hash);
             if let Some(offer) = offers[got.stream].get(*next).filter(exact) {
                 spans.push(got.at.0 as Micros - zero.0 as Micros - offer.at);
+                warm.extend(spans.last().filter(|_| offer.at >= SECOND));
                 *next += 1;
             }
         }
         let (offered, delivered) = (offers.iter().map(Vec::len).sum(), spans.len());
         let (wrong, mut latency_ms) = (taken.deliveries.len() - delivered, Latency::default());
         latency_ms.widen(&mut spans);
+        let mut warm_latency_ms = Latency::default();
+        warm_latency_ms.widen(&mut warm);
         Self {
             ok: delivered == offered && wrong == 0,
             offered,
             delivered,
             wrong,
             latency_ms,
+            warm_latency_ms,
             feeder_late_ms: 0.0,
             cpu_us_per_batch: taken.cpu_us as f64 / delivered.max(1) as f64,
             max_rss_mb: taken.max_rss_kb as f64 * 1024.0 / 1e6,
@@ -67,6 +76,7 @@ impl fmt::Display for Report {
         writeln!(f, "delivered  {delivered} of {offered} batches, and {wrong} wrong or out of order")?;
         writeln!(f, "receptions {at_t} corrected at rank t, {repaired} repaired, {audits} audited")?;
         writeln!(f, "latency    p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} ms")?;
+        writeln!(f, "           p99.9 {:.1} ms after the first second", self.warm_latency_ms.p999)?;
         write!(f, "cost       {:.1} µs a batch, {:.0} MB", self.cpu_us_per_batch, self.max_rss_mb)
     }
 }

@@ -10,12 +10,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_client::{Endpoint, Kind, Publisher, Start, Subscriber};
+use rankcast_client::{Endpoint, Kind, Publisher, Start, Subscriber, proto};
 use rankcast_embed::{Delivery, Feed};
 use rankcast_node::{Folder, Handle};
 use tokio::runtime::Runtime;
 
-use crate::{STAND_IN, new_grid, noise, rankcast, row, stand_in};
+use crate::{STAND_IN, new_grid, noise, plain_stub, rankcast, row, stand_in};
 
 const COUNT: usize = 20_000;
 
@@ -40,6 +40,7 @@ pub fn run(runtime: &Runtime) {
         });
     };
     rates("subscribe, embedded", &|payload| timed(|| read_embedded(&embedded.handle(), payload)));
+    rates("subscribe, plain gRPC", &|payload| timed(|| runtime.block_on(read_plain(grid, payload))));
     rates("subscribe, Rust client", &|payload| timed(|| runtime.block_on(read_client(grid, payload))));
     rates("subscribe, command line", &|payload| timed(|| read_command(grid, payload)));
     rates("publish, Rust client", &|payload| timed(|| runtime.block_on(write_client(grid, payload))));
@@ -64,6 +65,22 @@ fn read_embedded(node: &Handle, payload: &Bytes) {
     for _ in 0..=COUNT {
         if let Delivery::Batch { batch, .. } = feed.recv().unwrap().delivery {
             assert!(batch.payload() == payload);
+        }
+    }
+}
+
+async fn read_plain(grid: &Path, payload: &Bytes) {
+    let starts = vec![Start::Now("north".into()).into()];
+    let requests = tokio_stream::iter([proto::SubscribeRequest { starts, ..Default::default() }]);
+    let mut replies =
+        plain_stub(&grid.join("receiver-1")).await.subscribe(requests).await.unwrap().into_inner();
+    let mut count = 0;
+    while count < COUNT {
+        for event in replies.message().await.unwrap().unwrap().events {
+            if let Some(proto::event::Kind::Batch(batch)) = event.kind {
+                assert!(batch.payload == payload);
+                count += 1;
+            }
         }
     }
 }

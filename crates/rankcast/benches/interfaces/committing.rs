@@ -9,15 +9,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper_util::rt::TokioIo;
 use rankcast_client::{
     Endpoint, Publisher,
-    proto::{self, outcome, rankcast_client::RankcastClient},
+    proto::{self, outcome},
 };
-use tokio::{net::UnixStream, runtime::Runtime, sync::mpsc};
+use tokio::{runtime::Runtime, sync::mpsc};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use crate::{Running, new_grid, noise, rankcast, row};
+use crate::{Running, new_grid, noise, plain_stub, rankcast, row};
 
 /// As many batches as the Rust client and the service let await their outcome.
 const WINDOW: usize = 256;
@@ -47,21 +46,14 @@ pub fn run(runtime: &Runtime) {
 
 /// A generated stub with its library's default settings, and one offer to a request.
 fn plain(runtime: &Runtime, grid: &Path, payload: &Bytes, count: usize, window: usize) -> Duration {
-    let socket = grid.join("source-1/api.sock");
-    let connect = tower::service_fn(move |_| {
-        let socket = socket.clone();
-        async { UnixStream::connect(socket).await.map(TokioIo::new) }
-    });
     runtime.block_on(async {
         // The Rust client waits until the source is the writer.
         let last = open(grid, 1).await.last_request();
-        let channel =
-            tonic::transport::Endpoint::from_static("http://localhost").connect_with_connector(connect).await;
         let (requests, outgoing) = mpsc::unbounded_channel();
         let publisher = Some(proto::Publisher { stream: String::new(), id: "bench".into() });
         let open = Some(proto::Open { publisher, instance: 1 });
         requests.send(proto::PublishRequest { open, offers: Vec::new() }).unwrap();
-        let mut stub = RankcastClient::new(channel.unwrap());
+        let mut stub = plain_stub(&grid.join("source-1")).await;
         let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
         let (start, mut offered, mut committed) = (Instant::now(), 0, 0);
         while committed < count {

@@ -15,7 +15,11 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
+use hyper_util::rt::TokioIo;
+use rankcast_client::proto::rankcast_client::RankcastClient;
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::UnixStream;
+use tonic::transport::{Channel, Endpoint};
 
 /// As in the `rankcast` binary.
 #[global_allocator]
@@ -55,6 +59,18 @@ impl Drop for Running {
         kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
         assert!(self.0.wait().unwrap().success());
     }
+}
+
+/// A generated stub with its library's default settings.
+async fn plain_stub(node: &Path) -> RankcastClient<Channel> {
+    let socket = node.join("api.sock");
+    let connect = tower::service_fn(move |_| {
+        let socket = socket.clone();
+        async { UnixStream::connect(socket).await.map(TokioIo::new) }
+    });
+    RankcastClient::new(
+        Endpoint::from_static("http://localhost").connect_with_connector(connect).await.unwrap(),
+    )
 }
 
 fn noise(size: usize) -> bytes::Bytes {

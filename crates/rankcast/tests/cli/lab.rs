@@ -203,3 +203,14 @@ fn a_fed_relay_brings_every_batch_to_every_receiver() {
             && String::from_utf8_lossy(&refused.stderr).contains("no relay is named")
     );
 }
+
+#[test]
+fn a_fed_receiver_corrects_and_delivers_every_batch() {
+    let folder = tempdir().unwrap();
+    let mesh =
+        "--sources 2 --relays 1 --receivers 1 --size 4000 --loss 0.01 --liars 1 --liar-rank 4 --taint 1";
+    let report = summary(&lab(folder.path(), &format!("feed {mesh} --rate 60 --duration 1 --json")), 0);
+    assert_eq!((&report["delivered"], &report["wrong"]), (&120.into(), &0.into()));
+    assert!(report["counters"]["corrected_at_t"].as_u64() > Some(0), "{report}");
+    assert_eq!(processes(folder.path()), 0);
+}
