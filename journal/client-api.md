@@ -16,9 +16,10 @@ shared 32-core Zen 5 with a load average of 40 to 60. The two versions ran at di
 | subscribe, one in a message | 10,163 | 8,598 | 6,569 |
 | subscribe, bundled | 67,359 | 60,335 | 12,926 |
 
-Two gaps are left, and neither has been profiled. `rankcast subscribe` into a pipe moves 48 KB batches at a quarter of the Rust
-client's rate; the suspect is the pipe's 64 KiB. The embedded receiver moves small batches more slowly than gRPC does; the suspect is
-that its reader is fast enough to fall asleep, and be woken, for every batch.
+Two gaps remained in subscribing. `rankcast subscribe` moved 16,900 batches of 48 KB a second, against the Rust client's 81,000, because a pipe
+holds one such batch and its ends took turns. A reader that has shown itself quick now gets a pipe of 1 MB, which gave 23,500 to 49,600. A slow
+one does not, as whatever lies in a pipe goes on ageing. And the embedded receiver stopped at 97,000 whatever the size: its reader naps for a millisecond in
+a burst, and has credit for 64 batches. It now skips naps while they hold a stream back.
 
 ## Age up to the moment of reading
 

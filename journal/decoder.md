@@ -35,7 +35,12 @@ moments, probably when the core's other hardware thread was busy, so only paired
 | rotating 8 or 12 packets at a time, to stay in the first-level cache | within 0.2 µs | no |
 | aligned stores in the rotation | none | no |
 | forward elimination only, for the root space | 0.2 µs at w = 1, none at full width | no |
-| tiles of 8 outputs by 2 vectors | 0.3 µs clean, 0.1 µs at rank 4; a second tile shape for 2% | no |
+| tiles of 8 outputs by 2 vectors | 0.2 to 0.3 µs on warm data; the ratio to the peer stayed at 1.91 | yes |
+| Winograd's inner products, for a quarter or a half of the rows | slower: 6.3 to 6.7 µs for the bare product, against 5.7 | no |
+| syndromes from windows into the packets, with only their seams copied | none: listing the windows costs what the copy did | no |
+| on AVX2, multiplying in F from one doubled copy | rank 4: 70 to 65 µs | yes |
+| on AVX2, tiles of 5 outputs | none | no |
+| an engine for AVX2 with GFNI | half of AVX2's time | yes |
 
 Wrong guesses: that the compiler would vectorise the word swaps well, and that the rotated copy was slow because of
 cache misses or alignment.
@@ -48,7 +53,7 @@ multiplications would help. These were counted, not built:
 
 - Toom-3 for the error values cuts 19,600 vector products to about 13,000, but needs 20 short calls where there are 4.
   It may pay on AVX2, where a product costs four times as much, and for many erasures.
-- Winograd's inner-product trick saves at most 12%, and only if no other thread shares the vector units.
+- On AVX2, Karatsuba over GF(16) would save a quarter of the lookups. Even then rank 4 would stay behind the peer, which does under half the products.
 - One level of Strassen saves 0.75 µs and adds about 1 µs of passes over memory.
 
 Two shortcuts would be faster, and were refused:

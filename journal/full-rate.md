@@ -1,63 +1,91 @@
-# Toward 12,000 batches a second
+# A receiver at 12,000 batches a second
 
-**Not reached on one machine.** The measured figures are in [docs/performance.md](../docs/performance.md). A receiver needs
-165 to 180 µs a batch against the aim of 83, and a relay with eight links about 800 against 667.
+**Reached in some runs, and not held reliably.** A batch took 165 to 180 µs, and now takes 70 to 76 against the aim of 83.
+That leaves too little slack for these virtual cores, which run up to 1.5 times slower for seconds at a time, probably while
+their other hardware thread is busy. [docs/performance.md](../docs/performance.md) has the current figures, and
+[relay-cost.md](relay-cost.md) a relay's.
+
+## Measuring a receiver alone
+
+The sources, keepers and relay that feed a receiver at this rate do not fit beside it. So `lab feed` signs, codes, mixes and spoils
+every flight beforehand, with the real sender, relay and liar, and a real relay node then only seals and sends them on schedule.
+The receiver is a process of its own, pinned, with an embedding application that hashes every batch.
+
+It leaves out the log's delay, all hops but the last, and a network card's work: on loopback the sender's core pays for
+delivery to the socket. The stand-in keepers serve repairs from memory. It needs 130 KB for each batch, so runs are short.
+
+`rankcast lab feed scenarios/bench/fed-receiver.toml --flight 16`, on 8 virtual Zen 5 cores of a shared host. Sources send flights of 16
+at this load. Every run delivered every batch exactly. Runs that fell behind lived on repair until the load ended, in 280 to 510 MB.
+
+| further flags | batches a second | p99.9 after the first second, ms | in runs that kept up |
+| --- | --- | --- | --- |
+| none | 12,000 | 27, 29, 37; and 2,541, 3,060, 6,961, 8,821 | 70 to 76 µs, 128 to 131 MB |
+| `--rate 1500 --duration 5` | 9,000 | 18, 18, 165 | 77 to 88 µs, 111 to 117 MB |
+| `--flight 6 --duration 4` | 12,000 | 253, 4,774, 4,874 | |
+| `--rate 2000 --duration 4`, so with no gentler first second | 12,000 | 1,147, 3,325, 3,353 | |
+| `--sources 12 --cores 2 --duration 4` | 24,000 | 817, 3,505, 3,963 | |
+
+Between those runs, `rankcast bench codec` took 19.5, 26.7 and 27.2 µs for a rank-4 decode, against 18.6 at best. Earlier that day,
+in calmer spells, builds with only some of the changes below held 12,000 in flights of 6 with a p99.9 of 14 to 30 ms in five runs of eight.
+One run at 24,000 kept up at 72 µs and 209 MB, but for one overflow of the socket. On a 32-core machine with nothing else
+running, two runs at each of 12,000 and 24,000 all fell behind. We have no profile of those.
 
 ## Where the time goes
 
-`perf record -g` on Zen 5, one source at 2,000 a second, flights of 6.4, in µs for a batch. The cores were shared: a signature
-check took about 2.5 times as long as on an idle core, so these overstate what dedicated cores need.
+`perf record` of the run at 12,000 a second that had a p99.9 of 37 ms, and 70 µs a batch.
 
-| role | total | largest parts |
+| part | µs | before |
 | --- | --- | --- |
-| source | 757 | the log to three keepers over QUIC 390; the client service 106; encoding, mixing and leaves 105 |
-| keeper | 259 | receiving over QUIC 190; writing 65 |
-| relay with two children | 417 | leaves 88; sealing and sending 93; mixing 21; signatures about 20 |
-| receiver, clean | 199 | the client service 54; decoding 26; opening and reading 27; the header's signature and the batch's hash 17 |
-| the lab's clients | 435 | mostly waking threads |
+| decoding, checks of spares, and audits' arithmetic | 21 | 36 |
+| opening seals | 14 | 20 |
+| the batch's hash | 8 | 8 |
+| copies, allocation and counting references | 8 | 16 |
+| the kernel: reading and wake-ups | 6.5 | 27 |
+| the application, which hashes each batch | 3 | 12, with audits |
+| the header's signature | 1.5 | 13, in flights of 3.8 |
+| the rest, none over 1 | 8 | 22 |
 
-For six sources, four relays and four receivers that sums to about 4,000 µs, or 48 cores at the full rate, with 32 to hand.
-The log and the clients are half of it, and coding is under a tenth. So the limit is the test bed's total, and no one role
-is at fault. The exception is a receiver without GFNI, whose decodes alone need 104 µs of its 83.
+The last column is from a whole mesh at 5,000 a second, so it is not a like comparison: a busier receiver wakes less, and its flights are fuller.
+Fed in flights of 6, the earlier code took 132 µs at 3,000 a second, and fell behind at 6,000 in two runs of two.
 
-### An embedded receiver, and a relay with eight links
+## New pages cost more than decoding
 
-`perf record -p` on each process. The receiver took 5,000 a second in flights of 3.8, and the relay 2,000 in flights of 6.4.
+We expected a flat profile, and found up to a quarter of it in page faults. A page that is new to the process costs 1.5 µs here, and 8 if
+the host has taken it back. A batch is 12 pages, and its frames 18. So a receiver that fell behind grew its backlog into new
+pages, which made it slower still. Even the 128 batches that it keeps for each stream took over 100 ms to touch.
 
-| receiver, 154 µs | | relay, 930 µs | |
-| --- | --- | --- | --- |
-| decoding, ranks and checks of spares | 36 | the kernel: copies, loopback delivery, wake-ups | 290 |
-| the kernel: reading and wake-ups | 27 | sealing 8 times | 185 |
-| opening seals | 20 | the lab's shaper, before it copied less | 110 |
-| copies and allocation | 16 | leaves | 103 |
-| the header's signature | 13 | opening seals | 28 |
-| the batch's hash | 8 | mixing | 23 |
-| the recorder, and audits | 12 | signatures | 25 |
-| the rest, none over 2 | 22 | the rest | 166 |
-
-No one part explains either miss. The virtual cores are not independent: `rankcast bench codec` decodes at rank 4 in 21 µs on
-a quiet machine and in 39 on a busy one, and the sources, keepers and relay that feed a receiver make it busy. Seals, decoding,
-the hash, the signature and reading come to about 85 µs there, before anything that could be tuned away.
+A node with a heavy declared load now touches its read buffers and its batches' memory when it starts, and uses them again and again. That costs an idle
+receiver up to 75 MB at the full declared load, and nothing at a light one. The first burst of audit jobs still takes about 5,000 new pages, which
+is the likely cause of delays of up to 65 ms as an attack begins.
 
 ## Designs tried
 
+Whole runs differ by more than any one change, so parts were timed alone or as shares of a profile.
+
 | change | effect | kept |
 | --- | --- | --- |
-| mimalloc | glibc's allocator and page faults were over a tenth of all CPU time. It adds 1.4 MB to an idle node. Not timed against glibc on a quiet machine | yes |
+| Lending the read buffer to the worker that opens its seals | one copy fewer, and none on the sockets' thread | yes |
+| Opening seals in place there | not built: one kept frame would pin 64 KB | no |
+| Opening into the latest free chunk, uncleared | clearing fell from 1.8 to 0.5% of the profile | yes |
+| Touched pages handed back to the allocator as traffic begins (fd6f8e4) | the allocator gave out others, so it saved no fault | no |
+| Prefetching a product's outputs, for batches' cold memory | costs nothing when they are warm; its gain was not timed alone | yes |
+| Decoding the first n packets without ranking them first | ranking was 2.5 to 3% of the profile. A liar can waste one decode in 32 | yes |
+| Three more spares for the decoder, once their blend shows an error | a rank-4 decode at k = 32 takes 16.9 µs with four spares, and 19.1 with one | yes |
+| Counting a large audit job as three | a third of the jobs for as many audits | yes |
+| curve25519's AVX-512 code, set in `.cargo/config.toml` and chosen at run time | a strict check falls from 32.5 to 20.2 µs | yes |
+| Remembering recent keys' points | 3.2 µs for each check | yes |
+| Signatures by `aws-lc-rs` | 25 µs, and it is not the strict rule | no |
+| Checking signatures in batches | not built: it accepts some that the strict rule refuses | no |
+| `ring` or `graviola` for seals | 211 and 245 ns to open a datagram, against 165 | no |
+| Leaving spares unopened | not built: it would hide a liar whose packets come last | no |
+| Fat LTO, in one code unit | no gain outside the noise, and a far longer build | no |
+| Huge pages (`MIMALLOC_ALLOW_THP`) | 78 µs against 70 in one pair of runs; both of another pair fell behind | no |
+| mimalloc | glibc's allocator and page faults were over a tenth of all CPU time. It adds 1.4 MB to an idle node | yes |
 | Filling a batch's end before hashing it | 4 µs at each of source, keepers and receivers | yes |
 | A blocking reader takes a burst at once | on one core, waking it and its own work fell from about 39 to 19 µs | yes |
-| Spare workers seal and send for a relay | a stream's one thread needed about 800 µs with 8 links, so 1,250 a second at most. It now holds 2,000 | yes |
-| Receivers embedded on two cores each, with no client service | 535 to 408 µs at a receiver, but the whole mesh held no higher rate | as `lab run --embed` |
-| Emptying the sockets into a 32 MB backlog before any work | a slow receiver sheds from the backlog, and the 4 MB socket buffer overflows only while it is off the core | yes |
-| Letting messages pass that backlog | repair then starved the live feed: a 0.1 s pause at 3,000 a second cost 804 and 6,677 repairs, against 222 in turn. One run each, on a shared machine | no |
-| A socket for each busy link | multiplies a relay's buffer by its feeds. Not timed alone | yes |
-| A tenth of the frames' rate for messages | see below | yes |
-| Reusing an old batch's memory | clearing fell from 4.5 to 0.4 µs, and decoding rose by about 3. The total went from 156 to 154, which is within the noise | yes |
-| A shaper that copies only what it delays, and cores that `--embed` keeps clear | not timed alone | yes |
-| Huge pages (`MIMALLOC_ALLOW_THP`) | three runs, all of which fell into repair | no |
-| AVX-512 signatures (`--cfg curve25519_dalek_backend="avx512"`) | a check falls from 49 to 31 µs, which is 5 to 8 µs a batch. It needs a compiler flag for every build | not yet |
-| Signatures by `aws-lc-rs` | checks 42 against 49 µs, signing 9 against 21. It is not the strict rule | no |
-| [Reduced rows on the last hop](last-hop.md) | about 5 µs at a receiver | no |
+| Emptying the sockets into a 32 MB backlog before any work | the 4 MB socket buffer overflows only while the receiver is off the core | yes |
+| Letting messages pass that backlog | repair then starved the live feed: a 0.1 s pause at 3,000 a second cost 804 and 6,677 repairs, against 222 in turn | no |
+| [Reduced rows on the last hop](last-hop.md) | about 5 µs | no |
 
 ## Why a small loss became a collapse
 
@@ -72,19 +100,9 @@ one of two before. With the share measured over the base round trip alone it gav
 
 ## What is left
 
-- **A node that falls more than its memory behind does not recover above about 3,000 batches a second.** It stays exact, and
-  catches up when the load falls, but a receiver then holds up to 290 MB. Repair reached 2,500 to 4,000 a second. It costs a
-  receiver about 220 µs, of which over a third is QUIC's allocation, copying and reassembly for each packet, and one thread of a relay runs
-  every link's QUIC. Sending repairs as frames would make them cheaper than the live feed, but needs congestion control for frames.
-- **Small flights.** A receiver's live path costs about 50 µs more in flights of 1 than of 8, and a relay's over 100. Six streams of 500
-  a second travel in flights of 1. `relay-full-load.toml --embed 1 --rate 500` was then seconds late in three runs of three,
-  with the relay at 1,200 µs a batch or more. An earlier build took 1,080 µs in one run, with a p99.9 of 124 ms. We did not find whether the build or the machine differed.
-- **One stream has one thread at a relay.** The lab's liar needs 400 to 550 µs a batch, so it is near its limit at 2,000 a second.
-- **A starved test bed.** A mesh of 45 nodes at 200 batches a second needs about 7 cores. With them it repaired
-  nothing in three runs. In three others, with the cores taken by other work, it stayed exact but repaired 7 to 21% and
-  was up to 17 s late.
+- **Slack.** Decoding, seals, the hash and the kernel's copy are about 45 µs that no tuning removes. With a core that is slowed by half,
+  that is most of the 83. Plan for a physical core for 9,000 a second, and more cores for the full load.
+- **Once a receiver on one core has shed frames at 12,000 a second, it does not catch up** until the load falls.
+- **One short generation held its stream up for about 170 ms,** twice, and that alone breaks a p99.9. The cause is not known, and may lie in the stand-ins.
 - **Socket buffers.** A cap of 4 MB is 5 ms of the full load on one link. A longer time off the core still means repair.
-- **Latency over many hops** is the hops times a whole flight's work, as a relay signs a flight before it sends any of it.
-  Twelve hops take 20 ms in the simulator, where work is free, and 77 ms on Zen 3. Smaller flights would trade CPU for it.
-- Under lean plans the liar is on only four of the six streams to the most exposed receiver of seed 1, so 27% of its
-  receptions are corrected at rank 4. Seeds 2 and 3 give 38% and 41% in the simulator.
+- **Without GFNI,** decoding alone takes about 55 µs.

@@ -16,7 +16,7 @@ one thread until the declared load needs more, and a lane's disk operations trav
 We began with `quinn-udp`. Its send sets the whole TOS byte to the ECN bits, which erases a link's DSCP, and its receive does not pass on the
 kernel's drop count. What was left was four socket options, so the node now calls `sendmsg` and `recvmsg` through `nix`.
 
-A read is copied into allocations of about 12 KiB and opened there. One allocation for each read would let one kept frame pin 64 KB.
+Seals are opened from the read buffer into allocations of 13 KiB. Opening them in place would let one kept frame pin 64 KB.
 
 `SO_RCVBUFFORCE` would pass the kernel's cap on buffers. It needs `CAP_NET_ADMIN`, which the service does not have, and figures would
 then depend on running as root. The package raises the cap instead, and the node raises an alarm if it is too low.
