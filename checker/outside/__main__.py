@@ -33,7 +33,9 @@ def _run(args: argparse.Namespace) -> bool:
         hosts = []
         for seed in args.seeds:
             folder = Path(scratch, str(seed))
-            Mesh(seed, args.duration, args.rate, [ADDRESS]).deploy(args.binary, folder / "deployment")
+            Mesh(seed, args.duration, args.rate, [ADDRESS], args.offered).deploy(
+                args.binary, folder / "deployment"
+            )
             command = [
                 sys.executable,
                 "-m",
@@ -66,7 +68,7 @@ def _host(args: argparse.Namespace) -> bool:
 
 
 def _deploy(args: argparse.Namespace) -> bool:
-    Mesh(args.seed, args.duration, args.rate, args.hosts).deploy(args.binary, args.deployment)
+    Mesh(args.seed, args.duration, args.rate, args.hosts, args.offered).deploy(args.binary, args.deployment)
     return True
 
 
@@ -90,6 +92,7 @@ def main() -> None:
     for command in run, deploy:
         command.add_argument("--duration", type=float, default=90, help="seconds of load and faults")
         command.add_argument("--rate", type=int, default=100, help="the busier stream's declared rate")
+        command.add_argument("--offered", type=float, default=1, help="scales the load, but not the topology")
     host = commands.add_parser("host", help="run one host's share; repeat it after a power cut")
     host.add_argument("deployment", type=_path)
     host.add_argument("--index", type=int, default=0, help="its place in --hosts")

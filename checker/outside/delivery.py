@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .mesh import RETENTION, UPLINKS, Stream
-from .recorders import NAPPER
 from .records import only
 from .run import Run
 from .timeline import Moment, Spans
@@ -16,7 +15,6 @@ RECOVERY = 5
 """A receiver must stay connected this long to count as connected: a link takes time to come up."""
 SLACK = 0.5
 """Between an event and a recorder's note of its time, clocks of different hosts included."""
-SILENT_AFTER = 3.5
 STALL = 8
 
 
@@ -135,24 +133,6 @@ def true_age(run: Run) -> Iterator[str]:
             yield f"{name} got a batch at least {least:.2f} s old as {batch}"
         if batch["stale"] != (valid_for is not None and (age is None or age > valid_for)):
             yield f"{name} got a batch whose staleness does not follow from its age: {batch}"
-
-
-def _cut_off(run: Run, receiver: str, stream: Stream) -> Spans:
-    return run.timeline.spans(lambda now: now.reach(receiver).isdisjoint(stream.sources), sound=False)
-
-
-def falls_silent(run: Run) -> Iterator[str]:
-    """A subscriber that cannot hear any source says so. The one that naps cannot be timed."""
-    for receiver, stream in itertools.product(sorted(UPLINKS.keys() - {NAPPER}), run.mesh.streams):
-        states = [line for line in only(run.subscribers[receiver], "state") if line["stream"] == stream.name]
-        restarts = [line["at"] for line in only(run.subscribers[receiver], "asked")]
-        for start, end in _cut_off(run, receiver, stream):
-            due = start + SILENT_AFTER + 2 * SLACK
-            before = [line for line in states if line["at"] <= due][-1:]
-            during = [line for line in states if due < line["at"] < end - SLACK]
-            recording = not any(start < at < end + SLACK for at in restarts)
-            if due < end and recording and any(line["state"] == "LIVE" for line in before + during):
-                yield f"{receiver} called {stream.name} live, though cut off since {run.when(start)}"
 
 
 def _writable(run: Run, stream: Stream) -> Spans:

@@ -30,6 +30,7 @@ class Host:
             self._log.add("down", at=past[-1]["at"], node=name, how="power")
         mesh.save(records)
         shutil.copy(deployment / "topology.signed", records)
+        self._history = deployment / "history"
         self._nodes = {name: Node(name, binary, deployment, work, records, self._log) for name in names}
         self._wires = Wires(mesh)
         self._log.add("cuts", wires=[], host=index)
@@ -42,6 +43,7 @@ class Host:
         self._hold(zero)
         self._start_recorders(zero)
         end, tick = zero + self.mesh.duration, 0.0
+        keepers = {keeper for stream in self.mesh.streams for keeper in stream.keepers}
         try:
             while (now := time.time()) < end + DRAIN:
                 self._hold(zero)
@@ -50,6 +52,8 @@ class Host:
                     self._log.add("alive")
                     for node in self._nodes.values():
                         node.copy_events()
+                    for name in self._nodes.keys() & keepers:
+                        self._log.add("disk", node=name, bytes=self._nodes[name].disk_use())
                     if now > end + 6 and self._drained():
                         break
                 time.sleep(0.02)
@@ -72,6 +76,8 @@ class Host:
                 start(recorders.publish, stream, publisher, self._work, self._records, zero)
         for receiver in UPLINKS.keys() & self._nodes.keys():
             start(recorders.subscribe, receiver, self._work, self._records)
+        for receiver in self._nodes.keys() & recorders.SLOW:
+            start(recorders.read_slowly, receiver, self._work, self._records)
         start(recorders.join_late, self._index, self._work, self._records)
 
     def _hold(self, zero: float) -> None:
@@ -132,6 +138,13 @@ class Host:
                 check = self._rankcast("proof", "verify", proof, "--topology", self._records)
                 said = check.stdout + check.stderr
                 self._log.add("proof", node=monitor, file=proof.name, holds=check.returncode == 0, said=said)
+            self._check_progress(monitor)
 
-    def _rankcast(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self._binary, *arguments], capture_output=True, text=True)
+    def _check_progress(self, monitor: str) -> None:
+        events = self._rankcast("events", self._work / monitor, "--only", "progress").stdout
+        check = self._rankcast("proof", "progress", "--history", self._history, given=events)
+        by = sorted({json.loads(line)["by"] for line in events.splitlines()})
+        self._log.add("progress", node=monitor, by=by, holds=check.returncode == 0, said=check.stderr)
+
+    def _rankcast(self, *arguments: str | Path, given: str = "") -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self._binary, *arguments], input=given, capture_output=True, text=True)

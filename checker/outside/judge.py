@@ -3,7 +3,8 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from . import delivery, naming
+from . import delivery, naming, operating, states
+from .mesh import UPLINKS
 from .records import Line, only
 from .run import Run
 
@@ -30,14 +31,19 @@ RULES: list[Callable[[Run], Iterator[str]]] = [
     delivery.recoverable,
     delivery.starts,
     delivery.true_age,
-    delivery.falls_silent,
     delivery.goes_on,
     delivery.no_failure,
+    states.falls_silent,
+    states.live_is_current,
+    states.live_again,
     naming.honest_never_named,
     naming.named_in_time,
     naming.proofs_hold,
     naming.refusals_reported,
     naming.cuts_reported,
+    operating.alarms_raised,
+    operating.progress_holds,
+    operating.disk_bounded,
     exercised,
 ]
 
@@ -49,7 +55,7 @@ def breaches(run: Run) -> dict[str, list[str]]:
 def summary(run: Run) -> Line:
     broken = breaches(run)
     log = [line for line in run.log if line["at"] < run.end]
-    gaps = [gap for lines in run.subscribers.values() for gap in only(lines, "gap")]
+    gaps = [gap for receiver in UPLINKS for gap in only(run.subscribers[receiver], "gap")]
     return {
         "seed": run.mesh.seed,
         "ok": not broken,

@@ -51,6 +51,8 @@ class Mesh:
     duration: float
     rate: int
     hosts: list[str]
+    offered: float = 1
+    """Scales what publishers offer, so that small hosts can try what a high declared rate turns on."""
 
     @cached_property
     def streams(self) -> list[Stream]:

@@ -1,5 +1,6 @@
 """One node's process and disk."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -76,6 +77,13 @@ class Node:
         """Copies its disk, frozen until the next `run`, for it to be put back to later."""
         self.pause("backup")
         _replace(self._old, self.folder)
+
+    def disk_use(self) -> int:
+        used = 0
+        for path in self.folder.glob("data/*"):
+            with contextlib.suppress(FileNotFoundError):  # It expired meanwhile.
+                used += path.stat().st_blocks * 512
+        return used
 
     def copy_events(self) -> None:
         """Takes its new events to where no fault reaches."""

@@ -15,6 +15,9 @@ from .records import Journal, Line, only, read
 
 NAPPER = "sub-3"
 """This receiver's subscriber stops reading now and then."""
+NAP = 3
+SLOW = ["sub-1", "sub-5"]
+"""These have a second subscriber, which reads ten events a second and so falls ever further behind."""
 
 
 def _hash(payload: bytes) -> str:
@@ -76,7 +79,8 @@ def publish(mesh: Mesh, stream: Stream, publisher_id: str, work: Path, records: 
     offers = _Offers(f"{mesh.seed} {name}", records / "publishers" / f"{name}.jsonl")
     share, patience = (0.8, 600) if publisher_id == "bulk" else (0.2, 1)
     end = zero + mesh.duration
-    due = _due_times(random.Random(f"{mesh.seed} {name}"), stream.rate * share, max(zero, time.time()), end)
+    rate = stream.rate * share * mesh.offered
+    due = _due_times(random.Random(f"{mesh.seed} {name}"), rate, max(zero, time.time()), end)
     sources = [work / source for source in stream.sources]
     while True:
         try:
@@ -128,17 +132,28 @@ def _resume(past: list[Line], stream: str) -> rankcast.Start:
     return rankcast.Position(rankcast.Position.parse(lines[0]["position"]).deployment, stream, following)
 
 
-def subscribe(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
-    """Reads every stream at one receiver, for the whole run."""
-    path = records / "subscribers" / f"{receiver}.jsonl"
+def _follow(mesh: Mesh, receiver: str, work: Path, path: Path) -> tuple[Journal, Iterator[rankcast.Event]]:
     past, log = read(path), Journal(path)
     log.add("asked", receiver=receiver, start="oldest", lasting=True)
     subscriber = rankcast.Subscriber([work / receiver], [_resume(past, each.name) for each in mesh.streams])
+    return log, _record(subscriber, log)
+
+
+def subscribe(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
+    """Reads every stream at one receiver, for the whole run."""
+    log, events = _follow(mesh, receiver, work, records / "subscribers" / f"{receiver}.jsonl")
     next_nap = time.time() + 10
-    for _ in _record(subscriber, log):
+    for _ in events:
         if receiver == NAPPER and time.time() > next_nap:
-            time.sleep(3)
+            log.add("nap", until=time.time() + NAP)
+            time.sleep(NAP)
             next_nap = time.time() + 15
+
+
+def read_slowly(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
+    _, events = _follow(mesh, receiver, work, records / "subscribers" / f"{receiver}.slow.jsonl")
+    for _event in events:
+        time.sleep(0.1)
 
 
 def join_late(mesh: Mesh, host: int, work: Path, records: Path) -> None:

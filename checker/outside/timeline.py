@@ -19,6 +19,8 @@ class Moment:
     links: dict[str, set[str]]
     """Each node's running neighbours, over links that work both ways."""
     forwarding: frozenset[str]
+    wires: frozenset[tuple[str, str]]
+    """Each sender, and a node that does not hear it."""
 
     def reach(self, node: str) -> set[str]:
         """Those that it has a path to, through relays that forward."""
@@ -50,14 +52,15 @@ class Timeline:
             else:
                 effects = {"up": up.add, "down": up.discard, "lying": lying.add, "honest": lying.discard}
                 effects[change["what"]](change["node"])
-            cut = {frozenset(wire) for wires in cuts.values() for wire in wires}
+            wires = frozenset((a, b) for each in cuts.values() for a, b in each)
+            cut = {frozenset(wire) for wire in wires}
             links: dict[str, set[str]] = {node: set() for node in up}
             for a, b in mesh.links:
                 if {a, b} <= up and frozenset((a, b)) not in cut:
                     links[a].add(b)
                     links[b].add(a)
             for sound, forwarding in (False, relays), (True, relays - lying):
-                self._moments[sound].append(Moment(change["at"], frozenset(up), links, forwarding))
+                self._moments[sound].append(Moment(change["at"], frozenset(up), links, forwarding, wires))
 
     def spans(self, holds: Callable[[Moment], object], *, sound: bool = True) -> Spans:
         """The longest stretches of time in which something holds. The last may never end."""

@@ -33,7 +33,7 @@ def clean() -> Run:
         publishers[f"{name}.bulk"] = [*offers, *acks, line(100, "done")]
     subscribers = {
         receiver: [
-            line(-5, "asked", start="oldest"),
+            line(-5, "asked", receiver=receiver, start="oldest", lasting=True),
             *(line(-4, "begin", stream=name, next=1) for name in streams),
             *(line(-4, "state", stream=name, state="LIVE") for name in streams),
             *(batch(name, seq) for seq in SEQS for name in streams),
@@ -46,6 +46,7 @@ def clean() -> Run:
         events[monitor].append(line(26, "named", event={"relay": "edge-1", "proof": "proof-edge-1"}))
         log.append(line(139, "status", node=monitor, named=[{"relay": "edge-1"}]))
         log.append(line(139, "proof", node=monitor, file="proof-edge-1", holds=True, said="edge-1"))
+        log.append(line(139, "progress", node=monitor, by=list(UPLINKS), holds=True, said=""))
     confessions = {
         relay: [{"at": 2 + seq, "stream": "north", "seq": seq, "to": [victim]} for seq in range(1, 30)]
         for relay, victim in [("edge-1", "sub-1"), ("edge-2", "sub-2")]
@@ -73,13 +74,33 @@ def swap_requests(run: Run) -> None:
 
 def join(run: Run, start: str, first: int) -> None:
     run.subscribers["late"] = [
-        line(50.5, "asked", start=start),
+        line(50.5, "asked", start=start, lasting=False),
         line(50.6, "begin", stream="north", next=first),
     ]
 
 
-def cut(run: Run, sender: str, hearer: str) -> None:
-    run.log += [line(50, "cuts", host=0, wires=[[sender, hearer]]), line(56, "cuts", host=0, wires=[])]
+def cut(run: Run, sender: str, hearer: str, until: float = 56) -> None:
+    run.log += [line(50, "cuts", host=0, wires=[[sender, hearer]]), line(until, "cuts", host=0, wires=[])]
+
+
+def tell_subscriber(run: Run, *lines: Line) -> None:
+    run.subscribers["sub-1"] = sorted([*run.subscribers["sub-1"], *lines], key=lambda each: each["at"])
+
+
+def states(at: float, state: str) -> list[Line]:
+    return [line(at, "state", stream=stream.name, state=state) for stream in MESH.streams]
+
+
+def cut_off(run: Run, state: str, told_at: float) -> None:
+    cut(run, "edge-1", "sub-1", until=58)
+    tell_subscriber(run, *states(told_at, state))
+
+
+def nap_through_a_cut(run: Run, told_at: float) -> None:
+    """It wakes at second 56, and reads a batch at 56.02."""
+    cut_off(run, "SILENT", told_at)
+    run.subscribers["sub-1"] = [each for each in run.subscribers["sub-1"] if not 53 < each["at"] < 56]
+    tell_subscriber(run, line(53, "nap", until=56))
 
 
 def stall(run: Run) -> None:
@@ -124,6 +145,12 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("true_age", lambda run: delivery(run, 5).update(at=6)),
     ("true_age", lambda run: delivery(run, 5).update(age=None)),
     ("falls_silent", lambda run: cut(run, "edge-1", "sub-1")),
+    ("falls_silent", lambda run: cut(run, "sub-1", "edge-1", until=58)),
+    ("falls_silent", lambda run: cut_off(run, "BEHIND", told_at=52)),
+    ("falls_silent", lambda run: cut_off(run, "SILENT", told_at=54.6)),
+    ("falls_silent", lambda run: nap_through_a_cut(run, told_at=56.03)),
+    ("live_is_current", lambda run: delivery(run, 5).update(at=10.6, age=6, stale=True)),
+    ("live_again", lambda run: tell_subscriber(run, *states(99, "BEHIND"))),
     ("goes_on", stall),
     ("goes_on", lambda run: run.publishers["south.bulk"][-2].update(at=110)),
     ("goes_on", lambda run: run.publishers["south.bulk"].pop()),
@@ -138,6 +165,10 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("proofs_hold", lambda run: run.log.remove(next(only(run.log, "proof")))),
     ("refusals_reported", lambda run: run.events["sub-2"].clear()),
     ("cuts_reported", lambda run: cut(run, "core-2", "edge-3")),
+    ("alarms_raised", lambda run: cut(run, "edge-1", "sub-1", until=59)),
+    ("progress_holds", lambda run: next(only(run.log, "progress")).update(holds=False)),
+    ("progress_holds", lambda run: next(only(run.log, "progress"))["by"].pop()),
+    ("disk_bounded", lambda run: run.log.append(line(60, "disk", node="north-k1", bytes=1_620_001))),
     ("exercised", lambda run: run.confessions.clear()),
 ]
 
@@ -161,6 +192,12 @@ def test_an_outage_through_all_30_seconds_excuses_a_notice() -> None:
     run = clean()
     expire_in_an_outage(run, back_at=40.1)
     assert "recoverable" not in judge.breaches(run)
+
+
+def test_a_reader_that_naps_may_be_told_as_it_wakes() -> None:
+    run = clean()
+    nap_through_a_cut(run, told_at=56.01)
+    assert "falls_silent" not in judge.breaches(run)
 
 
 def test_a_default_run_hits_every_role_in_every_way() -> None:

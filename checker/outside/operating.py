@@ -1,0 +1,51 @@
+"""The rules on alarms, signed progress and disk use. Each yields its breaches."""
+
+import itertools
+from collections.abc import Iterator
+
+from .delivery import SLACK
+from .mesh import MEAN_BYTES, MONITORS, RETENTION, UPLINKS
+from .records import only
+from .run import Run
+from .states import SILENT_AFTER, cut_off
+from .timeline import covers
+
+ALARM_AFTER = 4
+KEPT = RETENTION + 10
+"""The seconds of traffic that the manual tells an operator to make room for."""
+
+
+def alarms_raised(run: Run) -> Iterator[str]:
+    """A running receiver that hears neither a source nor a keeper says so in its own log."""
+    for receiver, stream in itertools.product(UPLINKS, run.mesh.streams):
+        alarms = only(run.events[receiver], "alarm")
+        times = [line["at"] for line in alarms if line["event"]["kind"] == "not_connected"]
+        running = run.timeline.spans(lambda now: receiver in now.up)  # noqa: B023
+        for start, end in cut_off(run, receiver, stream.sources + stream.keepers):
+            due = start + SILENT_AFTER + ALARM_AFTER + 2 * SLACK
+            owed = due < min(end, run.end) and covers(running, start, due)
+            # An alarm from an outage just before may still stand.
+            if owed and not any(start - RETENTION < at < due for at in times):
+                yield f"{receiver} raised no alarm, though cut off from {run.when(start)} to {run.when(end)}"
+
+
+def progress_holds(run: Run) -> Iterator[str]:
+    """Each monitor ends with every receiver's signed word, and all of it verifies offline."""
+    for monitor in MONITORS:
+        checks = [line for line in only(run.log, "progress") if line["node"] == monitor]
+        for check in (check for check in checks if not check["holds"]):
+            yield f"the progress at {monitor} does not verify: {check['said']}"
+        for receiver in sorted(UPLINKS.keys() - {name for check in checks for name in check["by"]}):
+            yield f"{monitor} ends with no signed progress from {receiver}"
+
+
+def disk_bounded(run: Run) -> Iterator[str]:
+    """A keeper fits the room that the manual asks for. A fault at a source may put expiry off."""
+    for stream in run.mesh.streams:
+        room = stream.rate * MEAN_BYTES * KEPT
+        troubled = [
+            line["at"] for line in only(run.log, "down", "takeover") if line["node"] in stream.sources
+        ]
+        for line in (line for line in only(run.log, "disk") if line["node"] in stream.keepers):
+            if line["bytes"] > room and not any(0 < line["at"] - at < 2 * KEPT for at in troubled):
+                yield f"{line['node']} held {line['bytes']} B at {run.when(line['at'])}, with room for {room}"
