@@ -244,7 +244,7 @@ pub fn run(seed: u64) {
 /// As [`run`] does.
 pub fn run_with_turns(seed: u64) {
     let mut sample = narrow();
-    sample.draft.quarantine = seed % 4 == 0;
+    sample.draft.quarantine = seed.is_multiple_of(4);
     besiege(&sample, ["a", "b", "c"][seed as usize % 3], seed, ChaCha8Rng::seed_from_u64(seed));
 }
 

@@ -27,7 +27,7 @@ pub enum Layer {
     Proof,
     /// A message with its topic, which need not be one that its sender has any part in.
     Topic,
-    /// The repair or the log entry that pieces make up.
+    /// The message that pieces make up.
     Pieces,
 }
 

@@ -9,7 +9,7 @@ use rankcast_wire::{MAX_MESSAGE_BYTES, is_repair};
 use crate::layers::Change;
 
 const REPAIR_LABEL_BYTES: usize = 5;
-const ENTRY_LABEL_BYTES: usize = 16;
+const LOG_LABEL_BYTES: usize = 16;
 /// A log entry starts with its length and its checksum.
 const ENTRY_HEAD_BYTES: usize = 8;
 
@@ -20,6 +20,8 @@ pub enum Cargo {
     Repair,
     /// An entry of the log, for a keeper.
     Entry,
+    /// A part of a keeper's answer to a peer.
+    Answer,
     /// Marks, reports, and parts of any of the others.
     Rest,
 }
@@ -29,8 +31,9 @@ pub fn cargo(frames: &[Bytes]) -> Cargo {
         Cargo::Parcel
     } else if frames.first().is_some_and(|frame| is_repair(frame)) {
         Cargo::Repair
-    } else if join(frames, ENTRY_LABEL_BYTES).is_some() {
-        Cargo::Entry
+    } else if let Some((_, message)) = join(frames, LOG_LABEL_BYTES) {
+        let is_entry = message.get(ENTRY_HEAD_BYTES..).is_some_and(|body| entry(body) == message);
+        if is_entry { Cargo::Entry } else { Cargo::Answer }
     } else {
         Cargo::Rest
     }
@@ -45,17 +48,19 @@ fn join(frames: &[Bytes], label_bytes: usize) -> Option<(&[u8], Bytes)> {
     Some((label, partial.join()?))
 }
 
-/// The frames of a changed repair, or of a changed entry under a true checksum.
+fn entry(body: &[u8]) -> Vec<u8> {
+    [[body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes).as_flattened(), body].concat()
+}
+
+/// The frames of the changed message. An entry keeps a true checksum.
 pub fn rewrite(frames: &[Bytes], max_frame: usize, change: Change) -> Option<Vec<Bytes>> {
-    let (label, message) = match cargo(frames) {
-        Cargo::Repair => join(frames, REPAIR_LABEL_BYTES).map(|(label, repair)| (label, change(&repair)))?,
-        Cargo::Entry => {
-            let (label, entry) = join(frames, ENTRY_LABEL_BYTES)?;
-            let body = change(entry.get(ENTRY_HEAD_BYTES..)?);
-            let head = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
-            (label, [head.as_flattened(), &body].concat())
-        }
+    let cargo = cargo(frames);
+    let (label, message) =
+        join(frames, if cargo == Cargo::Repair { REPAIR_LABEL_BYTES } else { LOG_LABEL_BYTES })?;
+    let changed = match cargo {
+        Cargo::Repair | Cargo::Answer => change(&message),
+        Cargo::Entry => entry(&change(&message[ENTRY_HEAD_BYTES..])),
         Cargo::Parcel | Cargo::Rest => return None,
     };
-    (!message.is_empty()).then(|| cut(label, &[message.into()], max_frame, Loss::independent(0.01)))
+    (!changed.is_empty()).then(|| cut(label, &[changed.into()], max_frame, Loss::independent(0.01)))
 }
