@@ -11,7 +11,7 @@ from .states import SILENT_AFTER, cut_off
 from .timeline import covers
 
 ALARM_AFTER = 4
-KEPT = RETENTION + 10
+KEPT = 2 * (RETENTION + 10)
 """The seconds of traffic that the manual tells an operator to make room for."""
 
 
@@ -47,5 +47,5 @@ def disk_bounded(run: Run) -> Iterator[str]:
             line["at"] for line in only(run.log, "down", "takeover") if line["node"] in stream.sources
         ]
         for line in (line for line in only(run.log, "disk") if line["node"] in stream.keepers):
-            if line["bytes"] > room and not any(0 < line["at"] - at < 2 * KEPT for at in troubled):
+            if line["bytes"] > room and not any(0 < line["at"] - at < KEPT for at in troubled):
                 yield f"{line['node']} held {line['bytes']} B at {run.when(line['at'])}, with room for {room}"

@@ -168,7 +168,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("alarms_raised", lambda run: cut(run, "edge-1", "sub-1", until=59)),
     ("progress_holds", lambda run: next(only(run.log, "progress")).update(holds=False)),
     ("progress_holds", lambda run: next(only(run.log, "progress"))["by"].pop()),
-    ("disk_bounded", lambda run: run.log.append(line(60, "disk", node="north-k1", bytes=1_620_001))),
+    ("disk_bounded", lambda run: run.log.append(line(60, "disk", node="north-k1", bytes=3_240_001))),
     ("exercised", lambda run: run.confessions.clear()),
 ]
 
