@@ -1,7 +1,7 @@
 # What a relay costs
 
 **Problem.** A relay cost 485 µs a batch in the full mesh and 930 with eight links, and twelve hops had a p99.9 of 110 ms. The aims were 200 µs, 667 µs and 50 ms.
-The current figures are in [docs/performance.md](../docs/performance.md).
+The CPU aims are met, and the tail only on a good run. The current figures are in [docs/performance.md](../docs/performance.md).
 
 Unless it says otherwise, a figure here is from an otherwise idle 8-core AMD EPYC (Zen 5) virtual machine, in µs of CPU for a batch of 48,000 B.
 
@@ -69,6 +69,28 @@ times the plan's hops are now held to 3 MB, though never below the stream's usua
 
 The largest clumps fill those 8 cores, so the tails show little. What remains is the first 0.1 s of a load that starts from nothing: on six hops it takes 20 to 35 ms,
 against 15 later, with or without a liar. We take that for new pages and waking cores, and have not shown it.
+
+## On 32 cores
+
+Neither tail is settled. These are all the runs since the spares, on a 32-core AMD EPYC (Zen 5) virtual machine whose cores' speed varied from one run to the next, as the CPU times show.
+In the runs marked *, other work was on the machine too.
+
+| `lab run scenarios/bench/twelve-hops.toml --keeper-dir /dev/shm` | an honest relay, µs | p50, ms | p99.9, ms |
+| --- | --- | --- | --- |
+| flights of up to 16; the first for 12 s | 225*, 245*, 270* | 26, 28, 37 | 48, 74, 116 |
+| flights of up to 7 | 265, 275 | 29, 36 | 62, 77 |
+
+The worst second was one of the first two in every run.
+
+| `lab feed scenarios/bench/relay-full-load.toml --relay hub --cores 8` | µs | p99.9, ms | never came, over 8 receivers |
+| --- | --- | --- | --- |
+| `--flight 16 --duration 4`* | 434 | 44 | 2 of 384,000 |
+| `--flight 16 --duration 6`, three runs | 557, 579, 602 | 131, 660, 931 | 82, 4,067, 22,510 of 576,000 |
+| `--flight 16 --duration 8`*, two runs | 578; starved | 596; 2,830 | 2,333; 523,529 of 768,000 |
+| `--flight 6 --duration 3`* | 473 | 272 | 2,145 of 288,000 |
+
+The relay stayed within 667 µs, and within 200 MB unless it was starved (774 MB). In the runs of 6 and 8 s the nodes around it dropped traffic themselves, so their
+tails and losses are not the relay's alone. Nothing is repaired there. At a quarter of the rate, on 3 of 8 cores, it costs 337, 365 and 402 µs, and everything comes.
 
 ## Where the time goes now
 
