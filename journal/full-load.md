@@ -1,38 +1,61 @@
 # The full load on one machine
 
-**Not reached.** Six sources hold about 900 batches a second each within 50 ms, of the 2,000 that are wanted. The limit is the machine's total CPU.
+**Not reached.** Six sources at 1,250 batches a second each keep up with a p99.9 of 141 ms, and at 1,500 they fall behind. The limit is the machine's total CPU.
 
 The command is `rankcast lab run --sources 6 --relays 4 --receivers 4 --rate R --duration 15 --loss 0.01 --liars 1 --liar-rank 4 --taint 0.4
---no-quarantine --plan lean --keeper-dir /dev/shm`, at commit 04a8b27, on a 32-core AMD EPYC (Zen 5) virtual machine. Its host took up to 3% of the cores' time.
-Every promise held in every run.
+--no-quarantine --plan lean --keeper-dir /dev/shm`, on a 32-core AMD EPYC (Zen 5) virtual machine. Every promise held in every run that ended.
+[The performance page](../docs/performance.md) has the current figures.
 
-| load | p50, ms | p99.9, ms |
-| --- | --- | --- |
-| R = 800, one run | 22.5 | 46.5 |
-| R = 900, three runs | 25.6, 25.8, 24.5 | 50.8, 53.4, 46.0 |
-| R = 1,000, one run | 31.2 | 83.2 |
-| R = 1,300, one run of 4 s | 73.8 | 448 |
-| `uneven-sources.toml` scaled to 4,200 a second in all, one run | 21.3 | 50.4 |
-| `twelve-hops.toml`, 2,000 a second, one run | 32.2 | 110 |
+| commit | load | p50, ms | p99.9, ms |
+| --- | --- | --- | --- |
+| 04a8b27 | R = 800 | 22.5 | 46.5 |
+| | R = 900, three runs | 25.6, 25.8, 24.5 | 50.8, 53.4, 46.0 |
+| | R = 1,000 | 31.2 | 83.2 |
+| | R = 1,300, for 4 s | 73.8 | 448 |
+| 9f8e83e, on [a harder mesh](#the-liars-place) | R = 1,250 | 34.6 | 141 |
+| | R = 1,500 | 268 | 8,085 |
+| | R = 2,000 | stopped unfinished | |
 
-Three more runs at 800 and 1,000 met a compiler that took about a quarter of the machine. They fell 1.3 to 7.5 s behind, so there is little slack.
-Over twelve hops a relay needs 400 µs for each batch, which comes every 500. We take the tail there to be queueing, and fixed gaps of 1 to 3 ms all missed too.
+At 1,250 the worst second was the first, and the next seven had a p99 of 44 to 61 ms. Once a node falls behind, repair adds to the load, and the mesh
+stays behind until the load ends. Runs of 6 s on commits between the two varied widely: R = 1,500 gave 82 ms once and 390 ms once, and R = 2,000 gave 912 ms once and over 4 s twice.
 
 ## Where the time goes
 
-At R = 900, in µs for one batch. The full load allows 2,600 with every core busy.
+In µs for one batch. The full load allows 2,600 with every core busy.
 
-| role | each | in all | largest parts, from `perf record` |
-| --- | --- | --- | --- |
-| source | 980 | 980 | three copies of the log over QUIC, two fifths; encoding, leaves and sealing, nearly as much |
-| keeper | 320 | 960 | receiving, three quarters, mostly copies and waking; writing to memory-backed files, a quarter |
-| relay | 485 | about 1,600 | leaves; sealing and opening; copies; mixing |
-| receiver | 243 | 970 | decoding; opening; the client service |
+| role | 04a8b27, R = 900 | 9f8e83e, R = 1,250 | 24dc884, two streams of 1,500 on 8 cores | largest parts now, from `perf record` |
+| --- | --- | --- | --- | --- |
+| source | 980 | 533 | 315 | sealing, copies, hashing and encoding |
+| keeper, each of three | 320 | 199 | 125 | the disk's thread, a quarter; opening, copies and waking |
+| relay, each of about 3.3 | 485 | 362 | 254 | sealing, leaves, mixing and opening |
+| receiver, each of four | 243 | 201 | 135 | decoding, opening and the client service |
+| the lab's clients, in all | 435 | about 165 | about 140 | copies through their sockets |
 
-That is about 4,500 before the lab's clients, or 54 cores at the full rate. Fuller flights bring it to about 3,400 at R = 1,300. No symbol is above
-a tenth of the total, and quinn's own code is about a twentieth.
+That is about 3,300 where it was 4,900. The same work costs about 2,000 on the machine of 8 cores, partly in fuller flights. We suspect that the 32 share
+cores and span several caches, but a guest cannot see that. Even the smaller machine, three quarters busy, had a p99.9 of 46 to 115 ms.
 
-## Designs tried
+Memory-backed folders are not free here. A page that the guest has not used lately comes from its host, which costs a keeper 110 µs a batch
+once the used ones run out. The disk would be cheaper, but it took 1.0 GB/s of the 1.7 that are needed.
+
+## Designs for the log
+
+These are on 8 cores. The first three are in [the log's transport](log-transport.md).
+
+| design | result | kept |
+| --- | --- | --- |
+| Flights as frames, with spares | halves a commit at 1% loss | yes |
+| Marks and reports as frames | a source takes 75 less in flights of 4 | yes |
+| Direct I/O | a keeper's disk thread takes 19, where fresh pages made it 150 | yes |
+| The gap follows the declared load | flights of 16 for flights of 4: source 326 to 236, keeper 152 to 89 | yes |
+| A publisher sends its offers together every 2 ms | its thread and the service's went from 92 and 106 to 63, for 1 ms of delay | yes |
+| One thread for a source, so that reports need no hand-off | 276, 255, 247 against 236, 257, 238, and longer tails. A one-line change, not committed | no |
+| Feed only a majority, and let the third keeper copy from its peers (98ea8f8) | source 313 to 300, keeper 125 to 163, and 3 ms more at the median acknowledgement. The bytes cross a link anyway, and a disk too | no |
+| Send each mark with the next flight (7058dca) | source 313 to 311, keeper 125 to 122, and 4 ms more there. The mark still gets a sync of its own | no |
+
+The last two are means of three alternating runs of two streams at 1,500. Giving the third keeper no batches at all, or each keeper
+half of an erasure code, would save bytes, but one keeper could no longer serve the log alone. We built neither.
+
+## Earlier designs
 
 One source at 2,000 a second, with 1 ms and 1% loss on every link, keepers in memory, and other work on half of the machine.
 Each figure is one run of 2 s, so differences under 5% mean nothing. CPU times are µs a batch.
@@ -45,7 +68,7 @@ Each figure is one run of 2 s, so differences under 5% mean nothing. CPU times a
 | Huge pages for the heap | source 688 to 694, keeper 209 to 204, and a stall of 70 ms | no |
 | Send the commit mark in a frame too, so that it does not wait for the next flight's lost packets | 2 ms sooner in the simulator (median 14.6 to 12.6), but a keeper went from 180 to 208. CPU is what is short | no |
 | Build the command itself for speed, in case its level held back link-time optimisation | no change in the simulator's time, and 1.4 MB more | no |
-| Send the log as sealed frames | not built. An MTU of 9,000 on keepers' links takes away five sixths of QUIC's packets, and so shows about what it could save: source 688 to 560, keeper 209 to 163. That is 270 µs of the mesh's total | no |
+| Send the log as sealed frames | put off. An MTU of 9,000 suggested a saving of only 270 µs of the total, but that left out the waits for lost packets |
 
 ## The gap between flights
 
@@ -58,7 +81,9 @@ flights of 11 and a p99 of 18 ms. Half a commit gave flights of 5.5 and 17 ms, a
 The source sees only its own commits. Beside quick keepers, 1,000 batches a second went in flights of one and took a third more CPU,
 so a flight of fewer than three now waits 3 ms. We did not measure that case again.
 
-The gain for `keepers.toml` is small beside the host's noise: seven later runs of 8 s had medians of 3.9 to 7.0 ms, and p99s of 8.7 to 16 ms.
+Commit times tell a source nothing of relays and receivers until its own machine is full. Those pay for every stream's flights, and the
+topology says how many batches that is. So the gap is also at least 1 ms for every 1,500 a second that are declared, up to 8 ms.
+A single stream over many hops keeps its small flights. For streams of 1,500, a gap of 5.3 ms cost the same as one of 8, within the noise.
 
 ## The liar's place
 

@@ -64,3 +64,23 @@ Three writers of 284 KB and then 4 KB, each synced, took these medians on ext4 w
 
 Recycling files would take 0.4 ms off a commit. We did not build it: an old file's frames have sound checksums, so telling them from
 a torn write needs a new format, and there is nothing to recycle for the first 48 s. Padding needed none, as a frame may hold bytes after its value.
+
+## Every run
+
+The host's other guests came and went while we measured, and the tail follows the time that it took from our cores (`steal` in `/proc/stat`).
+Each column is one turn of `keepers.toml --duration 8`, in which the eight cores have about 80 s.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| messages: p99, ms | 30.7 | 9.7 | 13.8 | 15.1 | 20.7 | 5.2 |
+| seconds taken | 9.1 | 1.5 | 3.7 | 2.7 | 2.9 | 0.05 |
+| frames: p99, ms | 28.1 | 8.4 | 85.3 | 49.6 | 5.0 | 5.4 |
+| seconds taken | 13.4 | 1.2 | 6.5 | 11.7 | 0.04 | 0.2 |
+
+So on a quiet host, with no loss and no delay, frames save CPU and not time. Three earlier turns, without that count, gave 11.6, 22.6 and 25.4 for messages,
+and 25.4, 33.9 and 5.2 for frames. Four later runs with frames gave 33.5, 13.6, 5.8 and 11.1, with 3.2, 4.0, 0.25 and 3.0 s taken.
+The largest counts all fell in runs with frames. We could not tell whether that is chance.
+Runs of 60 s gave 5.5, 15.0 and 28.3.
+
+The slowest batch of `keeper-death.toml` took 26, 58, 172, 44, 35 and 57 ms with messages, and 20, 50, 50, 16, 49, 23, 22, 20, 34, 18 and 59 with frames.
+Where it was counted, the host had taken 11 s or more from the runs above 30 ms, and under 2 s from the others.
