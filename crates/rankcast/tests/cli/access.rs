@@ -25,7 +25,8 @@ fn each_grant_stands_alone() {
     grant(&grid, "monitor", "operate = []");
     grid.start_all();
 
-    grid.publish("a");
+    // Listing the standby, which grants nothing, would end the command if keepers were slow to start.
+    grid.pipe("publish source-1 --timeout 50s", b"a");
     grid.delivers("receiver-2", "a");
     grid.fails("takeover source-1", "may not operate");
     grid.fails("publish standby-1 topology.toml", "may not publish");
