@@ -25,14 +25,15 @@ at this load. Every run delivered every batch exactly. Runs that fell behind liv
 | `--rate 2000 --duration 4`, so with no gentler first second | 12,000 | 1,147, 3,325, 3,353 | |
 | `--sources 12 --cores 2 --duration 4` | 24,000 | 817, 3,505, 3,963 | |
 
-Between those runs, `rankcast bench codec` took 19.5, 26.7 and 27.2 µs for a rank-4 decode, against 18.6 at best. Earlier that day,
-in calmer spells, builds with only some of the changes below held 12,000 in flights of 6 with a p99.9 of 14 to 30 ms in five runs of eight.
+Between those runs, `rankcast bench codec` took 19.5, 26.7 and 27.2 µs for a rank-4 decode, against 18.6 at best. Earlier,
+after a first second at a quarter of the load, builds with only some of the changes below held 12,000 in flights of 6 with a p99.9 of 14 to 30 ms in four runs of seven.
 One run at 24,000 kept up at 72 µs and 209 MB, but for one overflow of the socket. On a 32-core machine with nothing else
-running, two runs at each of 12,000 and 24,000 all fell behind. We have no profile of those.
+running, two runs at each of 12,000 and 24,000 all fell behind. We have no profile of those. In one taken there under other load, the
+kernel's copy from the socket cost twice the batch's hash, against under half on 8 cores, so sender and receiver may not share a cache.
 
 ## Where the time goes
 
-`perf record` of the run at 12,000 a second that had a p99.9 of 37 ms, and 70 µs a batch.
+`perf record` of a 4 s run at 12,000 a second, the one that had a p99.9 of 37 ms, and 70 µs a batch.
 
 | part | µs | before |
 | --- | --- | --- |
@@ -52,7 +53,7 @@ Fed in flights of 6, the earlier code took 132 µs at 3,000 a second, and fell b
 
 We expected a flat profile, and found up to a quarter of it in page faults. A page that is new to the process costs 1.5 µs here, and 8 if
 the host has taken it back. A batch is 12 pages, and its frames 18. So a receiver that fell behind grew its backlog into new
-pages, which made it slower still. Even the 128 batches that it keeps for each stream took over 100 ms to touch.
+pages, which made it slower still. Even the 128 batches that it keeps for each stream come to 70 ms at that price.
 
 A node with a heavy declared load now touches its read buffers and its batches' memory when it starts, and uses them again and again. That costs an idle
 receiver up to 75 MB at the full declared load, and nothing at a light one. The first burst of audit jobs still takes about 5,000 new pages, which
@@ -70,7 +71,7 @@ Whole runs differ by more than any one change, so parts were timed alone or as s
 | Touched pages handed back to the allocator as traffic begins (fd6f8e4) | the allocator gave out others, so it saved no fault | no |
 | Prefetching a product's outputs, for batches' cold memory | costs nothing when they are warm; its gain was not timed alone | yes |
 | Decoding the first n packets without ranking them first | ranking was 2.5 to 3% of the profile. A liar can waste one decode in 32 | yes |
-| Three more spares for the decoder, once their blend shows an error | a rank-4 decode at k = 32 takes 16.9 µs with four spares, and 19.1 with one | yes |
+| Three more spares for the decoder, once their blend shows an error | a rank-4 decode at k = 32 took 21.8 µs with four spares and 27.1 with one, on a busy core | yes |
 | Counting a large audit job as three | a third of the jobs for as many audits | yes |
 | curve25519's AVX-512 code, set in `.cargo/config.toml` and chosen at run time | a strict check falls from 32.5 to 20.2 µs | yes |
 | Remembering recent keys' points | 3.2 µs for each check | yes |
@@ -103,6 +104,6 @@ one of two before. With the share measured over the base round trip alone it gav
 - **Slack.** Decoding, seals, the hash and the kernel's copy are about 45 µs that no tuning removes. With a core that is slowed by half,
   that is most of the 83. Plan for a physical core for 9,000 a second, and more cores for the full load.
 - **Once a receiver on one core has shed frames at 12,000 a second, it does not catch up** until the load falls.
-- **One short generation held its stream up for about 170 ms,** twice, and that alone breaks a p99.9. The cause is not known, and may lie in the stand-ins.
+- **One short generation held its stream up for about 180 ms,** twice, and that alone breaks a p99.9. The cause is not known, and may lie in the stand-ins.
 - **Socket buffers.** A cap of 4 MB is 5 ms of the full load on one link. A longer time off the core still means repair.
 - **Without GFNI,** decoding alone takes about 55 µs.
