@@ -27,7 +27,7 @@ The budget for plans and a first one for detours were already in force in the mi
 All are token buckets or back-offs that start full, so a single failure is handled as fast as before.
 
 The lab had added to the trouble. It started nodes one by one, so early ones reported their neighbours down, and all six sources
-fired in the same instant. Nodes now start together, and each source has its own phase. These changes were not measured apart from the limits.
+fired in the same instant. Nodes now start together. Each source also got its own phase, which eased the workload and has since been undone. These changes were not measured apart from the limits.
 
 With all of it, the mesh of 325 fell up to 15 s behind, recovered, and delivered everything.
 
@@ -73,9 +73,4 @@ So this machine keeps up with 1 batch a second. Above that it falls behind, and 
 Two earlier runs at 3 also held, with slowest batches of 34 and 36 s against expiry at 45 s. Rates above 4 were not tried.
 Just before the load, a receiver had 6.5 MB of its own and a relay 9.8 MB. Each also maps about 14 MB of files, mostly the program, which all share.
 
-## What is left
-
-Heartbeats (13,000 messages a second), pulses and the shaper's wake-ups cost what they did. Under load, reports still reach 90,000 copies
-a second, and clearing fresh pages takes 14% of the CPU.
-
-Not built: sending a receiver only the part of a plan that concerns it, and comparing digests when a link comes up.
+The causes that remained are in [the whole grid on one machine](grid-on-one-machine.md).

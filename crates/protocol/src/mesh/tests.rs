@@ -4,6 +4,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rankcast_carry::Tallies;
+use rankcast_plan::Plan;
 use rankcast_topology::{LinkId, Mesh, NodeId, Sample, StreamId, Verified};
 use rankcast_wire::{Action, Identity, Lane, Outbox, Time, Topic, decode, encode};
 
@@ -53,6 +54,7 @@ fn withheld(link: LinkId) -> Findings {
 struct Source {
     me: Identity,
     steer: Steer,
+    rota: Vec<Plan>,
     board: Board,
     named: BTreeSet<NodeId>,
     out: Outbox,
@@ -61,8 +63,14 @@ struct Source {
 impl Source {
     fn new() -> Self {
         let (me, out) = (identity(&wide(), "s"), Outbox::new(Lane::Mesh));
-        let mut this =
-            Self { me, steer: Steer::new(STREAM), board: Board::default(), named: BTreeSet::new(), out };
+        let mut this = Self {
+            me,
+            steer: Steer::new(STREAM),
+            rota: Vec::new(),
+            board: Board::default(),
+            named: BTreeSet::new(),
+            out,
+        };
         assert_eq!(this.run(10_000), 1);
         this
     }
@@ -70,20 +78,24 @@ impl Source {
     /// Returns how many plans it floods in this time.
     fn run(&mut self, millis: u64) -> usize {
         self.steer.review(&self.me.mesh, &mut self.board, self.named.clone(), self.out.now);
-        let mut step = |_: &u64| {
+        let mut floods = 0;
+        for _ in 0..millis / STEP_MS {
             self.out.now = self.out.now + Duration::from_millis(STEP_MS);
-            self.steer.plan(&self.me, &mut self.out).is_some()
-        };
-        (0..millis / STEP_MS).filter(&mut step).count()
+            if let Some(rota) = self.steer.plan(&self.me, &mut self.out) {
+                (self.rota, floods) = (rota, floods + 1);
+            }
+        }
+        floods
     }
 
-    /// A receiver loses both its uplinks, which changes any plan.
+    /// A receiver loses the uplink that feeds it.
     fn lose(&mut self, receiver: usize) {
         let receiver = identity(&self.me.mesh, &format!("x{receiver}"));
-        self.board.publish(&receiver, down(&uplinks(&receiver)), self.out.now);
+        let link = self.rota[0].sink(receiver.node).unwrap().feeds[0].link.unwrap();
+        self.board.publish(&receiver, down(&[link]), self.out.now);
     }
 
-    /// Loses a receiver every half second, and returns how many plans that brings.
+    /// Loses an uplink every half second, and returns how many plans that brings.
     fn crumble(&mut self, receivers: std::ops::Range<usize>) -> usize {
         let mut lose = |receiver| {
             self.lose(receiver);
