@@ -11,7 +11,6 @@ use bytes::Bytes;
 use rankcast_client::{
     Client, Endpoint, Error, GapCause, Kind, Position, Publisher, Receipt, Start, State, Subscriber,
 };
-use rustix::process::setpriority_process;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
@@ -22,7 +21,7 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 
-use super::{Note, fleet::CROWDED_NICENESS};
+use super::Note;
 use crate::{
     load::{Load, PUBLISHER, WINDOW},
     records::{Got, Micros, Published, Received, Stamped, digest},
@@ -98,7 +97,6 @@ impl Clients {
         receiver: usize,
         node: Endpoint,
         positions: Vec<(usize, Position)>,
-        yields: bool,
     ) -> io::Result<()> {
         let this = self.clone();
         let mut subscriber = Subscriber::new([node], positions.iter().map(|(_, at)| Start::At(at.clone())));
@@ -109,10 +107,6 @@ impl Clients {
             ));
         };
         alone("recorder", async move {
-            if yields {
-                // On Linux this is the thread's own priority.
-                let _ = setpriority_process(None, CROWDED_NICENESS);
-            }
             let error = loop {
                 match subscriber.next().await {
                     Ok(event) => {

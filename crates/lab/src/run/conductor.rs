@@ -152,12 +152,7 @@ impl<'a> Conductor<'a> {
                 let next = self.logbook.progress.position(&node.name, index);
                 (index, Position { deployment: deployment.clone(), stream: stream.name.clone(), next })
             });
-            self.clients.record(
-                receiver,
-                self.endpoint(&node.name),
-                positions.collect(),
-                self.fleet.yields(&node.name),
-            )?;
+            self.clients.record(receiver, self.endpoint(&node.name), positions.collect())?;
         }
         let publisher = |index: usize| {
             let stream = &scenario.streams[index];

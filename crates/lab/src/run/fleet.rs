@@ -34,8 +34,8 @@ use crate::{
 /// A node's standard error, in its records.
 const STDERR: &str = "stderr.log";
 /// The kernel shares a busy machine equally among processes, but a relay works for dozens of receivers. So where
-/// receivers outnumber the cores they and their recorders run at a lower priority, and get about a ninth of a relay's share.
-pub const CROWDED_NICENESS: i32 = 10;
+/// receivers outnumber the cores they run at a lower priority, and get about a ninth of a relay's share.
+const CROWDED_NICENESS: i32 = 10;
 
 struct Member {
     setup: Setup,
@@ -103,11 +103,6 @@ impl Fleet {
             .flat_map(|member| &member.setup.embedding)
             .try_for_each(Embedding::clear_cores)?;
         Ok(fleet)
-    }
-
-    /// Whether a node runs at [`CROWDED_NICENESS`].
-    pub fn yields(&self, node: &str) -> bool {
-        self.members[node].yields
     }
 
     fn member(&mut self, node: &str) -> &mut Member {

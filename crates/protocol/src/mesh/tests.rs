@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rankcast_carry::Tallies;
 use rankcast_plan::Plan;
-use rankcast_topology::{LinkId, Mesh, NodeId, Sample, StreamId, Verified};
+use rankcast_topology::{LinkId, Mesh, NodeId, Sample, Signed, StreamId, Verified};
 use rankcast_wire::{Action, Identity, Lane, Outbox, Time, Topic, decode, encode};
 
 use super::{
@@ -50,6 +50,11 @@ fn withheld(link: LinkId) -> Findings {
     Findings { links: vec![(link, finding)], starved: Vec::new() }
 }
 
+fn first_report(me: &Identity, findings: Findings) -> Signed<Report> {
+    let report = Report { deployment: me.mesh.deployment, node: me.node, number: 1, findings };
+    Verified::sign(report, &me.key).signed().clone()
+}
+
 /// A source that has made its first plan, and what it has heard since.
 struct Source {
     me: Identity,
@@ -92,7 +97,8 @@ impl Source {
     fn lose(&mut self, receiver: usize) {
         let receiver = identity(&self.me.mesh, &format!("x{receiver}"));
         let link = self.rota[0].sink(receiver.node).unwrap().feeds[0].link.unwrap();
-        self.board.publish(&receiver, down(&[link]), self.out.now);
+        let report = first_report(&receiver, down(&[link]));
+        self.board.offer(&self.me.mesh, link, report, &mut self.out).unwrap();
     }
 
     /// Loses an uplink every half second, and returns how many plans that brings.
@@ -182,9 +188,7 @@ fn a_starved_relay_says_so_only_when_it_is_charged() {
     assert_eq!(said(&mut relay, Input::Health { links: Vec::new(), counters: Box::default() }, 1250), None);
 
     let link = uplinks(&child)[0];
-    let report =
-        Report { deployment: mesh.deployment, node: child.node, number: 1, findings: withheld(link) };
-    let bytes = encode(&Message::Report(Verified::sign(report, &child.key).signed().clone()));
+    let bytes = encode(&Message::Report(first_report(&child, withheld(link))));
     let answer = said(&mut relay, Input::Message { link, topic: Topic::Gossip, bytes }, 1500);
     assert_eq!(answer.map(|findings| findings.starved), Some(vec![STREAM]));
 }
