@@ -15,7 +15,7 @@ They were found with `perf`, with `strace` on one relay and one receiver, and by
 | --- | --- | --- |
 | A receiver kept 128 batches of each stream, whatever their age. | Page faults under the decoder were 8 to 12% of all CPU. | It keeps them for 1 s. |
 | A near link with one slow answer counted as far for 10 s, so nonces wandered round the mesh. | In the simulator, after 2.5 s of jitter, a quarter of the subscriptions stayed silent until 13 s. | Only repairs leave a slow link. All were then live by 6 s. |
-| The kernel shares a busy machine equally, so a relay with 30 links got what one receiver did. | The worst receiver's median was 8 s, and 0.2 s with receivers at niceness 10. | The lab lowers receivers and their recorders where they outnumber the cores. |
+| The kernel shares a busy machine equally, so a relay with 30 links got what one receiver did. | The worst receiver's median was 8 s, and 0.2 s with receivers at niceness 10. | The lab lowers receivers where they outnumber the cores. |
 | A slow receiver lost its session, and got a handshake and six plans. | 360 to 850 lost sessions in a run, once receivers ran lower. | Rounds of asking are longest towards a receiver, and just after a start. |
 | Frames overtook their plan, and each request for it queued another 16 KB behind the first. | 55,000 copies, where a round is 12,600. | A plan that is on its way is not sent again, nor one that equals the last. |
 | Every relay of a slow mesh reported being starved, and then fed again. | Up to 55,000 copies of reports a second. | It says so only when a neighbour charges it. |
@@ -24,7 +24,8 @@ They were found with `perf`, with `strace` on one relay and one receiver, and by
 
 ## Results
 
-At 7cc7091 on a quiet 32-core AMD EPYC (Zen 3) virtual machine. These are all its runs with that code, each on a machine that had run the grid before.
+At 7cc7091 on a quiet 32-core AMD EPYC (Zen 3) virtual machine. Each run was on a machine that had run the grid before. The lab's recorders then ran at
+the receivers' priority. They no longer do, since their times are what the checker judges, and the row marked so is without that.
 
 | R | cores in use, once steady | the worst receiver's median | steady p99 | the slowest batch |
 | --- | --- | --- | --- | --- |
@@ -32,6 +33,7 @@ At 7cc7091 on a quiet 32-core AMD EPYC (Zen 3) virtual machine. These are all it
 | 1 | 11 | 227 ms | 0.26 s | 0.56 s |
 | 2 | 17 | 187, 183, 185 ms | 0.27 s | 1.6, 2.0, 1.7 s |
 | 3 | 20 to 23 | 176, 175, 224 ms | 0.25 s | 3.6, 4.3, 7.0 s |
+| 3, recorders at their own priority | 20 to 22 | 189, 178, 181 ms | 0.25 s | 6.5, 6.6, 6.5 s |
 | 3, with no liar | 22 | 170 ms | 0.26 s | 0.94 s |
 | 4 | all | 6.8 s | never steady | 14.4 s |
 
@@ -42,7 +44,9 @@ The slowest batches come in the seconds after the liar's first lie. About 400 re
 on the third of the machine that is free. Plans and evidence go over QUIC, whose window is at its smallest between busy hosts, while frames do not wait.
 
 **The first run on a new virtual machine does not keep up.** Its host supplies each page on first use, and the grid touches about 12 GB. System time is
-then 16 cores for some seconds, and the slowest batch took 19 and 25 s in two such runs. COLD
+then 16 cores for some seconds, and the slowest batch took 25, 19, 19 and 20 s in four such runs. Two of them failed `lab check`. In the one whose
+verdict was kept, every batch came, but 2 of 5,400 subscriptions still said `live` over 5 s after a batch that they lacked. Whether the receiver was late to
+say so or only late to run is not known. A fifth, with niceness 19 on a slower host, took 46 s and failed too.
 
 ## What did not help
 
