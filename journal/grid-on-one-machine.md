@@ -45,8 +45,8 @@ on the third of the machine that is free. Plans and evidence go over QUIC, whose
 
 **The first run on a new virtual machine does not keep up.** Its host supplies each page on first use, and the grid touches about 12 GB. System time is
 then 16 cores for some seconds, and the slowest batch took 25, 19, 19 and 20 s in four such runs. Two of them failed `lab check`. In the one whose
-verdict was kept, every batch came, but 2 of 5,400 subscriptions still said `live` over 5 s after a batch that they lacked. Whether the receiver was late to
-say so or only late to run is not known. A fifth, with niceness 19 on a slower host, took 46 s and failed too.
+verdict was kept, every batch came, but 2 of 5,400 subscriptions still said `live` over 5 s after a batch that they lacked. The protocol's own bound is 4.5 s,
+so those receivers were probably kept off the cores, which their lower priority makes likelier. That was not confirmed. A fifth, with niceness 19 on a slower host, took 46 s and failed too.
 
 ## What did not help
 
