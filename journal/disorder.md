@@ -51,7 +51,8 @@ A far worse run had 10 ms of jitter, 4% loss, 10% of packets late and 5% repeate
 6,745 deliveries expired too soon. Over three hops an answer took longer than the repair window's target, which came from declared delays, so the window
 never left its first size. Until it gains on the stream, the target now follows the round trip measured at that size. In
 `scenarios/bench/disorder-three-hops.toml` the receiver had been over 40 s late and losing ground in two runs. In three runs now it is under a second late at the end.
-That run has not been repeated on hosts.
+On hosts, at 4982689, 381 deliveries still expired too soon. A receiver behind a liar repaired 100 to 200 batches a second, so it stayed
+10 s late or more, and further outages then took it past the retention time.
 
 ## Details that mattered
 
