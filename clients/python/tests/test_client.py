@@ -135,6 +135,18 @@ def test_mutual_tls(mesh: Mesh) -> None:
         client.takeover()
 
 
+def test_a_late_reader_is_behind_though_new_batches_keep_coming(mesh: Mesh) -> None:
+    with (
+        Publisher("test", [mesh / "source-1"]) as publisher,
+        Subscriber([mesh / "receiver-1"], [Now("north")]) as late,
+    ):
+        assert StateChange("north", State.LIVE) in late
+        for _ in range(25):
+            publisher.send(b"command").result()
+            time.sleep(0.1)
+        assert next(late) == StateChange("north", State.BEHIND)
+
+
 def test_a_slow_reader_learns_of_a_silence_first(mesh: Mesh) -> None:
     silent = StateChange("north", State.SILENT)
     receivers, starts = [mesh / "receiver-1"], [Oldest("north")]

@@ -26,6 +26,7 @@ class Intake:
         self._unread: deque[pb.Event] = deque()
         self._read = 0
         self._untold_bytes = 0
+        # When it asked for newer states, until they have come.
         self._asked = 0
         self._as_of: int | None = None
         self._trip = _LONGEST_TRIP_US
@@ -38,9 +39,14 @@ class Intake:
         while True:
             now = clock_us()
             if self._notices or self._unread:
-                if self._as_of is None or now <= self._as_of + self._trip + _FRESH_US:
+                # Only a request tells the node that the reader is late: no earlier reply will do.
+                if self._as_of is None or self._as_of >= max(self._asked, now - self._trip - _FRESH_US):
+                    self._asked = 0
                     return self._pop()
                 if self._asked <= self._as_of:
+                    if self._asked:
+                        # Even the answer was too old. If the next is too, the way has grown slower.
+                        self._trip = now - self._as_of
                     self._asked = now
                     self._tell()
             elif self._untold_bytes and not all_live():

@@ -35,10 +35,11 @@ pub(super) struct Intake {
     /// What they have taken of the window since the node was last told.
     untold_bytes: usize,
     origin: Instant,
-    /// When the last request was made, and when the states last held. A node that knows no windows does not say.
-    asked: Duration,
+    /// When it asked for newer states, until they have come.
+    asked: Option<Duration>,
+    /// When the states last held. A node that knows no windows does not say.
     as_of: Option<Duration>,
-    /// The least that a reply has aged on its way.
+    /// The least that a reply has aged on its way, since the way last grew slower.
     trip: Duration,
 }
 
@@ -68,7 +69,7 @@ impl Intake {
             read: count,
             untold_bytes: 0,
             origin,
-            asked: Duration::ZERO,
+            asked: None,
             as_of: None,
             trip: LONGEST_TRIP,
         })
@@ -79,22 +80,35 @@ impl Intake {
     pub async fn next(&mut self, batches: bool, live: bool) -> Result<proto::Event, Error> {
         loop {
             let now = self.origin.elapsed();
-            let stale = self.as_of.filter(|&as_of| now > as_of + self.trip + FRESH);
-            if stale.is_none()
-                && let Some(event) = self.notices.pop_front().or_else(|| self.pop(batches))
-            {
-                return Ok(event);
+            // Only a request tells the node that the reader is late, so an earlier reply will not do.
+            let stale =
+                self.as_of.filter(|&as_of| Some(as_of) < self.asked || now > as_of + self.trip + FRESH);
+            if stale.is_none() {
+                self.asked = None;
+                if let Some(event) = self.notices.pop_front().or_else(|| self.pop(batches)) {
+                    return Ok(event);
+                }
             }
             let held_up = !(self.notices.is_empty() && self.unread.is_empty());
             let caught_up = !live && self.unread.is_empty() && self.untold_bytes > 0;
-            if caught_up || stale.is_some_and(|as_of| held_up && self.asked <= as_of) {
-                // The clock that the node hears is cut to microseconds.
-                self.asked = Duration::from_micros(now.as_micros() as u64);
+            if let Some(as_of) = stale.filter(|&as_of| held_up && self.asked <= Some(as_of)) {
+                self.ask(as_of, now);
+            } else if caught_up {
                 self.tell();
             }
             let reply = self.replies.reply().await?;
             self.sort(reply);
         }
+    }
+
+    /// Asks for states that are newer than `as_of`.
+    fn ask(&mut self, as_of: Duration, now: Duration) {
+        // The clock that the node hears is cut to microseconds.
+        if self.asked.replace(Duration::from_micros(now.as_micros() as u64)).is_some() {
+            // Even the answer was too old. If the next is too, the way has grown slower.
+            self.trip = now.saturating_sub(as_of);
+        }
+        self.tell();
     }
 
     fn pop(&mut self, batches: bool) -> Option<proto::Event> {

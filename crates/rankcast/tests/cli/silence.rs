@@ -6,10 +6,15 @@ use std::{
     time::Duration,
 };
 
-use rankcast_client::{Kind, Start, State, Subscriber};
+use rankcast_client::{Endpoint, Kind, Publisher, Start, State, Subscriber, transport::ShortPath};
 use rankcast_embed::{Delivery, Feed, Receiver, StreamState};
 use serde_json::Value;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{UnixListener, UnixStream},
+    sync::{mpsc, watch},
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
 use crate::grid::{Grid, PATIENCE};
 
@@ -61,17 +66,65 @@ async fn through_the_client() {
 }
 
 #[tokio::test]
+async fn a_late_reader_is_behind_though_new_batches_keep_coming() {
+    let grid = Grid::running();
+    let mut publisher = Publisher::builder("test", grid.endpoints(["source-1"])).open().await.unwrap();
+    let mut late = subscribe(&grid);
+    while next(&mut late).await != Kind::State(State::Live) {}
+    for _ in 0..25 {
+        publisher.send("command".into(), None).await.unwrap().await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(next(&mut late).await, Kind::State(State::Behind));
+}
+
+/// Carries one connection to `node`, and holds what comes back for `delay`.
+async fn delay_replies(listener: UnixListener, node: ShortPath, delay: watch::Receiver<Duration>) {
+    let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
+    let (mut replies, mut to_node) = UnixStream::connect(&node).await.unwrap().into_split();
+    let (hold, mut held) = mpsc::unbounded_channel();
+    tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
+    tokio::spawn(async move {
+        let mut buffer = [0; 4096];
+        while let Ok(len @ 1..) = replies.read(&mut buffer).await {
+            _ = hold.send((Instant::now() + *delay.borrow(), buffer[..len].to_vec()));
+        }
+    });
+    while let Some((due, bytes)) = held.recv().await {
+        sleep_until(due).await;
+        _ = to_client.write_all(&bytes).await;
+    }
+}
+
+#[tokio::test]
+async fn over_a_connection_that_has_become_slow() {
+    let mut grid = Grid::running();
+    let [near, far] =
+        ["slow.sock", "receiver-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
+    let (delay, delayed) = watch::channel(Duration::ZERO);
+    tokio::spawn(delay_replies(UnixListener::bind(&near).unwrap(), far, delayed));
+    let mut remote =
+        Subscriber::new([Endpoint::local(grid.path("slow.sock"))], [Start::Oldest("north".into())]);
+    while next(&mut remote).await != Kind::State(State::Live) {}
+    delay.send(Duration::from_millis(400)).unwrap();
+    grid.publish("command");
+    while !matches!(next(&mut remote).await, Kind::Batch(_)) {}
+    grid.kill("source-1");
+    while next(&mut remote).await != Kind::State(State::Silent) {}
+}
+
+#[tokio::test]
 async fn through_an_embedded_receiver() {
     let mut grid = Grid::running();
     grid.kill("receiver-2");
     let receiver = Receiver::start(grid.path("receiver-2")).unwrap();
     let [mut slow, mut prompt] =
         [(); 2].map(|()| receiver.feed([("north", rankcast_embed::Start::Oldest)]).unwrap());
+    while !matches!(recv(&mut prompt).await, Delivery::State(StreamState::Live)) {}
     publish(&grid);
     for feed in [&mut slow, &mut prompt] {
         while !matches!(recv(feed).await, Delivery::Batch { .. }) {}
     }
-    while !matches!(recv(&mut prompt).await, Delivery::State(StreamState::Live)) {}
     grid.kill("source-1");
     while !matches!(recv(&mut prompt).await, Delivery::State(StreamState::Silent)) {}
     sleep(Duration::from_millis(100)).await;
