@@ -14,6 +14,9 @@ use rankcast_plan::Loss;
 const HEAD_BYTES: usize = 7;
 /// What holding a piece costs beyond its bytes.
 const KEEPING_BYTES: usize = 128;
+/// A frame shares its memory with those that came with it. A shorter piece is copied, or it could pin a hundred
+/// times its weight.
+const LEAST_SHARED: usize = 1024;
 
 /// One piece of a message.
 pub struct Piece {
@@ -53,6 +56,7 @@ impl Partial {
         if held.len() < layout.data(block.into())
             && let Err(place) = held.binary_search_by_key(&chunk.into(), |&(chunk, _)| chunk)
         {
+            let bytes = if bytes.len() < LEAST_SHARED { Bytes::copy_from_slice(&bytes) } else { bytes };
             held.insert(place, (chunk.into(), bytes));
             self.pieces += 1;
         }
@@ -189,6 +193,16 @@ mod tests {
             assert!(partial.join().is_none());
             partial.add(piece(&last));
             assert_eq!(partial.join(), Some(parts.concat().into()));
+        }
+    }
+
+    #[test]
+    fn short_pieces_do_not_pin_the_buffers_that_they_came_in() {
+        let mut partial = Partial::default();
+        for frame in cut(&[], &[vec![7; 3000].into()], HEAD_BYTES + 1, Loss::default()).iter().take(100) {
+            let buffer = Bytes::from([frame, &[0; 13_000][..]].concat());
+            assert!(partial.add(Piece::parse(buffer.slice(..frame.len()), 4000).unwrap()));
+            assert!(buffer.is_unique(), "{} bytes are held, and {} counted", buffer.len(), partial.weight());
         }
     }
 
