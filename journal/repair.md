@@ -41,7 +41,17 @@ Measured with `crates/order/tests/delivery/catch_up.rs` (links that carry 1.875 
 | ask again when a request lapses, and on another link whenever one is late | on links far slower than declared, answers that were only queued were sent again. The full grid on 100 hosts served 2.4 million repairs for 1.05 million used. Simulated, with every relay's links cut to 5 Mbit/s for 20 s: 46,013 served over all hops, for 16,056 used | requests are renewed by reminders, late ones still count against the window, the window can fall to one, and detours have a budget: 27,666 for 16,114 |
 | a link that has been slow is waited for longer, up to 3 s | a liar that dripped its answers taught every node below it to wait: 3 of 1,200 fault seeds had not converged after 10 s | no link gets more than four times the patience of the quickest: none of about 2,500 |
 
+## A slow reader that starved a quick one
+
+The outside checker put a reader of 10 events a second beside a normal one. Once the slow one had fallen to the edge of expiry, the other got
+nothing for up to 32 s, and then expiry notices. The slow one still wanted hundreds of batches that had expired. At the receiver the two
+take turns, but to the relay they are one link, served oldest first, and a search for what nobody has is slow. Now a receiver gives up what
+expired 1.5 to 3 s ago, and a relay refuses it at once. The seed that had broken the third promise then kept it.
+
 ## What is left
+
+Receivers behind one relay are also one link to the next, so the one that is furthest behind is served first there.
+
 
 A region whose every path shares a full link with other receivers' live feed gets only that link's spare
 capacity. No policy here can fix that without slowing those receivers.

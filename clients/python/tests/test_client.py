@@ -151,6 +151,7 @@ def test_a_slow_reader_learns_of_a_silence_first(mesh: Mesh) -> None:
     silent = StateChange("north", State.SILENT)
     receivers, starts = [mesh / "receiver-1"], [Oldest("north")]
     with Subscriber(receivers, starts) as slow, Subscriber(receivers, starts) as prompt:
+        assert StateChange("north", State.LIVE) in slow
         with Publisher("test", [mesh / "source-1"]) as publisher:
             for _ in range(300):
                 publisher.send(b"command")

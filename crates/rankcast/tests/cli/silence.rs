@@ -120,11 +120,11 @@ async fn through_an_embedded_receiver() {
     let receiver = Receiver::start(grid.path("receiver-2")).unwrap();
     let [mut slow, mut prompt] =
         [(); 2].map(|()| receiver.feed([("north", rankcast_embed::Start::Oldest)]).unwrap());
-    while !matches!(recv(&mut prompt).await, Delivery::State(StreamState::Live)) {}
-    publish(&grid);
     for feed in [&mut slow, &mut prompt] {
-        while !matches!(recv(feed).await, Delivery::Batch { .. }) {}
+        while !matches!(recv(feed).await, Delivery::State(StreamState::Live)) {}
     }
+    publish(&grid);
+    while !matches!(recv(&mut slow).await, Delivery::Batch { .. }) {}
     grid.kill("source-1");
     while !matches!(recv(&mut prompt).await, Delivery::State(StreamState::Silent)) {}
     sleep(Duration::from_millis(100)).await;
