@@ -36,12 +36,12 @@ streams of 200 for 3 s, the lag peaked at 5.1 s and was under 0.2 s seven second
 
 The others' p99 had risen 2.3 to 2.7 times. On these cores the old code did not show that again (16 to 20 ms, and later 30–56 to 40–49), so the cause is not proven. The likely one is that
 all 46 processes share the cores. Catching up used to leave the feed off for three more seconds, and so repaired about 3,950 batches for a gap of 3,000, over QUIC.
-It now repairs about 3,010, as frames.
+It now repairs about 3,010, as frames. When the host itself was busy, runs with and without the fault ranged from 22 to 118 ms, and showed nothing.
 
 ## What is left
 
 - **Catching up takes spare time.** At six streams of 250, which fills the machine, a 2 s pause peaked at 4.2 s and fell by only 0.3 s a second.
 - **A sole uplink that lies in repairs** is asked for coded ones, which cost about as much as the live feed. With three streams of 2,000 to one core, where the
   machine was also full, the lag after a pause peaked at 2.9 to 7.8 s, and was still 0.9 to 4.7 s when the load ended ten seconds later.
-- **The whole rate has not been tried.** The fastest recovery seen is 8,000 a second on one core, in one run on 32 cores.
+- **The whole rate has not been tried.** The fastest recovery seen is 8,000 a second on one core, in one run on 32 cores, where the receiver peaked at 262 MB. Its store has since been cut by 24 MB.
 - **Light streams on tight links, and paths that are narrower than declared,** still use QUIC. Where such a path also carries another receiver's live feed, it may leave too little to gain.
