@@ -78,18 +78,19 @@ In the runs marked *, other work was on the machine too.
 | `lab run scenarios/bench/twelve-hops.toml --keeper-dir /dev/shm` | an honest relay, µs | p50, ms | p99.9, ms |
 | --- | --- | --- | --- |
 | flights of up to 16; the first for 12 s | 225*, 245*, 270* | 26, 28, 37 | 48, 74, 116 |
-| flights of up to 7 | 265, 275 | 29, 36 | 62, 77 |
+| flights of up to 7 | 230, 255, 265, 275 | 26, 28, 29, 36 | 48, 76, 62, 77 |
 
-The worst second was one of the first two in every run.
+The worst second was one of the first two in all runs but one. The host took 0.3 s of the cores' time in the run with 48 ms, and 0.9 s in that with 76. We did not note it for the others.
 
 | `lab feed scenarios/bench/relay-full-load.toml --relay hub --cores 8` | µs | p99.9, ms | never came, over 8 receivers |
 | --- | --- | --- | --- |
 | `--flight 16 --duration 4`* | 434 | 44 | 2 of 384,000 |
+| `--flight 16 --duration 5`, as the host took 0.1 and 1.3 s | 511, 550 | 37, 100 | 0, 42 of 480,000 |
 | `--flight 16 --duration 6`, three runs | 557, 579, 602 | 131, 660, 931 | 82, 4,067, 22,510 of 576,000 |
 | `--flight 16 --duration 8`*, two runs | 578; starved | 596; 2,830 | 2,333; 523,529 of 768,000 |
 | `--flight 6 --duration 3`* | 473 | 272 | 2,145 of 288,000 |
 
-The relay stayed within 667 µs, and within 200 MB unless it was starved (774 MB). In the runs of 6 and 8 s the nodes around it dropped traffic themselves, so their
+The relay stayed within 667 µs, and within 200 MB unless it was starved (774 MB). In every lossy run of 5 s or more, the nodes around it dropped traffic themselves, so those
 tails and losses are not the relay's alone. Nothing is repaired there. At a quarter of the rate, on 3 of 8 cores, it costs 337, 365 and 402 µs, and everything comes.
 
 ## Where the time goes now
