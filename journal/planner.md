@@ -99,7 +99,24 @@ dead ends until their budget of detours was spent.
 | distances from the latest heartbeat | 251 to 597 ms | |
 | and a neighbour that missed two heartbeats is asked last | 251 to 440 ms | 210 to 274 ms |
 
-The worst of those 50 seeds later took 493 ms, after other changes, and the next 356. We have not traced it.
+Seed 26 later took 493 ms. A trace of every message showed that plans were not the cause: one was made about 25 ms after the first
+link went down. The time went to the repair of the first eight batches. An orphaned relay's only way to the log was a neighbour that had
+asked it for those batches before finding another way. Askers came last, so the relay asked its own child, and the request went round a ring of
+three. With the detours spent, it stood for 100 ms, was refused, and waited 50 ms more. The neighbour had held the batches for 140 ms by then.
+
+| longest wait, simulated, seeds 1 to 200 | median | the three worst |
+| --- | --- | --- |
+| before | 315 ms | 493, 392, 391 |
+| an asker that has answered a later request is ranked like any link | 314 ms | 460, 398, 392 |
+| and asking an asker holds no sound link back (kept) | 314 ms | 396, 390, 381 |
+
+The first change alone let two relays wait for each other, in seed 72. A free detour after such a wait helped neither that seed nor 26.
+Letting suspended links be asked alongside too failed the test of a ring with a liar, at 1.2 s.
+On seeds 201 to 400, which played no part in the choice, the worst went from 379 to 367 ms. The budgets of plans and detours are as they were,
+but the link that is asked alongside an asker costs no detour, like one after any doubted request.
+
+The simulator finds each link down after 150 to 600 ms, drawn evenly. In the slow seeds that we read, the rest is requests that wait on such links,
+or a second plan that needs a second report.
 
 Sending recent flights again under the new plan would save the repairs. It is not built: it doubles the load of every relay for a
 third of a second, just when the mesh is weakest.

@@ -43,6 +43,19 @@ fn every_scenario_keeps_the_promises() {
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
+/// An orphaned relay's only way to the log is a neighbour that asked it first (26), or such a neighbour
+/// only seems to have a way (72). Either search costs over 450 ms if it ends in a ring.
+#[test]
+fn a_relay_death_leaves_slack_when_repairs_must_turn_round() {
+    let mut flags = Flags::default();
+    flags.scenario = Some(scenarios().join("relay-death-lean.toml"));
+    let recipe = Recipe::new(flags).unwrap();
+    for seed in [26, 72] {
+        let summary = check(&simulate(&recipe.scenario(seed).unwrap()).unwrap());
+        assert!(summary.ok && summary.latency_ms.max < 400.0, "seed {seed}\n{summary}");
+    }
+}
+
 #[test]
 fn scenarios_too_large_for_a_test_are_valid() {
     let folders = entries(&scenarios()).into_iter().filter(|path| path.is_dir());

@@ -273,13 +273,14 @@ impl<K: Key> Fetcher<K> {
         }
         let untried =
             routes.iter().filter(|route| !spent && want.stand(route.link).is_none() && !lacks(route));
-        let untried = untried.filter(|route| !(asker(route) && want.is_doubted()));
-        // A neighbour that waits for this node comes last, but it may have found another way since.
+        // A neighbour that waits for this node comes last, unless it has since shown that it has another way.
+        let dependent = |route: &Route| asker(route) && !want.is_older_than(record(route).answered_up_to);
+        let untried = untried.filter(|route| !(dependent(route) && want.is_doubted()));
         let order = |route: &&Route| {
             let filling = opened.contains(&route.link) && has_room(route);
             // A window that is full of late requests may never open.
             let clogged = debt(route) > 0 && record(route).waiting == 0 && !has_room(route);
-            (asker(route), clogged, record(route).preference::<K>(**route, filling, now))
+            (dependent(route), clogged, record(route).preference::<K>(**route, filling, now))
         };
         match untried.min_by_key(order) {
             Some(route) if has_room(route) => Choice::Ask(*route),
@@ -303,7 +304,15 @@ impl<K: Key> Fetcher<K> {
     fn ask(&mut self, key: K, route: Route, routes: &[Route], now: Time) -> u16 {
         let life = self.wants[&key].life(now);
         let due = now + self.patience(route.link, routes, now);
-        let stand = Stand::Waiting(due);
+        // Two that wait for each other would both time out, so asking an asker holds no sound link back.
+        let want = &self.wants[&key];
+        let asker = |route: &Route| want.askers().any(|link| link == route.link);
+        let sound = |other: &Route| {
+            let suspended = self.records.get(&other.link).is_some_and(|record| record.is_suspended(now));
+            !asker(other) && want.stand(other.link).is_none() && !suspended
+        };
+        let doubted = K::SHARED && asker(&route) && routes.iter().any(sound);
+        let stand = if doubted { Stand::Doubted(due) } else { Stand::Waiting(due) };
         let probe = self.record(route.link).framed::<K>(route, now).then_some(Probe { due, sent: false });
         self.change(key, |want| {
             want.tries.push(Try {

@@ -107,6 +107,11 @@ impl Want {
         self.tries.iter().any(|tried| matches!(tried.stand, Stand::Doubted(_)))
     }
 
+    /// Whether a request that stands for it was sent before `time`.
+    pub fn is_older_than(&self, time: Time) -> bool {
+        self.tries.first().is_some_and(|tried| tried.sent < time)
+    }
+
     /// The neighbours that wait for it.
     pub fn askers(&self) -> impl Iterator<Item = LinkId> {
         self.owners.iter().filter_map(|&(owner, _)| match owner {
