@@ -40,6 +40,7 @@ Measured with `crates/order/tests/delivery/catch_up.rs` (links that carry 1.875 
 | one heartbeat a second, and repair whatever trails it by 100 ms | when the busiest relay died under a lean plan, receivers stalled for 460 to 644 ms, until the new plan's first batch showed the hole (simulated, 20 relays, 200 batches a second). More heartbeats alone would have repaired every batch that overload delays | a busy source beats ten times a second, and a feed that still moves is left alone: 278 to 310 ms |
 | ask again when a request lapses, and on another link whenever one is late | on links far slower than declared, answers that were only queued were sent again. The full grid on 100 hosts served 2.4 million repairs for 1.05 million used. Simulated, with every relay's links cut to 5 Mbit/s for 20 s: 46,013 served over all hops, for 16,056 used | requests are renewed by reminders, late ones still count against the window, the window can fall to one, and detours have a budget: 27,666 for 16,114 |
 | a link that has been slow is waited for longer, up to 3 s | a liar that dripped its answers taught every node below it to wait: 3 of 1,200 fault seeds had not converged after 10 s | no link gets more than four times the patience of the quickest: none of about 2,500 |
+| take any refusal that follows a reminder for lost frames | round a relay that denied everything, honest relays' late refusals were taken so too. On a ring of 15 ms links at 1,000 batches a second, with 30% missing live, a receiver was 3,500 batches behind after 15 s | a lost answer has a message of its own: the slowest batch takes 0.8 s |
 
 ## A slow reader that starved a quick one
 
@@ -52,6 +53,8 @@ expired 1.5 to 3 s ago, and a relay refuses it at once. The seed that had broken
 
 Receivers behind one relay are also one link to the next, so the one that is furthest behind is served first there.
 
+On a ring of 15 ms links, a liar that drops repairs and calls them lost delays some batches by up to 5 s, and by no more
+over 120 s. Striking it in hindsight, asking it only twice, and parking detours that find its window full did not help.
 
 A region whose every path shares a full link with other receivers' live feed gets only that link's spare
 capacity. No policy here can fix that without slowing those receivers.

@@ -215,17 +215,17 @@ impl Keeper {
     fn admit(&mut self, out: &mut Outbox) {
         let next = self.extent.as_ref().map_or(0, |extent| extent.next);
         let mut lacks = Vec::new();
-        for Asked { link, key, reminder, .. } in self.desk.admit(out.now) {
+        for asked @ Asked { link, key, reminder, .. } in self.desk.admit(out.now) {
             let waiting = self.reads.waiting.get(&link);
             if reminder {
-                lacks.extend(waiting.is_none_or(|seqs| !seqs.contains(&key)).then_some((link, key)));
+                lacks.extend(waiting.is_none_or(|seqs| !seqs.contains(&key)).then_some(asked));
             } else if key >= next || waiting.is_some_and(|seqs| seqs.len() >= MAX_WAITING) {
-                lacks.push((link, key));
+                lacks.push(asked);
             } else {
                 self.reads.waiting.entry(link).or_default().push_back(key);
             }
         }
-        refuse(lacks, out);
+        repair::turn_down(lacks, &self.desk, out);
     }
 
     /// When [`Self::tick`] is next due.

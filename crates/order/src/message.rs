@@ -43,6 +43,9 @@ pub enum RepairMessage {
         /// Each batch's place in the flight, and its bytes.
         batches: Vec<(u8, Body)>,
     },
+    /// Takes the place of [`Self::Lack`] after a reminder that allows frames: the sender no longer has these
+    /// requests, so whatever it answered has been lost.
+    Lost(Vec<Seq>),
 }
 
 /// A request that stands for a while.

@@ -134,8 +134,8 @@ impl<K: Key> Fetcher<K> {
         want.askers().collect()
     }
 
-    /// `link` says that it lacks `key`: it cannot get it, or has sent frames that were lost.
-    pub fn lacked(&mut self, key: K, link: LinkId, routes: &[Route], now: Time) {
+    /// `link` says that the frames which answered `key` were lost.
+    pub fn lost(&mut self, key: K, link: LinkId, routes: &[Route], now: Time) {
         let probed = |tried: &&Try| {
             tried.link == link && tried.stand != Stand::Refused && tried.probe.is_some_and(|probe| probe.sent)
         };

@@ -53,8 +53,8 @@ pub(super) struct Try {
     pub probe: Option<Probe>,
 }
 
-/// Nothing sends frames again. So a late request is followed by reminders, and a refusal after one of
-/// those means that the answer was lost.
+/// Nothing sends frames again. So a late request is followed by reminders, and a neighbour that no longer
+/// has the request says that the answer was lost.
 #[derive(Clone, Copy)]
 pub(super) struct Probe {
     pub due: Time,

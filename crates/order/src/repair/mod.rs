@@ -12,11 +12,11 @@ use parcel::Checker;
 pub(crate) use parcel::Dispatch;
 use rankcast_topology::{LinkId, Signed};
 use rankcast_wire::{
-    Batch, Counter, FlightHeader, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, decode, earliest,
+    Batch, Counter, FlightHeader, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, Topic, decode, earliest,
 };
 
 use crate::{
-    fetch::{Desk, Fetcher, refuse},
+    fetch::{Asked, Desk, Fetcher, by_link, refuse},
     frames::{Joined, Joiner},
     message::{Body, RepairMessage},
     routes::Routes,
@@ -33,6 +33,17 @@ pub(crate) fn parse(bytes: &[u8], out: &mut Outbox) -> Option<RepairMessage> {
     }
     out.count(Counter::Malformed, message.is_none().into());
     message
+}
+
+/// Answers the requests that cannot be met, and the reminders of those that are not here.
+pub(crate) fn turn_down(requests: Vec<Asked<Seq>>, desk: &Desk<Seq>, out: &mut Outbox) {
+    let (lost, lacks): (Vec<_>, Vec<_>) =
+        requests.into_iter().partition(|asked| asked.reminder && desk.form(asked.link).framed);
+    let key = |asked: Asked<Seq>| (asked.link, asked.key);
+    refuse(lacks.into_iter().map(key), out);
+    for (link, seqs) in by_link(lost.into_iter().map(key)) {
+        out.send(link, Topic::Repair, &RepairMessage::Lost(seqs));
+    }
 }
 
 /// Gets batches from neighbours.
@@ -107,8 +118,11 @@ impl Supply {
                 return self.unpack(link, header, batches, routes, out);
             }
             RepairMessage::Lack(seqs) => {
+                seqs.into_iter().for_each(|seq| self.fetcher.refused(seq, link, out.now))
+            }
+            RepairMessage::Lost(seqs) => {
                 let ways = routes.routes();
-                seqs.into_iter().for_each(|seq| self.fetcher.lacked(seq, link, &ways, out.now));
+                seqs.into_iter().for_each(|seq| self.fetcher.lost(seq, link, &ways, out.now));
             }
             RepairMessage::Ask(_) => {}
         }
@@ -221,11 +235,11 @@ impl Depot {
             match self.cache.get(asked.key).filter(|_| !asked.reminder) {
                 Some(batch) => answers.push((asked.link, batch.clone())),
                 None if asked.key >= gone && self.supply.fetcher.adopt(asked) => {}
-                None => lacks.push((asked.link, asked.key)),
+                None => lacks.push(asked),
             }
         }
         self.dispatch.send(answers, &self.desk, routes, out);
-        refuse(lacks, out);
+        turn_down(lacks, &self.desk, out);
         self.supply.fetcher.pump(routes, out);
         self.cache.sweep(out.now);
     }

@@ -15,6 +15,8 @@ pub enum Liar {
     Withholds,
     /// Claims to be beside the log, and says that it lacks every batch.
     Denies,
+    /// Claims to be beside the log, and drops the repairs of one flight in so many, as if their frames were lost.
+    Mislays(u64),
     /// Flips a bit of each plain repair, and adds an error of this rank to each coded one.
     Corrupts(usize),
     /// Sends repairs this late.
@@ -31,7 +33,13 @@ impl Liar {
         let bytes = match (self, topic) {
             (Self::Delays(by), _) | (Self::Drips(by), Topic::Repair) => return Some((bytes, by)),
             (Self::Garbles, _) if rng.random() => flip(&bytes, rng),
-            (Self::Withholds | Self::Denies, Topic::Head) => match decode(&bytes)? {
+            (Self::Mislays(every), Topic::Repair) => match decode(&bytes)? {
+                RepairMessage::Batches { header, .. } if header.peek().unwrap().first / 5 % every == 0 => {
+                    return None;
+                }
+                _ => bytes,
+            },
+            (Self::Withholds | Self::Denies | Self::Mislays(_), Topic::Head) => match decode(&bytes)? {
                 HeadMessage::Beat { head, .. } => encode(&HeadMessage::Beat { head, distance_us: 0 }),
                 _ => return None,
             },

@@ -1,5 +1,7 @@
 //! Losses, and relays that stand in the way of their repair.
 
+use std::time::Duration;
+
 use rankcast_order::message::{Ask, RepairMessage};
 use rankcast_topology::Sample;
 use rankcast_wire::{Counter, Topic, api::Start, encode};
@@ -110,6 +112,35 @@ fn repair_goes_the_long_way_round_a_liar_and_remembers_it() {
         let slowest = world.clients[x].slowest(0);
         assert!(slow < batches.len() / 20 && slowest < ms(500), "{liar:?}: {slow} slow, up to {slowest:?}");
     }
+}
+
+/// A stream whose repairs come as frames, on a ring of long links. Returns the slowest delivery.
+fn slowest_round_a_wide_ring(liar: Liar, span: Duration) -> Duration {
+    let mut sample = ring();
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (1000, 8000);
+    sample.draft.links.iter_mut().for_each(|link| link.delay_ms = 15.0);
+    let mut world = World::new(&sample, 1);
+    world.liars.insert(world.id("r1"), liar);
+    (world.live.loss, world.live.hints) = (0.3, true);
+    world.run(secs(2));
+    let x = world.subscribe("x", Start::Now);
+    world.run(secs(1));
+    world.load(1000, 100, span);
+    world.run(secs(10));
+    world.assert_complete(x);
+    assert!(world.framed > 0);
+    world.clients[x].slowest(0)
+}
+
+#[test]
+fn refusals_round_a_liar_are_not_taken_for_lost_frames() {
+    let slowest = slowest_round_a_wide_ring(Liar::Denies, secs(15));
+    assert!(slowest < secs(2), "{slowest:?}");
+}
+
+#[test]
+fn a_liar_that_says_its_frames_were_lost_only_costs_time() {
+    slowest_round_a_wide_ring(Liar::Mislays(3), secs(15));
 }
 
 #[test]
