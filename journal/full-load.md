@@ -1,6 +1,6 @@
 # The full load on one machine
 
-**Not reached.** Six sources at 1,250 batches a second each keep up with a p99.9 of 141 ms, and at 1,500 they fall behind. The limit is the machine's total CPU.
+**Not reached.** Six sources at 1,500 batches a second each keep up with a p99.9 of 50 to 68 ms, and at 1,750 they fall behind. The limit is the machine's total CPU.
 
 The command is `rankcast lab run --sources 6 --relays 4 --receivers 4 --rate R --duration 15 --loss 0.01 --liars 1 --liar-rank 4 --taint 0.4
 --no-quarantine --plan lean --keeper-dir /dev/shm`, on a 32-core AMD EPYC (Zen 5) virtual machine. Every promise held in every run that ended.
@@ -15,8 +15,10 @@ The command is `rankcast lab run --sources 6 --relays 4 --receivers 4 --rate R -
 | 9f8e83e, on [a harder mesh](#the-liars-place) | R = 1,250 | 34.6 | 141 |
 | | R = 1,500 | 268 | 8,085 |
 | | R = 2,000 | stopped unfinished | |
+| 5ffd9e0, with 24 GB touched and freed before each run | R = 1,500, three runs | 29.2, 29.8, 27.5 | 67.9, 51.2, 49.7 |
+| | R = 1,750 | 326 | 8,248 |
 
-At 1,250 the worst second was the first, and the next seven had a p99 of 44 to 61 ms. Once a node falls behind, repair adds to the load, and the mesh
+At 1,250 on 9f8e83e the worst second was the first, and the next seven had a p99 of 44 to 61 ms. Once a node falls behind, repair adds to the load, and the mesh
 stays behind until the load ends. Runs of 6 s on commits between the two varied widely: R = 1,500 gave 82 ms once and 390 ms once, and R = 2,000 gave 912 ms once and over 4 s twice.
 
 ## Where the time goes
