@@ -42,7 +42,7 @@ use crate::{
     seeded,
 };
 
-/// The time for both nodes to start and meet.
+/// The time for nodes that run to meet, and learn the plan.
 const LEAD: Duration = Duration::from_millis(1500);
 /// A batch is held as itself and as its frames, in about this many times its size.
 const HELD: f64 = 2.7;
@@ -88,10 +88,10 @@ pub fn feed(scenario: &Scenario, options: &Options, status: &dyn Fn(String)) -> 
     status("feeding".into());
     let root = scratch()?;
     let (relay, receiver) = (cast.create(root.path(), cast.relay)?, cast.create(root.path(), receiver)?);
-    let zero = now() + LEAD;
-    let end = zero + Duration::from_secs_f64(scenario.duration);
-    let taker = Taker::start(receiver, embedding.clone(), offers.iter().map(Vec::len).sum(), zero..end)?;
+    let mut taker = Taker::start(receiver, embedding.clone(), offers.iter().map(Vec::len).sum())?;
     embedding.clear_cores()?;
+    let zero = now() + LEAD;
+    taker.expect(zero..zero + Duration::from_secs_f64(scenario.duration))?;
     let late = Arc::default();
     let _relay = rankcast_node::start(Folder::open(relay)?, cast.hooks(tapes, zero, &late))?;
     let report = Report::new(&offers, zero, taker.finish()?);

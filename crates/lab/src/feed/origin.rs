@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use rankcast_order::{Keeper, Read, Source, Writing};
+use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Action, Extent, Flight, Lane, Outbox, Time, Topic};
 
@@ -55,17 +55,18 @@ impl Origin {
         }
     }
 
-    /// Does what is due, and returns the messages for the relay.
-    pub fn advance(&mut self) -> Vec<(Topic, Bytes)> {
+    /// Does what is due, and returns what the relay gets.
+    pub fn advance(&mut self) -> Vec<Input> {
         let writing = Writing { epoch: EPOCH, extent: self.extent.clone(), confirmed: self.out.now };
         self.source.set_writing(Some(writing), &mut self.out);
         let mut for_relay = Vec::new();
         while !self.out.actions.is_empty() {
-            for (link, topic, bytes) in messages(&mut self.out) {
+            for (link, input) in sent(&mut self.out) {
                 let Some(keeper) = self.keepers.get_mut(&link) else {
-                    for_relay.push((topic, bytes));
+                    for_relay.push(input);
                     continue;
                 };
+                let Input::Message { topic, bytes, .. } = input else { continue };
                 let mut answers = Outbox { now: self.out.now, ..Outbox::new(self.out.lane) };
                 keeper.set_extent(&self.extent, true, &mut answers);
                 keeper.message(link, topic, &bytes, &mut answers);
@@ -74,8 +75,14 @@ impl Origin {
                     let flights = before(seqs.start + 1).saturating_sub(1)..before(seqs.end);
                     keeper.read_done(ticket, &self.committed[flights], &mut answers);
                 }
-                for (link, topic, bytes) in messages(&mut answers) {
-                    self.source.message(link, topic, &bytes, &mut self.out);
+                for (_, answer) in sent(&mut answers) {
+                    match answer {
+                        Input::Message { topic, bytes, .. } => {
+                            self.source.message(link, topic, &bytes, &mut self.out)
+                        }
+                        Input::Frames { frames, .. } => self.source.frames(link, frames, &mut self.out),
+                        _ => {}
+                    }
                 }
             }
         }
@@ -88,10 +95,12 @@ impl Origin {
     }
 }
 
-fn messages(out: &mut Outbox) -> Vec<(LinkId, Topic, Bytes)> {
-    let message = |action| match action {
-        Action::Message { link, topic, bytes, .. } => Some((link, topic, bytes)),
+/// What was sent, as its link's other end gets it. Repairs may be messages or frames.
+fn sent(out: &mut Outbox) -> Vec<(LinkId, Input)> {
+    let input = |action| match action {
+        Action::Message { link, topic, bytes, .. } => Some((link, Input::Message { link, topic, bytes })),
+        Action::Frames { link, frames, .. } => Some((link, Input::Frames { link, frames })),
         _ => None,
     };
-    out.actions.drain(..).filter_map(message).collect()
+    out.actions.drain(..).filter_map(input).collect()
 }

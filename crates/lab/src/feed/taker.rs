@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     env,
-    io::{self, BufReader, BufWriter, Write},
+    io::{self, BufReader, BufWriter, Read, Write},
     ops::Range,
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -32,7 +32,6 @@ struct Setup {
     folder: PathBuf,
     embedding: Embedding,
     batches: usize,
-    load: Range<Time>,
 }
 
 /// One batch as the application got it.
@@ -58,12 +57,24 @@ pub struct Taken {
 pub struct Taker(Child);
 
 impl Taker {
-    pub fn start(folder: PathBuf, embedding: Embedding, batches: usize, load: Range<Time>) -> Result<Self> {
+    /// Returns once its node runs.
+    pub fn start(folder: PathBuf, embedding: Embedding, batches: usize) -> Result<Self> {
         let mut command = Command::new(env::current_exe()?);
-        let mut child = command.args(["lab", "take"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let (input, taker) = (child.stdin.take().context("it has a pipe")?, Self(child));
-        serde_json::to_writer(input, &Setup { folder, embedding, batches, load })?;
+        let mut taker =
+            Self(command.args(["lab", "take"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+        taker.tell(&Setup { folder, embedding, batches })?;
+        let output = taker.0.stdout.as_mut().context("it has a pipe")?;
+        output.read_exact(&mut [0]).context("the receiver did not start")?;
         Ok(taker)
+    }
+
+    /// Says when the load will run.
+    pub fn expect(&mut self, load: Range<Time>) -> Result<()> {
+        self.tell(&load)
+    }
+
+    fn tell(&mut self, value: &impl Serialize) -> Result<()> {
+        Ok(serde_json::to_writer(self.0.stdin.as_mut().context("it has a pipe")?, value)?)
     }
 
     pub fn finish(mut self) -> Result<Taken> {
@@ -82,9 +93,12 @@ impl Drop for Taker {
 /// Runs the receiver of a `lab feed`.
 pub fn take() -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    let Setup { folder, embedding, batches, load } =
-        serde_json::from_reader(io::stdin()).context("only `lab feed` starts this command")?;
+    let mut input = serde_json::Deserializer::from_reader(io::stdin());
+    let Setup { folder, embedding, batches } =
+        Setup::deserialize(&mut input).context("only `lab feed` starts this command")?;
     let (node, mut feed) = embedding.start(&folder, Hooks::default())?;
+    writeln!(io::stdout())?;
+    let load = Range::<Time>::deserialize(&mut input)?;
     let (handle, (finished, wait)) = (node.handle(), channel::<()>());
     // Stopping the node ends the feed.
     let limit = thread::spawn(move || {

@@ -64,13 +64,11 @@ impl Machine for Playing {
                     origin.message(topic, &bytes);
                 }
             }
-            let messages = origin.advance();
-            if messages.is_empty() {
+            let inputs = origin.advance();
+            if inputs.is_empty() {
                 return;
             }
-            messages
-                .into_iter()
-                .for_each(|(topic, bytes)| relay.handle(Input::Message { link, topic, bytes }, out));
+            inputs.into_iter().for_each(|input| relay.handle(input, out));
         }
     }
 

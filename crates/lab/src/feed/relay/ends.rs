@@ -1,6 +1,9 @@
 //! The lanes that stand in for sources and receivers around the relay that is measured.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex, OnceLock},
+    time::Duration,
+};
 
 use rankcast_carry::{Collected, Collector};
 use rankcast_plan::BoundPlan;
@@ -12,13 +15,18 @@ use crate::{feed::author::Author, load::Due};
 /// When each of a stream's batches was first decoded at one receiver.
 pub type Arrivals = Arc<Mutex<Vec<Option<Time>>>>;
 
+/// When the load begins, once all the nodes have met.
+pub type Zero = Arc<OnceLock<Time>>;
+/// How often a player looks whether that is known.
+const LOOK: Duration = Duration::from_millis(100);
+
 /// Sends each flight as soon as its last batch is due.
 pub struct Player {
     pub author: Author,
     pub load: Arc<[Due]>,
     pub flight: usize,
-    /// When the load begins.
-    pub zero: Time,
+    pub zero: Zero,
+    pub next_look: Time,
 }
 
 impl Player {
@@ -26,15 +34,21 @@ impl Player {
         let sent = self.author.offers.len();
         sent..self.load.len().min(sent + self.flight)
     }
+
+    fn due(&self, zero: Time) -> Option<Time> {
+        self.load[self.next()].last().map(|due| Time(zero.0 + due.at as u64))
+    }
 }
 
 impl Machine for Player {
     fn handle(&mut self, input: Input, out: &mut Output) {
+        self.next_look = out.io.now + LOOK;
+        let due = self.zero.get().and_then(|&zero| self.due(zero));
         match input {
             Input::Link { link, up: true } => {
                 out.io.send_bytes(link, Topic::Plan, self.author.plan_message())
             }
-            Input::Tick if self.deadline().is_some_and(|at| at <= out.io.now) => {
+            Input::Tick if due.is_some_and(|at| at <= out.io.now) => {
                 let next = self.next();
                 self.author.send(&self.load[next], &mut out.io);
             }
@@ -43,7 +57,7 @@ impl Machine for Player {
     }
 
     fn deadline(&self) -> Option<Time> {
-        self.load[self.next()].last().map(|due| Time(self.zero.0 + due.at as u64))
+        self.zero.get().map_or(Some(self.next_look), |&zero| self.due(zero))
     }
 }
 

@@ -23,7 +23,7 @@ use rankcast_wire::{Counter, Lane, Time};
 use serde::Serialize;
 
 use self::{
-    ends::{Arrivals, Player, Sink},
+    ends::{Arrivals, Player, Sink, Zero},
     process::Process,
 };
 use super::{
@@ -33,7 +33,9 @@ use super::{
 use crate::{check::Latency, load::Due, records::Micros, run::claim_block, scenario::Scenario};
 
 /// How long after the load its last batches may take.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How long the nodes may take to meet.
+const MEETING: Duration = Duration::from_secs(60);
 
 /// How a fed relay did.
 #[derive(Clone, Debug, Serialize)]
@@ -70,14 +72,19 @@ pub fn feed_relay(scenario: &Scenario, relay: &str, options: &Options) -> Result
     let (block, _claim) = claim_block()?;
     let (cast, root) = (Cast::new(scenario, relay, block)?, super::scratch()?);
     let process = Process::start(&cast.create(root.path(), relay)?, options.cores)?;
-    let zero = now() + 2 * LEAD;
-    let (stand_ins, watched) = stand_ins(&cast, options.flight.into(), zero)?;
+    let zero = Zero::default();
+    let (stand_ins, watched) = stand_ins(&cast, options.flight.into(), &zero)?;
     let offered = scenario.streams.iter().map(|spec| load(&cast, spec).len()).sum::<usize>();
     let others = start_others(&cast, root.path(), stand_ins)?;
+    ensure!(wait_for(MEETING, || have_met(&others, relay)), "the nodes did not all meet");
+    let zero = *zero.get_or_init(|| now() + LEAD);
 
     sleep(zero.since(now()));
     let idle = process.cpu_us()?;
-    sleep(Duration::from_secs_f64(scenario.duration) + PATIENCE);
+    sleep(Duration::from_secs_f64(scenario.duration));
+    let complete =
+        |(_, arrivals): &(_, Arrivals)| !arrivals.lock().expect("no holder panics").contains(&None);
+    wait_for(PATIENCE, || watched.values().flatten().all(complete));
     let (cpu_us, max_rss_mb) = (process.cpu_us()? - idle, process.max_rss_kb()? as f64 * 1024.0 / 1e6);
     let (missing, latency_ms) = judge(&watched, zero);
     let drops = |node: &Node| {
@@ -97,7 +104,28 @@ pub fn feed_relay(scenario: &Scenario, relay: &str, options: &Options) -> Result
     })
 }
 
-fn stand_ins(cast: &Cast, flight: usize, zero: Time) -> Result<(StandIns, Watched)> {
+/// Returns whether it came true in time.
+fn wait_for(limit: Duration, done: impl Fn() -> bool) -> bool {
+    let end = now() + limit;
+    while !done() && now() < end {
+        sleep(Duration::from_millis(100));
+    }
+    done()
+}
+
+/// Whether every link among the `others` and the relay is up.
+fn have_met(others: &[Node], relay: &str) -> bool {
+    others.iter().map(Node::handle).all(|handle| {
+        let mesh = handle.mesh();
+        let runs =
+            |node| mesh.node_name(node) == relay || others.iter().any(|other| other.handle().node() == node);
+        let links = handle.links();
+        let mut neighbours = mesh.neighbours(handle.node()).iter().filter(|far| runs(far.node));
+        neighbours.all(|far| links.iter().any(|&(link, up, _)| link == far.link && up))
+    })
+}
+
+fn stand_ins(cast: &Cast, flight: usize, zero: &Zero) -> Result<(StandIns, Watched)> {
     let (mut stand_ins, mut watched) = (StandIns::new(), Watched::new());
     for spec in &cast.scenario.streams {
         let (author, load) = (Author::new(cast, spec)?, Arc::<[Due]>::from(load(cast, spec)));
@@ -109,7 +137,7 @@ fn stand_ins(cast: &Cast, flight: usize, zero: Time) -> Result<(StandIns, Watche
             stand_ins.entry(receiver.name.clone()).or_default().insert(lane, Box::new(sink));
             watched.entry(receiver.name.clone()).or_default().push((load.clone(), arrivals));
         }
-        let player = Player { author, load, flight, zero };
+        let player = Player { author, load, flight, zero: zero.clone(), next_look: now() };
         stand_ins.entry(spec.sources[0].clone()).or_default().insert(lane, Box::new(player));
     }
     Ok((stand_ins, watched))
