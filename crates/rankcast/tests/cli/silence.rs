@@ -51,9 +51,21 @@ async fn through_the_client() {
     let mut slow = subscribe(&grid);
     while next(&mut slow).await != Kind::State(State::Live) {}
     publish(&grid);
-    while !matches!(next(&mut slow).await, Kind::Batch(_)) {}
+    let mut told = State::Live;
+    loop {
+        match next(&mut slow).await {
+            Kind::State(state) => told = state,
+            Kind::Batch(_) => break,
+            _ => {}
+        }
+    }
+    // The second counts from when the next batch reached the receiver.
+    grid.delivers("receiver-1", "command command");
     sleep(Duration::from_secs(1)).await;
-    assert_eq!(next(&mut slow).await, Kind::State(State::Behind));
+    // A slow mesh may have put it behind already, and a state is told only once.
+    if told != State::Behind {
+        assert_eq!(next(&mut slow).await, Kind::State(State::Behind));
+    }
 
     silence(&mut grid).await;
     assert_eq!(next(&mut slow).await, Kind::State(State::Silent));
