@@ -32,3 +32,7 @@ keeper that returns copies the new log before it drops the old. We corrected the
 `falls_silent` took a cut in either direction for one in both, which was nearly true while a link ended within 0.8 s. Since 029f0fd a relay sends for about 2.5 s more to
 a receiver that it cannot hear, so that receiver rightly said that it heard the source. The rule's time now starts when nothing can reach the receiver, or 3 s after it went mute.
 In return it demands `silent`, where it had accepted `behind`, and it times the reader that naps.
+
+It still objects to some true states. Seeds 111 to 116, 240 s each on quiet machines at 4982689, broke it in three places. In one a paused receiver woke to heartbeats in its socket. In another a
+relay came back with a heartbeat of a source that had died 3 s before. We left the rule alone. The third is the system's: [two timeouts add up](../docs/promises.md#what-still-breaks).
+A client could end `live` by itself, if the receiver told it until when the source counts as heard. That is not built.
