@@ -31,6 +31,10 @@ One run at 24,000 kept up at 72 µs and 209 MB, but for one overflow of the sock
 running, two runs at each of 12,000 and 24,000 all fell behind. We have no profile of those. In one taken there under other load, the
 kernel's copy from the socket cost twice the batch's hash, against under half on 8 cores, so sender and receiver may not share a cache.
 
+In those runs, one short generation sometimes held its stream up for about 180 ms. The same loss cost 5 to 15 ms in the simulator, which pointed at the harness: its stand-in
+source and keepers passed on only messages, and repairs had since become frames. So every repair waited until the relay gave up on frames, and the runs above that fell behind
+had a crippled way back. With that mended (27dc1a9), two runs with one repair each had slowest batches of 40 and 64 ms. Runs that fall behind still do not recover under load.
+
 ## Where the time goes
 
 `perf record` of a 4 s run at 12,000 a second, the one that had a p99.9 of 37 ms, and 70 µs a batch.
@@ -104,6 +108,5 @@ one of two before. With the share measured over the base round trip alone it gav
 - **Slack.** Decoding, seals, the hash and the kernel's copy are about 45 µs that no tuning removes. With a core that is slowed by half,
   that is most of the 83. Plan for a physical core for 9,000 a second, and more cores for the full load.
 - **Once a receiver on one core has shed frames at 12,000 a second, it does not catch up** until the load falls.
-- **One short generation held its stream up for about 180 ms,** twice, and that alone breaks a p99.9. The cause is not known, and may lie in the stand-ins.
 - **Socket buffers.** A cap of 4 MB is 5 ms of the full load on one link. A longer time off the core still means repair.
 - **Without GFNI,** decoding alone takes about 55 µs.
