@@ -13,7 +13,7 @@ use rankcast_topology::Role;
 use crate::{
     hooks::{Post, PostOrders, Report},
     records::Seen,
-    scenario::{Amount, Liar, LieKind, Rank},
+    scenario::Liar,
 };
 
 /// Runs a relay's folder as `rankcast node` does, but adds a signed error of rank t to every batch.
@@ -22,20 +22,7 @@ pub fn lie(folder: &Path) -> Result<()> {
     let Folder { mesh, node, .. } = Folder::open(folder)?;
     let relay = mesh.node_name(node);
     ensure!(mesh.nodes[&node].role == Role::Relay, "{relay} is not a relay, and only relays lie");
-    let liar = Liar {
-        relay,
-        kind: LieKind::Error,
-        from: 0.0,
-        until: None,
-        rank: Rank::Of(mesh.code.t.max(1)),
-        amount: Amount::Share(1.0),
-        every: 0.0,
-        victims: Vec::new(),
-        colluders: Vec::new(),
-        accuse: None,
-        spares_only: false,
-        delay: 0.0,
-    };
+    let liar = Liar::errors(relay, mesh.code.t.max(1));
     let first = Once::new();
     let post = Post::new(PostOrders::only(liar), move |report| {
         if let Report::Seen(line) = report

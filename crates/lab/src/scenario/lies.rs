@@ -31,6 +31,26 @@ pub struct Liar {
     pub delay: f64,
 }
 
+impl Liar {
+    /// A relay that adds a signed error of this rank to every generation, for all neighbours and for good.
+    pub fn errors(relay: String, rank: u8) -> Self {
+        Self {
+            relay,
+            kind: LieKind::Error,
+            from: 0.0,
+            until: None,
+            rank: Rank::Of(rank),
+            amount: Amount::Share(1.0),
+            every: 0.0,
+            victims: Vec::new(),
+            colluders: Vec::new(),
+            accuse: None,
+            spares_only: false,
+            delay: 0.0,
+        }
+    }
+}
+
 /// A way to lie.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankcast_lab::scenario::{Amount, Liar, LiarLog, Lie, LieKind, Rank};
+use rankcast_lab::scenario::{Liar, LiarLog, Lie};
 use rankcast_protocol::{Finding, Machine, MeshMessage, Output, Progress, machine};
 use rankcast_topology::{Hash, Role, Sample, Verified};
 use rankcast_wire::{Counter, Event, Identity, Lane, Topic, encode};
@@ -25,23 +25,6 @@ impl LiarLog for Always {
     }
 
     fn record(&self, _: Lie) {}
-}
-
-fn errors(relay: &str) -> Liar {
-    Liar {
-        relay: relay.into(),
-        kind: LieKind::Error,
-        from: 0.0,
-        until: None,
-        rank: Rank::Of(4),
-        amount: Amount::Share(1.0),
-        every: 0.0,
-        victims: Vec::new(),
-        colluders: Vec::new(),
-        accuse: None,
-        spares_only: false,
-        delay: 0.0,
-    }
 }
 
 /// Every kind of gossip, as fast as it can. The node's own honest words are dropped, so it passes no proof on.
@@ -77,9 +60,13 @@ fn a_proof_reaches_the_source_and_the_monitor_through_a_flood_of_gossip() {
         let (honest, name) = (machine(me, lane), me.mesh.node_name(me.node));
         match lane {
             Lane::Mesh if name.starts_with('h') => Meddler::wrap(honest, me, flood),
-            _ if name == "h" => {
-                rankcast_lab::liar::wrap(honest, me, lane, 1, &[(errors("h"), Arc::new(Always))])
-            }
+            _ if name == "h" => rankcast_lab::liar::wrap(
+                honest,
+                me,
+                lane,
+                1,
+                &[(Liar::errors("h".into(), 4), Arc::new(Always))],
+            ),
             _ => honest,
         }
     };
