@@ -4,6 +4,7 @@
 //! simulator. Both leave [`records`], which are all that [`check`] reads.
 
 pub mod check;
+mod cores;
 mod deployment;
 mod director;
 pub mod feed;

@@ -12,11 +12,12 @@ use anyhow::{Result, ensure};
 use rankcast_embed::{Event, Feed, Start};
 use rankcast_node::{Folder, Hooks, Node};
 use rankcast_topology::Role;
-use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{Pid, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 use super::{child::Word, clients::Clock};
 use crate::{
+    cores,
     records::{Received, Stamped},
     scenario::{Action, Scenario},
     sim::got,
@@ -48,9 +49,7 @@ impl Embedding {
         else {
             return Ok(None);
         };
-        let allowed = sched_getaffinity(None)?;
-        let free = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).skip(turn * cores.get());
-        let own: Vec<_> = free.take(cores.get()).collect();
+        let own: Vec<_> = cores::from_last()?.skip(turn * cores.get()).take(cores.get()).collect();
         ensure!(
             own.len() == cores.get(),
             "too few cores to give each receiver {cores}: lower --embed or --receivers"
@@ -65,8 +64,7 @@ impl Embedding {
 
     /// Moves every thread of the lab off this receiver's cores, and with them the nodes that it starts later.
     pub fn clear_cores(&self) -> Result<()> {
-        let mut others = sched_getaffinity(None)?;
-        self.cores.iter().for_each(|&core| others.unset(core));
+        let others = cores::all_but(&self.cores)?;
         ensure!(others.count() > 0, "no core is left for the other nodes: lower --embed or --receivers");
         for task in fs::read_dir("/proc/self/task")? {
             let thread = Pid::from_raw(task?.file_name().to_string_lossy().parse()?);
@@ -78,9 +76,7 @@ impl Embedding {
 
     /// Moves to its cores, starts the node there, and subscribes from the first batch.
     pub fn start(&self, folder: &Path, hooks: Hooks) -> Result<(Node, Feed)> {
-        let mut cores = CpuSet::new();
-        self.cores.iter().for_each(|&core| cores.set(core));
-        sched_setaffinity(None, &cores)?;
+        sched_setaffinity(None, &cores::only(&self.cores))?;
         let node = rankcast_node::start(Folder::open(folder)?, hooks)?;
         let start = Start::At { deployment: node.handle().mesh().deployment, next: 1 };
         let feed = Feed::new(&node.handle(), self.streams.iter().map(|(_, name)| (&name[..], start)))?;

@@ -8,9 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::sched_setaffinity;
 
-use crate::run::proc_kb;
+use crate::{cores, run::proc_kb};
 
 /// Dropping it kills it.
 pub struct Process(Child);
@@ -18,15 +18,10 @@ pub struct Process(Child);
 impl Process {
     /// Starts it on the last `cores`, and leaves this thread, and those that it starts, the others.
     pub fn start(folder: &Path, cores: NonZeroUsize) -> Result<Self> {
-        let (mut own, mut others) = (CpuSet::new(), sched_getaffinity(None)?);
-        ensure!(cores.get() < others.count() as usize, "no core is left for the other nodes: lower --cores");
-        let last: Vec<_> =
-            (0..CpuSet::MAX_CPU).rev().filter(|&core| others.is_set(core)).take(cores.get()).collect();
-        for core in last {
-            own.set(core);
-            others.unset(core);
-        }
-        sched_setaffinity(None, &own)?;
+        let own: Vec<_> = cores::from_last()?.take(cores.get()).collect();
+        let others = cores::all_but(&own)?;
+        ensure!(others.count() > 0, "no core is left for the other nodes: lower --cores");
+        sched_setaffinity(None, &cores::only(&own))?;
         let mut command = Command::new(env::current_exe()?);
         let child = command
             .args(["node", "--parent", &process::id().to_string()])
