@@ -1,6 +1,7 @@
 """Checks rankcast's promises from outside. The exit status is 1 if one broke."""
 
 import argparse
+import dataclasses
 import json
 import logging
 import shutil
@@ -11,6 +12,7 @@ import time
 from pathlib import Path
 
 from . import judge, wires
+from .conditions import Conditions
 from .host import Host
 from .mesh import Mesh
 from .run import Run
@@ -29,13 +31,15 @@ def _judge(folders: list[Path]) -> bool:
 def _run(args: argparse.Namespace) -> bool:
     """Runs the seeds side by side, each in a network namespace of its own."""
     out = args.out or Path(tempfile.mkdtemp(prefix="rankcast-records-"))
+    conditions = Conditions(
+        **{each.name: getattr(args, each.name) for each in dataclasses.fields(Conditions)}
+    )
     with tempfile.TemporaryDirectory(prefix="rankcast-") as scratch:
         hosts = []
         for seed in args.seeds:
             folder = Path(scratch, str(seed))
-            Mesh(seed, args.duration, args.rate, [ADDRESS], args.offered).deploy(
-                args.binary, folder / "deployment"
-            )
+            mesh = Mesh(seed, args.duration, args.rate, [ADDRESS], args.offered, conditions)
+            mesh.deploy(args.binary, folder / "deployment")
             command = [
                 sys.executable,
                 "-m",
@@ -83,6 +87,9 @@ def main() -> None:
     run = commands.add_parser("run", help="set up, run and judge on this machine")
     run.add_argument("--seeds", type=int, nargs="+", default=[1])
     run.add_argument("--out", type=_path, help="a new folder, to keep the records even if all holds")
+    links = run.add_argument_group("what every link does to packets, which needs /dev/net/tun")
+    for each in dataclasses.fields(Conditions):
+        links.add_argument("--" + each.name.replace("_", "-"), type=float, default=0, **each.metadata)
     run.set_defaults(act=_run)
     deploy = commands.add_parser("deploy", help="write a deployment, to copy to several hosts")
     deploy.add_argument("deployment", type=_path)

@@ -8,11 +8,10 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from . import recorders, schedule
+from . import conditions, recorders, schedule, wires
 from .mesh import MONITORS, UPLINKS, Mesh
 from .nodes import Node
 from .records import Journal, only, read
-from .wires import Wires
 
 DRAIN = 45
 """How long after the last fault everything must have been delivered."""
@@ -32,7 +31,10 @@ class Host:
         shutil.copy(deployment / "topology.signed", records)
         self._history = deployment / "history"
         self._nodes = {name: Node(name, binary, deployment, work, records, self._log) for name in names}
-        self._wires = Wires(mesh)
+        self._wires = wires.Wires(mesh)
+        if mesh.conditions != conditions.Conditions():
+            conditions.start(mesh.conditions, self._log)
+            wires.divert(conditions.DEVICE)
         self._log.add("cuts", wires=[], host=index)
         self._faults, self._lies = schedule.faults(mesh), schedule.lies(mesh)
         self._done: set[schedule.Fault] = set()

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from . import delivery, naming, operating, states
+from .conditions import Conditions
 from .mesh import UPLINKS
 from .records import Line, only
 from .run import Run
@@ -16,6 +17,8 @@ def exercised(run: Run) -> Iterator[str]:
     for stream in run.mesh.streams:
         if not any(name == stream.name for name, _ in run.acked_at):
             yield f"{stream.name} acknowledged nothing"
+    if run.mesh.conditions != Conditions() and not any(line["packets"] for line in only(run.log, "carried")):
+        yield "no packet met the link conditions"
     if not any(run.confessions.values()):
         yield "nobody lied"
 
@@ -56,6 +59,7 @@ def summary(run: Run) -> Line:
     broken = breaches(run)
     log = [line for line in run.log if line["at"] < run.end]
     gaps = [gap for receiver in UPLINKS for gap in only(run.subscribers[receiver], "gap")]
+    carried = [*only(log, "carried")]
     return {
         "seed": run.mesh.seed,
         "ok": not broken,
@@ -69,6 +73,8 @@ def summary(run: Run) -> Line:
         "outages": Counter(line["how"] for line in only(log, "down")),
         "changes_of_cuts": len([*only(log, "cuts")]) - len([*only(log, "begin")]),
         "takeovers": len([*only(log, "takeover")]),
+        "packets_emulated": sum(line["packets"] for line in carried),
+        "emulator_overdue_s": round(max((line["overdue"] for line in carried), default=0), 3),
         "lies": {relay: len(lies) for relay, lies in run.confessions.items()},
         "named_after_s": {relay: round(max(delay, 0), 2) for relay, delay in naming.delays(run).items()},
     }

@@ -4,9 +4,11 @@ import itertools
 import json
 import shutil
 import subprocess
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass, field
 from functools import cached_property
 from pathlib import Path
+
+from .conditions import Conditions
 
 T = 4
 RETENTION = 35
@@ -53,6 +55,7 @@ class Mesh:
     hosts: list[str]
     offered: float = 1
     """Scales what publishers offer, so that small hosts can try what a high declared rate turns on."""
+    conditions: Conditions = field(default_factory=Conditions)
 
     @cached_property
     def streams(self) -> list[Stream]:
@@ -125,12 +128,12 @@ class Mesh:
         self.save(folder)
 
     def save(self, folder: Path) -> None:
-        fields = {name: getattr(self, name) for name in self.__dataclass_fields__}
-        (folder / "mesh.json").write_text(json.dumps(fields))
+        (folder / "mesh.json").write_text(json.dumps(asdict(self)))
 
     @staticmethod
     def load(folder: Path) -> "Mesh":
-        return Mesh(**json.loads((folder / "mesh.json").read_text()))
+        saved = json.loads((folder / "mesh.json").read_text())
+        return Mesh(**saved | {"conditions": Conditions(**saved["conditions"])})
 
 
 def _keys(**values: object) -> str:

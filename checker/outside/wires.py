@@ -20,6 +20,17 @@ def own_address(address: str) -> None:
     _ip(["link set lo up", f"address add {address}/32 dev lo"])
 
 
+def divert(device: str) -> None:
+    """Sends every datagram that is not cut into a device. What comes back from it is delivered."""
+    _ip(
+        [
+            f"link set {device} txqueuelen 20000 up",
+            f"route add default dev {device} table {_TABLE + 1}",
+            f"rule add pref 2 iif lo ipproto udp table {_TABLE + 1}",
+        ]
+    )
+
+
 class Wires:
     def __init__(self, mesh: Mesh) -> None:
         self._mesh = mesh
@@ -30,7 +41,7 @@ class Wires:
             [
                 f"rule flush table {_TABLE}",
                 f"link add {_DEAD_END} type veth peer name {_DEAD_END}2",
-                "rule add pref 2 table local",
+                "rule add pref 3 table local",
                 "rule del pref 0",
             ],
             check=False,
