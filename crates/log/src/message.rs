@@ -54,16 +54,48 @@ pub struct Parts {
     pub label: Option<Epoch>,
 }
 
+/// The most stamps in [`Ages`].
+pub const MAX_STAMPS: usize = 24;
+
+/// How long ago, at least, the unexpired batches were acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ages {
+    /// The log's clock: the time for which it has had a writer.
+    pub clock: Time,
+    /// By each time on that clock, everything below its number had been acknowledged.
+    pub stamps: Vec<(Time, Seq)>,
+}
+
+/// What a writer leaves with the keepers, so that a restart neither starts the retention time afresh nor
+/// earns a new burst. It follows a mark, and a promise hands it on. Any one, however old, is safe to go on from.
+/// Builds that do not know it read past it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bequest {
+    pub epoch: Epoch,
+    pub ages: Ages,
+    /// How much of the stream's burst was spent, in microseconds of its time.
+    pub owed: u64,
+    /// The batches below this number are in `owed`.
+    pub charged: Seq,
+}
+
+impl Bequest {
+    /// A later one has a higher rank.
+    pub fn rank(&self) -> (Epoch, Time) {
+        (self.epoch, self.ages.clock)
+    }
+}
+
 /// A message. Some are followed by framed entries.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Source to keeper: asks for an epoch. `run` tells two copies of one source apart.
     Claim { epoch: Epoch, run: u64 },
-    /// Keeper to source: grants it.
+    /// Keeper to source: grants it. A [`Bequest`] may follow.
     Promise(Promise),
     /// Source to keeper: one entry follows.
     Append,
-    /// Source to keeper: a commit mark, which is also its heartbeat.
+    /// Source to keeper: a commit mark, which is also its heartbeat. A [`Bequest`] may follow.
     Mark(Mark),
     /// Keeper to source, after each sync and at each beat. A [`Serial`] may follow.
     Report(Report),

@@ -127,6 +127,8 @@ impl Replica {
             group.alarm("disk_refilled", detail, out);
         }
         (self.merge, self.whole) = (None, true);
+        // What had expired has lingered at its peers. Keepers refilled in turn would pass it round for ever.
+        self.lingering.push_front((out.now, self.oldest));
     }
 
     /// Tells operators what a long merge is waiting for.

@@ -16,7 +16,7 @@ use crate::{
     entry::Entry,
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
-    message::{Echo, Incarnation, Mark, Message, Promise, Report, Serial, State},
+    message::{Bequest, Echo, Incarnation, Mark, Message, Promise, Report, Serial, State},
     pieces::Arrivals,
     store::{Label, Loaded, Sizing, Store, token},
 };
@@ -72,8 +72,8 @@ pub struct Replica {
     probed: bool,
     /// When the fence's holder was last heard.
     holder_heard: Time,
-    /// `oldest` at recent beats.
-    lingering: VecDeque<(Time, Seq)>,
+    /// `oldest` at recent beats, and when what is below it goes.
+    pub lingering: VecDeque<(Time, Seq)>,
 }
 
 impl Replica {
@@ -105,7 +105,8 @@ impl Replica {
             hurried: false,
             probed: false,
             holder_heard: now,
-            lingering: VecDeque::new(),
+            // A keeper that keeps restarting would otherwise never see the end of a wait.
+            lingering: [(now, oldest)].into(),
         }
     }
 
@@ -141,7 +142,7 @@ impl Replica {
                 self.hurried = false;
                 self.append(from, rest, group, out);
             }
-            Message::Mark(mark) => self.mark(from, mark, false, group, out),
+            Message::Mark(mark) => self.mark(from, mark, decode(&rest), false, group, out),
             Message::Gossip(state) => self.gossip(from, state, group, out.now),
             Message::Fetch { shape, bytes } => {
                 self.answer_fetch(from, &shape, bytes, decode(&rest), group, out)
@@ -182,8 +183,8 @@ impl Replica {
             self.hurried = true;
         }
         for mark in marks {
-            match decode(&mark) {
-                Some(Message::Mark(mark)) => self.mark(source, mark, true, group, out),
+            match Message::parse(&mark) {
+                Some((Message::Mark(mark), rest)) => self.mark(source, mark, decode(&rest), true, group, out),
                 _ => out.count(Counter::Malformed, 1),
             }
         }
@@ -223,12 +224,21 @@ impl Replica {
         passes
     }
 
-    fn mark(&mut self, source: NodeId, mark: Mark, hurried: bool, group: &Group, out: &mut Outbox) {
+    fn mark(
+        &mut self,
+        source: NodeId,
+        mark: Mark,
+        bequest: Option<Bequest>,
+        hurried: bool,
+        group: &Group,
+        out: &mut Outbox,
+    ) {
         let Mark { epoch, beat, sent, commit, oldest } = mark;
         if !self.obey(source, epoch, group, out.now) {
             return self.report(source, false, group, out);
         }
         (self.hurried, self.probed) = (hurried, self.probed || !hurried);
+        bequest.into_iter().for_each(|bequest| self.store.bequeath(bequest));
         let index = self.store.index();
         self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
         self.report_due = true;
@@ -340,7 +350,10 @@ impl Replica {
         let receipts =
             index.receipts(upto).take(PROMISED_RECEIPTS).map(|(seq, receipt)| (seq, receipt.clone()));
         let promise = Promise { run, state, ledger: index.ledger(upto), receipts: receipts.collect() };
-        group.send(source, &Message::Promise(promise), out);
+        match self.store.bequest() {
+            Some(bequest) => group.send(source, &(Message::Promise(promise), bequest), out),
+            None => group.send(source, &Message::Promise(promise), out),
+        }
         self.promise_due = false;
     }
 

@@ -4,16 +4,20 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rankcast_wire::disk::{Op, Outcome};
+use rankcast_wire::{
+    decode,
+    disk::{Op, Outcome},
+};
 
 use super::{
     index::{Index, Place, Slot},
+    seal::{Seal, Sealer},
     segment::{Checkpoint, Label},
 };
 use crate::{
     entry::{FRAME_HEAD, Record, frame_len, frames, open_frame},
     epoch::Position,
-    message::State,
+    message::{Bequest, State},
 };
 
 /// Far more than any segment holds.
@@ -24,6 +28,7 @@ const MAX_READ: u64 = 256 << 20;
 pub struct Loaded {
     pub index: Index,
     pub state: State,
+    pub bequest: Option<Bequest>,
     /// Every segment on the disk.
     pub segments: Vec<u64>,
     /// The last sound one.
@@ -57,6 +62,7 @@ struct Tail {
     checkpoint: Checkpoint,
     /// Its complete groups.
     records: Vec<(Record, Place)>,
+    bequest: Option<Bequest>,
 }
 
 /// A load under way. It has one operation outstanding.
@@ -117,12 +123,12 @@ impl Loader {
 
     fn take_tail(&mut self, checkpoint: Option<Checkpoint>, bytes: Bytes) -> Progress {
         let segment = self.reading.0;
-        let (records, harm) = scan(segment, bytes, checkpoint.is_some());
+        let (records, bequest, harm) = scan(segment, bytes, checkpoint.is_some());
         self.harm = self.harm.max(harm);
         let Some(checkpoint) = checkpoint.filter(|_| !records.is_empty()) else {
             return self.try_next_tail();
         };
-        self.tail = Some(Tail { segment, checkpoint, records });
+        self.tail = Some(Tail { segment, checkpoint, records, bequest });
         // A killed process leaves its last writes readable, but not yet durable.
         Progress::Ask(Op::Sync { file: self.label.file(segment) })
     }
@@ -159,8 +165,8 @@ impl Loader {
     fn finish(&mut self) -> Progress {
         let mut loaded =
             Loaded { segments: std::mem::take(&mut self.segments), harm: self.harm, ..Loaded::default() };
-        if let Some(Tail { segment, checkpoint, records }) = self.tail.take() {
-            loaded.last = segment;
+        if let Some(Tail { segment, checkpoint, records, bequest }) = self.tail.take() {
+            (loaded.last, loaded.bequest) = (segment, bequest);
             if let Some((Record::State(state), _)) = records.last() {
                 loaded.state = state.clone();
             }
@@ -182,31 +188,45 @@ impl Loader {
     }
 }
 
-/// A segment's complete groups, up to its first bad frame.
-fn scan(segment: u64, bytes: Bytes, mut sound: bool) -> (Vec<(Record, Place)>, Option<Harm>) {
+/// A segment's complete groups, up to its first bad frame, and the last bequest in them.
+fn scan(
+    segment: u64,
+    bytes: Bytes,
+    mut sound: bool,
+) -> (Vec<(Record, Place)>, Option<Bequest>, Option<Harm>) {
     let (len, mut offset) = (bytes.len() as u64, 0);
     let (mut records, mut complete, mut ends_past_harm) = (Vec::new(), (0, 0), 0);
+    let (mut sealer, mut sealed, mut bequest) = (Sealer::new(segment), false, None);
     for (number, frame) in frames(bytes).enumerate() {
-        let place = Place { segment, offset, len: frame.len() as u32 };
+        let (place, expected) = (Place { segment, offset, len: frame.len() as u32 }, sealer.seal(offset));
         offset = place.end();
+        sealer.add(&frame);
         if number == 0 {
             continue;
         }
-        let record = open_frame::<Record>(&frame).map(|(record, _)| record);
-        let ends_group = matches!(record, Some(Record::State(_)));
-        sound &= record.is_some();
-        records.extend(record.filter(|_| sound).map(|record| (record, place)));
-        match (ends_group, sound) {
-            (true, true) => complete = (records.len(), offset),
-            (true, false) => ends_past_harm += 1,
-            (false, _) => {}
+        let Some((record, rest)) = open_frame::<Record>(&frame) else {
+            sound = false;
+            continue;
+        };
+        if matches!(record, Record::State(_)) {
+            let seal = decode::<Option<Seal>>(&rest).flatten();
+            // One run writes a whole segment, so either all its groups are sealed or none is.
+            sealed |= seal.is_some();
+            let belongs = seal.as_ref().map_or(!sealed, |seal| seal.at == expected.at);
+            sound &= belongs && seal.as_ref().is_none_or(|seal| seal.chain == expected.chain);
+            if sound {
+                complete = (records.len() + 1, offset);
+                bequest = seal.and_then(|seal| seal.bequest).or(bequest);
+            }
+            ends_past_harm += usize::from(belongs && !sound);
         }
+        records.extend(sound.then_some((record, place)));
     }
     records.truncate(complete.0);
     // A group is written only once the one before is synced, so a crash harms the last alone.
     let harm =
         if ends_past_harm > 1 { Some(Harm::Damaged) } else { (complete.1 < len).then_some(Harm::Torn) };
-    (records, harm)
+    (records, bequest, harm)
 }
 
 /// The log that a checkpoint and the records after it describe, and how much of it the records

@@ -2,6 +2,7 @@
 
 mod index;
 mod load;
+mod seal;
 mod segment;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -11,9 +12,10 @@ use index::Slot;
 pub use index::{Index, Place};
 pub use load::{Harm, Loaded, Loader, Progress};
 use rankcast_wire::{
-    Outbox, Time,
+    Epoch, Outbox, Time,
     disk::{BLOCK_BYTES, Op},
 };
+use seal::{Seal, Sealer};
 use segment::Checkpoint;
 pub use segment::Label;
 
@@ -21,7 +23,7 @@ use crate::{
     entry::{Record, frame, frame_start},
     epoch::Position,
     ledger::{Ledger, Step},
-    message::State,
+    message::{Bequest, MAX_STAMPS, State},
 };
 
 /// What a disk operation's token stands for. Higher tokens are reads.
@@ -35,10 +37,15 @@ pub mod token {
 
 /// The most that may wait for the disk.
 const MAX_BACKLOG: u64 = 64 << 20;
-/// A quiet stream starts a segment this often, if that lets it remove expired ones.
+/// A segment ends half full, or after this long, if that lets expired ones be removed.
 const TIDY_GAP: Duration = Duration::from_secs(5);
 /// How long to wait after a failed write.
 const RETRY_GAP: Duration = Duration::from_secs(1);
+
+/// A bequest is stored again in a new epoch, once this many bytes have followed it, or once it is this old.
+/// So it takes little room, and whatever fills the disk is matched by time on the stored clock.
+const BEQUEST_BYTES: u64 = 16 << 10;
+const BEQUEST_GAP: Duration = Duration::from_secs(1);
 
 static PADDING: [u8; BLOCK_BYTES] = [0; _];
 
@@ -56,6 +63,9 @@ struct Active {
     /// The length at which the next one starts.
     limit: u64,
     whole_blocks: bool,
+    sealer: Sealer,
+    /// Where the last group that held a bequest ended, and that bequest's rank.
+    bequeathed: Option<(u64, (Epoch, Time))>,
     began: Time,
     /// Once its checkpoint is synced, segments below this one are not needed.
     needs: u64,
@@ -91,6 +101,9 @@ pub struct Store {
     listed: u64,
     /// What `listed` falls back to, if checkpoints that are not yet synced fail.
     synced_listed: u64,
+    bequest: Option<Bequest>,
+    /// The clock in the first bequest that this run was left.
+    first_clock: Option<Time>,
     /// When to write again, if the last write failed.
     retry: Option<Time>,
 }
@@ -110,6 +123,8 @@ impl Store {
             synced_end: (loaded.last, u64::MAX),
             listed: loaded.listed,
             synced_listed: u64::MAX,
+            bequest: loaded.bequest,
+            first_clock: None,
             retry: None,
         }
     }
@@ -121,6 +136,28 @@ impl Store {
     /// The state that the keeper may tell others of.
     pub fn synced(&self) -> Option<&State> {
         self.synced.as_ref()
+    }
+
+    /// The latest that a writer has left, synced or not.
+    pub fn bequest(&self) -> Option<&Bequest> {
+        self.bequest.as_ref()
+    }
+
+    pub fn bequeath(&mut self, bequest: Bequest) {
+        if bequest.ages.stamps.len() <= MAX_STAMPS {
+            self.first_clock.get_or_insert(bequest.ages.clock);
+            self.bequest = self.bequest.take().into_iter().chain([bequest]).max_by_key(Bequest::rank);
+        }
+    }
+
+    /// Whether batches have aged much since the disk last heard of it.
+    fn has_aged(&self) -> bool {
+        let stored = self.active.as_ref().and_then(|active| active.bequeathed);
+        let (epoch, clock) = stored.map(|(_, rank)| rank).unwrap_or_default();
+        let ageing = self.bequest().filter(|left| !left.ages.stamps.is_empty());
+        // The gap starts short and doubles, so that even a short run has most of its time stored.
+        let gap = self.first_clock.map_or(BEQUEST_GAP, |first| clock.since(first).min(BEQUEST_GAP));
+        ageing.is_some_and(|left| left.rank() > (epoch, clock + gap))
     }
 
     pub fn is_writing(&self) -> bool {
@@ -145,10 +182,17 @@ impl Store {
     fn push(&mut self, frame: Bytes) -> Option<Place> {
         let active = self.active.as_mut()?;
         let place = Place { segment: active.number, offset: active.len, len: frame.len() as u32 };
-        active.len = place.end();
-        self.waiting_bytes += u64::from(place.len);
-        self.waiting.push(frame);
+        active.sealer.add(&frame);
+        self.push_bytes(frame);
         Some(place)
+    }
+
+    fn push_bytes(&mut self, bytes: Bytes) {
+        if let Some(active) = &mut self.active {
+            active.len += bytes.len() as u64;
+            self.waiting_bytes += bytes.len() as u64;
+            self.waiting.push(bytes);
+        }
     }
 
     /// Stores an entry that follows one in the log. See [`Index::put`].
@@ -209,7 +253,7 @@ impl Store {
             return;
         }
         let begin = self.active.as_ref().is_none_or(|active| self.is_spent(active, out.now));
-        if !self.waiting.is_empty() || (!begin && self.synced.as_ref() != Some(&state)) {
+        if !self.waiting.is_empty() || (!begin && (self.synced.as_ref() != Some(&state) || self.has_aged())) {
             self.write(state, out);
             if begin {
                 self.begin_segment(sizing(), out);
@@ -223,7 +267,8 @@ impl Store {
     fn is_spent(&self, active: &Active, now: Time) -> bool {
         let first_needed = self.index.after(0).next().map_or(active.number, |(_, slot)| slot.place.segment);
         let untidy = self.segments.first().is_some_and(|&first| first < first_needed);
-        active.len >= active.limit || (untidy && now.since(active.began) >= TIDY_GAP)
+        let tidies = untidy && (active.len >= active.limit / 2 || now.since(active.began) >= TIDY_GAP);
+        active.len >= active.limit || tidies
     }
 
     fn begin_segment(&mut self, Sizing { bytes, whole_blocks }: Sizing, out: &mut Outbox) {
@@ -243,22 +288,21 @@ impl Store {
         (self.listed, self.synced_listed) = (self.index.tip().index, self.synced_listed.min(self.listed));
         self.segments.insert(number);
         let limit = bytes + 4 * frame.len() as u64;
-        self.active = Some(Active { number, len: 0, limit, whole_blocks, began: out.now, needs });
+        self.active = Some(Active {
+            number,
+            len: 0,
+            limit,
+            whole_blocks,
+            sealer: Sealer::new(number),
+            bequeathed: None,
+            began: out.now,
+            needs,
+        });
         self.push(frame);
     }
 
     fn write(&mut self, state: State, out: &mut Outbox) {
-        let record = Record::State(state.clone());
-        let bare = frame(&record);
-        match self.active.as_ref().filter(|active| active.whole_blocks) {
-            Some(active) => {
-                let end = active.len as usize + bare.len();
-                let padding = Bytes::from_static(&PADDING[..end.next_multiple_of(BLOCK_BYTES) - end]);
-                self.push(frame_start(&record, std::slice::from_ref(&padding)));
-                self.push(padding)
-            }
-            None => self.push(bare),
-        };
+        self.end_group(state.clone());
         let Some(&Active { number, len, needs, .. }) = self.active.as_ref() else { return };
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });
@@ -266,6 +310,20 @@ impl Store {
         self.waiting_bytes = 0;
         self.writing =
             Some(Writing { entries: state.tip.index, state, end: (number, len), needs, error: None });
+    }
+
+    fn end_group(&mut self, state: State) {
+        let aged = self.has_aged();
+        let Some(active) = &mut self.active else { return };
+        let due = aged || active.bequeathed.is_none_or(|(at, _)| active.len - at >= BEQUEST_BYTES);
+        let bequest = self.bequest.clone().filter(|_| due);
+        active.bequeathed = bequest.as_ref().map(|left| (active.len, left.rank())).or(active.bequeathed);
+        let record = (Record::State(state), Some(Seal { bequest, ..active.sealer.seal(active.len) }));
+        let end = active.len as usize + frame(&record).len();
+        let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
+        let padding = Bytes::from_static(&PADDING[..padding]);
+        self.push(frame_start(&record, std::slice::from_ref(&padding)));
+        self.push_bytes(padding);
     }
 
     /// Removes the segments that `unwanted` picks, given each and the last that was synced.

@@ -45,8 +45,25 @@ impl Admission {
 
     /// When the next batch may go.
     pub fn opens(&self) -> Time {
-        let repaid = self.batches.holds_at(0).max(self.bytes.holds_at(0));
-        Time(repaid.0.saturating_sub(self.burst_us - 1))
+        Time(self.repaid().0.saturating_sub(self.burst_us - 1))
+    }
+
+    fn repaid(&self) -> Time {
+        self.batches.holds_at(0).max(self.bytes.holds_at(0))
+    }
+
+    /// The microseconds until the whole burst is there again.
+    pub fn owed(&self, now: Time) -> u64 {
+        self.repaid().0.saturating_sub(now.0)
+    }
+
+    /// Takes on what an earlier writer owed, and the batches that it admitted after it had said so.
+    pub fn resume(&mut self, owed: u64, later_batches: u64, now: Time) {
+        // Word may be old, and so miss any number of batches that have long been paid for.
+        let later = (later_batches as f64 * self.batch_us).min(self.burst_us as f64) as u64;
+        let owed = owed.saturating_add(later).min(2 * self.burst_us);
+        self.batches.charge(now, owed);
+        self.bytes.charge(now, owed);
     }
 
     /// Charges for a batch.

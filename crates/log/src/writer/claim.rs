@@ -14,7 +14,7 @@ use super::{Lead, Role, Writer, pipeline::Pipeline, register::Register, roll::co
 use crate::{
     epoch::{Fence, era},
     ledger::Step,
-    message::{Message, Promise},
+    message::{Bequest, Message, Promise},
 };
 
 /// The first attempt at an epoch gets this long. Each failure doubles it, up to 16 times.
@@ -29,6 +29,8 @@ pub const LOST: &str = "the keepers have lost batches that were sent. Put their 
 pub struct Claim {
     epoch: Epoch,
     promises: BTreeMap<NodeId, Promise>,
+    /// The latest that any of them handed on.
+    bequest: Option<Bequest>,
 }
 
 /// What a source remembers from one claim to the next.
@@ -36,7 +38,9 @@ pub struct Claim {
 pub struct Candidacy {
     /// The last epoch that this run claimed.
     claimed: Epoch,
-    /// When the attempt at it is given up, unless its opening is committed.
+    /// The last that it won.
+    won: Epoch,
+    /// When the last attempt is given up, unless its opening is committed.
     until: Time,
     failures: u32,
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
@@ -108,7 +112,7 @@ impl Writer {
             let span = FIRST_ATTEMPT * (1 << self.candidacy.failures.min(4));
             self.candidacy.until = out.now + span.mul_f64(self.rng.random_range(1.0..1.5));
             self.candidacy.claimed = epoch;
-            self.role = Role::Claiming(Claim { epoch, promises: BTreeMap::new() });
+            self.role = Role::Claiming(Claim { epoch, promises: BTreeMap::new(), bequest: None });
             self.send_claim(out);
         }
     }
@@ -135,7 +139,7 @@ impl Writer {
     }
 
     pub(super) fn send_claim(&self, out: &mut Outbox) {
-        if let Role::Claiming(Claim { epoch, promises }) = &self.role {
+        if let Role::Claiming(Claim { epoch, promises, .. }) = &self.role {
             let silent = self.group.stream.keepers.iter().filter(|keeper| !promises.contains_key(keeper));
             silent.for_each(|&keeper| {
                 self.group.send(keeper, &Message::Claim { epoch: *epoch, run: self.run }, out)
@@ -144,10 +148,17 @@ impl Writer {
     }
 
     /// Takes a promise. With a majority of them, opens the epoch on the best log among them.
-    pub(super) fn promised(&mut self, keeper: NodeId, promise: Promise, out: &mut Outbox) {
-        let Role::Claiming(Claim { epoch, promises }) = &mut self.role else { return };
+    pub(super) fn promised(
+        &mut self,
+        keeper: NodeId,
+        promise: Promise,
+        left: Option<Bequest>,
+        out: &mut Outbox,
+    ) {
+        let Role::Claiming(Claim { epoch, promises, bequest }) = &mut self.role else { return };
         if promise.run == self.run && promise.state.fence.epoch == *epoch {
             promises.insert(keeper, promise);
+            *bequest = bequest.take().into_iter().chain(left).max_by_key(Bequest::rank);
         }
         let states: Vec<_> = promises.values().map(|promise| promise.state.clone()).collect();
         promises.retain(|&keeper, promise| counts(keeper, &promise.state, &states, &self.group));
@@ -162,6 +173,16 @@ impl Writer {
         if next < self.acknowledged {
             return self.lose_log(out);
         }
+        // It knows more than the keepers do of its own epochs.
+        if let Some(Bequest { ages, owed, charged, .. }) =
+            bequest.take_if(|left| left.epoch > self.candidacy.won)
+        {
+            self.expiry.resume(ages, next, out.now);
+            // It may not live to its next beat.
+            self.expiry.advance(self.group.mesh.retention, out.now);
+            self.admission.resume(owed, ledger.next.saturating_sub(charged), out.now);
+        }
+        self.candidacy.won = epoch;
         ledger.apply(&Step { epoch, next, receipts: Box::default() });
         let (pipeline, register) = (Pipeline::open(epoch, adopted, next), Register::new(ledger, receipts));
         self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None }));

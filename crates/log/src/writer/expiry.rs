@@ -1,19 +1,44 @@
-//! When batches expire. It rests on one process's monotonic clock: what an earlier run committed
-//! counts as acknowledged when this one took it over.
+//! When batches expire. Time is kept on the log's clock, which each writer runs on from where the
+//! keepers last heard it. It stands still between writers, and so never gains on real time.
 
 use std::{collections::VecDeque, time::Duration};
 
 use rankcast_wire::{Seq, Time};
 
-/// Acknowledgement times are rounded up to this many microseconds.
-const GRAIN: u64 = 100_000;
+use crate::{
+    group::{BEAT, SILENCE},
+    message::{Ages, MAX_STAMPS},
+};
+
+/// A writer rounds the times of its own acknowledgements up to this.
+const GRAIN: Duration = Duration::from_millis(100);
+/// It hands them on rounded up to the retention time over this, so that they fit in every mark.
+const HANDED_GRAINS: u32 = 16;
+
+/// By each time, everything below its number had been acknowledged.
+#[derive(Default)]
+struct Stamps(VecDeque<(Time, Seq)>);
+
+impl Stamps {
+    fn add(&mut self, at: Time, grain: Duration, next: Seq) {
+        let by = Time(at.0.checked_next_multiple_of(grain.as_micros().max(1) as u64).unwrap_or(u64::MAX));
+        if self.0.back().is_none_or(|&(_, known)| known < next) {
+            let by = self.0.pop_back_if(|(time, _)| *time >= by).map_or(by, |(time, _)| time);
+            self.0.push_back((by, next));
+        }
+    }
+}
 
 /// The expiry mark, and what will move it.
 #[derive(Default)]
 pub struct Expiry {
     oldest: Seq,
-    /// By each time, everything below its number had been acknowledged.
-    acknowledged: VecDeque<(Time, Seq)>,
+    /// What the log's clock showed, and when.
+    set: (Time, Time),
+    /// When it stops, unless the epoch has opened. Until then no retry can be answered.
+    stops: Option<Time>,
+    own: Stamps,
+    handed: Stamps,
 }
 
 impl Expiry {
@@ -22,24 +47,45 @@ impl Expiry {
         self.oldest.max(1)
     }
 
+    fn clock(&self, now: Time) -> Time {
+        self.set.0 + self.stops.map_or(now, |stops| stops.min(now)).since(self.set.1)
+    }
+
     /// Takes an earlier writer's mark.
     pub fn inherit(&mut self, oldest: Seq) {
         self.oldest = self.oldest.max(oldest);
     }
 
+    /// Goes on from an earlier writer's ages, in a log that ends before `next`.
+    pub fn resume(&mut self, ages: Ages, next: Seq, now: Time) {
+        let stamps: VecDeque<_> = ages.stamps.into_iter().map(|(by, seq)| (by, seq.min(next))).collect();
+        (self.own, self.handed) = (Stamps(stamps.clone()), Stamps(stamps));
+        (self.set, self.stops) = ((ages.clock, now), Some(now + BEAT));
+    }
+
+    /// What a later writer may go on from.
+    pub fn ages(&self, now: Time) -> Ages {
+        Ages { clock: self.clock(now), stamps: self.handed.0.iter().copied().collect() }
+    }
+
     /// Notes that everything below `next` is acknowledged.
-    pub fn acknowledge(&mut self, next: Seq, now: Time) {
-        let by = Time(now.0.next_multiple_of(GRAIN));
-        if self.acknowledged.back().is_none_or(|&(_, known)| known < next) {
-            self.acknowledged.pop_back_if(|(time, _)| *time == by);
-            self.acknowledged.push_back((by, next));
+    pub fn acknowledge(&mut self, next: Seq, retention: Duration, now: Time) {
+        let clock = self.clock(now);
+        (self.set, self.stops) = ((clock, now), None);
+        if next > self.oldest() {
+            self.own.add(clock, GRAIN, next);
+            // The last answers may die with this process, and their publishers need time to ask again.
+            self.handed.add(clock + SILENCE, retention / HANDED_GRAINS, next);
+            self.handed.0.drain(..self.handed.0.len().saturating_sub(MAX_STAMPS));
         }
     }
 
     /// Moves the mark.
     pub fn advance(&mut self, retention: Duration, now: Time) {
-        while let Some((_, next)) = self.acknowledged.pop_front_if(|(time, _)| *time + retention <= now) {
+        let clock = self.clock(now);
+        while let Some((_, next)) = self.own.0.pop_front_if(|(time, _)| *time + retention <= clock) {
             self.inherit(next);
         }
+        self.handed.0.retain(|&(_, next)| next > self.oldest);
     }
 }

@@ -34,7 +34,7 @@ use roll::Roll;
 
 use crate::{
     group::{BEAT, Group, SILENCE, take_hurried},
-    message::Message,
+    message::{Bequest, Message},
 };
 
 /// The most takeovers that wait for an answer.
@@ -122,7 +122,9 @@ impl Writer {
                 }
                 self.roll.hear(keeper, report, serial, out.now);
             }
-            Some((keeper, Message::Promise(promise), _)) => self.promised(keeper, promise, out),
+            Some((keeper, Message::Promise(promise), rest)) => {
+                self.promised(keeper, promise, decode(&rest), out)
+            }
             Some(_) => out.count(Counter::Malformed, 1),
             None => {}
         }
@@ -199,8 +201,8 @@ impl Writer {
 
     /// Asks the keepers now to confirm that this is still the writer.
     pub fn confirm(&mut self, out: &mut Outbox) {
-        if let Role::Leading(lead) = &mut self.role {
-            lead.pipeline.mark(self.expiry.oldest(), false, &self.group, out);
+        if let (Some(bequest), Role::Leading(lead)) = (self.bequest(out.now), &mut self.role) {
+            lead.pipeline.mark(self.expiry.oldest(), &bequest, false, &self.group, out);
         }
     }
 
@@ -258,6 +260,15 @@ impl Writer {
         }
     }
 
+    fn bequest(&self, now: Time) -> Option<Bequest> {
+        self.lead().map(|lead| Bequest {
+            epoch: lead.pipeline.epoch,
+            ages: self.expiry.ages(now),
+            owed: self.admission.owed(now),
+            charged: lead.register.ledger.next,
+        })
+    }
+
     /// The plan may have changed while a flight was being committed.
     fn under_plan(&mut self, flight: &Flight) -> Flight {
         match self.plan.as_mut().filter(|(plans, _)| !plans.holds(flight.header().plan)) {
@@ -267,12 +278,14 @@ impl Writer {
     }
 
     fn commit(&mut self, out: &mut Outbox) -> Vec<Flight> {
-        let Role::Leading(lead) = &mut self.role else { return Vec::new() };
-        let flights = lead.pipeline.advance(&self.roll, self.expiry.oldest(), &self.group, out);
+        let (Some(bequest), Role::Leading(lead)) = (self.bequest(out.now), &mut self.role) else {
+            return Vec::new();
+        };
+        let flights = lead.pipeline.advance(&self.roll, self.expiry.oldest(), &bequest, &self.group, out);
         if let Some(next) = lead.pipeline.next {
             self.acknowledged = next;
             self.cadence.committed(next, out.now);
-            self.expiry.acknowledge(next, out.now);
+            self.expiry.acknowledge(next, self.group.mesh.retention, out.now);
             self.opened();
         }
         let flights: Vec<_> = flights.iter().map(|flight| self.under_plan(flight)).collect();

@@ -14,7 +14,7 @@ use crate::{
     entry::{Body, Entry},
     epoch::Position,
     group::Group,
-    message::{Echo, Mark, Message, Report},
+    message::{Bequest, Echo, Mark, Message, Report},
 };
 
 /// How long a committed entry is kept for a keeper that lags. After that it copies from its peers.
@@ -147,14 +147,15 @@ impl Pipeline {
     }
 
     /// Sends each keeper a mark: as a message, which is sure to be answered, unless it may `hurry`.
-    pub fn mark(&mut self, oldest: Seq, hurry: bool, group: &Group, out: &mut Outbox) {
+    pub fn mark(&mut self, oldest: Seq, bequest: &Bequest, hurry: bool, group: &Group, out: &mut Outbox) {
         let mut followers = std::mem::take(&mut self.followers);
         self.marks_due = None;
         for (&keeper, follower) in &mut followers {
             let commit =
                 Some(self.position(self.stored.min(follower.sent))).filter(|at| at.epoch == self.epoch);
             let sent = self.position(follower.landed(out.now));
-            let mark = Message::Mark(Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest });
+            let mark =
+                (Message::Mark(Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest }), bequest);
             if hurry && follower.takes_hurried_marks() {
                 group.hurry(keeper, &mark, out);
                 self.marks_due = self.marks_due.max(Some(out.now + follower.grace));
@@ -179,7 +180,14 @@ impl Pipeline {
     }
 
     /// Works out what the keepers' reports add up to. Returns the flights that are now committed.
-    pub fn advance(&mut self, roll: &Roll, oldest: Seq, group: &Group, out: &mut Outbox) -> Vec<Flight> {
+    pub fn advance(
+        &mut self,
+        roll: &Roll,
+        oldest: Seq,
+        bequest: &Bequest,
+        group: &Group,
+        out: &mut Outbox,
+    ) -> Vec<Flight> {
         let reached = |position: fn(&Report) -> Position| {
             let ours = |report: &Report| {
                 (report.state.fence.epoch == self.epoch).then(|| self.reach(position(report)))
@@ -192,7 +200,7 @@ impl Pipeline {
         self.confirmed = self.confirmed.max(roll.majority(group, out.now, echoed));
         if stored > self.stored {
             self.stored = stored;
-            self.mark(oldest, true, group, out);
+            self.mark(oldest, bequest, true, group, out);
         }
         let mut flights = Vec::new();
         // After a long pause, a successor may be about to expire what these reports vouch for.

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod checker;
+mod expiring;
 mod heavy;
 mod keeping;
 mod publisher;

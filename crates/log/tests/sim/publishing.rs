@@ -199,17 +199,3 @@ fn a_source_that_is_fenced_unawares_confirms_nothing_and_answers_no_question() {
     assert!(world.alarms.iter().all(|&(host, ..)| host == SOURCE), "{:?}", world.alarms);
     assert!(world.writer(SOURCE).unwrap().confirmed_at() <= Some(cut_at));
 }
-
-#[test]
-fn a_restart_of_the_source_only_lengthens_retention() {
-    let world = &mut World::new(1, 3);
-    offer(world, SOURCE, publish("p", 1));
-    world.run(RETENTION - ms(20));
-    assert_eq!(world.extent(SOURCE).unwrap().oldest, 1);
-    world.kill(SOURCE);
-    world.start(SOURCE);
-    world.run(RETENTION);
-    assert_eq!(world.extent(KEEPER).unwrap().oldest, 1);
-    world.run(ms(1000));
-    assert_eq!(world.extent(KEEPER).unwrap().oldest, 2);
-}

@@ -1,0 +1,38 @@
+//! Ties each group to its place. After a power cut, blocks that were never written may show what a
+//! removed segment held there, and those frames' own checksums are sound.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{entry::FRAME_HEAD, message::Bequest};
+
+/// Follows the state that ends a group, as an `Option`, so that the zeros or nothing of earlier builds
+/// read as none. Those builds read past it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Seal {
+    /// The segment and offset of its own frame.
+    pub at: (u64, u64),
+    /// A checksum of the heads of all the segment's earlier frames, and so of their bytes.
+    pub chain: u32,
+    pub bequest: Option<Bequest>,
+}
+
+/// Follows a segment's frames, as they are written or read.
+pub struct Sealer {
+    segment: u64,
+    chain: crc32fast::Hasher,
+}
+
+impl Sealer {
+    pub fn new(segment: u64) -> Self {
+        Self { segment, chain: crc32fast::Hasher::new() }
+    }
+
+    pub fn add(&mut self, frame: &[u8]) {
+        self.chain.update(&frame[..FRAME_HEAD.min(frame.len())]);
+    }
+
+    /// The seal of a frame that comes next, at this offset.
+    pub fn seal(&self, offset: u64) -> Seal {
+        Seal { at: (self.segment, offset), chain: self.chain.clone().finalize(), bequest: None }
+    }
+}

@@ -1,0 +1,145 @@
+//! Expiry across restarts: never early, and never put off for good.
+
+use std::time::Duration;
+
+use rankcast_wire::api::{Answer, Outcome, Request};
+
+use crate::{
+    checker::{Survivor, check_converged},
+    publisher::{Load, publish},
+    world::{KEEPER, RETENTION, SOURCE, STANDBY, World, ms},
+};
+
+fn restart(world: &mut World, hosts: &[usize]) {
+    hosts.iter().for_each(|&host| world.cut_power(host));
+    hosts.iter().for_each(|&host| world.start(host));
+}
+
+fn commit(world: &mut World, request: u64) {
+    let answer = world.call(SOURCE, |ticket| Request::Publish { ticket, publish: publish("p", request) });
+    assert!(matches!(answer, Answer::Outcome(Outcome::Committed(_))), "{answer:?}");
+}
+
+fn oldest(world: &World) -> u64 {
+    (0..world.hosts.len())
+        .filter_map(|host| world.extent(host))
+        .map(|extent| extent.oldest)
+        .max()
+        .unwrap_or(0)
+}
+
+/// Runs for ten retention times with a fault after each `gap`. Returns the most that a keeper's disk held.
+fn peak_under(gap: u64, mut fault: impl FnMut(&mut World, usize)) -> u64 {
+    let (world, load, mut peak) = (&mut World::new(1, 3), &mut Load::new(), 0);
+    for round in 0..10 * RETENTION.as_millis() as usize / gap as usize {
+        for _ in 0..gap / 20 {
+            load.run(20, world);
+            let expired = world.checker.released.range(..oldest(world)).next_back();
+            assert!(expired.is_none_or(|(_, &at)| world.now.since(at) >= RETENTION), "{expired:?}");
+        }
+        peak = world.hosts.iter().map(|host| host.disk.used()).fold(peak, u64::max);
+        fault(world, round);
+    }
+    load.finish(world);
+    assert!(load.acknowledged() > 3000, "{}", load.acknowledged());
+    let writer = if world.extent(SOURCE).is_some() { SOURCE } else { STANDBY };
+    check_converged(world, writer);
+    peak
+}
+
+#[test]
+fn disks_stay_bounded_whatever_keeps_restarting() {
+    let calm = peak_under(1000, |_, _| {});
+    for gap in [1400, 5000] {
+        let peaks = [
+            peak_under(gap, |world, _| restart(world, &[SOURCE])),
+            peak_under(gap, |world, _| restart(world, &[KEEPER])),
+            peak_under(gap, |world, _| restart(world, &[SOURCE, KEEPER, KEEPER + 1, KEEPER + 2])),
+            peak_under(gap, |world, round| {
+                world.ask([STANDBY, SOURCE][round % 2], |ticket| Request::Takeover { ticket });
+            }),
+            peak_under(gap, |world, round| {
+                world.wipe(KEEPER + round % 3);
+                restart(world, &[SOURCE, KEEPER + round % 3]);
+            }),
+        ];
+        assert!(peaks.iter().all(|&peak| peak < calm * 3 / 2), "{gap} ms: {peaks:?} against {calm}");
+    }
+}
+
+#[test]
+fn a_flooded_source_that_lives_for_moments_keeps_no_more_than_its_rate_allows() {
+    for (life, all) in [(15, false), (60, false), (15, true), (300, true)] {
+        let world = &mut World::new(1, 3);
+        world.order(|stream| stream.rate = 20);
+        world.run(ms(1000));
+        let (mut lives, mut expired) = (0..2000, 0);
+        while expired < 100 {
+            while world.extent(SOURCE).is_none() {
+                world.run(ms(1));
+            }
+            let next = world.extent(SOURCE).unwrap().next;
+            for request in next..next + 40 {
+                world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: publish("p", request) });
+            }
+            world.run(ms(life));
+            expired = oldest(world);
+            let kept = next.saturating_sub(expired);
+            // 24 a second for the retention time, a second and a sixteenth more, and one burst.
+            assert!(kept <= 24 * 7 + 9 + 32 + 8, "{kept} batches are unexpired, with lives of {life} ms");
+            assert!(lives.next().is_some(), "{next} batches, and expiry is stuck");
+            restart(world, if all { &[SOURCE, KEEPER, KEEPER + 1, KEEPER + 2] } else { &[SOURCE] });
+        }
+    }
+}
+
+#[test]
+fn an_idle_streams_last_batch_expires_through_power_cuts_and_the_time_without_a_source_does_not_count() {
+    let world = &mut World::new(1, 3);
+    let all = [SOURCE, KEEPER, KEEPER + 1, KEEPER + 2];
+    commit(world, 1);
+    let mut written = Duration::ZERO;
+    while oldest(world) == 1 {
+        world.run(ms(2500));
+        written += ms(2500);
+        assert!(written <= 2 * RETENTION);
+        world.kill(SOURCE);
+        world.run(RETENTION);
+        restart(world, &all);
+        world.run(ms(20));
+    }
+    assert!(written >= RETENTION);
+}
+
+#[test]
+fn a_batch_whose_answer_died_with_its_source_has_its_whole_time_after_the_retry() {
+    // The source dies at each stage of the commit, or just after it.
+    for micros in (0..14_000).step_by(500) {
+        let world = &mut World::new(micros, 3);
+        commit(world, 1);
+        world.run(ms(3000));
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: publish("p", 2) });
+        world.run(Duration::from_micros(micros));
+        world.kill(SOURCE);
+        world.run(RETENTION * 2);
+        world.start(SOURCE);
+        commit(world, 2);
+        world.run(RETENTION - ms(2));
+        assert_eq!(oldest(world), 2);
+        assert!(world.keepers().into_iter().all(|host| Survivor::of(world, host).serves(2)));
+        world.run(ms(1700));
+        assert_eq!(oldest(world), 3);
+    }
+}
+
+#[test]
+fn a_restart_of_the_source_only_lengthens_retention_and_by_little() {
+    let world = &mut World::new(1, 3);
+    commit(world, 1);
+    world.run(RETENTION - ms(20));
+    restart(world, &[SOURCE]);
+    world.run(ms(20));
+    assert_eq!(oldest(world), 1);
+    world.run(ms(1800));
+    assert_eq!(world.extent(KEEPER).unwrap().oldest, 2);
+}
