@@ -2,12 +2,14 @@
 
 use std::{
     future::poll_fn,
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
     thread,
     time::Duration,
 };
 
+use futures_timer::Delay;
 use rankcast_node::{Handle, Subscription, now};
 use rankcast_topology::{DeploymentId, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{
@@ -65,6 +67,8 @@ pub struct Feed {
     /// When the last two events that were read had arrived.
     arrivals: [Time; 2],
     wakeful_until: Time,
+    /// Wakes the reader at this time, since a lane that is stuck will not.
+    alarm: Option<(Time, Delay)>,
 }
 
 struct Stream {
@@ -86,6 +90,7 @@ impl Feed {
             queue: Queue::default(),
             arrivals: [Time(0), now()],
             wakeful_until: Time(0),
+            alarm: None,
         };
         for (name, start) in starts {
             if feed.streams.iter().any(|stream| *stream.name == *name) {
@@ -150,8 +155,28 @@ impl Feed {
         self.queue.confirm(read, now());
     }
 
+    /// Each stream, in the order of the starts, and until when on [`now`]'s clock its source counts as heard.
+    /// One who passes states on must pass these on too. A renewal wakes a reader that waits.
+    pub fn leases(&self) -> impl Iterator<Item = (&str, Time)> {
+        self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.lease(index)))
+    }
+
+    /// Ready when a lease may have ended.
+    fn poll_alarm(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Some(due) = self.queue.deadline() else { return Poll::Pending };
+        // Renewals leave it set, so it rings early once in a few seconds.
+        self.alarm.take_if(|(at, _)| *at > due);
+        let (_, delay) = self.alarm.get_or_insert_with(|| (due, Delay::new(due.since(now()))));
+        Pin::new(delay).poll(context).map(|()| self.alarm = None)
+    }
+
     fn poll(&mut self, take: Take, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
-        let Entry { stream, mut delivery, arrived } = ready!(self.queue.poll_pop(take, now(), context))?;
+        let Entry { stream, mut delivery, arrived } = loop {
+            match self.queue.poll_pop(take, now(), context) {
+                Poll::Ready(entry) => break entry?,
+                Poll::Pending => ready!(self.poll_alarm(context)),
+            }
+        };
         self.arrivals = [self.arrivals[1], arrived];
         let stream = &mut self.streams[stream];
         if let Delivery::Batch { batch, age, stale } = &mut delivery {

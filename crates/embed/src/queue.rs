@@ -1,7 +1,8 @@
 //! The queue from lanes to one reader.
 //!
 //! Batches and gaps wait their turn, and credit bounds them. States do not queue: the reader is told how
-//! each stream stands for it now, so it learns of a silence however much it has yet to read.
+//! each stream stands for it now, so it learns of a silence however much it has yet to read. A stream whose
+//! lease has ended is silent, whatever its lane said last.
 
 use std::{
     collections::VecDeque,
@@ -42,6 +43,8 @@ struct Standing {
     begin: Option<Seq>,
     /// What its lane said last.
     reported: Option<StreamState>,
+    /// When its lease ends.
+    lease: Time,
     /// It is not live until the reader has reached this turn.
     live_from: u64,
     told: Option<StreamState>,
@@ -93,6 +96,21 @@ impl Queue {
         let read = read.min(shared.lent.len());
         shared.lent.drain(..read);
         shared.judge_reader(now);
+    }
+
+    /// When a stream's lease ends.
+    pub fn lease(&self, stream: usize) -> Time {
+        self.lock().streams[stream].lease
+    }
+
+    /// When the reader must be told of a silence, unless a lease is renewed.
+    pub fn deadline(&self) -> Option<Time> {
+        let shared = self.lock();
+        let heard = shared
+            .streams
+            .iter()
+            .filter(|standing| standing.told.is_some_and(|told| told != StreamState::Silent));
+        heard.map(|standing| standing.lease).min()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -169,6 +187,7 @@ impl Shared {
                 let state = match standing.reported? {
                     _ if draining => StreamState::Silent,
                     _ if ended => return None,
+                    _ if now >= standing.lease => StreamState::Silent,
                     StreamState::Live if reached < standing.live_from => StreamState::Behind,
                     state => state,
                 };
@@ -196,6 +215,7 @@ impl Inlet {
     pub fn push(&self, answer: Answer, arrived: Time) {
         self.queue.update(|shared| match answer {
             Answer::Delivery(delivery) => shared.push(Entry { stream: self.stream, delivery, arrived }),
+            Answer::Lease(until) => shared.streams[self.stream].lease = until,
             Answer::Failed(reason) => shared.ended = Some(End::Refused(reason)),
             _ => {}
         });
@@ -215,6 +235,8 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+
+    const LEASE: Time = Time(3_500_000);
 
     fn gap(seqs: Range<u64>, cause: GapCause) -> Answer {
         Answer::Delivery(Delivery::Gap { seqs, cause, notice: Bytes::new() })
@@ -239,6 +261,7 @@ mod tests {
     fn live_with_two() -> (Queue, Inlet) {
         let queue = Queue::default();
         let inlet = Inlet::new(&queue);
+        inlet.push(Answer::Lease(LEASE), Time(0));
         inlet.push(state(StreamState::Live), Time(0));
         assert_eq!(drain(&queue, Take::Read, Time(0)), ["0: State(Live)"]);
         [1..2, 2..3].into_iter().for_each(|seqs| inlet.push(gap(seqs, GapCause::LogRestarted), Time(0)));
@@ -255,6 +278,17 @@ mod tests {
             drain(&queue, Take::Read, Time(0)),
             ["0: State(Behind)", "0: 1..2", "0: 2..3", "0: State(Live)"]
         );
+    }
+
+    #[test]
+    fn a_lease_ends_with_no_word_from_the_lane() {
+        let (queue, inlet) = live_with_two();
+        assert_eq!(queue.deadline(), Some(LEASE));
+        assert_eq!(drain(&queue, Take::Notices, Time(LEASE.0 - 1)), [""; 0]);
+        assert_eq!(drain(&queue, Take::Read, LEASE), ["0: State(Silent)", "0: 1..2", "0: 2..3"]);
+        assert_eq!(queue.deadline(), None);
+        inlet.push(Answer::Lease(LEASE + BEHIND), LEASE);
+        assert_eq!(drain(&queue, Take::Read, LEASE), ["0: State(Live)"]);
     }
 
     #[test]
@@ -285,6 +319,7 @@ mod tests {
     fn unread_notices_do_not_pile_up() {
         let queue = Queue::default();
         let inlets = [Inlet::new(&queue), Inlet::new(&queue)];
+        inlets.iter().for_each(|inlet| inlet.push(Answer::Lease(LEASE), Time(0)));
         for seq in 1..1000 {
             for inlet in &inlets {
                 inlet.push(gap(seq..seq + 1, GapCause::Expired), Time(0));

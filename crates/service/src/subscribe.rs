@@ -34,7 +34,9 @@ pub async fn open(
     let feed = Feed::new(node, starts.iter().map(|(name, start)| (name.as_str(), *start))).map_err(status)?;
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
-    let mut call = Call { feed, requests: requests.fuse(), clock, window, headers: first.headers, owed };
+    let leases = vec![None; if first.leases { starts.len() } else { 0 }];
+    let mut call =
+        Call { feed, requests: requests.fuse(), clock, window, leases, headers: first.headers, owed };
     Ok(stream::poll_fn(move |context| call.poll_reply(context).map(Some)).boxed())
 }
 
@@ -43,6 +45,8 @@ struct Call {
     requests: Fuse<Streaming<proto::SubscribeRequest>>,
     clock: ClientClock,
     window: Option<Window>,
+    /// The end of each stream's lease as it was last sent, if the client takes leases.
+    leases: Vec<Option<u64>>,
     headers: bool,
     /// Whether a request waits for a reply.
     owed: bool,
@@ -72,10 +76,26 @@ impl Call {
             bytes += event.encoded_len();
             events.push(event);
         }
-        if !std::mem::take(&mut self.owed) && events.is_empty() {
+        // Read after the states, so that none goes out ahead of its lease.
+        let leases = self.changed_leases();
+        if !std::mem::take(&mut self.owed) && events.is_empty() && leases.is_empty() {
             return Poll::Pending;
         }
-        Poll::Ready(Ok(proto::SubscribeReply { events, as_of_us: self.window.as_ref().map(|_| as_of_us) }))
+        Poll::Ready(Ok(proto::SubscribeReply {
+            events,
+            as_of_us: self.window.as_ref().map(|_| as_of_us),
+            leases,
+        }))
+    }
+
+    /// Each names a moment on the client's clock, so no delay on its way can lengthen it.
+    fn changed_leases(&mut self) -> Vec<proto::Lease> {
+        let changed = self.leases.iter_mut().zip(self.feed.leases()).filter_map(|(sent, (stream, until))| {
+            let until_us = self.clock.at_least(until);
+            (sent.replace(until_us) != Some(until_us))
+                .then(|| proto::Lease { stream: stream.into(), until_us })
+        });
+        changed.collect()
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, rankcast_embed::Error>> {
@@ -132,6 +152,7 @@ impl ClientClock {
     /// Two machines' clocks are taken to drift apart by at most one part in this many.
     const DRIFT: u64 = 5_000;
 
+    /// A time before `heard` gives the reading itself, which is past for the client too.
     fn at_least(&self, now: Time) -> u64 {
         let passed = now.since(self.heard).as_micros() as u64;
         self.reading.saturating_add(passed - passed / Self::DRIFT)

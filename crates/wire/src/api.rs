@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 
-use crate::{Batch, Epoch, Seq};
+use crate::{Batch, Epoch, Seq, Time};
 
 /// Ties replies to their request or subscription. The runtime picks it.
 pub type Ticket = u64;
@@ -77,6 +77,9 @@ pub enum Answer {
     TookOver(Epoch),
     /// A subscription's next event.
     Delivery(Delivery),
+    /// A subscription's lease: its source counts as heard until this time. Past that it is silent,
+    /// whether or not the lane runs to say so. It comes before any state that rests on it.
+    Lease(Time),
     /// Answers [`Request::Status`], as JSON.
     Status(String),
     /// Answers [`Request::Apply`] with the version now in force.

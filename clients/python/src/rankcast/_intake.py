@@ -1,5 +1,6 @@
 """One `Subscribe` call, read ahead so that states come first."""
 
+import sys
 import threading
 import time
 from collections import deque
@@ -7,6 +8,7 @@ from collections.abc import Callable, Iterator
 
 from . import rankcast_pb2 as pb
 from ._endpoint import Connection
+from ._standings import Standings
 
 _CLOCK_INTERVAL = 5
 _WINDOW_BYTES = 4 << 20
@@ -17,12 +19,16 @@ _LONGEST_TRIP_US = 1_000_000
 
 
 def clock_us() -> int:
+    """The clock of ages and leases. It counts through a suspend, as a node's does."""
+    if sys.platform == "linux":
+        return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
     return time.monotonic_ns() // 1000
 
 
 class Intake:
     def __init__(self, connection: Connection, first: pb.SubscribeRequest) -> None:
-        self._notices: dict[tuple[str, str], pb.Event] = {}
+        self._beginnings: deque[pb.Event] = deque()
+        self._standings = Standings()
         self._unread: deque[pb.Event] = deque()
         self._read = 0
         self._untold_bytes = 0
@@ -32,33 +38,58 @@ class Intake:
         self._trip = _LONGEST_TRIP_US
         self._cue = threading.Event()
         self._closed = False
-        self._replies = connection.stream("Subscribe", self._requests(first), pb.SubscribeReply)
+        self._failure: Exception | None = None
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
+        # gRPC cannot wait for a reply with a timeout, and a lease may end meanwhile.
+        replies = connection.stream("Subscribe", self._requests(first), pb.SubscribeReply)
+        threading.Thread(target=self._receive, args=[replies], name="rankcast-intake", daemon=True).start()
 
     def next(self, all_live: Callable[[], bool]) -> pb.Event:
         """The next beginning or state, or else the next batch or gap."""
-        while True:
-            now = clock_us()
-            if self._notices or self._unread:
-                # Only a request tells the node that the reader is late: no earlier reply will do.
-                if self._as_of is None or self._as_of >= max(self._asked, now - self._trip - _FRESH_US):
-                    self._asked = 0
-                    return self._pop()
-                if self._asked <= self._as_of:
-                    if self._asked:
-                        # Even the answer was too old. If the next is too, the way has grown slower.
-                        self._trip = now - self._as_of
-                    self._asked = now
+        with self._lock:
+            while True:
+                now = clock_us()
+                calm = now < self._standings.calm_until and not self._beginnings
+                if calm and self._unread and self._is_fresh(now):
+                    return self._take()
+                if self._standings.doubt(now):
+                    # A newer reading of the clock may be all that the lease lacks.
                     self._tell()
-            elif self._untold_bytes and not all_live():
-                self._tell()
-            self._sort(next(self._replies))
+                if silence := self._standings.lapse(now):
+                    return silence
+                held_up = self._unread or self._beginnings or self._standings.have_news()
+                if held_up and self._is_fresh(now) and (event := self._pop(now)):
+                    return event
+                if self._untold_bytes and not self._unread and not all_live():
+                    self._tell()
+                if self._failure:
+                    raise self._failure
+                self._changed.notify()
+                self._changed.wait(self._standings.patience(now))
 
     def close(self) -> None:
-        self._closed = True
+        with self._lock:
+            self._closed = True
+            self._changed.notify()
         self._cue.set()
 
+    def _is_fresh(self, now: int) -> bool:
+        """Whether the states are recent. If not, it asks for newer ones."""
+        # Only a request tells the node that the reader is late: no earlier reply will do.
+        if self._as_of is None or self._as_of >= max(self._asked, now - self._trip - _FRESH_US):
+            self._asked = 0
+            return True
+        if self._asked <= self._as_of:
+            if self._asked:
+                # Even the answer was too old. If the next is too, the way has grown slower.
+                self._trip = now - self._as_of
+            self._asked = now
+            self._tell()
+        return False
+
     def _requests(self, request: pb.SubscribeRequest) -> Iterator[pb.SubscribeRequest]:
-        request.window_bytes = _WINDOW_BYTES
+        request.window_bytes, request.leases = _WINDOW_BYTES, True
         while not self._closed:
             request.clock_us, request.read = clock_us(), self._read
             yield request
@@ -66,9 +97,14 @@ class Intake:
             self._cue.clear()
             request = pb.SubscribeRequest()
 
-    def _pop(self) -> pb.Event:
-        if self._notices:
-            return self._notices.pop(next(iter(self._notices)))
+    def _pop(self, now: int) -> pb.Event | None:
+        if self._beginnings:
+            return self._beginnings.popleft()
+        if news := self._standings.take_news(now):
+            return news
+        return self._take() if self._unread and self._standings.hold(now) else None
+
+    def _take(self) -> pb.Event:
         event = self._unread.popleft()
         self._read += 1
         self._untold_bytes += _EVENT_BYTES + len(event.batch.payload)
@@ -80,14 +116,34 @@ class Intake:
         self._untold_bytes = 0
         self._cue.set()
 
+    def _receive(self, replies: Iterator[pb.SubscribeReply]) -> None:
+        try:
+            for reply in replies:
+                with self._lock:
+                    self._sort(reply)
+                    self._changed.notify()
+                    # A node that knows no windows would send without end.
+                    while self._as_of is None and self._unread and not self._closed:
+                        self._changed.wait()
+        except Exception as failure:
+            with self._lock:
+                self._failure = failure
+                self._changed.notify()
+
     def _sort(self, reply: pb.SubscribeReply) -> None:
         # A node that knows no windows does not say when its states held.
         if reply.HasField("as_of_us"):
-            self._as_of = reply.as_of_us
             self._trip = min(self._trip, max(0, clock_us() - reply.as_of_us))
+            # A reply that nobody asked for does not know how long the unread have waited.
+            if self._asked or not self._unread:
+                self._as_of = reply.as_of_us
+        for lease in reply.leases:
+            self._standings.renew(lease)
         for event in reply.events:
             match event.WhichOneof("kind"):
-                case "begin" | "state" as kind:
-                    self._notices[event.stream, kind] = event
+                case "state":
+                    self._standings.report(event.stream, event.state)
+                case "begin":
+                    self._beginnings.append(event)
                 case _:
                     self._unread.append(event)

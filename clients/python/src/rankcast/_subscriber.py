@@ -20,6 +20,7 @@ _log = logging.getLogger("rankcast")
 class Subscriber:
     """Iterates over the events of streams, in order, with no repeat and no silent skip.
 
+    It reports a stream as silent 3.5 s after the source was last heard, even if its receiver cannot.
     When it loses its receiver it reports each stream as silent, then resumes from its own position
     at whichever listed receiver answers. It raises only for a cause that retrying cannot cure.
     States go ahead of the batches that are unread.

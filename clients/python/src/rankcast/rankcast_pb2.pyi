@@ -143,26 +143,38 @@ class Start(_message.Message):
     def __init__(self, at: _Optional[_Union[Position, _Mapping]] = ..., oldest: _Optional[str] = ..., now: _Optional[str] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("starts", "headers", "clock_us", "window_bytes", "read")
+    __slots__ = ("starts", "headers", "clock_us", "window_bytes", "read", "leases")
     STARTS_FIELD_NUMBER: _ClassVar[int]
     HEADERS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WINDOW_BYTES_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
+    LEASES_FIELD_NUMBER: _ClassVar[int]
     starts: _containers.RepeatedCompositeFieldContainer[Start]
     headers: bool
     clock_us: int
     window_bytes: int
     read: int
-    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ..., window_bytes: _Optional[int] = ..., read: _Optional[int] = ...) -> None: ...
+    leases: bool
+    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ..., window_bytes: _Optional[int] = ..., read: _Optional[int] = ..., leases: bool = ...) -> None: ...
 
 class SubscribeReply(_message.Message):
-    __slots__ = ("events", "as_of_us")
+    __slots__ = ("events", "as_of_us", "leases")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     AS_OF_US_FIELD_NUMBER: _ClassVar[int]
+    LEASES_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
     as_of_us: int
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., as_of_us: _Optional[int] = ...) -> None: ...
+    leases: _containers.RepeatedCompositeFieldContainer[Lease]
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., as_of_us: _Optional[int] = ..., leases: _Optional[_Iterable[_Union[Lease, _Mapping]]] = ...) -> None: ...
+
+class Lease(_message.Message):
+    __slots__ = ("stream", "until_us")
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    UNTIL_US_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    until_us: int
+    def __init__(self, stream: _Optional[str] = ..., until_us: _Optional[int] = ...) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("stream", "begin", "batch", "gap", "state")

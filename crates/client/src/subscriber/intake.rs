@@ -4,13 +4,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::{
     sync::watch,
-    time::{Instant, MissedTickBehavior},
+    time::{MissedTickBehavior, timeout},
 };
 use tokio_stream::{
     StreamExt,
     wrappers::{IntervalStream, WatchStream},
 };
 
+use super::{clock, standings::Standings};
 use crate::{
     Client, Endpoint, Error,
     proto::{self, event::Kind},
@@ -26,15 +27,14 @@ const LONGEST_TRIP: Duration = Duration::from_secs(1);
 
 pub(super) struct Intake {
     replies: Replies<proto::SubscribeReply, proto::Event>,
-    /// Beginnings and states.
-    notices: VecDeque<proto::Event>,
+    beginnings: VecDeque<proto::Event>,
+    standings: Standings,
     /// Batches and gaps.
     unread: VecDeque<proto::Event>,
     /// How many of them have been handed out. Every request says so, and a notified change makes one.
     read: watch::Sender<u64>,
     /// What they have taken of the window since the node was last told.
     untold_bytes: usize,
-    origin: Instant,
     /// When it asked for newer states, until they have come.
     asked: Option<Duration>,
     /// When the states last held. A node that knows no windows does not say.
@@ -44,31 +44,26 @@ pub(super) struct Intake {
 }
 
 impl Intake {
-    /// Opens a call whose clock counts from `origin`.
-    pub async fn open(
-        receiver: &Endpoint,
-        first: proto::SubscribeRequest,
-        origin: Instant,
-    ) -> Result<Self, Error> {
+    pub async fn open(receiver: &Endpoint, first: proto::SubscribeRequest) -> Result<Self, Error> {
         let (count, read) = watch::channel(0);
         let mut ticks = tokio::time::interval(CLOCK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let cues =
             IntervalStream::new(ticks).map(drop).merge(WatchStream::from_changes(read.clone()).map(drop));
-        let mut first = proto::SubscribeRequest { window_bytes: CALL_WINDOW, ..first };
+        let mut first = proto::SubscribeRequest { window_bytes: CALL_WINDOW, leases: true, ..first };
         let requests = cues.map(move |()| proto::SubscribeRequest {
-            clock_us: origin.elapsed().as_micros() as u64,
+            clock_us: clock().as_micros() as u64,
             read: *read.borrow(),
             ..std::mem::take(&mut first)
         });
         let call = Client::connect(receiver).await?.0.subscribe(requests).await?;
         Ok(Self {
             replies: Replies::new(call.into_inner(), |reply| reply.events),
-            notices: VecDeque::new(),
+            beginnings: VecDeque::new(),
+            standings: Standings::default(),
             unread: VecDeque::new(),
             read: count,
             untold_bytes: 0,
-            origin,
             asked: None,
             as_of: None,
             trip: LONGEST_TRIP,
@@ -79,25 +74,36 @@ impl Intake {
     /// This is cancel safe.
     pub async fn next(&mut self, batches: bool, live: bool) -> Result<proto::Event, Error> {
         loop {
-            let now = self.origin.elapsed();
+            let now = clock();
+            if self.standings.doubt(now) {
+                // A newer reading of the clock may be all that the lease lacks.
+                self.tell();
+            }
+            if let Some(silence) = self.standings.lapse(now) {
+                return Ok(silence);
+            }
             // Only a request tells the node that the reader is late, so an earlier reply will not do.
             let stale =
                 self.as_of.filter(|&as_of| Some(as_of) < self.asked || now > as_of + self.trip + FRESH);
             if stale.is_none() {
                 self.asked = None;
-                if let Some(event) = self.notices.pop_front().or_else(|| self.pop(batches)) {
+                let notice = self.beginnings.pop_front().or_else(|| self.standings.take_news(now));
+                if let Some(event) = notice.or_else(|| self.pop(batches && self.standings.hold(now))) {
                     return Ok(event);
                 }
             }
-            let held_up = !(self.notices.is_empty() && self.unread.is_empty());
+            let held_up =
+                !(self.beginnings.is_empty() && self.unread.is_empty()) || self.standings.have_news();
             let caught_up = !live && self.unread.is_empty() && self.untold_bytes > 0;
             if let Some(as_of) = stale.filter(|&as_of| held_up && self.asked <= Some(as_of)) {
                 self.ask(as_of, now);
             } else if caught_up {
                 self.tell();
             }
-            let reply = self.replies.reply().await?;
-            self.sort(reply);
+            let patience = self.standings.deadline().map_or(Duration::MAX, |due| due.saturating_sub(now));
+            if let Ok(reply) = timeout(patience, self.replies.reply()).await {
+                self.sort(reply?);
+            }
         }
     }
 
@@ -133,19 +139,19 @@ impl Intake {
     }
 
     fn sort(&mut self, reply: proto::SubscribeReply) {
-        self.as_of = reply.as_of_us.map(Duration::from_micros);
-        if let Some(as_of) = self.as_of {
-            self.trip = self.trip.min(self.origin.elapsed().saturating_sub(as_of));
+        let as_of = reply.as_of_us.map(Duration::from_micros);
+        if let Some(as_of) = as_of {
+            self.trip = self.trip.min(clock().saturating_sub(as_of));
         }
+        // A reply that nobody asked for does not know how long the unread have waited.
+        if self.unread.is_empty() || self.asked.is_some() {
+            self.as_of = as_of;
+        }
+        reply.leases.into_iter().for_each(|lease| self.standings.renew(lease));
         for event in reply.events {
             match event.kind {
-                Some(Kind::State(_)) => {
-                    self.notices.retain(|old| {
-                        old.stream != event.stream || !matches!(old.kind, Some(Kind::State(_)))
-                    });
-                    self.notices.push_back(event);
-                }
-                Some(Kind::Begin(_)) => self.notices.push_back(event),
+                Some(Kind::State(state)) => self.standings.report(event.stream, state),
+                Some(Kind::Begin(_)) => self.beginnings.push_back(event),
                 _ => self.unread.push_back(event),
             }
         }

@@ -1,16 +1,28 @@
 //! A subscription that outlives its connections.
 
 mod intake;
+mod standings;
 
-use std::{collections::VecDeque, pin::Pin};
+use std::{collections::VecDeque, pin::Pin, time::Duration};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
 use self::intake::Intake;
 use crate::{Endpoint, Error, Event, Kind, Position, Start, State, endpoint::Rotation, proto};
 
+/// The clock of ages and leases. Unlike `Instant`, it counts through a suspend, as a node's does.
+fn clock() -> Duration {
+    #[cfg(target_os = "linux")]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let time = clock_gettime(ClockId::Monotonic);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// Reads streams in order, with no repeat and no silent skip.
 ///
+/// It reports a stream as silent 3.5 s after the source was last heard, even if its receiver cannot.
 /// When it loses its receiver it reports each stream as [`State::Silent`], then resumes from its
 /// own position at whichever listed receiver answers. It reads only as fast as [`next`](Self::next)
 /// is called, and states go ahead of the batches that are unread.
@@ -18,7 +30,7 @@ pub struct Subscriber {
     receivers: Rotation,
     cursors: Vec<Cursor>,
     headers: bool,
-    origin: Instant,
+    as_of: Duration,
     call: Call,
     /// Events of the subscriber's own making.
     notices: VecDeque<Event>,
@@ -49,7 +61,7 @@ impl Subscriber {
             receivers: Rotation::new(receivers),
             cursors: starts.into_iter().map(|start| Cursor { start, begun: false, state: None }).collect(),
             headers: false,
-            origin: Instant::now(),
+            as_of: clock(),
             call: Call::Due(Instant::now()),
             notices: VecDeque::new(),
         }
@@ -67,6 +79,12 @@ impl Subscriber {
             Start::At(position) => Some(position),
             _ => None,
         })
+    }
+
+    /// When the age of the last batch held, on Linux's `CLOCK_BOOTTIME`. Whoever acts on the batch later
+    /// adds the time since then.
+    pub fn as_of(&self) -> Duration {
+        self.as_of
     }
 
     /// The next event. It fails only for a cause that retrying cannot cure, and is cancel safe.
@@ -104,10 +122,10 @@ impl Subscriber {
                     let starts = self.cursors.iter().map(|cursor| cursor.start.clone().into()).collect();
                     let first =
                         proto::SubscribeRequest { starts, headers: self.headers, ..Default::default() };
-                    let (receiver, origin) = (self.receivers.current()?.clone(), self.origin);
+                    let receiver = self.receivers.current()?.clone();
                     self.call = Call::Opening(Box::pin(async move {
                         tokio::time::sleep_until(time).await;
-                        Intake::open(&receiver, first, origin).await
+                        Intake::open(&receiver, first).await
                     }));
                 }
                 Call::Opening(opening) => self.call = Call::Open(Box::new(opening.await?)),
@@ -117,7 +135,11 @@ impl Subscriber {
         let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
         let event = intake.next(batches, live).await?;
         self.receivers.served();
-        Event::read(event, self.origin.elapsed())
+        let now = clock();
+        if matches!(event.kind, Some(proto::event::Kind::Batch(_))) {
+            self.as_of = now;
+        }
+        Event::read(event, now)
     }
 
     /// Moves past an event, and says whether it is news.

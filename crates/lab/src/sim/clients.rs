@@ -201,6 +201,9 @@ impl Clients {
 
     pub fn reply(&mut self, stage: &mut Stage, node: NodeId, Reply { ticket, answer }: Reply) {
         let Some(errand) = self.open.get(&(node, ticket)).cloned() else { return };
+        if matches!(answer, Answer::Lease(_)) {
+            return;
+        }
         if let (&Errand::Subscribe { stream }, Answer::Delivery(delivery)) = (&errand, &answer) {
             if matches!(delivery, Delivery::Batch { .. }) {
                 stage.world.request(node, lane(stream), Request::Credit { ticket, credit: 1 });

@@ -18,6 +18,10 @@ const TIE_WAIT: Duration = Duration::from_millis(250);
 /// Keepers serve batches a little past their expiry. A subscription that has moved within this long goes on
 /// fetching, or one at the edge would lose a few batches to every heartbeat.
 const EXPIRY_WAIT: Duration = Duration::from_secs(1);
+/// A lease is renewed by at least this much, since each renewal wakes the client.
+const LEASE_STEP: Duration = Duration::from_millis(200);
+/// One that has less than this left is renewed by any amount.
+const LEASE_LOW: Duration = Duration::from_secs(2);
 
 /// A subscription that has begun.
 pub(super) struct Cursor {
@@ -29,6 +33,10 @@ pub(super) struct Cursor {
     pub fetched_to: Seq,
     /// What the client was last told.
     pub state: Option<StreamState>,
+    /// The end of the client's lease.
+    lease: Time,
+    /// When the source was due to fall silent, as of the last advance.
+    silent_from: Time,
     behind: bool,
     /// The end of the log when the cursor last reached its goal, and when that was.
     goal: Option<(Seq, Time)>,
@@ -45,6 +53,8 @@ impl Cursor {
             credit,
             fetched_to: position,
             state: None,
+            lease: Time(0),
+            silent_from: Time::NEVER,
             behind: true,
             goal: None,
             held_until: None,
@@ -63,7 +73,15 @@ impl Cursor {
         out: &mut Outbox,
     ) -> Vec<(Range<Seq>, GapCause)> {
         let silent = out.now >= clock.silent_from();
-        if silent || self.state.is_none() {
+        // A receiver that was paused may hear the source again before it has noticed the silence.
+        let slept = out.now >= std::mem::replace(&mut self.silent_from, clock.silent_from());
+        if silent || slept {
+            self.report(horizon.next, true, out);
+        }
+        if !silent {
+            self.renew(out);
+        }
+        if self.state.is_none() {
             self.report(horizon.next, silent, out);
         }
         let mut gaps = Vec::new();
@@ -100,6 +118,15 @@ impl Cursor {
             self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
             self.credit -= 1;
             self.move_to(self.position + 1, out.now);
+        }
+    }
+
+    fn renew(&mut self, out: &mut Outbox) {
+        if self.silent_from >= self.lease + LEASE_STEP
+            || (self.silent_from > self.lease && out.now + LEASE_LOW >= self.lease)
+        {
+            self.lease = self.silent_from;
+            out.reply(Reply { ticket: self.ticket, answer: Answer::Lease(self.lease) });
         }
     }
 
@@ -145,5 +172,54 @@ impl Cursor {
 
     fn send(&self, delivery: Delivery, out: &mut Outbox) {
         out.reply(Reply { ticket: self.ticket, answer: Answer::Delivery(delivery) });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_wire::{Action, Lane};
+
+    use super::*;
+
+    /// What a subscription is told when its receiver runs at `now_ms`, having heard what was signed at `signed_ms`.
+    fn told(cursor: &mut Cursor, signed_ms: u64, now_ms: u64) -> Vec<String> {
+        let (mut clock, mut out) = (Clock::default(), Outbox::new(Lane::Mesh));
+        let reading = Reading { epoch: 1, time: Time(signed_ms * 1000) };
+        out.now = Time(now_ms * 1000);
+        clock.tie(reading, reading.time + Duration::from_micros(2));
+        clock.observe(reading, out.now);
+        cursor.advance(&Store::default(), &Horizon::new(), &clock, &mut out);
+        let said = |action| match action {
+            Action::Reply(Reply { answer: Answer::Lease(until), .. }) => format!("until {}", until.0 / 1000),
+            Action::Reply(Reply { answer: Answer::Delivery(Delivery::State(state)), .. }) => {
+                format!("{state:?}")
+            }
+            other => panic!("{other:?}"),
+        };
+        out.actions.into_iter().map(said).collect()
+    }
+
+    fn live() -> Cursor {
+        let mut cursor = Cursor::begin(0, 1, 1, &mut Outbox::new(Lane::Mesh));
+        assert_eq!(told(&mut cursor, 0, 10), ["until 3500", "Live"]);
+        cursor
+    }
+
+    #[test]
+    fn a_lease_counts_from_the_signing_and_not_from_the_hearing() {
+        assert_eq!(told(&mut live(), 1000, 3000), ["until 4500"]);
+        assert_eq!(told(&mut live(), 1000, 9000), ["Silent"]);
+    }
+
+    #[test]
+    fn a_small_renewal_waits_until_it_matters() {
+        let mut cursor = live();
+        assert_eq!(told(&mut cursor, 100, 110), [""; 0]);
+        assert_eq!(told(&mut cursor, 100, 1500), ["until 3600"]);
+    }
+
+    #[test]
+    fn a_silence_that_was_slept_through_is_still_told() {
+        assert_eq!(told(&mut live(), 8000, 9000), ["Silent", "until 11500", "Live"]);
     }
 }

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use rankcast_order::Head;
 use rankcast_topology::{Mesh, NodeId, StreamId};
 use rankcast_wire::{
-    Seq,
+    Seq, Time,
     api::{Answer, Delivery, GapCause, StreamState},
     decode,
 };
@@ -22,6 +22,8 @@ pub struct Client {
     pub batches: Vec<Got>,
     pub gaps: Vec<(Range<Seq>, GapCause)>,
     pub states: Vec<StreamState>,
+    /// The end of each lease, on the receiver's clock.
+    pub leases: Vec<Time>,
     pub failed: Option<String>,
 }
 
@@ -42,6 +44,7 @@ impl Client {
             batches: vec![],
             gaps: vec![],
             states: vec![],
+            leases: vec![],
             failed: None,
         }
     }
@@ -59,6 +62,7 @@ impl Client {
         assert!(self.failed.is_none(), "an event after the end");
         let delivery = match answer {
             Answer::Delivery(delivery) => delivery,
+            Answer::Lease(until) => return self.leases.push(until),
             Answer::Failed(reason) => return self.failed = Some(reason),
             other => panic!("{other:?} is no event of a subscription"),
         };

@@ -66,6 +66,15 @@ fn a_dead_source_is_silent_although_its_keepers_speak() {
 }
 
 #[test]
+fn a_busy_stream_renews_its_leases_a_few_times_a_second() {
+    let mut world = World::new(&chain(), 1);
+    let x = world.subscribe("x", Start::At(1));
+    world.load(500, 100, secs(10));
+    let leases = &world.clients[x].leases;
+    assert!((30..=51).contains(&leases.len()) && leases.is_sorted(), "{leases:?}");
+}
+
+#[test]
 fn an_idle_stream_costs_about_one_message_a_second_on_each_link() {
     for dead in [None, Some("s")] {
         let mut world = World::new(&ring(), 1);

@@ -5,6 +5,7 @@ mod clients;
 mod grid;
 #[cfg(feature = "lab")]
 mod lab;
+mod leases;
 mod operating;
 mod pipes;
 mod ports;

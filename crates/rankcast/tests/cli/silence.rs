@@ -24,11 +24,11 @@ fn publish(grid: &Grid) {
     grid.publish(&vec!["command"; SENT].join(" "));
 }
 
-fn subscribe(grid: &Grid) -> Subscriber {
+pub fn subscribe(grid: &Grid) -> Subscriber {
     Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())])
 }
 
-async fn next(subscriber: &mut Subscriber) -> Kind {
+pub async fn next(subscriber: &mut Subscriber) -> Kind {
     timeout(PATIENCE, subscriber.next()).await.unwrap().unwrap().kind
 }
 

@@ -105,7 +105,7 @@ impl Rig {
                         delivered.push(self.world.now());
                         assert_eq!(*batch.payload(), payload(delivered.len()));
                     }
-                    Answer::Delivery(_) | Answer::Outcome(_) => {}
+                    Answer::Delivery(_) | Answer::Lease(_) | Answer::Outcome(_) => {}
                     answer => self.answer = Some(answer),
                 },
             }

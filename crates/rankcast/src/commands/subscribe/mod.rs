@@ -108,7 +108,7 @@ async fn follow(
             _ = saves.tick(), if saved.is_some() => save_due = true,
             event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
                 let Ok(event) = event else { break event.map(drop) };
-                output.write(&event)?;
+                output.write(&event, subscriber.as_of())?;
                 left -= u64::from(matches!(event.kind, Kind::Batch(_)));
                 if left == 0 {
                     break Ok(());

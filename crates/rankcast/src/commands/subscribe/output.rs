@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anstream::eprintln;
@@ -57,10 +58,11 @@ impl<'a> Output<'a> {
         Ok(Self { args, stdout: Spout::new()? })
     }
 
-    pub fn write(&mut self, event: &Event) -> Result<()> {
+    /// A batch's age held at `as_of`.
+    pub fn write(&mut self, event: &Event, as_of: Duration) -> Result<()> {
         let stream = &event.stream;
         match &event.kind {
-            _ if self.args.format == Format::Json => writeln!(self.stdout, "{}", to_json(event))?,
+            _ if self.args.format == Format::Json => writeln!(self.stdout, "{}", to_json(event, as_of))?,
             Kind::Batch(batch) if batch.stale && !self.args.stale => {
                 eprintln!("{stream}: batch {} is stale, and was left out", batch.seq);
             }
@@ -113,7 +115,7 @@ fn write_files(folder: &Path, stream: &str, batch: &Batch) -> Result<()> {
     Ok(())
 }
 
-fn to_json(Event { stream, kind }: &Event) -> Value {
+fn to_json(Event { stream, kind }: &Event, as_of: Duration) -> Value {
     let base64 = |bytes: &[u8]| (!bytes.is_empty()).then(|| BASE64_STANDARD.encode(bytes));
     match kind {
         Kind::Begin(position) => {
@@ -126,7 +128,7 @@ fn to_json(Event { stream, kind }: &Event) -> Value {
             "publisher": batch.publisher,
             "request": batch.request,
             "age_us": batch.age.map(|age| age.as_micros() as u64),
-            "as_of_us": rankcast_node::now().0,
+            "as_of_us": as_of.as_micros() as u64,
             "stale": batch.stale,
             "payload": base64(&batch.payload),
             "header": base64(&batch.header),

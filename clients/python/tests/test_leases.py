@@ -1,0 +1,92 @@
+"""`live` ends on time, and ages stay true, when the receiver or the way to it stands still."""
+
+import contextlib
+import os
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import Mesh
+
+from rankcast import Batch, Oldest, Publisher, State, StateChange, Subscriber
+
+LIVE, SILENT = StateChange("north", State.LIVE), StateChange("north", State.SILENT)
+SILENCE = 3.5
+PATIENCE = 60
+
+
+@contextlib.contextmanager
+def subscribe(endpoint: Path) -> Iterator[Subscriber]:
+    """A live subscriber, which ends if a test hangs."""
+    with Subscriber([endpoint], [Oldest("north")]) as subscriber:
+        watchdog = threading.Timer(PATIENCE, subscriber.close)
+        watchdog.start()
+        try:
+            assert LIVE in subscriber
+            yield subscriber
+        finally:
+            watchdog.cancel()
+
+
+@pytest.fixture
+def hold(mesh: Mesh) -> Iterator[threading.Event]:
+    """Serves `held.sock`, which leads to receiver-1. While it is set, only pings are answered."""
+    holding, folder = threading.Event(), os.open(mesh.root, os.O_PATH)
+    short = f"/proc/self/fd/{folder}"
+
+    def requests(client: socket.socket, node: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while data := client.recv(4096):
+                node.sendall(data)
+
+    def replies(listener: socket.socket, node: socket.socket) -> None:
+        with contextlib.suppress(OSError), listener.accept()[0] as client, node.makefile("rb") as frames:
+            threading.Thread(target=requests, args=[client, node], daemon=True).start()
+            held = b""
+            while head := frames.read(9):
+                frame = head + frames.read(int.from_bytes(head[:3]))
+                if head[3] == 0:
+                    held += frame
+                else:
+                    client.sendall(frame)
+                if not holding.is_set():
+                    client.sendall(held)
+                    held = b""
+
+    with (
+        socket.create_server(f"{short}/held.sock", family=socket.AF_UNIX) as listener,
+        socket.socket(socket.AF_UNIX) as node,
+    ):
+        node.connect(f"{short}/receiver-1/api.sock")
+        os.close(folder)
+        threading.Thread(target=replies, args=[listener, node], daemon=True).start()
+        yield holding
+
+
+def test_replies_that_are_held_up_keep_nothing_live(mesh: Mesh, hold: threading.Event) -> None:
+    with subscribe(mesh / "held.sock") as subscriber:
+        hold.set()
+        assert SILENT in subscriber
+        hold.clear()
+        assert LIVE in subscriber
+
+        hold.set()
+        with Publisher("test", [mesh / "source-1"]) as publisher:
+            publisher.send(b"command", valid_for=1).result()
+        committed = time.monotonic()
+        assert SILENT in subscriber
+        mesh.kill("source-1")
+        time.sleep(SILENCE)
+        hold.clear()
+        least, batch = time.monotonic() - committed, next(subscriber)
+        assert isinstance(batch, Batch) and batch.stale and batch.age and batch.age >= least
+
+
+def test_a_reader_that_is_away_for_longer_than_a_lease_stays_live(mesh: Mesh) -> None:
+    with subscribe(mesh / "receiver-1") as subscriber:
+        time.sleep(SILENCE + 1)
+        threading.Timer(1, subscriber.close).start()
+        assert list(subscriber) == []
