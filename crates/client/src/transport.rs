@@ -15,6 +15,8 @@ pub const CALL_WINDOW: u32 = 2 << 20;
 pub const CONNECTION_WINDOW: u32 = 8 * CALL_WINDOW;
 /// What a batch or a gap takes of a subscription's window, beyond its payload.
 pub const EVENT_BYTES: usize = 256;
+/// This many offers fill a flight, which then leaves at once.
+pub const FLIGHT_BATCHES: usize = 16;
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
 

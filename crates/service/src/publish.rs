@@ -12,7 +12,7 @@ use futures_util::{
 use rankcast_client::proto::{self, outcome};
 use rankcast_node::Handle;
 use rankcast_wire::{
-    Lane, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES,
+    Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES,
     api::{Answer, Outcome, Publish, Request},
     loaded_gap,
 };
@@ -22,6 +22,10 @@ use crate::{
     bundle::bundled,
     lanes::{ask, failure, own_stream, submit},
 };
+
+// The client stands alone, so it has copies of these.
+const _: () = assert!(rankcast_client::transport::FLIGHT_BATCHES == MAX_FLIGHT_BATCHES);
+const _: () = assert!(rankcast_client::MAX_BATCH_BYTES == MAX_BATCH_BYTES);
 
 /// How many of a call's offers may await their outcome. Past that the call is not read.
 const MAX_OUTSTANDING: usize = 256;

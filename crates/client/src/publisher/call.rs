@@ -6,12 +6,10 @@ use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::Pending;
-use crate::{Client, Error, proto, replies::Replies};
+use crate::{Client, Error, proto, replies::Replies, transport::FLIGHT_BATCHES};
 
 /// A bundle leaves once it holds this much. With one more batch it still fits in a socket's usual buffer.
 const BUNDLE_BYTES: usize = 150_000;
-/// This many fill a flight, which then leaves at once.
-const FLIGHT_BATCHES: usize = 16;
 /// What an offer takes beyond its batch, at most.
 const OFFER_BYTES: usize = 32;
 /// Timers count milliseconds, so a shorter wait is not worth one. A longer is not worth the delay.
