@@ -1,4 +1,4 @@
-//! Feeds hostile bytes to everything that reads from a link or a disk. A panic is a fault.
+//! Feeds hostile bytes to everything that reads from a link, a disk or a publisher. A panic is a fault.
 //!
 //! Signatures hide most of the code from a blind fuzzer. So a [`Target`] starts from what real lanes said
 //! in the simulator, and signs again whatever the sender of the bytes holds a key for.
@@ -9,8 +9,10 @@ mod lane;
 mod layers;
 mod link;
 mod mutate;
+mod offers;
 mod pieces;
 mod progress;
+mod pulse;
 mod recording;
 
 pub use hostile::{run as hostile_mesh, run_with_turns as hostile_rota};
@@ -39,5 +41,9 @@ pub const PROOF: Target = Target { name: "proof", run: files::proof, seeds: file
 pub const TOPOLOGY: Target = Target { name: "topology", run: files::topology, seeds: files::topology_seeds };
 /// Lines of a monitor's record of progress.
 pub const PROGRESS: Target = Target { name: "progress", run: progress::run, seeds: progress::seeds };
+/// Pulses, from a neighbour that holds the link's key.
+pub const PULSE: Target = Target { name: "pulse", run: pulse::run, seeds: pulse::seeds };
+/// Bundles of offers, to a running source.
+pub const OFFERS: Target = Target { name: "offers", run: offers::run, seeds: offers::seeds };
 /// Every target.
-pub const TARGETS: [Target; 6] = [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS];
+pub const TARGETS: [Target; 8] = [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS];

@@ -15,15 +15,18 @@ use crate::hostile::STREAM;
 const MESSAGE: &[u8] = &[7; 3000];
 const FRAME: &[u8] = &[9; 100];
 
-struct End {
+pub struct End {
     link: Link,
-    channel: Option<Channel>,
-    inbound: VecDeque<Vec<u8>>,
+    pub channel: Option<Channel>,
+    pub inbound: VecDeque<Vec<u8>>,
+    /// How many it has received.
+    pub messages: usize,
 }
 
 impl End {
-    /// Reads what has come, and returns what it sends. Only what the other end sent may come out.
-    fn turn(&mut self, now: Time) -> Vec<Vec<u8>> {
+    /// Reads what has come, offers so many messages, and returns what it sends. Only what the other end
+    /// sent may come out.
+    pub fn turn(&mut self, now: Time, messages: usize) -> Vec<Vec<u8>> {
         let (mut sent, mut frames) = (Vec::new(), Vec::new());
         for datagram in self.inbound.drain(..) {
             // Receive offload hands over several at once, so long ones are also read as two.
@@ -44,12 +47,17 @@ impl End {
             match event {
                 Event::Up(session) => self.channel = Some(Channel::new(session, self.link.gate().clone())),
                 Event::Down => self.channel = None,
-                Event::Message { bytes, .. } => assert_eq!(bytes, MESSAGE),
+                Event::Message { bytes, .. } => {
+                    assert_eq!(bytes, MESSAGE);
+                    self.messages += 1;
+                }
                 Event::Refused(_) | Event::TooNarrow => {}
             }
         }
         if let Some(channel) = &mut self.channel {
-            self.link.send(now, STREAM, Topic::Head, Bytes::from_static(MESSAGE));
+            for _ in 0..messages {
+                self.link.send(now, STREAM, Topic::Head, Bytes::from_static(MESSAGE));
+            }
             channel.seal(STREAM, &[Bytes::from_static(FRAME)], &mut [0; _], |batch: &mut [u8], _| {
                 sent.push(batch.to_vec())
             });
@@ -84,17 +92,28 @@ pub fn seeds() -> Vec<Vec<u8>> {
     (0..16).flat_map(|action| [0, 3, 12].map(|passed| script(action, passed))).collect()
 }
 
-pub fn run(mut script: &[u8]) {
-    let (mesh, mut now) = (Sample::new().stream("s", &["r"]).mesh(), Time(1_000_000));
-    let mut ends = ["s", "r"].map(|name| {
+/// Two ends that have yet to meet.
+pub fn ends(now: Time) -> [End; 2] {
+    let mesh = Sample::new().stream("s", &["r"]).mesh();
+    ["s", "r"].map(|name| {
         let node = mesh.node_named(name).expect("the sample has it");
         let (terms, keys) =
             (Terms::new(&mesh, node, LinkId(0)).expect("it joins the two"), Keyring::default());
         keys.set(&[Sample::key(name)]);
-        End { link: Link::new(now, terms, &keys, [0; 32]), channel: None, inbound: VecDeque::new() }
-    });
+        End {
+            link: Link::new(now, terms, &keys, [0; 32]),
+            channel: None,
+            inbound: VecDeque::new(),
+            messages: 0,
+        }
+    })
+}
+
+pub fn run(mut script: &[u8]) {
+    let mut now = Time(1_000_000);
+    let mut ends = ends(now);
     for turn in 0..60 {
-        for datagram in ends[turn % 2].turn(now) {
+        for datagram in ends[turn % 2].turn(now, 1) {
             ends[1 - turn % 2].inbound.extend(tamper(datagram, &mut script));
         }
         now = now + Duration::from_millis(turn as u64);

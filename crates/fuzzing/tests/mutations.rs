@@ -5,10 +5,10 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    DISK, LANE, LINK, PROGRESS, PROOF, TOPOLOGY, Target, hostile_mesh, hostile_rota, mutate,
+    DISK, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY, Target, hostile_mesh, hostile_rota, mutate,
 };
 
-/// No input here is longer than about 20 KB.
+/// No input here is longer than about 100 KB.
 const MOST_BYTES: u64 = 32 << 20;
 
 fn cases(each_round: u64) -> std::ops::Range<u64> {
@@ -41,6 +41,16 @@ fn no_frame_or_message_harms_a_lane() {
 #[test]
 fn nothing_on_the_wire_gets_through_a_link() {
     mutated(LINK, 0, 200);
+}
+
+#[test]
+fn no_pulse_harms_a_link() {
+    mutated(PULSE, 0, 200);
+}
+
+#[test]
+fn no_bundle_of_offers_harms_a_source() {
+    mutated(OFFERS, 0, 200);
 }
 
 #[test]

@@ -55,6 +55,14 @@ impl Channel {
         }
     }
 
+    /// Seals any bytes as a pulse, as a neighbour that lies could.
+    #[cfg(feature = "craft")]
+    pub fn seal_pulse(&mut self, pulse: &[u8]) -> Vec<u8> {
+        let mut datagram = vec![0; pulse.len() + SEAL_BYTES];
+        self.seal_run(crate::datagram::PULSE, &[pulse], &mut datagram);
+        datagram
+    }
+
     /// Seals `run` end to end, and returns the length.
     pub(crate) fn seal_run(&mut self, slot: Slot, run: &[impl AsRef<[u8]>], buffer: &mut [u8]) -> usize {
         let (first, secret) = (self.session.draw(slot, run.len()), &self.session.sending);
