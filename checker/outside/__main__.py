@@ -38,7 +38,7 @@ def _run(args: argparse.Namespace) -> bool:
         hosts = []
         for seed in args.seeds:
             folder = Path(scratch, str(seed))
-            mesh = Mesh(seed, args.duration, args.rate, [ADDRESS], args.offered, conditions)
+            mesh = Mesh(seed, args.duration, args.rate, [ADDRESS], args.offered, conditions, args.turns)
             mesh.deploy(args.binary, folder / "deployment")
             command = [
                 sys.executable,
@@ -72,7 +72,8 @@ def _host(args: argparse.Namespace) -> bool:
 
 
 def _deploy(args: argparse.Namespace) -> bool:
-    Mesh(args.seed, args.duration, args.rate, args.hosts, args.offered).deploy(args.binary, args.deployment)
+    mesh = Mesh(args.seed, args.duration, args.rate, args.hosts, args.offered, turns=args.turns)
+    mesh.deploy(args.binary, args.deployment)
     return True
 
 
@@ -100,6 +101,7 @@ def main() -> None:
         command.add_argument("--duration", type=float, default=90, help="seconds of load and faults")
         command.add_argument("--rate", type=int, default=100, help="the busier stream's declared rate")
         command.add_argument("--offered", type=float, default=1, help="scales the load, but not the topology")
+        command.add_argument("--turns", action="store_true", help="a mesh so full that it needs a rota")
     host = commands.add_parser("host", help="run one host's share; repeat it after a power cut")
     host.add_argument("deployment", type=_path)
     host.add_argument("--index", type=int, default=0, help="its place in --hosts")

@@ -29,6 +29,8 @@ class Host:
             self._log.add("down", at=past[-1]["at"], node=name, how="power")
         mesh.save(records)
         shutil.copy(deployment / "topology.signed", records)
+        plan = json.loads(self._rankcast("plan", deployment, "--json").stdout)
+        self._log.add("planned", turns=max(stream["turns"] for stream in plan["streams"]))
         self._history = deployment / "history"
         self._nodes = {name: Node(name, binary, deployment, work, records, self._log) for name in names}
         self._wires = wires.Wires(mesh)

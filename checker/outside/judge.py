@@ -19,6 +19,8 @@ def exercised(run: Run) -> Iterator[str]:
             yield f"{stream.name} acknowledged nothing"
     if run.mesh.conditions != Conditions() and not any(line["packets"] for line in only(run.log, "carried")):
         yield "no packet met the link conditions"
+    if run.mesh.turns and not any(line["turns"] > 1 for line in only(run.log, "planned")):
+        yield "no stream needed a rota"
     if not any(run.confessions.values()):
         yield "nobody lied"
 

@@ -56,6 +56,8 @@ class Mesh:
     offered: float = 1
     """Scales what publishers offer, so that small hosts can try what a high declared rate turns on."""
     conditions: Conditions = field(default_factory=Conditions)
+    turns: bool = False
+    """Narrows the busier stream's ways into the mesh, until its flights must take turns among them."""
 
     @cached_property
     def streams(self) -> list[Stream]:
@@ -103,12 +105,19 @@ class Mesh:
         for name, role in self.roles.items():
             address = f"{self.hosts[self.host(name)]}:{self.port(name)}"
             tables.append("[[node]]\n" + _keys(name=name, role=role, key=keys[name], address=address))
-        # An uplink carries three times the declared payload, so catching up has to compete for it.
-        uplink_mbit = max(3 * sum(stream.rate for stream in self.streams) * MEAN_BYTES * 8 // 10**6, 30)
         for a, b in self.links:
-            cap = _keys(capacity_mbit=uplink_mbit) if b in UPLINKS else ""
-            tables.append("[[link]]\n" + _keys(name=f"{a}--{b}", ends=[a, b]) + cap)
+            tables.append("[[link]]\n" + _keys(name=f"{a}--{b}", ends=[a, b], **self._cap(a, b)))
         return "\n".join(tables)
+
+    def _cap(self, a: str, b: str) -> dict[str, float]:
+        payloads = [stream.rate * MEAN_BYTES * 8 / 10**6 for stream in self.streams]
+        if b in UPLINKS:
+            # Catching up has to compete for it.
+            return {"capacity_mbit": max(int(3 * sum(payloads)), 30)}
+        if self.turns and a in self.streams[0].sources and b in CORES:
+            # The three together carry whole flights, but not a flow that pays for spares on each.
+            return {"capacity_mbit": 0.75 * payloads[0]}
+        return {}
 
     def deploy(self, binary: Path, folder: Path) -> None:
         """Writes the operator's files, and a folder for each node."""

@@ -1,11 +1,13 @@
 """Each rule passes a clean record, and catches one that was doctored to break it."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from outside import judge, schedule
+from outside.conditions import Conditions
 from outside.mesh import MONITORS, UPLINKS, Mesh
 from outside.records import Journal, Line, only, read
 from outside.run import Run
@@ -170,6 +172,8 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("progress_holds", lambda run: next(only(run.log, "progress"))["by"].pop()),
     ("disk_bounded", lambda run: run.log.append(line(60, "disk", node="north-k1", bytes=3_240_001))),
     ("exercised", lambda run: run.confessions.clear()),
+    ("exercised", lambda run: setattr(run, "mesh", replace(MESH, turns=True))),
+    ("exercised", lambda run: setattr(run, "mesh", replace(MESH, conditions=Conditions(loss=0.1)))),
 ]
 
 
