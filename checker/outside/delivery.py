@@ -127,10 +127,10 @@ def starts(run: Run) -> Iterator[str]:
 
 def true_age(run: Run) -> Iterator[str]:
     for name, _, batch in run.batches:
-        least = batch["at"] - run.acked_at.get((batch["stream"], batch["seq"]), batch["at"]) - SLACK
+        acked = run.acked_at.get((batch["stream"], batch["seq"]), math.inf)
         age, valid_for = batch["age"], batch["valid_for"]
-        if age is not None and age < least:
-            yield f"{name} got a batch at least {least:.2f} s old as {batch}"
+        if age is not None and run.surely_after(name, batch, acked + age):
+            yield f"{name} got a batch {batch['at'] - acked:.3f} s after its acknowledgement, as {batch}"
         if batch["stale"] != (valid_for is not None and (age is None or age > valid_for)):
             yield f"{name} got a batch whose staleness does not follow from its age: {batch}"
 

@@ -16,6 +16,7 @@ from .records import Journal, only, read
 DRAIN = 45
 """How long after the last fault everything must have been delivered."""
 BACKUP_AGE = 5
+TICK = 0.25
 
 
 class Host:
@@ -26,7 +27,7 @@ class Host:
         self._path = records / "hosts" / f"{index}.jsonl"
         past, self._log = read(self._path), Journal(self._path)
         for name in names if past else []:
-            self._log.add("down", at=past[-1]["at"], node=name, how="power")
+            self._log.add("down", at=past[-1]["at"], until=past[-1]["at"] + 2 * TICK, node=name, how="power")
         mesh.save(records)
         shutil.copy(deployment / "topology.signed", records)
         plan = json.loads(self._rankcast("plan", deployment, "--json").stdout)
@@ -37,7 +38,7 @@ class Host:
         if mesh.conditions != conditions.Conditions():
             conditions.start(mesh.conditions, self._log)
             wires.divert(conditions.DEVICE)
-        self._log.add("cuts", wires=[], host=index)
+        self._log.add("cuts", wires=[], host=index, since=time.time())
         self._faults, self._lies = schedule.faults(mesh), schedule.lies(mesh)
         self._done: set[schedule.Fault] = set()
         self._takeovers: list[subprocess.Popen[bytes]] = []
@@ -51,7 +52,7 @@ class Host:
         try:
             while (now := time.time()) < end + DRAIN:
                 self._hold(zero)
-                if now > tick + 0.25:
+                if now > tick + TICK:
                     tick = now
                     self._log.add("alive")
                     for node in self._nodes.values():
@@ -90,8 +91,9 @@ class Host:
         active = [fault for fault in self._faults if fault.start <= now < fault.end]
         cut = {wire for fault in active for wire in fault.wires if wire[0] in self._nodes}
         if cut != self._wires.cut:
+            since = time.time()
             self._wires.set(cut)
-            self._log.add("cuts", wires=sorted(cut), host=self._index)
+            self._log.add("cuts", wires=sorted(cut), host=self._index, since=since)
         for fault in self._faults:
             if fault.node in self._nodes and fault not in self._done:
                 self._once(fault, now)

@@ -62,6 +62,7 @@ def summary(run: Run) -> Line:
     log = [line for line in run.log if line["at"] < run.end]
     gaps = [gap for receiver in UPLINKS for gap in only(run.subscribers[receiver], "gap")]
     carried = [*only(log, "carried")]
+    waits = [wait for lines in run.starved.values() for wait in lines]
     return {
         "seed": run.mesh.seed,
         "ok": not broken,
@@ -77,6 +78,7 @@ def summary(run: Run) -> Line:
         "takeovers": len([*only(log, "takeover")]),
         "packets_emulated": sum(line["packets"] for line in carried),
         "emulator_overdue_s": round(max((line["overdue"] for line in carried), default=0), 3),
+        "longest_starved_s": round(max((wait["seconds"] for wait in waits), default=0), 2),
         "lies": {relay: len(lies) for relay, lies in run.confessions.items()},
         "named_after_s": {relay: round(max(delay, 0), 2) for relay, delay in naming.delays(run).items()},
     }

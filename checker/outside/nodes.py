@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from .records import Journal
@@ -44,28 +45,33 @@ class Node:
         """Starts it or wakes it, unless it is running."""
         if self._process and (status := self._process.poll()) is not None:
             self._log.add("crashed", node=self.name, status=status)
-            self._log.add("down", node=self.name, how="crashed")
+            self._log.add("down", node=self.name, how="crashed", until=time.time())
             self._process = None
         if self._process and not self._paused:
             return
+        since = time.time()
         if self._process:
             self._process.send_signal(signal.SIGCONT)
         else:
             self._process = self._spawn(lies, seed, zero)
         self._paused = False
-        self._log.add("up", node=self.name)
+        self._log.add("up", node=self.name, since=since)
 
     def pause(self, why: str = "pause") -> None:
         if self._process and not self._paused:
-            self._log.add("down", node=self.name, how=why)
-            self._process.send_signal(signal.SIGSTOP)
+            at = time.time()
+            os.kill(self._process.pid, signal.SIGSTOP)
+            # Its other threads run on until one has taken the signal.
+            os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            self._log.add("down", node=self.name, how=why, at=at, until=time.time())
             self._paused = True
 
     def kill(self, disk: Kind = "intact") -> None:
         if not self._process:
             return
-        self._log.add("down", node=self.name, how=disk)
+        at = time.time()
         self._process.kill()
+        self._log.add("down", node=self.name, how=disk, at=at, until=time.time())
         self._process.communicate()
         self._process = None
         self.copy_events()

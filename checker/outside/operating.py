@@ -1,18 +1,35 @@
 """The rules on alarms, signed progress and disk use. Each yields its breaches."""
 
 import itertools
+import math
 from collections.abc import Iterator
 
 from .delivery import SLACK
+from .hearing import PATIENCE
 from .mesh import MEAN_BYTES, MONITORS, RETENTION, UPLINKS
 from .records import only
 from .run import Run
-from .states import SILENT_AFTER, cut_off
-from .timeline import covers
+from .states import SILENT_AFTER
+from .timeline import Moment, Spans, covers
 
 ALARM_AFTER = 4
 KEPT = 2 * (RETENTION + 10)
 """The seconds of traffic that the manual tells an operator to make room for."""
+
+
+def _cut_off(run: Run, receiver: str, speakers: list[str]) -> Spans:
+    """When no uplink can pass on these nodes' word, or those that can have given the receiver up."""
+
+    def deaf(now: Moment) -> bool:
+        senders = (uplink for uplink in UPLINKS[receiver] if (uplink, receiver) not in now.wires)
+        return receiver not in now.up or all(now.reach(each).isdisjoint(speakers) for each in senders)
+
+    unheard = run.timeline.spans(lambda now: now.reach(receiver).isdisjoint(speakers), sound=False)
+    spans = []
+    for start, end in unheard:
+        deafness = (first for first, last in run.timeline.spans(deaf, sound=False) if start < last)
+        spans.append((min(start + PATIENCE, next(deafness, math.inf)), end))
+    return spans
 
 
 def alarms_raised(run: Run) -> Iterator[str]:
@@ -21,7 +38,7 @@ def alarms_raised(run: Run) -> Iterator[str]:
         alarms = only(run.events[receiver], "alarm")
         times = [line["at"] for line in alarms if line["event"]["kind"] == "not_connected"]
         running = run.timeline.spans(lambda now: receiver in now.up)  # noqa: B023
-        for start, end in cut_off(run, receiver, stream.sources + stream.keepers):
+        for start, end in _cut_off(run, receiver, stream.sources + stream.keepers):
             due = start + SILENT_AFTER + ALARM_AFTER + 2 * SLACK
             owed = due < min(end, run.end) and covers(running, start, due)
             # An alarm from an outage just before may still stand.

@@ -10,6 +10,7 @@ from threading import Timer
 
 import rankcast
 
+from . import starving
 from .mesh import UPLINKS, Mesh, Stream
 from .records import Journal, Line, only, read
 
@@ -105,9 +106,11 @@ def publish(mesh: Mesh, stream: Stream, publisher_id: str, work: Path, records: 
 
 
 def _record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.Event]:
+    """Each event was returned at some moment from `since` to `at`."""
     try:
+        since = time.time()
         for event in subscriber:
-            add = partial(log.add, stream=event.stream)
+            add = partial(log.add, at=time.time(), since=since, stream=event.stream)
             match event:
                 case rankcast.Begin():
                     add("begin", next=event.position.next, position=str(event.position))
@@ -120,6 +123,7 @@ def _record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.
                 case rankcast.StateChange():
                     add("state", state=event.state.name)
             yield event
+            since = time.time()
     except rankcast.Error as error:
         log.add("failed", reason=str(error))
 
@@ -132,16 +136,18 @@ def _resume(past: list[Line], stream: str) -> rankcast.Start:
     return rankcast.Position(rankcast.Position.parse(lines[0]["position"]).deployment, stream, following)
 
 
-def _follow(mesh: Mesh, receiver: str, work: Path, path: Path) -> tuple[Journal, Iterator[rankcast.Event]]:
+def _follow(mesh: Mesh, name: str, work: Path, records: Path) -> tuple[Journal, Iterator[rankcast.Event]]:
+    starving.watch(records / "starved" / f"{name}.jsonl")
+    receiver, path = name.split(".")[0], records / "subscribers" / f"{name}.jsonl"
     past, log = read(path), Journal(path)
-    log.add("asked", receiver=receiver, start="oldest", lasting=True)
+    log.add("asked", receiver=receiver, start="oldest", lasting=True, recorder=name)
     subscriber = rankcast.Subscriber([work / receiver], [_resume(past, each.name) for each in mesh.streams])
     return log, _record(subscriber, log)
 
 
 def subscribe(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
     """Reads every stream at one receiver, for the whole run."""
-    log, events = _follow(mesh, receiver, work, records / "subscribers" / f"{receiver}.jsonl")
+    log, events = _follow(mesh, receiver, work, records)
     next_nap = time.time() + 10
     for _ in events:
         if receiver == NAPPER and time.time() > next_nap:
@@ -151,7 +157,7 @@ def subscribe(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
 
 
 def read_slowly(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
-    _, events = _follow(mesh, receiver, work, records / "subscribers" / f"{receiver}.slow.jsonl")
+    _, events = _follow(mesh, f"{receiver}.slow", work, records)
     for _event in events:
         time.sleep(0.1)
 
@@ -160,11 +166,15 @@ def join_late(mesh: Mesh, host: int, work: Path, records: Path) -> None:
     """Opens one short subscription after another, at `oldest` or `now`."""
     receivers = [receiver for receiver in UPLINKS if mesh.host(receiver) == host]
     rng = random.Random(f"{mesh.seed} latecomers {host}")
+    recorder = f"latecomers-{host}"
+    starving.watch(records / "starved" / f"{recorder}.jsonl")
     while receivers:
         receiver, stream = rng.choice(receivers), rng.choice(mesh.streams).name
         start = rankcast.Oldest(stream) if rng.random() < 0.5 else rankcast.Now(stream)
         log = Journal(records / "subscribers" / f"{receiver}.{time.time_ns()}.jsonl")
-        log.add("asked", receiver=receiver, start=type(start).__name__.lower(), lasting=False)
+        log.add(
+            "asked", receiver=receiver, start=type(start).__name__.lower(), lasting=False, recorder=recorder
+        )
         with rankcast.Subscriber([work / receiver], [start]) as subscriber:
             Timer(2, subscriber.close).start()
             for _ in zip(range(50), _record(subscriber, log), strict=False):

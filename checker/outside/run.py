@@ -15,6 +15,11 @@ Request: TypeAlias = tuple[str, str, int]
 Number: TypeAlias = tuple[str, int]
 """A stream and a batch's number in it."""
 
+LAG = 0.25
+"""The processor time that a recorder may need to note an event."""
+SKEW = 0.25
+"""Between the clocks of two hosts."""
+
 
 @dataclass
 class Run:
@@ -26,6 +31,8 @@ class Run:
     events: dict[str, list[Line]]
     confessions: dict[str, list[Line]]
     """Each liar's own account of the generations that it lied in."""
+    starved: dict[str, list[Line]]
+    """When each recorder went without a processor."""
 
     @staticmethod
     def load(folders: list[Path]) -> "Run":
@@ -41,7 +48,7 @@ class Run:
         }
         log = [line for lines in named("hosts").values() for line in lines]
         clients = named("publishers"), named("subscribers")
-        return Run(Mesh.load(folders[0]), log, *clients, named("events"), confessions)
+        return Run(Mesh.load(folders[0]), log, *clients, named("events"), confessions, named("starved"))
 
     @cached_property
     def zero(self) -> float:
@@ -50,6 +57,10 @@ class Run:
     @cached_property
     def end(self) -> float:
         return min(float(line["at"]) for line in only(self.log, "end"))
+
+    @property
+    def skew(self) -> float:
+        return SKEW if len(self.mesh.hosts) > 1 else 0
 
     @cached_property
     def lies(self) -> list[schedule.Lie]:
@@ -94,6 +105,17 @@ class Run:
     def _first_times(self, what: str) -> dict[Number, float]:
         lines = reversed(self.published(what))
         return {(key[0], self.numbers[key]): line["at"] for key, line in lines if key in self.numbers}
+
+    def surely_after(self, subscriber: str, call: Line, moment: float) -> bool:
+        """Whether a subscriber's call returned after a moment, however late its recorder noted that."""
+        moment += self.skew
+        if call["at"] <= moment or call["since"] > moment:
+            return bool(call["since"] > moment)
+        waits = self.starved.get(self.subscribers[subscriber][0]["recorder"], [])
+        overlaps = (
+            min(wait["seconds"], min(wait["at"], call["at"]) - max(wait["since"], moment)) for wait in waits
+        )
+        return bool(call["at"] - moment - sum(each for each in overlaps if each > 0) > LAG)
 
     def when(self, at: float) -> str:
         return f"{at - self.zero:.2f} s"

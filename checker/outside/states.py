@@ -5,15 +5,15 @@ import math
 from collections.abc import Iterator
 
 from .delivery import SLACK
+from .hearing import unheard
 from .mesh import UPLINKS, Stream
 from .records import Line, only
 from .run import Run
-from .timeline import Moment, Spans
 
 SILENT_AFTER = 3.5
+GRACE = 0.25
+"""How late a reader may be told of a state."""
 BEHIND_AFTER = 1
-PATIENCE = 3
-"""How long a relay goes on sending to a receiver that it cannot hear."""
 SETTLED = 4
 """Time for links to come up, and for a fresh head to be fetched."""
 
@@ -35,34 +35,31 @@ def _with_states(lines: list[Line]) -> Iterator[tuple[str | None, Line]]:
         yield state, line
 
 
-def cut_off(run: Run, receiver: str, speakers: list[str]) -> Spans:
-    """When no uplink can pass on these nodes' word, or those that can have given the receiver up."""
-
-    def deaf(now: Moment) -> bool:
-        senders = (uplink for uplink in UPLINKS[receiver] if (uplink, receiver) not in now.wires)
-        return receiver not in now.up or all(now.reach(each).isdisjoint(speakers) for each in senders)
-
-    unheard = run.timeline.spans(lambda now: now.reach(receiver).isdisjoint(speakers), sound=False)
-    spans = []
-    for start, end in unheard:
-        deafness = (first for first, last in run.timeline.spans(deaf, sound=False) if start < last)
-        spans.append((min(start + PATIENCE, next(deafness, math.inf)), end))
-    return spans
+def _calls(run: Run, name: str, stream: Stream) -> Iterator[Line]:
+    """Each of a reader's calls that it began, or came out of, in the belief that the source is heard."""
+    lines, heard = run.subscribers[name], False
+    idle = lines[-1]["until" if lines[-1]["what"] == "nap" else "at"]
+    last = {"what": "wait", "since": idle + SLACK, "at": run.end}
+    for line in [*lines, last]:
+        own = line["what"] == "state" and line["stream"] == stream.name
+        before, heard = heard, line["state"] != "SILENT" if own else heard and line["what"] != "asked"
+        if "since" in line and (before or heard):
+            # States come in no order among themselves, and one stream's may wait for another's.
+            yield line | {"waited": before, "misled": heard and (own or line["what"] in ("batch", "gap"))}
 
 
 def falls_silent(run: Run) -> Iterator[str]:
-    """A subscriber that cannot hear any source says so, before any batch that it has yet to read."""
-    for name, stream, receiver, lines in _lasting(run):
-        believed = [*_with_states(lines)]
-        for start, end in cut_off(run, receiver, stream.sources):
-            due = start + SILENT_AFTER + 2 * SLACK
-            wakes = [nap["until"] + SLACK for nap in only(lines, "nap") if nap["at"] <= due]
-            awake = max([due, *wakes])
-            before = [state for state, line in believed if line["at"] <= awake < end][-1:]
-            during = [state for state, line in believed if due < line["at"] < end - SLACK]
-            recording = not any(start < line["at"] < end + SLACK for line in only(lines, "asked"))
-            if recording and (wrong := {"LIVE", "BEHIND"}.intersection(before + during)):
-                yield f"{name} called {stream.name} {min(wrong)}, though cut off since {run.when(start)}"
+    """A subscriber that cannot hear its source is told so, before any batch that it has yet to read."""
+    for name, stream, receiver, _ in _lasting(run):
+        calls = [*_calls(run, name, stream)]
+        for due, end in unheard(run, stream, receiver, SILENT_AFTER + GRACE):
+            end -= run.skew
+            for call in (call for call in calls if due < call["at"] and call["since"] < end):
+                misled = call["misled"] and call["at"] < end and run.surely_after(name, call, due)
+                wait = call | {"at": min(call["at"], end)}
+                if misled or (call["waited"] and run.surely_after(name, wait, max(due, call["since"]))):
+                    yield f"{name} falsely heard {stream.name}, {run.when(due)} to {run.when(wait['at'])}"
+                    break
 
 
 def live_is_current(run: Run) -> Iterator[str]:

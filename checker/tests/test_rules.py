@@ -8,7 +8,7 @@ import pytest
 
 from outside import judge, schedule
 from outside.conditions import Conditions
-from outside.mesh import MONITORS, UPLINKS, Mesh
+from outside.mesh import CORES, MONITORS, UPLINKS, Mesh
 from outside.records import Journal, Line, only, read
 from outside.run import Run
 
@@ -17,7 +17,9 @@ SEQS = range(1, 100)
 
 
 def line(at: float, what: str, **fields: object) -> Line:
-    return {"at": at, "what": what, **fields}
+    """Unless the fields say otherwise, it took no time."""
+    kinds: dict[str, Line] = {"down": {"until": at}, "nap": {}, "asked": {"recorder": "reader"}}
+    return {"at": at, "what": what, **kinds.get(what, {"since": at}), **fields}
 
 
 def batch(stream: str, seq: int) -> Line:
@@ -53,7 +55,7 @@ def clean() -> Run:
         relay: [{"at": 2 + seq, "stream": "north", "seq": seq, "to": [victim]} for seq in range(1, 30)]
         for relay, victim in [("edge-1", "sub-1"), ("edge-2", "sub-2")]
     }
-    return Run(MESH, log, publishers, subscribers, events, confessions)
+    return Run(MESH, log, publishers, subscribers, events, confessions, {})
 
 
 def delivery(run: Run, seq: int) -> Line:
@@ -96,6 +98,48 @@ def states(at: float, state: str) -> list[Line]:
 def cut_off(run: Run, state: str, told_at: float) -> None:
     cut(run, "edge-1", "sub-1", until=58)
     tell_subscriber(run, *states(told_at, state))
+
+
+def wait_for_silence(run: Run, told_at: float) -> None:
+    """Each subscriber has read all that was sent by second 50, and blocks until it is told."""
+    first, second = states(told_at, "SILENT")
+    for receiver, lines in run.subscribers.items():
+        before, after = ([each for each in lines if a < each["at"] < b] for a, b in [(-9, 50.1), (60, 999)])
+        run.subscribers[receiver] = [*before, first | {"since": 50.1}, second, *states(59, "LIVE"), *after]
+
+
+def wait_through_a_cut(run: Run, told_at: float) -> None:
+    cut(run, "edge-1", "sub-1", until=58)
+    wait_for_silence(run, told_at)
+
+
+def stop(run: Run, node: str, how: str, at: float, back_at: float = 58) -> None:
+    run.log += [line(at, "down", node=node, how=how), line(back_at, "up", node=node)]
+
+
+def lose_source(run: Run, told_at: float) -> None:
+    """Its standby runs on."""
+    stop(run, "north-a", "intact", at=50)
+    wait_for_silence(run, told_at)
+
+
+def stall_receiver_too(run: Run, told_at: float) -> None:
+    lose_source(run, told_at)
+    stop(run, "sub-1", "pause", at=53.3)
+
+
+def starve(run: Run, since: float, at: float) -> None:
+    run.starved["reader"] = [line(at, "starved", since=since, seconds=at - since)]
+
+
+def starve_and_mislead(run: Run) -> None:
+    cut(run, "edge-1", "sub-1")
+    starve(run, 50, 60)
+
+
+def starve_and_understate(run: Run) -> None:
+    delivery(run, 5).update(since=5.05, at=6)
+    starve(run, 5, 6)
 
 
 def nap_through_a_cut(run: Run, told_at: float) -> None:
@@ -144,13 +188,18 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("starts", lambda run: join(run, "oldest", 22)),
     ("starts", lambda run: join(run, "now", 49)),
     ("starts", lambda run: join(run, "now", 53)),
-    ("true_age", lambda run: delivery(run, 5).update(at=6)),
+    ("true_age", lambda run: delivery(run, 5).update(at=5.3)),
+    ("true_age", starve_and_understate),
     ("true_age", lambda run: delivery(run, 5).update(age=None)),
     ("falls_silent", lambda run: cut(run, "edge-1", "sub-1")),
     ("falls_silent", lambda run: cut(run, "sub-1", "edge-1", until=58)),
     ("falls_silent", lambda run: cut_off(run, "BEHIND", told_at=52)),
     ("falls_silent", lambda run: cut_off(run, "SILENT", told_at=54.6)),
     ("falls_silent", lambda run: nap_through_a_cut(run, told_at=56.03)),
+    ("falls_silent", lambda run: wait_through_a_cut(run, told_at=54.01)),
+    ("falls_silent", lambda run: lose_source(run, told_at=54.01)),
+    ("falls_silent", lambda run: stall_receiver_too(run, told_at=56.3)),
+    ("falls_silent", starve_and_mislead),
     ("live_is_current", lambda run: delivery(run, 5).update(at=10.6, age=6, stale=True)),
     ("live_again", lambda run: tell_subscriber(run, *states(99, "BEHIND"))),
     ("goes_on", stall),
@@ -202,6 +251,47 @@ def test_a_reader_that_naps_may_be_told_as_it_wakes() -> None:
     run = clean()
     nap_through_a_cut(run, told_at=56.01)
     assert "falls_silent" not in judge.breaches(run)
+
+
+def test_a_starved_recorder_may_note_an_age_late() -> None:
+    run = clean()
+    delivery(run, 5).update(at=6)
+    starve(run, 5.1, 6)
+    assert "true_age" not in judge.breaches(run)
+
+
+def test_a_starved_recorder_may_note_silence_late() -> None:
+    run = clean()
+    wait_through_a_cut(run, told_at=56)
+    starve(run, 53.5, 56)
+    assert "falls_silent" not in judge.breaches(run)
+
+
+def test_silence_may_take_all_of_its_time() -> None:
+    for doctor in wait_through_a_cut, lose_source, stall_receiver_too:
+        run = clean()
+        doctor(run, 53.7)
+        assert "falls_silent" not in judge.breaches(run)
+
+
+@pytest.mark.parametrize("paused", ["sub-1", "edge-1"])
+@pytest.mark.parametrize(("told_at", "breaks"), [(53.7, False), (54.01, True)])
+def test_a_heartbeat_in_a_socket_counts_from_its_signing(paused: str, told_at: float, breaks: bool) -> None:
+    run = clean()
+    stop(run, paused, "pause", at=48, back_at=51)
+    lose_source(run, told_at)
+    assert any(each.startswith("sub-1") for each in judge.breaches(run).get("falls_silent", [])) == breaks
+
+
+@pytest.mark.parametrize(("told_at", "breaks"), [(53.7, False), (54.01, True)])
+def test_a_relay_may_bring_back_a_heartbeat(told_at: float, breaks: bool) -> None:
+    """It hears the source until 50, and is joined to its receiver again only once it does not."""
+    run = clean()
+    run.log.append(line(48, "cuts", host=0, wires=[["edge-1", "sub-1"]]))
+    run.log.append(line(50, "cuts", host=0, wires=[[core, "edge-1"] for core in CORES]))
+    run.log.append(line(58, "cuts", host=0, wires=[]))
+    wait_for_silence(run, told_at)
+    assert ("falls_silent" in judge.breaches(run)) == breaks
 
 
 def test_a_default_run_hits_every_role_in_every_way() -> None:
