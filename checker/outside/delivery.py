@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from .mesh import RETENTION, UPLINKS, Stream
 from .records import only
 from .run import Run
-from .timeline import Moment, Spans
+from .timeline import Moment, Spans, Timeline, covers
 
 PROMISED = 30
 RECOVERY = 5
@@ -76,6 +76,28 @@ def remembered(run: Run) -> Iterator[str]:
                 highest = max(highest, line["request"])
             elif line["last_request"] < highest:
                 yield f"{name} had {highest} acknowledged, and then opened at {line['last_request']}"
+
+
+def needs_majority(run: Run) -> Iterator[str]:
+    """Nothing is both offered and acknowledged while most of its keepers are surely stopped."""
+    changes = [line | {"at": line["since"]} for line in only(run.log, "up")]
+    changes += [line | {"at": line["until"]} for line in only(run.log, "down")]
+    timeline = Timeline(run.mesh, changes, [], run.zero)
+    for stream in run.mesh.streams:
+        keepers = set(stream.keepers)
+        halts = timeline.spans(lambda now: len(now.up & keepers) <= len(keepers) // 2)  # noqa: B023
+        for number, acked in run.acked_at.items():
+            if number[0] == stream.name and covers(
+                halts, run.offered_at[number] - run.skew, acked + run.skew
+            ):
+                yield f"{number} was acknowledged at {run.when(acked)}, with no majority of keepers"
+
+
+def headers_hold(run: Run) -> Iterator[str]:
+    """A batch's signed header vouches offline for its bytes, and for no others."""
+    for check in only(run.log, "verified"):
+        if not check["holds"] or check["altered_holds"]:
+            yield f"{check['file']} {'verifies when altered' if check['holds'] else 'does not verify'}"
 
 
 def early_expiry(run: Run) -> Iterator[str]:

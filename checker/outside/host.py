@@ -48,21 +48,21 @@ class Host:
         self._hold(zero)
         self._start_recorders(zero)
         end, tick = zero + self.mesh.duration, 0.0
-        keepers = {keeper for stream in self.mesh.streams for keeper in stream.keepers}
+        counted = time.time() > zero or schedule.VICTIM not in self._nodes
         try:
             while (now := time.time()) < end + DRAIN:
                 self._hold(zero)
                 if now > tick + TICK:
                     tick = now
-                    self._log.add("alive")
-                    for node in self._nodes.values():
-                        node.copy_events()
-                    for name in self._nodes.keys() & keepers:
-                        self._log.add("disk", node=name, bytes=self._nodes[name].disk_use())
+                    self._look_at_nodes()
+                    if not counted and now > zero + schedule.CALM:
+                        counted = True
+                        self._ask_for_counters(schedule.VICTIM)
                     if now > end + 6 and self._drained():
                         break
                 time.sleep(0.02)
             self._ask_monitors()
+            self._verify_saved_batches()
             self._log.add("end")
         finally:
             for child in multiprocessing.active_children():
@@ -72,6 +72,14 @@ class Host:
             for node in self._nodes.values():
                 node.kill()
 
+    def _look_at_nodes(self) -> None:
+        self._log.add("alive")
+        for name, node in self._nodes.items():
+            node.copy_events()
+            node.note_memory()
+            if self.mesh.roles[name] == "keeper":
+                self._log.add("disk", node=name, bytes=node.disk_use())
+
     def _start_recorders(self, zero: float) -> None:
         def start(recorder: Callable[..., None], *arguments: object) -> None:
             multiprocessing.Process(target=recorder, args=(self.mesh, *arguments), daemon=True).start()
@@ -79,8 +87,11 @@ class Host:
         for stream in self.mesh.streams:
             for publisher in ["bulk", "hasty"] if stream.sources[0] in self._nodes else []:
                 start(recorders.publish, stream, publisher, self._work, self._records, zero)
-        for receiver in UPLINKS.keys() & self._nodes.keys():
+        receivers = [receiver for receiver in UPLINKS if receiver in self._nodes]
+        for receiver in receivers:
             start(recorders.subscribe, receiver, self._work, self._records)
+        if len(receivers) > 1:
+            start(recorders.roam, receivers[:4], self._work, self._records)
         for receiver in self._nodes.keys() & recorders.SLOW:
             start(recorders.read_slowly, receiver, self._work, self._records)
         start(recorders.join_late, self._index, self._work, self._records)
@@ -134,6 +145,24 @@ class Host:
             if any(reached.get(stream, 0) < seq for stream, seq in last.items()):
                 return False
         return True
+
+    def _ask_for_counters(self, node: str) -> None:
+        status = self._rankcast("status", self._work / node, "--json")
+        for own in json.loads(status.stdout)["nodes"] if status.returncode == 0 else []:
+            self._log.add("counters", node=node, counters=own["counters"])
+
+    def _verify_saved_batches(self) -> None:
+        """Tries each header with its batch, and with one bit of that changed."""
+        altered = self._work / "altered.batch"
+        for header in sorted(self._records.glob("saved/*.header")):
+            batch = header.with_suffix(".batch")
+            payload = batch.read_bytes()
+            altered.write_bytes(payload[:-1] + bytes([payload[-1] ^ 1]))
+            true, false = (
+                self._rankcast("verify", path, "--header", header, "--topology", self._records).returncode
+                for path in (batch, altered)
+            )
+            self._log.add("verified", file=batch.name, holds=true == 0, altered_holds=false == 0)
 
     def _ask_monitors(self) -> None:
         for monitor in self._nodes.keys() & MONITORS:

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from . import delivery, naming, operating, states
+from . import delivery, links, naming, operating, states
 from .conditions import Conditions
 from .mesh import UPLINKS
 from .records import Line, only
@@ -32,6 +32,8 @@ RULES: list[Callable[[Run], Iterator[str]]] = [
     delivery.in_order,
     delivery.not_sent,
     delivery.remembered,
+    delivery.needs_majority,
+    delivery.headers_hold,
     delivery.early_expiry,
     delivery.recoverable,
     delivery.starts,
@@ -45,10 +47,17 @@ RULES: list[Callable[[Run], Iterator[str]]] = [
     naming.named_in_time,
     naming.proofs_hold,
     naming.refusals_reported,
-    naming.cuts_reported,
+    naming.decoded_within_t,
+    links.cuts_reported,
+    links.conditions_reported,
+    links.links_blamed_truly,
+    links.entry_links_true,
     operating.alarms_raised,
+    operating.alarms_true,
+    operating.expiry_reported,
     operating.progress_holds,
     operating.disk_bounded,
+    operating.memory_bounded,
     exercised,
 ]
 
@@ -79,6 +88,8 @@ def summary(run: Run) -> Line:
         "packets_emulated": sum(line["packets"] for line in carried),
         "emulator_overdue_s": round(max((line["overdue"] for line in carried), default=0), 3),
         "longest_starved_s": round(max((wait["seconds"] for wait in waits), default=0), 2),
+        "headers_verified": len([*only(log, "verified")]),
+        "most_memory_mb": max((line["bytes"] // 10**6 for line in only(log, "memory")), default=0),
         "lies": {relay: len(lies) for relay, lies in run.confessions.items()},
         "named_after_s": {relay: round(max(delay, 0), 2) for relay, delay in naming.delays(run).items()},
     }

@@ -14,6 +14,8 @@ T = 4
 RETENTION = 35
 """The least that a topology allows, which leaves the 30 s promise the least room."""
 MEAN_BYTES = 36_000
+DECLARED_LOSS = 0.01
+"""A link's default."""
 FIRST_PORT = 9100
 
 CORES = ["core-1", "core-2", "core-3"]

@@ -1,17 +1,15 @@
-"""The rules on what operators are told. Each yields its breaches."""
+"""The rules on what becomes of lies. Each yields its breaches."""
 
 import math
 from collections.abc import Iterator
 
-from .mesh import MONITORS, UPLINKS
+from .mesh import DECLARED_LOSS, MONITORS, UPLINKS
 from .records import Line, only
 from .run import Run
 from .timeline import Moment, covers
 
 GENERATIONS = 20
 DEADLINE = 5
-OUTAGE = 5
-"""A link that is cut for this long must be reported."""
 
 
 def _namings(run: Run) -> Iterator[tuple[str, Line]]:
@@ -98,17 +96,16 @@ def refusals_reported(run: Run) -> Iterator[str]:
                 yield f"{receiver} met errors above t in {len(told)} generations, and reported no refusal"
 
 
-def cuts_reported(run: Run) -> Iterator[str]:
-    """A monitor hears of each link that stays dead, while one of its ends can tell it."""
-    reports = [line for monitor in MONITORS for line in only(run.events[monitor], "bad_link")]
-    for a, b in run.mesh.links:
-
-        def dead(now: Moment, a: str = a, b: str = b) -> bool:
-            witnesses = (end for end in (a, b) if not now.reach(end).isdisjoint(MONITORS))
-            return b not in now.links.get(a, ()) and any(witnesses)
-
-        for start, end in run.timeline.spans(dead):
-            times = (line["at"] for line in reports if line["event"]["link"] == f"{a}--{b}")
-            # A link that failed a moment before may still stand as reported.
-            if end - start > OUTAGE and not any(start - 64 < at < start + OUTAGE for at in times):
-                yield f"no monitor heard that {a}--{b} was dead from {run.when(start)} to {run.when(end)}"
+def decoded_within_t(run: Run) -> Iterator[str]:
+    """Errors within t are corrected by decoding. They are not refused, nor left to repair."""
+    bounded = run.zero + max(lie.end for lie in run.lies if not lie.within_t) + run.skew
+    for node, lines in run.events.items():
+        for line in only(lines, "refused"):
+            number = line["event"]["stream"], line["event"]["seq"]
+            if run.offered_at.get(number, -math.inf) > bounded:
+                yield f"{node} refused {number} at {run.when(line['at'])}, when errors were within t"
+    # These were read before the first fault. Loss that no plan has spares for yet also needs repair.
+    for line in only(run.log, "counters") if run.mesh.conditions.loss <= DECLARED_LOSS else []:
+        repaired, corrected = (line["counters"].get(name, 0) for name in ("repaired", "corrected"))
+        if repaired >= GENERATIONS and repaired > corrected:
+            yield f"{line['node']} repaired {repaired} batches behind a liar, and corrected {corrected}"

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -28,6 +29,14 @@ def _replace(folder: Path, original: Path) -> None:
     shutil.rmtree(discarded, ignore_errors=True)
 
 
+def _status(pid: int) -> str:
+    """A run numbers its processes afresh, and /proc goes by the machine's numbers."""
+    handle = os.pidfd_open(pid)
+    (outer,) = re.findall(r"^Pid:\s*(\d+)", Path(f"/proc/self/fdinfo/{handle}").read_text(), re.MULTILINE)
+    os.close(handle)
+    return Path("/proc", outer, "status").read_text()
+
+
 class Node:
     def __init__(
         self, name: str, binary: Path, deployment: Path, work: Path, records: Path, log: Journal
@@ -37,7 +46,7 @@ class Node:
         self._new, self._old = deployment / name, work / "old" / name
         self._events, self._events_read = Journal(records / "events" / f"{name}.jsonl"), 0
         self._process: subprocess.Popen[bytes] | None = None
-        self._paused = False
+        self._paused, self._most_memory = False, 0
         if not self.folder.exists():
             _replace(self.folder, self._new)
 
@@ -90,6 +99,13 @@ class Node:
             with contextlib.suppress(FileNotFoundError):  # It expired meanwhile.
                 used += path.stat().st_blocks * 512
         return used
+
+    def note_memory(self) -> None:
+        """Records each new peak of what it has had resident."""
+        status = _status(self._process.pid) if self._process else ""
+        if (peak := re.search(r"VmHWM:\s*(\d+) kB", status)) and int(peak[1]) * 1024 > self._most_memory:
+            self._most_memory = int(peak[1]) * 1024
+            self._log.add("memory", node=self.name, bytes=self._most_memory)
 
     def copy_events(self) -> None:
         """Takes its new events to where no fault reaches."""

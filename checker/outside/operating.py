@@ -1,4 +1,4 @@
-"""The rules on alarms, signed progress and disk use. Each yields its breaches."""
+"""The rules on alarms, signed progress, disks and memory. Each yields its breaches."""
 
 import itertools
 import math
@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from .delivery import SLACK
 from .hearing import PATIENCE
 from .mesh import MEAN_BYTES, MONITORS, RETENTION, UPLINKS
+from .recorders import NAP
 from .records import only
 from .run import Run
 from .states import SILENT_AFTER
@@ -15,6 +16,13 @@ from .timeline import Moment, Spans, covers
 ALARM_AFTER = 4
 KEPT = 2 * (RETENTION + 10)
 """The seconds of traffic that the manual tells an operator to make room for."""
+MEMORY = (20 + 96 + 32 + 64 + 48 + 128 + 2 * 48) * 2**20
+"""The manual's limits together: idle, batches, sockets, frames, messages, requests and evidence."""
+POSSIBLE_ALARMS = {
+    *("not_connected", "falling_behind", "unserved", "cannot_commit", "fenced"),
+    *("keeper_merging", "disk_torn", "disk_refilled", "socket_buffer"),
+}
+"""Those that a run's faults, or its machine, can give cause for."""
 
 
 def _cut_off(run: Run, receiver: str, speakers: list[str]) -> Spans:
@@ -46,6 +54,26 @@ def alarms_raised(run: Run) -> Iterator[str]:
                 yield f"{receiver} raised no alarm, though cut off from {run.when(start)} to {run.when(end)}"
 
 
+def alarms_true(run: Run) -> Iterator[str]:
+    """No alarm sends an operator after a fault that no run has, such as a damaged or diverged log."""
+    for node, lines in run.events.items():
+        for line in only(lines, "alarm"):
+            if line["event"]["kind"] not in POSSIBLE_ALARMS:
+                yield f"{node} raised an alarm without cause at {run.when(line['at'])}: {line['event']}"
+
+
+def expiry_reported(run: Run) -> Iterator[str]:
+    """A receiver logs the batches that it gave a notice for, unless it is stopped before it can."""
+    for receiver in UPLINKS:
+        logged = [line["event"] for line in only(run.events[receiver], "expired")]
+        running = run.timeline.spans(lambda now: receiver in now.up)  # noqa: B023
+        for gap in only(run.subscribers[receiver], "gap"):
+            own = (event for event in logged if event["stream"] == gap["stream"])
+            told = any(event["first"] < gap["next"] and gap["first"] <= event["last"] for event in own)
+            if not told and covers(running, gap["at"] - NAP - SLACK, gap["at"] + 2 * SLACK):
+                yield f"{receiver} logged no expiry at {run.when(gap['at'])}, for {gap}"
+
+
 def progress_holds(run: Run) -> Iterator[str]:
     """Each monitor ends with every receiver's signed word, and all of it verifies offline."""
     for monitor in MONITORS:
@@ -66,3 +94,10 @@ def disk_bounded(run: Run) -> Iterator[str]:
         for line in (line for line in only(run.log, "disk") if line["node"] in stream.keepers):
             if line["bytes"] > room and not any(0 < line["at"] - at < KEPT for at in troubled):
                 yield f"{line['node']} held {line['bytes']} B at {run.when(line['at'])}, with room for {room}"
+
+
+def memory_bounded(run: Run) -> Iterator[str]:
+    """No backlog grows past the limits that the manual gives a node's queues and caches."""
+    for line in only(run.log, "memory"):
+        if line["bytes"] > MEMORY:
+            yield f"{line['node']} had {line['bytes']} B resident by {run.when(line['at'])}"

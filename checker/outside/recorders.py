@@ -1,6 +1,7 @@
 """Ordinary clients that write down all that they offer and are told. Each goes on from its own record."""
 
 import hashlib
+import itertools
 import random
 import time
 from collections.abc import Iterator
@@ -136,18 +137,21 @@ def _resume(past: list[Line], stream: str) -> rankcast.Start:
     return rankcast.Position(rankcast.Position.parse(lines[0]["position"]).deployment, stream, following)
 
 
-def _follow(mesh: Mesh, name: str, work: Path, records: Path) -> tuple[Journal, Iterator[rankcast.Event]]:
+def _follow(
+    mesh: Mesh, name: str, receivers: list[str], work: Path, records: Path
+) -> tuple[Journal, Iterator[rankcast.Event]]:
     starving.watch(records / "starved" / f"{name}.jsonl")
-    receiver, path = name.split(".")[0], records / "subscribers" / f"{name}.jsonl"
+    path = records / "subscribers" / f"{name}.jsonl"
     past, log = read(path), Journal(path)
-    log.add("asked", receiver=receiver, start="oldest", lasting=True, recorder=name)
-    subscriber = rankcast.Subscriber([work / receiver], [_resume(past, each.name) for each in mesh.streams])
+    log.add("asked", receiver=receivers[0], start="oldest", lasting=len(receivers) == 1, recorder=name)
+    starts = [_resume(past, stream.name) for stream in mesh.streams]
+    subscriber = rankcast.Subscriber([work / receiver for receiver in receivers], starts)
     return log, _record(subscriber, log)
 
 
 def subscribe(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
     """Reads every stream at one receiver, for the whole run."""
-    log, events = _follow(mesh, receiver, work, records)
+    log, events = _follow(mesh, receiver, [receiver], work, records)
     next_nap = time.time() + 10
     for _ in events:
         if receiver == NAPPER and time.time() > next_nap:
@@ -157,13 +161,29 @@ def subscribe(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
 
 
 def read_slowly(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
-    _, events = _follow(mesh, f"{receiver}.slow", work, records)
+    _, events = _follow(mesh, f"{receiver}.slow", [receiver], work, records)
     for _event in events:
         time.sleep(0.1)
 
 
+def roam(mesh: Mesh, receivers: list[str], work: Path, records: Path) -> None:
+    """Reads every stream, and goes on at another receiver whenever it loses one."""
+    _, events = _follow(mesh, f"{receivers[0]}.roaming", receivers, work, records)
+    for _event in events:
+        pass
+
+
+def _save(batch: rankcast.Batch, folder: Path) -> None:
+    """The header comes last, and whole, as it marks the pair as finished."""
+    folder.mkdir(exist_ok=True)
+    path = folder / f"{batch.stream}-{batch.seq}-{time.time_ns()}.batch"
+    path.write_bytes(batch.payload)
+    path.with_suffix(".draft").write_bytes(batch.header)
+    path.with_suffix(".draft").rename(path.with_suffix(".header"))
+
+
 def join_late(mesh: Mesh, host: int, work: Path, records: Path) -> None:
-    """Opens one short subscription after another, at `oldest` or `now`."""
+    """Opens one short subscription after another, at `oldest` or `now`, and saves the last batch of each."""
     receivers = [receiver for receiver in UPLINKS if mesh.host(receiver) == host]
     rng = random.Random(f"{mesh.seed} latecomers {host}")
     recorder = f"latecomers-{host}"
@@ -175,8 +195,9 @@ def join_late(mesh: Mesh, host: int, work: Path, records: Path) -> None:
         log.add(
             "asked", receiver=receiver, start=type(start).__name__.lower(), lasting=False, recorder=recorder
         )
-        with rankcast.Subscriber([work / receiver], [start]) as subscriber:
+        with rankcast.Subscriber([work / receiver], [start], headers=True) as subscriber:
             Timer(2, subscriber.close).start()
-            for _ in zip(range(50), _record(subscriber, log), strict=False):
-                pass
+            events = [*itertools.islice(_record(subscriber, log), 50)]
+        for batch in [event for event in events if isinstance(event, rankcast.Batch)][-1:]:
+            _save(batch, records / "saved")
         time.sleep(1)

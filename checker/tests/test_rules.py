@@ -45,14 +45,18 @@ def clean() -> Run:
         for receiver in UPLINKS
     }
     events: dict[str, list[Line]] = {node: [] for node in MESH.roles}
-    events["sub-2"].append(line(3, "refused"))
+    events["sub-2"].append(line(3, "refused", event={"stream": "north", "seq": 3}))
     for monitor in MONITORS:
         events[monitor].append(line(26, "named", event={"relay": "edge-1", "proof": "proof-edge-1"}))
+        events[monitor].append(line(26, "entry_links", event={"links": ["edge-1--sub-1"]}))
         log.append(line(139, "status", node=monitor, named=[{"relay": "edge-1"}]))
         log.append(line(139, "proof", node=monitor, file="proof-edge-1", holds=True, said="edge-1"))
         log.append(line(139, "progress", node=monitor, by=list(UPLINKS), holds=True, said=""))
     confessions = {
-        relay: [{"at": 2 + seq, "stream": "north", "seq": seq, "to": [victim]} for seq in range(1, 30)]
+        relay: [
+            {"at": 2 + seq, "stream": "north", "seq": seq, "to": [victim], "links": [f"{relay}--{victim}"]}
+            for seq in range(1, 30)
+        ]
         for relay, victim in [("edge-1", "sub-1"), ("edge-2", "sub-2")]
     }
     return Run(MESH, log, publishers, subscribers, events, confessions, {})
@@ -163,6 +167,19 @@ def name(run: Run, relay: str, at: float) -> None:
     run.events["sub-4"].append(line(at, "named", event={"relay": relay}))
 
 
+def report(run: Run, what: str, **event: object) -> None:
+    run.events["sub-4"].append(line(50, what, event=event))
+
+
+def stop_keepers(run: Run, count: int) -> None:
+    for keeper in MESH.streams[1].keepers[:count]:
+        stop(run, keeper, "pause", at=50.5, back_at=51.5)
+
+
+def impose(run: Run, conditions: Conditions) -> None:
+    run.mesh = replace(MESH, conditions=conditions)
+
+
 def tell_publisher(run: Run, what: str, **fields: object) -> None:
     run.publishers["north.bulk"].append(line(100, what, **fields))
 
@@ -216,13 +233,36 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("proofs_hold", lambda run: run.log.remove(next(only(run.log, "proof")))),
     ("refusals_reported", lambda run: run.events["sub-2"].clear()),
     ("cuts_reported", lambda run: cut(run, "core-2", "edge-3")),
+    ("needs_majority", lambda run: stop_keepers(run, 3)),
+    ("headers_hold", lambda run: run.log.append(line(139, "verified", file="a", holds=False))),
+    (
+        "headers_hold",
+        lambda run: run.log.append(line(139, "verified", file="a", holds=True, altered_holds=True)),
+    ),
+    ("decoded_within_t", lambda run: report(run, "refused", stream="north", seq=9)),
+    (
+        "decoded_within_t",
+        lambda run: run.log.append(line(4, "counters", node="sub-1", counters={"repaired": 20})),
+    ),
+    ("conditions_reported", lambda run: impose(run, Conditions(loss=0.02))),
+    ("conditions_reported", lambda run: impose(run, Conditions(damaged=0.01))),
+    (
+        "links_blamed_truly",
+        lambda run: report(run, "bad_link", ends=["edge-4", "sub-4"], kind="false_packets"),
+    ),
+    ("links_blamed_truly", lambda run: report(run, "bad_link", ends=["edge-2", "sub-4"], kind="corrupting")),
+    ("entry_links_true", lambda run: report(run, "entry_links", links=["edge-4--sub-4"])),
+    ("entry_links_true", lambda run: [run.events[monitor].pop() for monitor in MONITORS]),
+    ("alarms_true", lambda run: report(run, "alarm", kind="log_diverged")),
+    ("expiry_reported", lambda run: expire(run, 10, at=50)),
+    ("memory_bounded", lambda run: run.log.append(line(60, "memory", node="sub-1", bytes=510_000_000))),
     ("alarms_raised", lambda run: cut(run, "edge-1", "sub-1", until=59)),
     ("progress_holds", lambda run: next(only(run.log, "progress")).update(holds=False)),
     ("progress_holds", lambda run: next(only(run.log, "progress"))["by"].pop()),
     ("disk_bounded", lambda run: run.log.append(line(60, "disk", node="north-k1", bytes=3_240_001))),
     ("exercised", lambda run: run.confessions.clear()),
     ("exercised", lambda run: setattr(run, "mesh", replace(MESH, turns=True))),
-    ("exercised", lambda run: setattr(run, "mesh", replace(MESH, conditions=Conditions(loss=0.1)))),
+    ("exercised", lambda run: impose(run, Conditions(delay_ms=1))),
 ]
 
 
@@ -245,6 +285,12 @@ def test_an_outage_through_all_30_seconds_excuses_a_notice() -> None:
     run = clean()
     expire_in_an_outage(run, back_at=40.1)
     assert "recoverable" not in judge.breaches(run)
+
+
+def test_a_majority_of_keepers_is_enough() -> None:
+    run = clean()
+    stop_keepers(run, 2)
+    assert "needs_majority" not in judge.breaches(run)
 
 
 def test_a_reader_that_naps_may_be_told_as_it_wakes() -> None:
