@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import os
 import shutil
 import subprocess
 import time
@@ -17,6 +18,12 @@ DRAIN = 45
 """How long after the last fault everything must have been delivered."""
 BACKUP_AGE = 5
 TICK = 0.25
+
+
+def _apart(recorder: Callable[..., None], *arguments: object) -> None:
+    """Linux can share processors out by session, and each node has one of its own."""
+    os.setsid()
+    recorder(*arguments)
 
 
 class Host:
@@ -82,7 +89,9 @@ class Host:
 
     def _start_recorders(self, zero: float) -> None:
         def start(recorder: Callable[..., None], *arguments: object) -> None:
-            multiprocessing.Process(target=recorder, args=(self.mesh, *arguments), daemon=True).start()
+            multiprocessing.Process(
+                target=_apart, args=(recorder, self.mesh, *arguments), daemon=True
+            ).start()
 
         for stream in self.mesh.streams:
             for publisher in ["bulk", "hasty"] if stream.sources[0] in self._nodes else []:

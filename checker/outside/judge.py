@@ -71,7 +71,7 @@ def summary(run: Run) -> Line:
     log = [line for line in run.log if line["at"] < run.end]
     gaps = [gap for receiver in UPLINKS for gap in only(run.subscribers[receiver], "gap")]
     carried = [*only(log, "carried")]
-    waits = [wait for lines in run.starved.values() for wait in lines]
+    starved = [sum(wait["seconds"] for wait in waits) for waits in run.starved.values()]
     return {
         "seed": run.mesh.seed,
         "ok": not broken,
@@ -87,7 +87,7 @@ def summary(run: Run) -> Line:
         "takeovers": len([*only(log, "takeover")]),
         "packets_emulated": sum(line["packets"] for line in carried),
         "emulator_overdue_s": round(max((line["overdue"] for line in carried), default=0), 3),
-        "longest_starved_s": round(max((wait["seconds"] for wait in waits), default=0), 2),
+        "recorder_starved_s": round(max(starved, default=0), 1),
         "headers_verified": len([*only(log, "verified")]),
         "most_memory_mb": max((line["bytes"] // 10**6 for line in only(log, "memory")), default=0),
         "lies": {relay: len(lies) for relay, lies in run.confessions.items()},

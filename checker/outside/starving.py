@@ -1,6 +1,5 @@
 """Measures how long a recorder goes without a processor, so that its lateness is not laid to the system."""
 
-import contextlib
 import time
 from pathlib import Path
 from threading import Thread
@@ -8,29 +7,25 @@ from threading import Thread
 from .records import Journal
 
 _TICK = 0.1
-_TRIFLE = 0.02
+_TRIFLE = 0.03
+_COUNTS = Path("/proc/self/schedstat")
 
 
-def _waits() -> dict[Path, float]:
-    """The seconds that each of this process's threads has spent ready to run, and not running."""
-    waits = {}
-    for thread in Path("/proc/self/task").iterdir():
-        with contextlib.suppress(OSError):  # It ended meanwhile.
-            waits[thread] = int((thread / "schedstat").read_bytes().split()[1]) / 1e9
-    return waits
+def _queued() -> float:
+    """The seconds that the main thread has spent ready to run, and not running, if the kernel counts."""
+    return int(_COUNTS.read_bytes().split()[1]) / 1e9 if _COUNTS.exists() else 0
 
 
 def _watch(log: Journal) -> None:
-    """Any thread may hold up the rest, so their waits add up. Its own oversleeping shows a frozen process."""
-    then, before = time.time(), _waits()
+    """Oversleeping shows what else holds the main thread up: a frozen process, or the interpreter's lock."""
+    then, before = time.time(), _queued()
     while True:
         time.sleep(_TICK)
-        after, now = _waits(), time.time()
-        waited = [wait - before.get(thread, 0) for thread, wait in after.items()]
-        seconds = max(sum(waited), now - then - _TICK)
+        after, now = _queued(), time.time()
+        seconds = (after - before) + (now - then - _TICK)
         if seconds > _TRIFLE:
             # The kernel counts a wait when it ends.
-            log.add("starved", since=then - max(waited, default=0), at=now, seconds=seconds)
+            log.add("starved", since=then - (after - before), at=now, seconds=seconds)
         then, before = now, after
 
 
