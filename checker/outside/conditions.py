@@ -2,6 +2,7 @@
 
 import fcntl
 import heapq
+import itertools
 import multiprocessing
 import os
 import random
@@ -68,14 +69,15 @@ def start(conditions: Conditions, log: Journal) -> None:
 def _carry(conditions: Conditions, queue: int, log: Journal) -> None:
     """Each second it records how many packets it took, and how far behind it fell."""
     rng = random.Random()
-    waiting: list[tuple[float, bytes]] = []
+    waiting: list[tuple[float, int, bytes]] = []
+    order = itertools.count()
     packets, overdue, noted = 0, 0.0, time.monotonic()
     while True:
         now, taken = time.monotonic(), 0
         try:
             while taken < _READS:
                 for delay, packet in conditions.fate(os.read(queue, 2048), rng):
-                    heapq.heappush(waiting, (now + delay, packet))
+                    heapq.heappush(waiting, (now + delay, next(order), packet))
                 taken += 1
         except BlockingIOError:
             pass
@@ -83,7 +85,7 @@ def _carry(conditions: Conditions, queue: int, log: Journal) -> None:
         if waiting:
             overdue = max(overdue, now - waiting[0][0])
         while waiting and waiting[0][0] <= now:
-            os.write(queue, heapq.heappop(waiting)[1])
+            os.write(queue, heapq.heappop(waiting)[2])
         if now > noted + 1:
             log.add("carried", packets=packets, overdue=overdue)
             packets, overdue, noted = 0, 0.0, now
