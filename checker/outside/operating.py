@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from .delivery import SLACK
 from .hearing import PATIENCE
 from .mesh import MEAN_BYTES, MONITORS, RETENTION, UPLINKS
-from .recorders import NAP
 from .records import only
 from .run import Run
+from .schedule import NAP
 from .states import SILENT_AFTER
 from .timeline import Moment, Spans, covers
 
@@ -63,14 +63,16 @@ def alarms_true(run: Run) -> Iterator[str]:
 
 
 def expiry_reported(run: Run) -> Iterator[str]:
-    """A receiver logs the batches that it gave a notice for, unless it is stopped before it can."""
+    """A receiver logs every batch that it gave a notice for, unless it is stopped before it can."""
     for receiver in UPLINKS:
         logged = [line["event"] for line in only(run.events[receiver], "expired")]
         running = run.timeline.spans(lambda now: receiver in now.up)  # noqa: B023
         for gap in only(run.subscribers[receiver], "gap"):
             own = (event for event in logged if event["stream"] == gap["stream"])
-            told = any(event["first"] < gap["next"] and gap["first"] <= event["last"] for event in own)
-            if not told and covers(running, gap["at"] - NAP - SLACK, gap["at"] + 2 * SLACK):
+            told = {seq for event in own for seq in range(event["first"], event["last"] + 1)}
+            if not told.issuperset(range(gap["first"], gap["next"])) and covers(
+                running, gap["at"] - NAP - SLACK, gap["at"] + 2 * SLACK
+            ):
                 yield f"{receiver} logged no expiry at {run.when(gap['at'])}, for {gap}"
 
 

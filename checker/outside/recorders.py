@@ -14,10 +14,10 @@ import rankcast
 from . import starving
 from .mesh import UPLINKS, Mesh, Stream
 from .records import Journal, Line, only, read
+from .schedule import NAP
 
 NAPPER = "sub-3"
 """This receiver's subscriber stops reading now and then."""
-NAP = 3
 SLOW = ["sub-1", "sub-5"]
 """These have a second subscriber, which reads ten events a second and so falls ever further behind."""
 

@@ -16,6 +16,8 @@ WITHIN_T = ["flip-bit", "error", "error", "coefficients", "false-bytes", "error"
 
 CALM = 4
 """The first lies meet no fault, so that every run tests the naming deadline."""
+NAP = 3
+"""How long one subscriber stops reading for, now and then."""
 VICTIM = "sub-1"
 """Its only uplink is the first liar."""
 
