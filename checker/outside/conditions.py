@@ -72,6 +72,7 @@ def _carry(conditions: Conditions, queue: int, log: Journal) -> None:
     waiting: list[tuple[float, int, bytes]] = []
     order = itertools.count()
     packets, overdue, noted = 0, 0.0, time.monotonic()
+    emptied = noted
     while True:
         now, taken = time.monotonic(), 0
         try:
@@ -80,7 +81,8 @@ def _carry(conditions: Conditions, queue: int, log: Journal) -> None:
                     heapq.heappush(waiting, (now + delay, next(order), packet))
                 taken += 1
         except BlockingIOError:
-            pass
+            emptied = now
+        overdue = max(overdue, now - emptied)
         packets += taken
         if waiting:
             overdue = max(overdue, now - waiting[0][0])
