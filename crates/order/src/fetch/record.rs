@@ -13,6 +13,11 @@ const QUEUE_TARGET: Duration = Duration::from_millis(100);
 /// rate. Until then the delay may be a starved node's, which a smaller window would not cure.
 const GAINING: f64 = 2.0;
 const FRAMED_QUEUE_TARGET: Duration = Duration::from_millis(20);
+/// Jitter, resent packets and faults further up make a path slow without filling it. So messages may always have
+/// this long a part of the stream on its way.
+const PIPELINE: Duration = Duration::from_millis(1500);
+/// A link that answers nothing for this long, and for a round trip, has stalled. That wait says nothing of its pace.
+const STALL: Duration = Duration::from_millis(200);
 /// Above this it shrinks whatever the distance, and below its first size too. Each stream's window does, so
 /// together they hold about this much of whatever a link really carries.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
@@ -51,6 +56,8 @@ pub(crate) struct Record {
     round_trip: Option<(Duration, Duration)>,
     /// The mean round trip while the window is no larger than at first, which is then the path's own.
     unloaded: Duration,
+    /// When its last stall ended.
+    resumed: Time,
     strikes: u32,
     suspended_until: Time,
     coded_until: Time,
@@ -117,13 +124,16 @@ impl Record {
         let smooth = |(mean, deviation): (Duration, Duration)| {
             ((7 * mean + took) / 8, (3 * deviation + took.abs_diff(mean)) / 4)
         };
+        if measured.is_some_and(|(mean, _)| now.since(sent.max(self.answered)) > STALL.max(mean)) {
+            self.resumed = now;
+        }
         self.round_trip = Some(measured.map_or((took, took / 2), smooth));
         (self.answered, self.answered_up_to) = (now, self.answered_up_to.max(sent));
         if measured.is_none() {
             self.growth = self.growth.min(0);
         }
         self.answers = self.answers.wrapping_add(1);
-        self.steer::<K>(took, route, now);
+        self.steer::<K>(now.since(sent.max(self.resumed)), route, now);
     }
 
     /// Moves the window after an answer that took so long.
@@ -138,6 +148,7 @@ impl Record {
             // A window that is already small only follows gross delay, since other traffic may cause the rest.
             _ if self.growth <= 0 => MAX_ROUND_TRIP,
             (true, _) => 2 * route.distance + WARY_QUEUE_TARGET,
+            _ if !framed && (window as f64) < route.rate as f64 * PIPELINE.as_secs_f64() => MAX_ROUND_TRIP,
             (false, true) if framed => 3 * route.distance + FRAMED_QUEUE_TARGET,
             (false, true) => 3 * route.distance + QUEUE_TARGET,
             // Jitter and resent packets can make a path far slower than its declared distance.
@@ -174,13 +185,19 @@ impl Record {
 
     /// It failed where another link did not.
     pub fn strike(&mut self, now: Time) {
+        if !self.is_suspended(now) {
+            self.growth = self.growth.min(0);
+        }
+        self.suspend(now);
+    }
+
+    fn suspend(&mut self, now: Time) {
         if self.is_suspended(now) {
             return;
         }
         if now.since(self.suspended_until) > MEMORY {
             self.strikes = 0;
         }
-        self.growth = self.growth.min(0);
         self.suspended_until = now + SUSPENSION * (1 << self.strikes);
         self.strikes = (self.strikes + 1).min(MAX_DOUBLINGS);
     }
@@ -192,7 +209,7 @@ impl Record {
 
     /// Its answer failed the check.
     pub fn lied(&mut self, now: Time) {
-        self.strike(now);
+        self.suspend(now);
         (self.coded_until, self.true_run) = (now + MEMORY, 0);
     }
 

@@ -22,6 +22,10 @@ const EXPIRY_WAIT: Duration = Duration::from_secs(1);
 const LEASE_STEP: Duration = Duration::from_millis(200);
 /// One that has less than this left is renewed by any amount.
 const LEASE_LOW: Duration = Duration::from_secs(2);
+/// A client that gives no credit for this long is slower than the mesh.
+const SATED: Duration = Duration::from_millis(50);
+/// How many batches are fetched for it beyond its credit.
+const LEAST_AHEAD: u64 = 16;
 
 /// A subscription that has begun.
 pub(super) struct Cursor {
@@ -43,6 +47,8 @@ pub(super) struct Cursor {
     held_until: Option<Time>,
     /// From when it accepts an expiry notice.
     gives_up: Time,
+    /// The batches that its client has taken since it was last sated.
+    run: u64,
 }
 
 impl Cursor {
@@ -59,6 +65,7 @@ impl Cursor {
             goal: None,
             held_until: None,
             gives_up: Time(0),
+            run: 0,
         };
         cursor.send(Delivery::Begin(position), out);
         cursor
@@ -83,6 +90,9 @@ impl Cursor {
         }
         if self.state.is_none() {
             self.report(horizon.next, silent, out);
+        }
+        if self.credit == 0 && out.now + EXPIRY_WAIT >= self.gives_up + SATED {
+            self.run = 0;
         }
         let mut gaps = Vec::new();
         self.held_until = None;
@@ -116,7 +126,7 @@ impl Cursor {
         self.held_until = tied.filter(|&tied| stale && age.is_none() && out.now < tied);
         if self.held_until.is_none() {
             self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
-            self.credit -= 1;
+            (self.credit, self.run) = (self.credit - 1, self.run + 1);
             self.move_to(self.position + 1, out.now);
         }
     }
@@ -162,6 +172,12 @@ impl Cursor {
     /// Whether its client waits for batches, or has lately taken one.
     pub fn is_reading(&self, now: Time) -> bool {
         self.credit > 0 || now < self.gives_up
+    }
+
+    /// How far ahead it is worth fetching. That follows the client's reading, or a slow one would take a quick
+    /// one's share of the links to fill memory.
+    pub fn appetite(&self) -> u64 {
+        u64::from(self.credit) + LEAST_AHEAD + self.run / 2
     }
 
     /// When it must next [`Self::advance`], even if nothing arrives.

@@ -185,7 +185,10 @@ impl Subscriptions {
             return;
         }
         let reach = (self.room(MAX_BATCH_BYTES) / self.positions().len() as u64).max(1);
+        let front = self.front().map(|front| front.position);
         for cursor in &mut self.cursors {
+            // The foremost one cannot wait to show its pace, as the live feed runs on ahead of it.
+            let reach = if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite()) };
             let end = ripe.min(cursor.position + reach);
             for seq in cursor.fetched_to.max(cursor.position)..end {
                 if self.store.get(seq).is_none() && !horizon.is_void(seq) {

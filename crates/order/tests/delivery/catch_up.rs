@@ -185,3 +185,52 @@ fn a_link_that_loses_frames_or_spreads_them_out_is_asked_for_messages() {
         assert!(framed > 0 && world.framed == framed, "{framed}, then {}", world.framed);
     }
 }
+
+#[test]
+fn little_is_fetched_ahead_of_a_reader_that_is_slower_than_the_mesh() {
+    let mut world = World::new(&chain(), 1);
+    world.load(100, 48_000, secs(10));
+    let quick = world.subscribe("x", Start::Now);
+    world.run(ms(100));
+    let slow = world.subscribe("x", Start::At(1));
+    world.clients[slow].reads = false;
+    world.load(100, 48_000, secs(2));
+    let (read, fetched) =
+        (world.clients[slow].batches.len() as u64, world.counter("b", Counter::RepairsServed));
+    assert!(fetched <= 2 * read, "{fetched} for {read}");
+    world.resume(slow);
+    world.run(secs(3));
+    [quick, slow].into_iter().for_each(|client| world.assert_complete(client));
+}
+
+/// How many seconds a receiver needs to make up 20 s of a running stream, while `each_second` acts on its way there.
+fn seconds_to_catch_up(mut each_second: impl FnMut(&mut World, u64)) -> u64 {
+    let mut sample = chain();
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (100, 1000);
+    let mut world = World::new(&sample, 1);
+    let x = world.subscribe("x", Start::At(1));
+    cut_off(&mut world, 100, 1000, 20);
+    let caught_up = |second: &u64| {
+        each_second(&mut world, *second);
+        world.load(100, 1000, secs(1));
+        world.clients[x].next + 100 > world.log.extent.next
+    };
+    let seconds = (1..60).find(caught_up).expect("it catches up");
+    assert_eq!(world.clients[x].gaps, []);
+    seconds
+}
+
+#[test]
+fn a_path_that_is_slow_but_not_narrow_outruns_the_stream_severalfold() {
+    let seconds = seconds_to_catch_up(|world, _| _ = world.liars.insert(world.id("b"), Liar::Drips(ms(150))));
+    assert!(seconds <= 11, "{seconds}");
+}
+
+#[test]
+fn a_stall_further_up_costs_no_more_than_its_own_time() {
+    let seconds = seconds_to_catch_up(|world, second| {
+        world.liars.insert(world.id("b"), Liar::Drips(ms(150)));
+        world.set_cut("a--b", second % 4 == 0);
+    });
+    assert!(seconds <= 16, "{seconds}");
+}
