@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_codec::{Rank, mix};
+use rankcast_plan::Feed;
 use rankcast_topology::{Hash, LinkId, NodeId, StreamId};
 use rankcast_wire::Seq;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use super::{
     replay::{Place, Replay},
     work,
 };
+use crate::Terms;
 
 /// Vectors over the received packets are projected onto this many dimensions. A projection keeps a vector
 /// inside a span, so it can only add suspects.
@@ -74,11 +76,13 @@ pub(super) fn sight(case: &mut Case, job: &Job) -> Option<Sighting> {
     let mut probes = vec![[0; DIMENSIONS]; packets.len()];
     blake3::Hasher::new().finalize_xof().fill(probes.as_flattened_mut());
     let locations = combine(&error.locations.concat(), &probes);
-    let mut links = explaining(&transfers(case, job, &probes), &locations);
+    let transfers = transfers(case, job, &probes);
+    let mut links = explaining(&transfers, &locations);
     links.truncate(MAX_SIGHTED_LINKS);
 
     let fingerprint = blake3::hash(&error.values.concat()).into();
-    case.replay.work += work::packets(replay.shape, packets.len()) + 4 * work::STATEMENT * replay.steps.len();
+    let tested = replay.steps.len().max(transfers.len());
+    case.replay.work += work::packets(replay.shape, packets.len()) + 4 * work::STATEMENT * tested;
     Some(Sighting { stream: job.terms.header().stream, seq: job.batch.seq(), fingerprint, links })
 }
 
@@ -96,10 +100,14 @@ fn transfers(case: &Case, job: &Job, probes: &[Vector]) -> Transfers {
     let mut flow = Flow { replay, outputs: BTreeMap::new(), transfers: Transfers::new() };
     let mut probes = probes.iter();
     for (arrival, &(conduct, at)) in job.arrivals.iter().zip(&case.arrivals) {
+        // With no statement, an uplink's own error looks like one that it only passed on.
+        let hidden =
+            if conduct == Conduct::Unvouched { behind(&replay.terms, &arrival.feed) } else { vec![] };
         for ((index, _), probe) in arrival.packets.iter().zip(&mut probes) {
             if at.is_some() || conduct != Conduct::Blameless {
                 flow.add(&arrival.feed, at, usize::from(*index), probe);
             }
+            hidden.iter().for_each(|feed| flow.add(feed, None, 0, probe));
         }
     }
     for (at, replayed) in replay.steps.iter().rev().filter(|(at, _)| at.0 > 0) {
@@ -118,6 +126,17 @@ fn transfers(case: &Case, job: &Job, probes: &[Vector]) -> Transfers {
     flow.transfers
 }
 
+/// The planned feeds that lead to this one.
+fn behind<'a>(terms: &'a Terms, last: &Feed) -> Vec<&'a Feed> {
+    let (mut feeds, mut next) = (Vec::new(), BTreeSet::from([last.parent]));
+    // Parents are numbered below their children, so none comes up twice.
+    while let Some(stage) = next.pop_last().and_then(|stage| terms.stage(stage)) {
+        next.extend(stage.feeds.iter().map(|feed| feed.parent));
+        feeds.extend(&stage.feeds);
+    }
+    feeds
+}
+
 struct Flow<'a> {
     replay: &'a Replay,
     /// How each of a statement's packets shows at the receiver, over all the children so far.
@@ -126,7 +145,7 @@ struct Flow<'a> {
 }
 
 impl Flow<'_> {
-    fn add(&mut self, feed: &rankcast_plan::Feed, parent: Option<Place>, index: usize, effect: &Vector) {
+    fn add(&mut self, feed: &Feed, parent: Option<Place>, index: usize, effect: &Vector) {
         // The source does not lie, and a seal stops what its links damage.
         let Some(stage) = self.replay.terms.stage(feed.parent).filter(|_| feed.parent > 0) else { return };
         if let Some(link) = feed.link {

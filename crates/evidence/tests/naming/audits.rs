@@ -148,13 +148,23 @@ fn a_flood_of_a_known_liars_errors_neither_outruns_the_budget_nor_hides_a_new_li
     assert!(desk.out.counters[Counter::Audits] < 1000);
 }
 
+/// The entry links of an error that `a` adds to one of two branches.
+fn entry_links(change: impl Fn(&mut Job)) -> BTreeSet<String> {
+    let grid = Grid::new("s>a s>b a>c b>d c>x d>x");
+    let desk = run(&grid, &[("a", Act::Lies(2))], &[], 1, change);
+    let Verdict::Sighting(seen) = &desk.verdicts[0] else { panic!("a sighting comes first") };
+    seen.links.iter().map(|&(_, link)| grid.plan.mesh.link_name(link)).collect()
+}
+
 #[test]
 fn entry_links_leave_out_a_branch_that_cannot_explain_the_error() {
-    let grid = Grid::new("s>a s>b a>c b>d c>x d>x");
-    let desk = run(&grid, &[("a", Act::Lies(2))], &[], 1, |_| {});
-    let Verdict::Sighting(seen) = &desk.verdicts[0] else { panic!("a sighting comes first") };
-    let links: BTreeSet<_> = seen.links.iter().map(|&(_, link)| grid.plan.mesh.link_name(link)).collect();
-    assert_eq!(links, names(&["a--c", "c--x"]));
+    assert_eq!(entry_links(|_| {}), names(&["a--c", "c--x"]));
+}
+
+#[test]
+fn entry_links_reach_past_an_uplink_whose_voucher_was_lost() {
+    let lose = |job: &mut Job| job.arrivals.iter_mut().for_each(|arrival| arrival.voucher = None);
+    assert_eq!(entry_links(lose), names(&["a--c", "c--x"]));
 }
 
 #[test]

@@ -120,12 +120,15 @@ proptest! {
     }
 
     #[test]
-    fn the_entry_links_include_one_of_a_lone_liars(seed: u64) {
+    fn the_entry_links_include_one_of_a_lone_liars(seed: u64, lossy: bool) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let grid = Grid::random(rng);
         let liar = *relays(&grid).choose(rng).unwrap();
         let mut flight = Flight::new(&grid, seed >> 8, &[(liar, Act::Lies(rng.random_range(1..=2)))]);
-        let (job, mut desk) = (flight.job(0), Desk::new(&grid, &[]));
+        let (mut job, mut desk) = (flight.job(0), Desk::new(&grid, &[]));
+        for arrival in &mut job.arrivals {
+            arrival.voucher.take_if(|_| lossy && rng.random());
+        }
         desk.audit(&flight, job);
         let points = |verdict: &Verdict| {
             matches!(verdict, Verdict::Sighting(seen) if seen.links.iter().any(|link| link.0 == grid.identity(liar).node))
