@@ -22,6 +22,8 @@ const MEMORY: Duration = Duration::from_secs(60);
 const LOSS_SAMPLE: (u64, u64) = (20_000, 150);
 /// The first few failed seals may be strays from an earlier connection.
 const DAMAGE_SAMPLE: u64 = 5;
+/// A neighbour's new session fails the seal until this end has it too. So the old one must live this long after.
+const DAMAGE_DOUBT: Duration = Duration::from_millis(500);
 /// A feed is judged over at least this many generations, and this long.
 const FEED_SAMPLE: (u64, Duration) = (4, Duration::from_millis(250));
 /// After a new plan or a restart, a feed falls short for a moment through nobody's fault.
@@ -40,6 +42,8 @@ struct Seen {
     loss_from: LinkHealth,
     loss: Option<(Loss, Time)>,
     damage_from: u64,
+    /// When enough seals had failed, and how many datagrams had opened by then.
+    suspected: Option<(Time, u64)>,
     damaged_at: Option<Time>,
     false_at: Option<Time>,
     /// For each stream that falls short: the first and the last of the samples running.
@@ -75,7 +79,7 @@ impl Watch {
 
     pub fn link(&mut self, link: LinkId, up: bool, now: Time) {
         let Some(seen) = self.links.get_mut(&link) else { return };
-        seen.up = up;
+        (seen.up, seen.suspected) = (up, None);
         if up {
             let hold = seen.failures.checked_sub(1).map(|more| FIRST_HOLD * (1 << more.min(MOST_DOUBLINGS)));
             seen.down.1 = Some(now + hold.unwrap_or_default());
@@ -95,7 +99,13 @@ impl Watch {
             return;
         }
         if health.damaged >= seen.damage_from + DAMAGE_SAMPLE {
-            (seen.damage_from, seen.damaged_at) = (health.damaged, Some(now));
+            seen.damage_from = health.damaged;
+            seen.suspected.get_or_insert((now, health.received));
+        }
+        let lives =
+            |(at, opened): &mut (Time, u64)| now.since(*at) >= DAMAGE_DOUBT && health.received > *opened;
+        if seen.suspected.take_if(lives).is_some() {
+            seen.damaged_at = Some(now);
         }
         let lost = health.lost.saturating_sub(seen.loss_from.lost);
         let sent = health.received.saturating_sub(seen.loss_from.received) + lost;
@@ -193,5 +203,31 @@ impl Seen {
             }
             held => *held = Some((measured, now)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a link is called corrupting after 50 seals failed on it, if its session then ends or `lives`.
+    fn blamed(lives: bool) -> bool {
+        let (link, at) = (LinkId(0), |ms: u64| Time(ms * 1000));
+        let mut watch = Watch { links: [(link, Seen::default())].into(), ..Watch::default() };
+        let health = |received| LinkHealth { received, damaged: 50, ..LinkHealth::default() };
+        watch.link(link, true, at(0));
+        watch.health(link, health(100), 0.0, at(1000));
+        if !lives {
+            watch.health(link, health(100), 0.0, at(2000));
+            watch.link(link, false, at(2010));
+            watch.link(link, true, at(2020));
+        }
+        watch.health(link, health(200), 0.0, at(3000));
+        watch.findings(at(3000)).links.iter().any(|(_, finding)| finding.corrupting)
+    }
+
+    #[test]
+    fn a_restarted_neighbours_first_frames_are_not_damage() {
+        assert_eq!([true, false].map(blamed), [true, false]);
     }
 }
