@@ -1,6 +1,9 @@
 //! Reading entries back from the disk, for repairs and for peers.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use rankcast_topology::NodeId;
@@ -21,6 +24,9 @@ use crate::{
 /// Reads are kept few and small, since each holds its bytes in memory.
 const MAX_READS: usize = 64;
 const REPAIR_BYTES: u64 = 1 << 20;
+/// How many reads for peers are at the disk together. While a peer copies, commits need this keeper, and
+/// would wait behind a whole answer.
+const COPYING_READS: usize = 2;
 
 /// Whom a read is for.
 pub enum Reader {
@@ -35,6 +41,9 @@ pub enum Reader {
 pub struct Reads {
     started: u64,
     pending: BTreeMap<u64, (Reader, Vec<(Position, Place)>)>,
+    /// How many are for peers, and those of them that wait for their turn.
+    copying: usize,
+    queued: VecDeque<(u64, Op)>,
 }
 
 impl Reads {
@@ -54,10 +63,25 @@ impl Reads {
         if room {
             let token = token::FIRST_READ + self.started;
             self.started += 1;
+            let copies = matches!(reader, Reader::Peer { .. });
+            self.copying += usize::from(copies);
             self.pending.insert(token, (reader, places));
-            out.disk(token, op);
+            if copies && self.copying > COPYING_READS {
+                self.queued.push_back((token, op));
+            } else {
+                out.disk(token, op);
+            }
         }
         room
+    }
+
+    fn finish(&mut self, token: u64, out: &mut Outbox) -> Option<(Reader, Vec<(Position, Place)>)> {
+        let read = self.pending.remove(&token)?;
+        if matches!(read.0, Reader::Peer { .. }) {
+            self.copying -= 1;
+            self.queued.pop_front().into_iter().for_each(|(token, op)| out.disk(token, op));
+        }
+        Some(read)
     }
 }
 
@@ -83,7 +107,7 @@ impl Replica {
     }
 
     pub fn finish_read(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
-        let (reader, places) = self.reads.pending.remove(&done.token)?;
+        let (reader, places) = self.reads.finish(done.token, out)?;
         let sound = self.check(&places, done.result, group, out);
         match reader {
             Reader::Repair(ticket) => Some(Served { ticket, flights: flights(sound, group, out) }),
