@@ -6,10 +6,12 @@
 
 #[cfg(feature = "sim")]
 mod memory;
+#[cfg(feature = "sim")]
+mod tear;
 
 use bytes::Bytes;
 #[cfg(feature = "sim")]
-pub use memory::MemoryDisk;
+pub use {memory::MemoryDisk, tear::tear};
 
 /// An append that starts and ends at a multiple of this goes straight to the disk, past the system's cache.
 pub const BLOCK_BYTES: usize = 4096;
@@ -34,6 +36,8 @@ pub enum Op {
     Sync { file: String },
     /// Atomically and durably sets a file's contents.
     Replace { file: String, bytes: Bytes },
+    /// Frees all after a file's first `len` bytes, which needs no room. A crash may undo it.
+    Truncate { file: String, len: u64 },
     /// Removes a file. A read of it that has not been answered may fail.
     Remove { file: String },
 }

@@ -1,104 +1,144 @@
-//! A disk whose write cache is the process's own memory, so that a kill is a power cut.
+//! Makes a kill a power cut. The node writes as it always does, and notes what it has not synced. Once it
+//! is dead, the lab tears that.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    fs::{self, File, OpenOptions},
+    io::{self, Read, Seek, SeekFrom},
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::{Path, PathBuf},
+    process,
+};
 
-use bytes::Bytes;
 use rankcast_node::{Disk, Reading};
-use rankcast_wire::disk::{Op, Outcome};
+use rankcast_wire::disk::{Op, Outcome, tear};
+use rustix::fs::{MemfdFlags, memfd_create};
 
-/// Past this, a file's cache is written back unasked, as a kernel's would be.
-const CACHE_BYTES: usize = 64 << 20;
+/// Each file that has unsynced writes, and where they start.
+type Starts = BTreeMap<String, u64>;
 
-pub struct VolatileDisk {
+/// A node's notes. They are in the lab's memory, so they outlive the node, cost it no disk write, and
+/// are gone after a real power cut.
+pub struct Unsynced(File);
+
+impl Unsynced {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(memfd_create("unsynced", MemfdFlags::CLOEXEC)?.into()))
+    }
+
+    /// Where another process finds them.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", process::id(), self.0.as_raw_fd()).into()
+    }
+
+    /// Tears what a dead node had not synced in this folder.
+    pub fn tear(&self, data: &Path, mut random: impl FnMut() -> u64) -> io::Result<()> {
+        let notes = fs::read(self.path())?;
+        let starts = serde_json::Deserializer::from_slice(&notes).into_iter::<Starts>().next().transpose()?;
+        for (name, start) in starts.into_iter().flatten().filter(|(name, _)| data.join(name).exists()) {
+            // The oldest of its kind stands in for the removed file whose blocks it was given.
+            let kind = name.trim_end_matches(|last: char| last.is_ascii_digit());
+            let names = fs::read_dir(data)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+            let oldest = names.filter(|other| other.starts_with(kind) && *other != name).min();
+            let stale = oldest.map_or(Ok(Vec::new()), |oldest| read_from(&data.join(oldest), start))?;
+            let mut bytes = read_from(&data.join(&name), start)?;
+            tear(&mut bytes, start, &stale, &mut random);
+            let file = OpenOptions::new().write(true).open(data.join(name))?;
+            file.write_all_at(&bytes, start)?;
+            file.set_len(start + bytes.len() as u64)?;
+        }
+        self.0.set_len(0)
+    }
+}
+
+fn read_from(path: &Path, start: u64) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(start))?;
+    file.read_to_end(&mut bytes).map(|_| bytes)
+}
+
+/// A disk that keeps a node's [`Unsynced`] up to date.
+pub struct WatchedDisk {
     disk: Box<dyn Disk>,
-    cached: BTreeMap<String, (usize, Vec<Bytes>)>,
+    data: PathBuf,
+    notes: File,
+    starts: Starts,
 }
 
-impl VolatileDisk {
-    pub fn new(disk: Box<dyn Disk>) -> Self {
-        Self { disk, cached: BTreeMap::new() }
+impl WatchedDisk {
+    pub fn new(disk: Box<dyn Disk>, data: PathBuf, notes: File) -> Self {
+        Self { disk, data, notes, starts: Starts::new() }
     }
 
-    fn write_back(&mut self, file: &str) -> Result<Outcome, String> {
-        match self.cached.remove_entry(file) {
-            Some((file, (_, parts))) => self.disk.apply(Op::Append { file, parts }),
-            None => Ok(Outcome::Changed),
-        }
+    /// One write, which a kill cannot cut short. Whatever follows the value is ignored.
+    fn note(&self) -> Result<(), String> {
+        let notes = serde_json::to_vec(&self.starts).expect("notes always encode");
+        self.notes.write_all_at(&notes, 0).map_err(|error| error.to_string())
     }
 }
 
-impl Disk for VolatileDisk {
+impl Disk for WatchedDisk {
     fn apply(&mut self, op: Op) -> Result<Outcome, String> {
-        match op {
-            Op::Append { file, parts } => {
-                let (bytes, cached) = self.cached.entry(file.clone()).or_default();
-                *bytes += parts.iter().map(Bytes::len).sum::<usize>();
-                cached.extend(parts);
-                return if *bytes > CACHE_BYTES { self.write_back(&file) } else { Ok(Outcome::Changed) };
+        let settled = match &op {
+            Op::Append { file, .. } if !self.starts.contains_key(file) => {
+                self.starts
+                    .insert(file.clone(), fs::metadata(self.data.join(file)).map_or(0, |file| file.len()));
+                self.note()?;
+                None
             }
-            // Only a read that reaches into the cache has it written back.
-            Op::Read { ref file, offset, len } if self.cached.contains_key(file) => {
-                match self.disk.apply(Op::Read { file: file.clone(), offset, len }) {
-                    Ok(Outcome::Read(bytes)) if bytes.len() == len => return Ok(Outcome::Read(bytes)),
-                    _ => self.write_back(file)?,
-                };
-            }
-            Op::Read { .. } => {}
-            Op::Sync { ref file } | Op::Replace { ref file, .. } | Op::Remove { ref file } => {
-                self.write_back(file)?;
-            }
-            Op::List { .. } => {
-                while let Some(file) = self.cached.keys().next().cloned() {
-                    self.write_back(&file)?;
-                }
-            }
+            Op::Sync { file }
+            | Op::Replace { file, .. }
+            | Op::Remove { file }
+            | Op::Truncate { file, .. } => Some(file.clone()),
+            _ => None,
+        };
+        let outcome = self.disk.apply(op)?;
+        if settled.is_some_and(|file| self.starts.remove(&file).is_some()) {
+            self.note()?;
         }
-        self.disk.apply(op)
+        Ok(outcome)
     }
 
     fn begin_read(&mut self, file: String, offset: u64, len: usize) -> Reading {
-        if !self.cached.contains_key(&file) {
-            return self.disk.begin_read(file, offset, len);
-        }
-        let result = self.apply(Op::Read { file, offset, len });
-        Box::new(|| result)
+        self.disk.begin_read(file, offset, len)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Mutex};
-
-    use rankcast_wire::disk::{MemoryDisk, Request};
+    use std::io::Write;
 
     use super::*;
 
-    #[derive(Clone, Default)]
-    struct Platter(Arc<Mutex<MemoryDisk>>);
+    struct Appender(PathBuf);
 
-    impl Disk for Platter {
+    impl Disk for Appender {
         fn apply(&mut self, op: Op) -> Result<Outcome, String> {
-            self.0.lock().unwrap().apply(Request { token: 0, op }).result
-        }
-    }
-
-    fn read(disk: &mut impl Disk, len: usize) -> Bytes {
-        match disk.apply(Op::Read { file: "log".into(), offset: 0, len }) {
-            Ok(Outcome::Read(bytes)) => bytes,
-            other => panic!("{other:?}"),
+            if let Op::Append { file, parts } = op {
+                let mut file = OpenOptions::new().append(true).create(true).open(self.0.join(file)).unwrap();
+                file.write_all(&parts.concat()).unwrap();
+            }
+            Ok(Outcome::Changed)
         }
     }
 
     #[test]
-    fn only_synced_writes_outlive_the_process() {
-        let mut platter = Platter::default();
-        let mut disk = VolatileDisk::new(Box::new(platter.clone()));
-        let append = |text: &'static str| Op::Append { file: "log".into(), parts: vec![text.into()] };
-        disk.apply(append("kept")).unwrap();
-        disk.apply(Op::Sync { file: "log".into() }).unwrap();
-        disk.apply(append(" lost")).unwrap();
-        assert_eq!(read(&mut disk, 4), "kept");
-        assert_eq!(read(&mut platter, 99), "kept");
-        assert_eq!(read(&mut disk, 99), "kept lost");
+    fn only_synced_writes_are_sure_to_outlive_the_process() {
+        for (random, left) in
+            [(0, &b"kept"[..]), (3, b"kept lo"), (1, b"kept lost"), (4 * 6 + 2, b"kept\0\0")]
+        {
+            let (folder, unsynced) = (tempfile::tempdir().unwrap(), Unsynced::new().unwrap());
+            let (data, notes) =
+                (folder.path(), OpenOptions::new().write(true).open(unsynced.path()).unwrap());
+            let mut disk = WatchedDisk::new(Box::new(Appender(data.into())), data.into(), notes);
+            let append = |text: &'static str| Op::Append { file: "log".into(), parts: vec![text.into()] };
+            for op in [append("kept"), Op::Sync { file: "log".into() }, append(" lo"), append("st")] {
+                disk.apply(op).unwrap();
+            }
+            let mut draws = [random, random].into_iter().chain(std::iter::repeat(random % 2));
+            unsynced.tear(data, || draws.next().unwrap()).unwrap();
+            unsynced.tear(data, || 0).unwrap();
+            assert_eq!(fs::read(data.join("log")).unwrap(), left);
+        }
     }
 }

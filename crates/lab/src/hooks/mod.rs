@@ -4,6 +4,6 @@ mod disk;
 mod post;
 mod shaper;
 
-pub use disk::VolatileDisk;
+pub use disk::{Unsynced, WatchedDisk};
 pub use post::{Post, PostOrders, Report};
 pub use shaper::{Line, wire_conditions};

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use super::embedded::Embedding;
 use crate::{
-    hooks::{Line, Post, PostOrders, Report, VolatileDisk, wire_conditions},
+    hooks::{Line, Post, PostOrders, Report, WatchedDisk, wire_conditions},
     records::{Folder, Journal, Micros, Received, Seen, Stamped, Usage, read_lines},
     scenario::{Conditions, LinkSpec},
     seeded,
@@ -38,6 +38,8 @@ pub struct Setup {
     pub name: String,
     pub folder: PathBuf,
     pub records: PathBuf,
+    /// Where a keeper notes what it has not synced.
+    pub unsynced: Option<PathBuf>,
     pub seed: u64,
     pub post: PostOrders,
     pub links: Vec<LinkSpec>,
@@ -105,8 +107,8 @@ pub fn node() -> Result<()> {
         Ok(())
     })?;
     match &controls.setup.embedding {
-        Some(embedding) => embedding.run(&controls.setup.folder, controls.hooks()),
-        None => rankcast_service::run(&controls.setup.folder, controls.hooks()),
+        Some(embedding) => embedding.run(&controls.setup.folder, controls.hooks()?),
+        None => rankcast_service::run(&controls.setup.folder, controls.hooks()?),
     }
 }
 
@@ -146,16 +148,26 @@ impl Controls {
         Self { lines: setup.links.iter().map(line).collect(), setup, post, scribe }
     }
 
-    fn hooks(&self) -> Hooks {
+    fn hooks(&self) -> Result<Hooks> {
         let (post, lines) = (self.post.clone(), self.lines.clone());
-        Hooks {
+        let data = self.setup.folder.join(rankcast_node::folder::DATA);
+        let notes = self
+            .setup
+            .unsynced
+            .as_ref()
+            .map(|notes| OpenOptions::new().write(true).open(notes))
+            .transpose()?;
+        Ok(Hooks {
             machine: Some(Box::new(move |identity, lane, machine| post.wrap(identity, lane, machine))),
-            disk: Some(Box::new(|disk| Box::new(VolatileDisk::new(disk)))),
+            disk: Some(Box::new(move |disk| match notes {
+                Some(notes) => Box::new(WatchedDisk::new(disk, data, notes)),
+                None => disk,
+            })),
             shaper: Some(Box::new(move |mesh, link| {
                 let link = mesh.links.get(&link)?;
                 Some(lines.get(&link.name)?.shaper(if link.ends[0].address.is_ipv4() { 28 } else { 48 }))
             })),
-        }
+        })
     }
 
     fn obey(&self, order: &Order) {

@@ -13,6 +13,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 use rankcast_node::{Config, ConsoleConfig, folder};
 use rankcast_topology::{Role, SecretKey};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
@@ -26,9 +28,10 @@ use super::{
 };
 use crate::{
     deployment::Deployment,
-    hooks::PostOrders,
+    hooks::{PostOrders, Unsynced},
     records::Folder,
     scenario::{DiskState, Scenario},
+    seeded,
 };
 
 /// A node's standard error, in its records.
@@ -44,6 +47,8 @@ struct Member {
     process: Option<Child>,
     /// A process that has been sent its kill, and may still hold the folder.
     dying: Option<Child>,
+    /// What a keeper has not synced, and what picks how it is torn. Other roles only replace whole files.
+    unsynced: Option<(Unsynced, ChaCha8Rng)>,
     /// Files and their lengths, by the time that they were as of.
     snapshots: Vec<(f64, Vec<(PathBuf, u64)>)>,
 }
@@ -78,10 +83,13 @@ impl Fleet {
                 rankcast_node::Folder::create(&folder, &config, &deployment.key(name), deployment.mesh())?;
             }
             fs::create_dir_all(records.node(name))?;
+            let keeps = scenario.with_role(Role::Keeper).any(|keeper| keeper.name == *name);
+            let unsynced = keeps.then(Unsynced::new).transpose()?;
             let setup = Setup {
                 name: name.clone(),
                 folder,
                 records: records.0.clone(),
+                unsynced: unsynced.as_ref().map(Unsynced::path),
                 seed: scenario.seed,
                 post: PostOrders::new(scenario, name),
                 links: scenario.links_of(name).cloned().collect(),
@@ -90,8 +98,12 @@ impl Fleet {
                 embedding: embed.map_or(Ok(None), |cores| Embedding::new(scenario, name, cores))?,
                 orders: Vec::new(),
             };
+            let unsynced = unsynced.map(|notes| (notes, seeded::rng(scenario.seed, "tears", name)));
             let yields = crowded && receivers.contains(name);
-            Ok((name.clone(), Member { setup, yields, process: None, dying: None, snapshots: Vec::new() }))
+            Ok((
+                name.clone(),
+                Member { setup, yields, process: None, dying: None, unsynced, snapshots: Vec::new() },
+            ))
         };
         // This link leads to the lab's own program even after a new build has replaced the file.
         let program = Path::new("/proc").join(std::process::id().to_string()).join("exe");
@@ -256,11 +268,14 @@ impl Member {
         self.dying.take().into_iter().for_each(|mut process| drop(process.wait()));
     }
 
-    fn restore(&self, disk: DiskState) -> io::Result<()> {
+    fn restore(&mut self, disk: DiskState) -> io::Result<()> {
+        let data = self.setup.folder.join(folder::DATA);
+        if let Some((unsynced, rng)) = &mut self.unsynced {
+            unsynced.tear(&data, || rng.random())?;
+        }
         if disk == DiskState::Intact {
             return Ok(());
         }
-        let data = self.setup.folder.join(folder::DATA);
         ignore_absence(fs::remove_dir_all(&data))?;
         fs::create_dir(&data)?;
         let snapshot = self.snapshots.iter().rfind(|(as_of, _)| disk == DiskState::AsOf(*as_of));

@@ -14,11 +14,11 @@ use crate::{
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE, is_uncapped},
     ledger::Ledger,
-    message::{Message, Parts, Shape},
+    message::{Incarnation, Message, Parts, Shape},
     pieces::Arrivals,
 };
 
-/// How long damage may go unmended once operators have ordered the log restarted.
+/// How long damage may go unmended before it is given up, where it may be.
 const MENDING_TIME: Duration = Duration::from_secs(3);
 
 /// The sizes of an answer. The largest fits in a link's queue.
@@ -253,6 +253,24 @@ impl Replica {
             self.store.reset(base);
         }
         reset
+    }
+
+    /// Ends the log before a damaged entry that is not known to be committed and that no peer has. They
+    /// would wait for ever to merge it. This keeper has then lost part of its disk, and merges like any such.
+    pub fn drop_damaged_end(&mut self, group: &Group, now: Time) {
+        let damaged = |at: &&Position| at.index > self.commit && self.store.index().holds(**at);
+        let Some(&first) = self.catch_up.damaged.iter().find(damaged) else { return };
+        let present =
+            || self.peers.values().filter(|peer| now.since(peer.heard) < SILENCE).map(|peer| &peer.state);
+        let whole = present().filter(|state| state.whole && group.agrees(state)).count();
+        if now.since(self.catch_up.damaged_since) >= MENDING_TIME
+            && whole > group.stream.keepers.len() - group.quorum()
+            && present().all(|state| state.tip < first)
+        {
+            self.store.cut(first.index - 1);
+            self.whole = false;
+            self.reincarnate(Incarnation::default(), group, now);
+        }
     }
 
     /// Once operators have ordered the log restarted, ends it before an entry that nobody can supply.

@@ -56,7 +56,7 @@ impl Replica {
     }
 
     /// Starts a merge under an incarnation higher than `above` and than its own.
-    fn reincarnate(&mut self, above: Incarnation, group: &Group, now: Time) {
+    pub fn reincarnate(&mut self, above: Incarnation, group: &Group, now: Time) {
         if let Some(mine) = self.incarnations.get_mut(&group.me) {
             *mine = Incarnation {
                 count: above.count.max(mine.count).saturating_add(1),

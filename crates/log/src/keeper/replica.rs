@@ -305,6 +305,7 @@ impl Replica {
             self.store.expire(self.store.index().before(oldest).min(self.commit));
         }
         self.give_up_damage(group, out);
+        self.drop_damaged_end(group, out.now);
         self.explain_merge(group, out);
         self.announce(group, out);
     }

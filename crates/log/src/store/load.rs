@@ -1,7 +1,7 @@
 //! Reading a keeper's disk when it starts: the last sound segment, and the chain of checkpoints
 //! before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rankcast_wire::{
@@ -29,8 +29,8 @@ pub struct Loaded {
     pub index: Index,
     pub state: State,
     pub bequest: Option<Bequest>,
-    /// Every segment on the disk.
-    pub segments: Vec<u64>,
+    /// Every segment on the disk, and the length of its checkpoint if that was read.
+    pub segments: BTreeMap<u64, u64>,
     /// The last sound one.
     pub last: u64,
     /// Its checkpoint and those before list the entries up to here as they now are.
@@ -68,7 +68,9 @@ struct Tail {
 /// A load under way. It has one operation outstanding.
 pub struct Loader {
     label: Label,
-    segments: Vec<u64>,
+    segments: BTreeMap<u64, u64>,
+    /// The segments that hold a sound checkpoint and nothing else.
+    hollow: BTreeSet<u64>,
     /// The lengths of the segments not yet tried as the tail.
     untried: BTreeMap<u64, u64>,
     /// The segment being read, and how much of it.
@@ -80,8 +82,8 @@ pub struct Loader {
 impl Loader {
     /// A loader and its first operation.
     pub fn start(label: Label) -> (Self, Op) {
-        let (segments, untried) = Default::default();
-        let loader = Self { label, segments, untried, reading: (0, 0), tail: None, harm: None };
+        let (segments, hollow, untried) = Default::default();
+        let loader = Self { label, segments, hollow, untried, reading: (0, 0), tail: None, harm: None };
         (loader, Op::List { prefix: label.prefix() })
     }
 
@@ -92,11 +94,12 @@ impl Loader {
             Outcome::Listed(files) => {
                 self.untried =
                     files.iter().filter_map(|(file, len)| Some((label.segment(file)?, *len))).collect();
-                self.segments = self.untried.keys().copied().collect();
+                self.segments = self.untried.keys().map(|&segment| (segment, 0)).collect();
                 Ok(self.try_next_tail())
             }
             Outcome::Read(bytes) => {
                 let first = frames(bytes.clone()).next().unwrap_or_default();
+                self.segments.insert(self.reading.0, first.len() as u64);
                 let checkpoint =
                     label.read(&first).map_err(|why| format!("{}: {why}", label.file(self.reading.0)))?;
                 Ok(if self.tail.is_some() {
@@ -134,9 +137,12 @@ impl Loader {
     }
 
     fn follow_chain(&mut self) -> Progress {
-        let unlisted =
-            self.tail.as_ref().map(|tail| &tail.checkpoint).filter(|at| at.listed > at.base.at.index);
-        match unlisted.map(|at| at.previous).filter(|previous| self.untried.contains_key(previous)) {
+        match self
+            .tail
+            .as_ref()
+            .map(|tail| tail.checkpoint.previous)
+            .filter(|previous| self.untried.contains_key(previous))
+        {
             Some(previous) => self.read(previous, FRAME_HEAD as u64),
             None => self.finish(),
         }
@@ -149,7 +155,9 @@ impl Loader {
         {
             return self.read(segment, len);
         }
-        self.untried.remove(&segment);
+        if self.untried.remove(&segment) == Some(bytes.len() as u64) && earlier.is_some() {
+            self.hollow.insert(segment);
+        }
         if let (Some(mut earlier), Some(Tail { checkpoint, .. })) = (earlier, &mut self.tail) {
             let wanted = checkpoint.listed.saturating_sub(earlier.listed);
             if wanted <= earlier.slots.len() as u64 {
@@ -175,10 +183,15 @@ impl Loader {
                 None => loaded.harm = Some(Harm::Damaged),
             }
         }
-        let gone = loaded
-            .index
-            .after(0)
-            .filter(|(_, slot)| loaded.segments.binary_search(&slot.place.segment).is_err());
+        // A keeper that cannot write frees expired entries before it can record their expiry.
+        let freed = |&(at, slot): &(Position, &Slot)| {
+            at.index <= loaded.state.commit.index && self.hollow.contains(&slot.place.segment)
+        };
+        if let Some((_, slot)) = loaded.index.after(0).take_while(freed).last() {
+            loaded.state.oldest = loaded.state.oldest.max(slot.step.next);
+        }
+        let gone =
+            loaded.index.after(0).filter(|(_, slot)| !loaded.segments.contains_key(&slot.place.segment));
         loaded.missing = gone.map(|(at, _)| at).collect();
         if !loaded.missing.is_empty() {
             loaded.harm = Some(Harm::Damaged);

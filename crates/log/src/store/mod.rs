@@ -5,7 +5,7 @@ mod load;
 mod seal;
 mod segment;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use index::Slot;
@@ -86,7 +86,10 @@ struct Writing {
 pub struct Store {
     label: Label,
     index: Index,
-    segments: BTreeSet<u64>,
+    /// Each segment, and the length of its checkpoint, or 0 if a start does not read that.
+    segments: BTreeMap<u64, u64>,
+    /// The segment of the last entry that this run has expired.
+    expired_in: u64,
     /// None at the start, and after a failed write.
     active: Option<Active>,
     waiting: Vec<Bytes>,
@@ -114,7 +117,8 @@ impl Store {
             label,
             synced_entries: loaded.index.tip().index,
             index: loaded.index,
-            segments: loaded.segments.into_iter().collect(),
+            segments: loaded.segments,
+            expired_in: 0,
             active: None,
             waiting: Vec::new(),
             waiting_bytes: 0,
@@ -155,8 +159,8 @@ impl Store {
         let stored = self.active.as_ref().and_then(|active| active.bequeathed);
         let (epoch, clock) = stored.map(|(_, rank)| rank).unwrap_or_default();
         let ageing = self.bequest().filter(|left| !left.ages.stamps.is_empty());
-        // The gap starts short and doubles, so that even a short run has most of its time stored.
-        let gap = self.first_clock.map_or(BEQUEST_GAP, |first| clock.since(first).min(BEQUEST_GAP));
+        // The gap grows with the run, so that even a short one has most of its time stored.
+        let gap = self.first_clock.map_or(BEQUEST_GAP, |first| (clock.since(first) / 8).min(BEQUEST_GAP));
         ageing.is_some_and(|left| left.rank() > (epoch, clock + gap))
     }
 
@@ -225,6 +229,8 @@ impl Store {
 
     /// Forgets the entries up to `index`. Their segments go after the next checkpoint.
     pub fn expire(&mut self, index: u64) {
+        let last = self.index.after(index.saturating_sub(1)).next().filter(|(at, _)| at.index == index);
+        self.expired_in = last.map_or(self.expired_in, |(_, slot)| slot.place.segment);
         self.index.expire(index);
     }
 
@@ -266,17 +272,22 @@ impl Store {
 
     fn is_spent(&self, active: &Active, now: Time) -> bool {
         let first_needed = self.index.after(0).next().map_or(active.number, |(_, slot)| slot.place.segment);
-        let untidy = self.segments.first().is_some_and(|&first| first < first_needed);
+        let untidy = self.segments.first_key_value().is_some_and(|(&first, _)| first < first_needed);
         let tidies = untidy && (active.len >= active.limit / 2 || now.since(active.began) >= TIDY_GAP);
         active.len >= active.limit || tidies
     }
 
     fn begin_segment(&mut self, Sizing { bytes, whole_blocks }: Sizing, out: &mut Outbox) {
-        let number = self.segments.last().map_or(1, |last| last + 1);
+        let number = self.segments.last_key_value().map_or(1, |(last, _)| last + 1);
         let needs = self.index.after(0).map(|(_, slot)| slot.place.segment).min().unwrap_or(number);
         if self.is_failing() {
-            // A full disk has no room for the checkpoint that should come first.
-            self.remove(|segment, last| segment < needs.min(last) || segment > last, out);
+            self.remove(|segment, last| segment > last, out);
+            // A full disk has no room for the checkpoint that lets expired segments go. Until that is synced,
+            // a start needs their checkpoints, so only their entries make way.
+            let expired = self.segments.range(..needs.min(self.synced_end.0).min(self.expired_in));
+            for (&segment, &len) in expired.filter(|&(_, &len)| len > 0) {
+                out.disk(token::REMOVE, Op::Truncate { file: self.label.file(segment), len });
+            }
         }
         let listed = self.listed.max(self.index.base().at.index);
         let frame = self.label.write(&Checkpoint {
@@ -286,7 +297,7 @@ impl Store {
             slots: self.index.after(listed).map(|(_, slot)| slot.clone()).collect(),
         });
         (self.listed, self.synced_listed) = (self.index.tip().index, self.synced_listed.min(self.listed));
-        self.segments.insert(number);
+        self.segments.insert(number, frame.len() as u64);
         let limit = bytes + 4 * frame.len() as u64;
         self.active = Some(Active {
             number,
@@ -329,7 +340,7 @@ impl Store {
     /// Removes the segments that `unwanted` picks, given each and the last that was synced.
     fn remove(&mut self, unwanted: impl Fn(u64, u64) -> bool, out: &mut Outbox) {
         let last = self.synced_end.0;
-        for segment in self.segments.extract_if(.., |&segment| unwanted(segment, last)) {
+        for (segment, _) in self.segments.extract_if(.., |&segment, _| unwanted(segment, last)) {
             out.disk(token::REMOVE, Op::Remove { file: self.label.file(segment) });
         }
     }

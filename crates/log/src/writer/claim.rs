@@ -189,7 +189,11 @@ impl Writer {
     }
 
     /// Notes that the epoch's opening is committed.
-    pub(super) fn opened(&mut self) {
+    pub(super) fn opened(&mut self, now: Time) {
+        if self.first_opened.is_none() {
+            self.first_opened = Some(now);
+            self.next_beat = self.next_beat.min(now + self.beat_gap(now));
+        }
         let candidacy = &mut self.candidacy;
         (candidacy.has_led, candidacy.failures, candidacy.until) = (true, 0, Time(0));
     }

@@ -39,6 +39,7 @@ use crate::{
 
 /// The most takeovers that wait for an answer.
 const MAX_TAKEOVERS: usize = 64;
+const FIRST_BEAT: Duration = Duration::from_millis(2);
 
 enum Role {
     Waiting,
@@ -76,6 +77,8 @@ pub struct Writer {
     /// This run has seen everything below this number committed.
     acknowledged: Seq,
     next_beat: Time,
+    /// When this run first became the writer.
+    first_opened: Option<Time>,
     /// Since when it has been unable to commit.
     stalled: Option<Time>,
 }
@@ -105,6 +108,7 @@ impl Writer {
             expiry: Expiry::default(),
             acknowledged: 0,
             next_beat: Time(0),
+            first_opened: None,
             stalled: None,
         }
     }
@@ -286,7 +290,7 @@ impl Writer {
             self.acknowledged = next;
             self.cadence.committed(next, out.now);
             self.expiry.acknowledge(next, self.group.mesh.retention, out.now);
-            self.opened();
+            self.opened(out.now);
         }
         let flights: Vec<_> = flights.iter().map(|flight| self.under_plan(flight)).collect();
         let batches = flights.iter().map(|flight| flight.payloads().len() as u64).sum();
@@ -369,8 +373,13 @@ impl Writer {
         self.cadence.closed(lead.register.ledger.next, out.now);
     }
 
+    /// Beats start close together, so that even a short run leaves most of its time with the keepers.
+    fn beat_gap(&self, now: Time) -> Duration {
+        self.first_opened.map_or(BEAT, |opened| (now.since(opened) / 2).clamp(FIRST_BEAT, BEAT))
+    }
+
     fn beat(&mut self, out: &mut Outbox) {
-        self.next_beat = out.now + BEAT;
+        self.next_beat = out.now + self.beat_gap(out.now);
         self.expiry.advance(self.group.mesh.retention, out.now);
         self.send_claim(out);
         self.confirm(out);

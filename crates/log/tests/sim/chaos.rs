@@ -65,6 +65,15 @@ impl Chaos {
             10 => self.world.start(TWIN),
             11 => (0..self.world.hosts.len()).for_each(|host| self.world.cut_power(host)),
             12 => self.split(),
+            // Any number of disks may fail so, since they keep what they have synced.
+            18 => self.world.hosts[keeper].disk.failing_syncs = Some(self.world.rng.random()),
+            19 => {
+                for host in self.world.keepers() {
+                    self.world.hosts[host].disk.failing_syncs = Some(self.world.rng.random());
+                }
+                let span = self.world.rng.random_range(0..5000);
+                self.load.run(span, &mut self.world);
+            }
             kind if self.bad_disk.is_none() => self.disk_fault(kind, keeper),
             _ => {}
         }
@@ -124,6 +133,7 @@ impl Chaos {
         world.loss = 0.0;
         for host in [SOURCE, STANDBY].into_iter().chain(world.keepers()) {
             (world.hosts[host].disk.capacity, world.hosts[host].disk_delay) = (None, 1000);
+            world.hosts[host].disk.failing_syncs = None;
             world.start(host);
         }
     }
@@ -224,10 +234,14 @@ impl Chaos {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, failing: bool) {
     let mut world = World::new(seed, if seed % 4 == 3 { 5 } else { 3 });
+    if failing && !seed.is_multiple_of(3) {
+        world.declare_heavy();
+    }
     let share = world.rng.random_range(0.2..1.0);
-    let kinds = (0..18).filter(|_| world.rng.random_bool(share)).chain([2]).collect();
+    let always = if failing { &[2, 11, 18, 19][..] } else { &[2] };
+    let kinds = (0..18).filter(|_| world.rng.random_bool(share)).chain(always.iter().copied()).collect();
     let unmerged = world.keepers();
     let mut chaos = Chaos {
         world,
@@ -247,11 +261,20 @@ fn run(seed: u64) {
     assert!(chaos.world.alarms.iter().all(|(_, kind, _)| kind != "log_diverged") || seed % 5 == 4);
 }
 
-#[test]
-fn random_faults_break_no_promise() {
-    let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| "0..40".into());
+fn run_seeds(usual: &str, failing: bool) {
+    let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+        assert!(std::panic::catch_unwind(|| run(seed, failing)).is_ok(), "seed {seed} failed");
     }
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    run_seeds("0..40", false);
+}
+
+#[test]
+fn nor_do_they_with_failing_syncs_and_padded_groups() {
+    run_seeds("44..56", true);
 }

@@ -76,6 +76,7 @@ impl Survivor {
     pub fn of(world: &mut World, host: usize) -> Self {
         let mut disk = world.hosts[host].disk.clone();
         disk.crash(|| 0);
+        disk.failing_syncs = None;
         let mut survivor = Self { keeper: Keeper::new(&world.identity(host), STREAM), disk, bytes_read: 0 };
         survivor.drive(Keeper::tick);
         survivor

@@ -1,5 +1,8 @@
 //! A stream heavy enough for padded groups, entries of many blocks, and answers in parts.
 
+use std::time::Duration;
+
+use rand::RngExt;
 use rankcast_log::Keeper;
 use rankcast_wire::{
     api::{Answer, Outcome, Publish, Request},
@@ -7,26 +10,21 @@ use rankcast_wire::{
 };
 
 use crate::{
-    checker::check_converged,
-    publisher::publish,
+    checker::{Survivor, check_converged},
+    publisher::{Load, publish},
     world::{KEEPER, SOURCE, World, ms},
 };
 
 /// A deployment that declares 96 MB a second.
 fn heavy() -> World {
     let mut world = World::new(1, 3);
-    world.order(|stream| (stream.rate, stream.batch_bytes) = (2000, 48_000));
-    for host in world.keepers().into_iter().chain([SOURCE]) {
-        world.kill(host);
-        world.hosts[host].mesh = world.mesh.clone();
-        world.start(host);
-    }
+    world.declare_heavy();
     world.run(ms(1500));
     world
 }
 
 /// Offers batches at the declared rate, and returns how long the last took to be acknowledged.
-fn offer(world: &mut World, requests: std::ops::Range<u64>) -> std::time::Duration {
+fn offer(world: &mut World, requests: std::ops::Range<u64>) -> Duration {
     let offer =
         |request: u64| Publish { payload: vec![request as u8; 48_000].into(), ..publish("p", request) };
     for request in requests.start..requests.end - 1 {
@@ -70,4 +68,37 @@ fn an_empty_keeper_overtakes_the_stream_and_can_then_stand_in() {
     world.start(KEEPER + 1);
     world.run(ms(1000));
     check_converged(world, SOURCE);
+}
+
+#[test]
+fn a_power_cut_may_leave_any_blocks_of_a_group_and_those_of_a_removed_segment_in_place_of_the_rest() {
+    let (world, load) = (&mut heavy(), &mut Load::new());
+    // Groups of one block each, so that the removed segment's fit in anywhere.
+    load.run(40_000, world);
+    let keepers = world.keepers();
+    keepers.iter().for_each(|&host| world.hosts[host].disk_delay = 4000);
+    for round in 0..150 {
+        let publish =
+            Publish { payload: vec![1; 1 + round as usize % 3 * 20_000].into(), ..publish("p", 1 + round) };
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: publish.clone() });
+        let moment = Duration::from_micros(world.rng.random_range(2000..14_000));
+        world.run(moment);
+        let last = *world.checker.released.last_key_value().unwrap().0;
+        let holders: Vec<_> =
+            keepers.iter().filter(|&&host| Survivor::of(world, host).serves(last)).collect();
+        keepers.iter().for_each(|&host| world.cut_power(host));
+        assert!(
+            holders.len() >= 2 && holders.iter().all(|&&host| Survivor::of(world, host).serves(last)),
+            "round {round}"
+        );
+        keepers.iter().for_each(|&host| world.start(host));
+        world.run(ms(300));
+        let answer = world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+        assert!(matches!(answer, Answer::Outcome(Outcome::Committed(_))), "{answer:?}");
+    }
+    load.finish(world);
+    check_converged(world, SOURCE);
+    assert!(
+        keepers.iter().all(|&host| world.alarmed(host, "disk_torn") && !world.alarmed(host, "disk_damaged"))
+    );
 }

@@ -6,7 +6,7 @@ use rankcast_log::Keeper;
 use rankcast_topology::{DeploymentId, Mesh, Sample, Topology, Verified};
 use rankcast_wire::{
     Lane, Outbox, Time,
-    api::Request as Ask,
+    api::{Publish, Request as Ask},
     disk::{Op, Request},
     era_start,
 };
@@ -122,12 +122,39 @@ fn a_keeper_that_was_away_for_longer_than_the_retention_rejoins() {
 fn damage_on_two_disks_is_reported_and_mended() {
     let (world, load) = &mut busy(3);
     for (host, share) in [(KEEPER, 4), (KEEPER + 1, 3)] {
-        let at = world.hosts[host].disk.used() / share;
-        world.hosts[host].disk.damage(8 * at);
+        // The bytes between batches are never read again, so the damage goes on until it reaches one.
+        for at in world.hosts[host].disk.used() / share.. {
+            world.hosts[host].disk.damage(8 * at);
+            let mut survivor = Survivor::of(world, host);
+            if !(1..200).all(|seq| survivor.serves(seq)) {
+                break;
+            }
+        }
         (1..200).step_by(5).for_each(|seq| world.read(host, seq..seq + 5));
         world.run(ms(100));
         assert!(world.alarmed(host, "disk_damaged"));
     }
+    finish(world, load);
+}
+
+#[test]
+fn damage_to_the_only_copy_of_an_uncommitted_flight_halts_nothing() {
+    let (world, load) = &mut busy(3);
+    load.finish(world);
+    [KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.kill(host));
+    world.ask(SOURCE, |ticket| Ask::Publish {
+        ticket,
+        publish: Publish { payload: vec![7; 4000].into(), ..publish("p", 1) },
+    });
+    world.run(ms(50));
+    let end = world.hosts[KEEPER].disk.used();
+    world.kill(SOURCE);
+    world.kill(KEEPER);
+    world.start(KEEPER);
+    world.run(ms(100));
+    world.hosts[KEEPER].disk.damage(8 * (end - 2000));
+    [SOURCE, KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.start(host));
+    assert!(flows(world, load) && world.alarmed(KEEPER, "disk_damaged"));
     finish(world, load);
 }
 
@@ -158,6 +185,47 @@ fn a_full_disk_stays_out_and_comes_back_by_itself() {
     world.run(RETENTION * 2);
     assert!(counts(world, KEEPER));
     load.run(500, world);
+    finish(world, load);
+}
+
+#[test]
+fn a_keeper_whose_syncs_fail_vouches_for_nothing_and_comes_back_by_itself() {
+    let (world, load) = &mut busy(3);
+    world.kill(KEEPER + 1);
+    load.finish(world);
+    let acknowledged = load.acknowledged();
+    world.hosts[KEEPER].disk.failing_syncs = Some(1);
+    load.run(2000, world);
+    assert!(world.alarmed(KEEPER, "disk_failed") && !counts(world, KEEPER));
+    assert_eq!(load.acknowledged(), acknowledged);
+    world.hosts[KEEPER].disk.failing_syncs = None;
+    assert!(flows(world, load));
+    world.start(KEEPER + 1);
+    finish(world, load);
+    assert!(!world.alarmed(KEEPER, "disk_damaged"));
+}
+
+#[test]
+fn keepers_that_free_expired_segments_while_they_cannot_write_lose_nothing_else_in_a_power_cut() {
+    let (world, load) = &mut busy(3);
+    load.run(8000, world);
+    let (last, used) = (*world.checker.released.last_key_value().unwrap().0, world.hosts[KEEPER].disk.used());
+    world.keepers().into_iter().for_each(|host| world.hosts[host].disk.failing_syncs = Some(host as u64));
+    load.run(5000, world);
+    assert!(world.hosts[KEEPER].disk.used() < used * 3 / 4);
+    for host in world.keepers() {
+        world.cut_power(host);
+        world.hosts[host].disk.failing_syncs = None;
+        world.start(host);
+    }
+    world.kill(SOURCE);
+    world.run(ms(100));
+    for host in world.keepers() {
+        let (oldest, mut survivor) = (world.extent(host).unwrap().oldest, Survivor::of(world, host));
+        assert!(oldest < last - 50 && survivor.serves(oldest) && survivor.serves(last - 3));
+    }
+    world.start(SOURCE);
+    assert!(flows(world, load));
     finish(world, load);
 }
 

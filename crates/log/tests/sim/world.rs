@@ -145,6 +145,16 @@ impl World {
         world
     }
 
+    /// Starts over with a stream that declares 96 MB a second.
+    pub fn declare_heavy(&mut self) {
+        self.order(|stream| (stream.rate, stream.batch_bytes) = (2000, 48_000));
+        for host in self.keepers().into_iter().chain([SOURCE]) {
+            self.kill(host);
+            self.hosts[host].mesh = self.mesh.clone();
+            self.start(host);
+        }
+    }
+
     /// The hosts that the newest topology makes keepers.
     pub fn keepers(&self) -> Vec<usize> {
         let listed = &self.mesh.streams[&STREAM].keepers;

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, btree_map::Entry},
     fs::{self, File, OpenOptions},
     io::{self, ErrorKind, IoSlice, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -63,9 +63,17 @@ impl Files {
                 self.close(&file);
                 folder::replace(&self.path(&file)?, &bytes)?;
             }
+            Op::Truncate { file, len } => self.truncate(file, len)?,
             Op::Remove { file } => self.remove(&file)?,
         }
         Ok(Outcome::Changed)
+    }
+
+    fn truncate(&mut self, name: String, len: u64) -> io::Result<()> {
+        let file = &self.open(name, false)?.file;
+        // A file that has another name, as in a backup of hard links, must stay whole.
+        let metadata = file.metadata()?;
+        if metadata.nlink() == 1 && metadata.len() > len { file.set_len(len) } else { Ok(()) }
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -168,4 +176,35 @@ fn append(mut file: &File, parts: &[Bytes]) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sync_that_the_system_fails_is_an_error_and_other_files_go_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut files = Files::new(folder.path()).unwrap();
+        // A pipe takes writes, and refuses `fdatasync`.
+        rustix::fs::mkfifoat(rustix::fs::CWD, files.path("bad").unwrap(), 0o600.into()).unwrap();
+        for (file, syncs) in [("bad", false), ("bad", false), ("good", true)] {
+            files.apply(Op::Append { file: file.into(), parts: vec!["group".into()] }).unwrap();
+            assert_eq!(files.apply(Op::Sync { file: file.into() }).is_ok(), syncs);
+        }
+    }
+
+    #[test]
+    fn truncating_never_lengthens_a_file_or_harms_a_backup() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut files = Files::new(folder.path()).unwrap();
+        for (file, bytes) in [("linked", "12345"), ("long", "12345"), ("short", "1")] {
+            files.apply(Op::Append { file: file.into(), parts: vec![bytes.into()] }).unwrap();
+        }
+        fs::hard_link(files.path("linked").unwrap(), folder.path().join("backup")).unwrap();
+        for (file, left) in [("linked", 5), ("long", 2), ("short", 1)] {
+            files.apply(Op::Truncate { file: file.into(), len: 2 }).unwrap();
+            assert_eq!(files.list(file).unwrap(), [(file.into(), left)]);
+        }
+    }
 }

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
 
-use super::{Done, Op, Outcome, Request};
+use super::{
+    Done, Op, Outcome, Request,
+    tear::{draws, tear},
+};
 
 /// A simulated folder. A clone is a cheap snapshot, and `default()` is an empty disk.
 #[derive(Clone, Debug, Default)]
@@ -12,6 +15,10 @@ pub struct MemoryDisk {
     files: BTreeMap<String, File>,
     /// The bytes that it holds when full, if there is a limit.
     pub capacity: Option<u64>,
+    /// While this is set, every sync fails and tears what it should have kept. It seeds the tearing.
+    pub failing_syncs: Option<u64>,
+    /// The file that was removed last. Its blocks are used again.
+    removed: File,
 }
 
 /// Parts are shared with whoever wrote them, so that three keepers' copies cost the memory of one.
@@ -34,13 +41,25 @@ impl File {
 
     fn read(&self, offset: u64, len: usize) -> Bytes {
         let end = offset.saturating_add(len as u64).min(self.len());
+        if end <= offset {
+            return Bytes::new();
+        }
         let first = self.parts.range(..=offset).next_back().map_or(0, |(&start, _)| start);
-        let mut bytes = BytesMut::with_capacity(end.saturating_sub(offset) as usize);
+        let mut bytes = BytesMut::with_capacity((end - offset) as usize);
         for (&start, part) in self.parts.range(first..).take_while(|&(&start, _)| start < end) {
             let within = |at: u64| (at.saturating_sub(start) as usize).min(part.len());
             bytes.extend_from_slice(&part[within(offset)..within(end)]);
         }
         bytes.freeze()
+    }
+
+    fn tear(&mut self, removed: &File, random: impl FnMut() -> u64) {
+        let synced = self.synced.unwrap_or(0);
+        let mut bytes = Vec::from(self.read(synced, usize::MAX));
+        let stale = removed.read(synced, bytes.len());
+        tear(&mut bytes, synced, &stale, random);
+        self.truncate(synced);
+        self.append(bytes.into());
     }
 
     fn truncate(&mut self, len: u64) {
@@ -58,15 +77,13 @@ impl MemoryDisk {
         Done { token: request.token, result: self.run(request.op) }
     }
 
-    /// Cuts the power. Each file keeps a part of its unsynced end, from none to all of it, picked
-    /// with `random`. A `random` that gives 0 loses every unsynced write.
+    /// Cuts the power, and so [tears](tear) each file's unsynced end. A `random` that gives 0 loses every
+    /// unsynced write.
     pub fn crash(&mut self, mut random: impl FnMut() -> u64) {
         self.files.retain(|_, file| {
-            let synced = file.synced.unwrap_or(0);
-            let kept = synced + random() % (file.len() - synced + 1);
-            file.truncate(kept);
-            let named = file.synced.is_some() || kept > 0;
-            file.synced = Some(kept);
+            file.tear(&self.removed, &mut random);
+            let named = file.synced.is_some() || file.len() > 0;
+            file.synced = Some(file.len());
             named
         });
     }
@@ -117,6 +134,12 @@ impl MemoryDisk {
                 }
             }
             Op::Sync { file } => {
+                if let (Some(seed), Some(file)) = (&mut self.failing_syncs, self.files.get_mut(&file)) {
+                    let mut random = draws(*seed);
+                    file.tear(&self.removed, &mut random);
+                    *seed = random();
+                    return Err("Input/output error".into());
+                }
                 let file = self.file(&file)?;
                 file.synced = Some(file.len());
             }
@@ -127,8 +150,13 @@ impl MemoryDisk {
                 }
                 self.files.insert(file, File { parts: [(0, bytes)].into(), synced: Some(len) });
             }
+            Op::Truncate { file, len } => {
+                let file = self.file(&file)?;
+                file.truncate(len);
+                file.synced = file.synced.min(Some(len));
+            }
             Op::Remove { file } => {
-                self.file(&file)?;
+                self.removed = std::mem::take(self.file(&file)?);
                 self.files.remove(&file);
             }
         }
