@@ -87,14 +87,11 @@ def progress_holds(run: Run) -> Iterator[str]:
 
 
 def disk_bounded(run: Run) -> Iterator[str]:
-    """A keeper fits the room that the manual asks for. A fault at a source may put expiry off."""
+    """A keeper fits the room that the manual asks for, however often its sources restart."""
     for stream in run.mesh.streams:
         room = stream.rate * MEAN_BYTES * KEPT
-        troubled = [
-            line["at"] for line in only(run.log, "down", "takeover") if line["node"] in stream.sources
-        ]
         for line in (line for line in only(run.log, "disk") if line["node"] in stream.keepers):
-            if line["bytes"] > room and not any(0 < line["at"] - at < KEPT for at in troubled):
+            if line["bytes"] > room:
                 yield f"{line['node']} held {line['bytes']} B at {run.when(line['at'])}, with room for {room}"
 
 

@@ -108,7 +108,7 @@ def _log_faults(mesh: Mesh, stream: Stream) -> Iterator[Fault]:
         return draw.hit(draw.rng.choice(GENTLE), sources[1]) + draw.hit("takeover", sources[0])
 
     turns = [*draw.each(GENTLE, stream.keepers), *draw.each(["old", "empty"], losers)]
-    # Each start of a source puts expiry off, so one stream's is left alone, for its batches to expire.
+    # One stream's sources are left alone here, for its batches to expire as early as they may.
     if stream != mesh.streams[mesh.seed // 2 % 2]:
         turns += [
             lambda: draw.hit(draw.rng.choice(KILLS), sources[0]),

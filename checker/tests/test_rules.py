@@ -176,6 +176,11 @@ def stop_keepers(run: Run, count: int) -> None:
         stop(run, keeper, "pause", at=50.5, back_at=51.5)
 
 
+def outgrow_disk(run: Run) -> None:
+    stop(run, "north-a", "intact", at=58, back_at=59)
+    run.log.append(line(60, "disk", node="north-k1", bytes=3_240_001))
+
+
 def impose(run: Run, conditions: Conditions) -> None:
     run.mesh = replace(MESH, conditions=conditions)
 
@@ -259,7 +264,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("alarms_raised", lambda run: cut(run, "edge-1", "sub-1", until=59)),
     ("progress_holds", lambda run: next(only(run.log, "progress")).update(holds=False)),
     ("progress_holds", lambda run: next(only(run.log, "progress"))["by"].pop()),
-    ("disk_bounded", lambda run: run.log.append(line(60, "disk", node="north-k1", bytes=3_240_001))),
+    ("disk_bounded", outgrow_disk),
     ("exercised", lambda run: run.confessions.clear()),
     ("exercised", lambda run: setattr(run, "mesh", replace(MESH, turns=True))),
     ("exercised", lambda run: impose(run, Conditions(delay_ms=1))),
