@@ -131,9 +131,20 @@ def _long_outages(mesh: Mesh) -> Iterator[Fault]:
             yield from draw.hit(draw.rng.choice(["isolate", "deaf", "pause", "empty"]), node)
 
 
+def _both_ends_stall(mesh: Mesh) -> Iterator[Fault]:
+    """A stream's sources die, and receivers are paused just before they would say that it is silent."""
+    length = 7.5
+    if CALM + length < mesh.duration:
+        death = random.Random(f"both ends {mesh.seed}").uniform(CALM, mesh.duration - length)
+        for source in mesh.streams[1].sources:
+            yield Fault("intact", source, death, death + length)
+        for receiver, after in [("sub-3", 2.4), ("sub-4", 3.2), ("sub-5", 2.8)]:
+            yield Fault("pause", receiver, death + after, death + length - 0.5)
+
+
 def faults(mesh: Mesh) -> list[Fault]:
     drawn = [fault for stream in mesh.streams for fault in _log_faults(mesh, stream)]
     for nodes in CORES, EDGES, ["sub-1", "sub-2", "sub-3", "sub-4"], MONITORS:
         draw = _Draw(mesh, nodes[0])
         drawn += draw.lane(draw.each(ANY, nodes))
-    return [*drawn, *_long_outages(mesh)]
+    return [*drawn, *_long_outages(mesh), *_both_ends_stall(mesh)]

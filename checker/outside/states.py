@@ -11,8 +11,6 @@ from .records import Line, only
 from .run import Run
 
 SILENT_AFTER = 3.5
-GRACE = 0.25
-"""How late a reader may be told of a state."""
 BEHIND_AFTER = 1
 SETTLED = 4
 """Time for links to come up, and for a fresh head to be fetched."""
@@ -52,7 +50,7 @@ def falls_silent(run: Run) -> Iterator[str]:
     """A subscriber that cannot hear its source is told so, before any batch that it has yet to read."""
     for name, stream, receiver, _ in _lasting(run):
         calls = [*_calls(run, name, stream)]
-        for due, end in unheard(run, stream, receiver, SILENT_AFTER + GRACE):
+        for due, end in unheard(run, stream, receiver, SILENT_AFTER):
             end -= run.skew
             for call in (call for call in calls if due < call["at"] and call["since"] < end):
                 misled = call["misled"] and call["at"] < end and run.surely_after(name, call, due)

@@ -218,9 +218,9 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("falls_silent", lambda run: cut_off(run, "BEHIND", told_at=52)),
     ("falls_silent", lambda run: cut_off(run, "SILENT", told_at=54.6)),
     ("falls_silent", lambda run: nap_through_a_cut(run, told_at=56.03)),
-    ("falls_silent", lambda run: wait_through_a_cut(run, told_at=54.01)),
-    ("falls_silent", lambda run: lose_source(run, told_at=54.01)),
-    ("falls_silent", lambda run: stall_receiver_too(run, told_at=56.3)),
+    ("falls_silent", lambda run: wait_through_a_cut(run, told_at=53.76)),
+    ("falls_silent", lambda run: lose_source(run, told_at=53.76)),
+    ("falls_silent", lambda run: stall_receiver_too(run, told_at=53.76)),
     ("falls_silent", starve_and_mislead),
     ("live_is_current", lambda run: delivery(run, 5).update(at=10.6, age=6, stale=True)),
     ("live_again", lambda run: tell_subscriber(run, *states(99, "BEHIND"))),
@@ -326,7 +326,7 @@ def test_silence_may_take_all_of_its_time() -> None:
 
 
 @pytest.mark.parametrize("paused", ["sub-1", "edge-1"])
-@pytest.mark.parametrize(("told_at", "breaks"), [(53.7, False), (54.01, True)])
+@pytest.mark.parametrize(("told_at", "breaks"), [(53.7, False), (53.76, True)])
 def test_a_heartbeat_in_a_socket_counts_from_its_signing(paused: str, told_at: float, breaks: bool) -> None:
     run = clean()
     stop(run, paused, "pause", at=48, back_at=51)
@@ -334,7 +334,7 @@ def test_a_heartbeat_in_a_socket_counts_from_its_signing(paused: str, told_at: f
     assert any(each.startswith("sub-1") for each in judge.breaches(run).get("falls_silent", [])) == breaks
 
 
-@pytest.mark.parametrize(("told_at", "breaks"), [(53.7, False), (54.01, True)])
+@pytest.mark.parametrize(("told_at", "breaks"), [(53.7, False), (53.76, True)])
 def test_a_relay_may_bring_back_a_heartbeat(told_at: float, breaks: bool) -> None:
     """It hears the source until 50, and is joined to its receiver again only once it does not."""
     run = clean()
