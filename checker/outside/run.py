@@ -5,7 +5,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import TypeAlias
 
-from . import schedule
+from . import schedule, starving
 from .mesh import Mesh
 from .records import Line, only, read
 from .timeline import Timeline
@@ -112,10 +112,7 @@ class Run:
         if call["at"] <= moment or call["since"] > moment:
             return bool(call["since"] > moment)
         waits = self.starved.get(self.subscribers[subscriber][0]["recorder"], [])
-        overlaps = (
-            min(wait["seconds"], min(wait["at"], call["at"]) - max(wait["since"], moment)) for wait in waits
-        )
-        return bool(call["at"] - moment - sum(each for each in overlaps if each > 0) > LAG)
+        return bool(call["at"] - moment - starving.between(waits, moment, call["at"]) > LAG)
 
     def when(self, at: float) -> str:
         return f"{at - self.zero:.2f} s"

@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 from threading import Thread
 
-from .records import Journal
+from .records import Journal, Line
 
 _TICK = 0.1
 _TRIFLE = 0.03
@@ -31,3 +31,16 @@ def _watch(log: Journal) -> None:
 
 def watch(path: Path) -> None:
     Thread(target=_watch, args=(Journal(path),), daemon=True).start()
+
+
+def between(waits: list[Line], start: float, end: float) -> float:
+    """The most of a stretch that these waits can account for. Two may tell of the same time."""
+    seconds = covered = 0.0
+    reached = start
+    for wait in sorted(waits, key=lambda wait: wait["since"]):
+        first, last = max(wait["since"], start), min(wait["at"], end)
+        if first < last:
+            seconds += min(wait["seconds"], last - first)
+            covered += max(last - max(first, reached), 0)
+            reached = max(reached, last)
+    return min(seconds, covered)

@@ -146,6 +146,13 @@ def starve_and_understate(run: Run) -> None:
     starve(run, 5, 6)
 
 
+def starve_for_half_the_wait(run: Run) -> None:
+    """The recorder's two measures both tell of it."""
+    wait_through_a_cut(run, told_at=55.5)
+    starve(run, 53.5, 54.5)
+    run.starved["reader"] *= 2
+
+
 def nap_through_a_cut(run: Run, told_at: float) -> None:
     """It wakes at second 56, and reads a batch at 56.02."""
     cut_off(run, "SILENT", told_at)
@@ -222,6 +229,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("falls_silent", lambda run: lose_source(run, told_at=53.76)),
     ("falls_silent", lambda run: stall_receiver_too(run, told_at=53.76)),
     ("falls_silent", starve_and_mislead),
+    ("falls_silent", starve_for_half_the_wait),
     ("live_is_current", lambda run: delivery(run, 5).update(at=10.6, age=6, stale=True)),
     ("live_again", lambda run: tell_subscriber(run, *states(99, "BEHIND"))),
     ("goes_on", stall),
