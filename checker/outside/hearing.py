@@ -72,13 +72,14 @@ def _newest(run: Run, stream: Stream, receiver: str) -> Iterator[tuple[float, fl
         start, end, cut = change["at"], following["at"], set[Wire]().union(*faults.cuts.values())
         open_until = {}
         for a, b in wires:
+            answered = b in faults.running and (b, a) not in cut
             if not {a, b} <= faults.started:
                 patience[a, b] = 0
-            elif (b, a) not in cut:
+            elif answered:
                 patience[a, b] = PATIENCE
             if a in faults.running and (a, b) not in cut and patience[a, b] > 0:
-                open_until[a, b] = start + patience[a, b] if (b, a) in cut else end
-            if a in faults.running and (b, a) in cut:
+                open_until[a, b] = end if answered else start + patience[a, b]
+            if a in faults.running and not answered:
                 patience[a, b] -= end - start
         heard |= {source: end for source in stream.sources if source in faults.writers & faults.running}
         while news := [

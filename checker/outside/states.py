@@ -33,12 +33,22 @@ def _with_states(lines: list[Line]) -> Iterator[tuple[str | None, Line]]:
         yield state, line
 
 
+def _with_last_calls(run: Run, lines: list[Line]) -> Iterator[Line]:
+    """Adds the calls that never returned, because the run ended or their host lost power."""
+    downs = (line for line in only(run.log, "down") if line["node"] == lines[0]["receiver"])
+    ends = [run.end, *(line["at"] for line in downs if line["how"] == "power")]
+    for line, following in itertools.zip_longest(lines, lines[1:]):
+        yield line
+        if following is None or following["what"] == "asked":
+            idle = line["until" if line["what"] == "nap" else "at"]
+            ended = min((end for end in ends if end > line["at"] - SLACK), default=run.end)
+            yield {"what": "wait", "since": idle + SLACK, "at": ended}
+
+
 def _calls(run: Run, name: str, stream: Stream) -> Iterator[Line]:
     """Each of a reader's calls that it began, or came out of, in the belief that the source is heard."""
-    lines, heard = run.subscribers[name], False
-    idle = lines[-1]["until" if lines[-1]["what"] == "nap" else "at"]
-    last = {"what": "wait", "since": idle + SLACK, "at": run.end}
-    for line in [*lines, last]:
+    heard = False
+    for line in _with_last_calls(run, run.subscribers[name]):
         own = line["what"] == "state" and line["stream"] == stream.name
         before, heard = heard, line["state"] != "SILENT" if own else heard and line["what"] != "asked"
         if "since" in line and (before or heard):

@@ -132,6 +132,20 @@ def stall_receiver_too(run: Run, told_at: float) -> None:
     stop(run, "sub-1", "pause", at=53.3)
 
 
+def cut_off_while_paused(run: Run) -> None:
+    """Its uplink gave it up long before the cut, so it wakes to nothing recent."""
+    stop(run, "sub-1", "pause", at=40, back_at=50.05)
+    wait_through_a_cut(run, told_at=53.7)
+    tell_subscriber(run, *states(43, "SILENT"), *states(50.08, "LIVE"))
+
+
+def hang_until_a_power_cut(run: Run) -> None:
+    wait_through_a_cut(run, told_at=53.7)
+    stop(run, "sub-1", "power", at=56, back_at=57)
+    run.subscribers["sub-1"] = [each for each in run.subscribers["sub-1"] if each["at"] != 53.7]
+    tell_subscriber(run, line(57, "asked", receiver="sub-1", start="oldest", lasting=True))
+
+
 def starve(run: Run, since: float, at: float) -> None:
     run.starved["reader"] = [line(at, "starved", since=since, seconds=at - since)]
 
@@ -228,6 +242,8 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("falls_silent", lambda run: wait_through_a_cut(run, told_at=53.76)),
     ("falls_silent", lambda run: lose_source(run, told_at=53.76)),
     ("falls_silent", lambda run: stall_receiver_too(run, told_at=53.76)),
+    ("falls_silent", cut_off_while_paused),
+    ("falls_silent", hang_until_a_power_cut),
     ("falls_silent", starve_and_mislead),
     ("falls_silent", starve_for_half_the_wait),
     ("live_is_current", lambda run: delivery(run, 5).update(at=10.6, age=6, stale=True)),
