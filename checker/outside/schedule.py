@@ -94,6 +94,11 @@ GENTLE = ["intact", "pause", "mute", "deaf", "isolate", "wire"]
 ANY = [*GENTLE, "old", "empty"]
 
 
+def _troubled(mesh: Mesh) -> Stream:
+    """The other stream's sources are left alone, for its batches to expire as early as they may."""
+    return mesh.streams[1 - mesh.seed // 2 % 2]
+
+
 def _log_faults(mesh: Mesh, stream: Stream) -> Iterator[Fault]:
     draw = _Draw(mesh, stream.name)
     # The promise covers the loss of a minority of the disks.
@@ -108,8 +113,7 @@ def _log_faults(mesh: Mesh, stream: Stream) -> Iterator[Fault]:
         return draw.hit(draw.rng.choice(GENTLE), sources[1]) + draw.hit("takeover", sources[0])
 
     turns = [*draw.each(GENTLE, stream.keepers), *draw.each(["old", "empty"], losers)]
-    # One stream's sources are left alone here, for its batches to expire as early as they may.
-    if stream != mesh.streams[mesh.seed // 2 % 2]:
+    if stream == _troubled(mesh):
         turns += [
             lambda: draw.hit(draw.rng.choice(KILLS), sources[0]),
             lambda: draw.hit(draw.rng.choice(GENTLE[1:]), sources[0]),
@@ -136,7 +140,7 @@ def _both_ends_stall(mesh: Mesh) -> Iterator[Fault]:
     length = 7.5
     if CALM + length < mesh.duration:
         death = random.Random(f"both ends {mesh.seed}").uniform(CALM, mesh.duration - length)
-        for source in mesh.streams[1].sources:
+        for source in _troubled(mesh).sources:
             yield Fault("intact", source, death, death + length)
         for receiver, after in [("sub-3", 2.4), ("sub-4", 3.2), ("sub-5", 2.8)]:
             yield Fault("pause", receiver, death + after, death + length - 0.5)

@@ -377,6 +377,13 @@ def test_a_default_run_hits_every_role_in_every_way() -> None:
     }
 
 
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_one_stream_always_has_its_writer(seed: int) -> None:
+    mesh = Mesh(seed, 90, 100, MESH.hosts)
+    hit = {fault.node for fault in schedule.faults(mesh)}
+    assert sum(hit.isdisjoint(stream.sources) for stream in mesh.streams) == 1
+
+
 def test_a_line_that_is_still_being_written_is_left_out(tmp_path: Path) -> None:
     path = tmp_path / "journal.jsonl"
     Journal(path).add("whole")
