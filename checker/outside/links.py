@@ -20,7 +20,7 @@ def _at_monitors(run: Run, what: str) -> list[Line]:
 
 def cuts_reported(run: Run) -> Iterator[str]:
     """A monitor hears of each link that stays dead, while one of its ends can tell it."""
-    reports = _at_monitors(run, "bad_link")
+    reports = [line for line in _at_monitors(run, "bad_link") if line["event"]["kind"] == "down"]
     for a, b in run.mesh.links:
 
         def dead(now: Moment, a: str = a, b: str = b) -> bool:

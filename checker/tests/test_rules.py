@@ -192,6 +192,12 @@ def report(run: Run, what: str, **event: object) -> None:
     run.events["sub-4"].append(line(50, what, event=event))
 
 
+def call_a_dead_link_lossy(run: Run) -> None:
+    cut(run, "core-2", "edge-3")
+    event = {"link": "core-2--edge-3", "ends": ["core-2", "edge-3"], "kind": "lossy"}
+    run.events["monitor-1"].append(line(51, "bad_link", event=event))
+
+
 def stop_keepers(run: Run, count: int) -> None:
     for keeper in MESH.streams[1].keepers[:count]:
         stop(run, keeper, "pause", at=50.5, back_at=51.5)
@@ -262,6 +268,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("proofs_hold", lambda run: run.log.remove(next(only(run.log, "proof")))),
     ("refusals_reported", lambda run: run.events["sub-2"].clear()),
     ("cuts_reported", lambda run: cut(run, "core-2", "edge-3")),
+    ("cuts_reported", call_a_dead_link_lossy),
     ("needs_majority", lambda run: stop_keepers(run, 3)),
     ("headers_hold", lambda run: run.log.append(line(139, "verified", file="a", holds=False))),
     (
