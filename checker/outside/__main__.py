@@ -50,6 +50,7 @@ def _run(args: argparse.Namespace) -> bool:
                 folder / "deployment",
             ]
             command += ["--work", folder / "work", "--out", out / str(seed)]
+            command += ["--node-cores", args.node_cores] if args.node_cores else []
             isolated = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child"]
             hosts.append(subprocess.Popen(isolated + command))
         if any([host.wait() for host in hosts]):
@@ -66,7 +67,7 @@ def _host(args: argparse.Namespace) -> bool:
     if Mesh.load(args.deployment).hosts == [ADDRESS]:
         wires.own_address(ADDRESS)
     logging.getLogger("rankcast").setLevel(logging.ERROR)  # Clients warn of every retry.
-    host = Host(args.binary, args.deployment, args.index, args.work, args.out)
+    host = Host(args.binary, args.deployment, args.index, args.work, args.out, args.node_cores)
     host.run(args.start or time.time() + WARM_UP)
     return True
 
@@ -109,6 +110,8 @@ def main() -> None:
     host.add_argument("--work", type=_path, required=True, help="for the nodes' disks")
     host.add_argument("--out", type=_path, required=True, help="for records, which must outlast power cuts")
     host.set_defaults(act=_host)
+    for command in run, host:
+        command.add_argument("--node-cores", help="confines the nodes, but not their clients, as taskset -c")
     check = commands.add_parser("judge", help="judge the records of one run, a folder for each host")
     check.add_argument("folders", type=_path, nargs="+")
     check.set_defaults(act=lambda args: _judge(args.folders))

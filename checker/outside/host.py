@@ -27,7 +27,9 @@ def _apart(recorder: Callable[..., None], *arguments: object) -> None:
 
 
 class Host:
-    def __init__(self, binary: Path, deployment: Path, index: int, work: Path, records: Path) -> None:
+    def __init__(
+        self, binary: Path, deployment: Path, index: int, work: Path, records: Path, node_cores: str | None
+    ) -> None:
         self.mesh = mesh = Mesh.load(deployment)
         self._binary, self._index, self._work, self._records = binary, index, work, records
         names = [name for name in mesh.roles if mesh.host(name) == index]
@@ -40,7 +42,8 @@ class Host:
         plan = json.loads(self._rankcast("plan", deployment, "--json").stdout)
         self._log.add("planned", turns=max(stream["turns"] for stream in plan["streams"]))
         self._history = deployment / "history"
-        self._nodes = {name: Node(name, binary, deployment, work, records, self._log) for name in names}
+        program = [*(["taskset", "-c", node_cores] if node_cores else []), str(binary)]
+        self._nodes = {name: Node(name, program, deployment, work, records, self._log) for name in names}
         self._wires = wires.Wires(mesh)
         if mesh.conditions != conditions.Conditions():
             conditions.start(mesh.conditions, self._log)

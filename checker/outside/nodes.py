@@ -39,10 +39,10 @@ def _status(pid: int) -> str:
 
 class Node:
     def __init__(
-        self, name: str, binary: Path, deployment: Path, work: Path, records: Path, log: Journal
+        self, name: str, program: list[str], deployment: Path, work: Path, records: Path, log: Journal
     ) -> None:
         self.name, self.folder = name, work / name
-        self._binary, self._records, self._log = binary, records, log
+        self._program, self._records, self._log = program, records, log
         self._new, self._old = deployment / name, work / "old" / name
         self._events, self._events_read = Journal(records / "events" / f"{name}.jsonl"), 0
         self._process: subprocess.Popen[bytes] | None = None
@@ -124,7 +124,7 @@ class Node:
         with (self._records / f"{self.name}.log").open("ab") as output:
             command = ["lab", "node", self.name] if lies else ["node", str(self.folder)]
             process = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", self._binary, *command],
+                ["setpriv", "--pdeathsig", "KILL", *self._program, *command],
                 stdin=subprocess.PIPE,
                 stdout=output,
                 stderr=output,
