@@ -15,14 +15,15 @@ from .schedule import Kind, Lie
 
 
 def _replace(folder: Path, original: Path) -> None:
-    """A power cut leaves the old folder, none, or a copy whose key and settings are whole."""
+    """A power cut leaves the old folder, none, or a copy that is whole but for a keeper's log."""
     draft, discarded = folder.with_suffix(".draft"), folder.with_suffix(".discarded")
     for leftover in draft, discarded:
         shutil.rmtree(leftover, ignore_errors=True)
     shutil.copytree(original, draft, ignore=shutil.ignore_patterns("*.sock"))
-    for path in filter(Path.is_file, draft.iterdir()):
-        with path.open("rb") as file:
-            os.fsync(file.fileno())
+    for path in draft.rglob("*"):
+        if path.is_file() and not path.name.startswith("log-"):
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
     if folder.exists():
         folder.rename(discarded)
     draft.rename(folder)

@@ -54,11 +54,30 @@ def alarms_raised(run: Run) -> Iterator[str]:
                 yield f"{receiver} raised no alarm, though cut off from {run.when(start)} to {run.when(end)}"
 
 
+def _damaged(run: Run, keeper: str, at: float) -> bool:
+    """Whether it runs on an old log that a power cut can have caught before the copy reached the disk."""
+    copied = restored = damaged = copy_damaged = False
+    for line in sorted(only(run.log, "down"), key=lambda line: line["at"]):
+        match line["how"] if line["node"] == keeper and line["at"] < at else None:
+            case "backup":
+                copied, copy_damaged = True, damaged
+            case "old":
+                restored, damaged = copied, copy_damaged
+            case "empty":
+                restored = damaged = False
+            case "power":
+                damaged, copy_damaged = damaged or restored, copied
+    return damaged
+
+
 def alarms_true(run: Run) -> Iterator[str]:
-    """No alarm sends an operator after a fault that no run has, such as a damaged or diverged log."""
+    """No alarm sends an operator after a fault that did not happen, such as a damaged or diverged log."""
     for node, lines in run.events.items():
         for line in only(lines, "alarm"):
-            if line["event"]["kind"] not in POSSIBLE_ALARMS:
+            kind = line["event"]["kind"]
+            if kind not in POSSIBLE_ALARMS and not (
+                kind == "disk_damaged" and _damaged(run, node, line["at"])
+            ):
                 yield f"{node} raised an alarm without cause at {run.when(line['at'])}: {line['event']}"
 
 

@@ -208,6 +208,12 @@ def outgrow_disk(run: Run) -> None:
     run.log.append(line(60, "disk", node="north-k1", bytes=3_240_001))
 
 
+def find_damage(run: Run, *outages: str) -> None:
+    for at, how in enumerate(outages, 40):
+        stop(run, "north-k1", how, at, back_at=at + 0.5)
+    run.events["north-k1"].append(line(50, "alarm", event={"kind": "disk_damaged"}))
+
+
 def impose(run: Run, conditions: Conditions) -> None:
     run.mesh = replace(MESH, conditions=conditions)
 
@@ -290,6 +296,9 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("entry_links_true", lambda run: report(run, "entry_links", links=["edge-4--sub-4"])),
     ("entry_links_true", lambda run: [run.events[monitor].pop() for monitor in MONITORS]),
     ("alarms_true", lambda run: report(run, "alarm", kind="log_diverged")),
+    ("alarms_true", lambda run: find_damage(run, "backup", "power")),
+    ("alarms_true", lambda run: find_damage(run, "power", "backup", "old")),
+    ("alarms_true", lambda run: find_damage(run, "backup", "old", "empty", "power")),
     ("expiry_reported", lambda run: expire(run, 10, at=50)),
     ("memory_bounded", lambda run: run.log.append(line(60, "memory", node="sub-1", bytes=510_000_000))),
     ("alarms_raised", lambda run: cut(run, "edge-1", "sub-1", until=59)),
@@ -327,6 +336,13 @@ def test_a_majority_of_keepers_is_enough() -> None:
     run = clean()
     stop_keepers(run, 2)
     assert "needs_majority" not in judge.breaches(run)
+
+
+@pytest.mark.parametrize("outages", [("backup", "old", "power"), ("backup", "power", "old")])
+def test_a_power_cut_may_damage_a_copied_log(outages: tuple[str, ...]) -> None:
+    run = clean()
+    find_damage(run, *outages)
+    assert "alarms_true" not in judge.breaches(run)
 
 
 def test_a_reader_that_naps_may_be_told_as_it_wakes() -> None:
