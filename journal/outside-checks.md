@@ -34,5 +34,38 @@ a receiver that it cannot hear, so that receiver rightly said that it heard the 
 In return it demands `silent`, where it had accepted `behind`, and it times the reader that naps.
 
 It still objects to some true states. Seeds 111 to 116, 240 s each on quiet machines at 4982689, broke it in three places. In one a paused receiver woke to heartbeats in its socket. In another a
-relay came back with a heartbeat of a source that had died 3 s before. We left the rule alone. The third is the system's: [two timeouts add up](../docs/promises.md#what-still-breaks).
-A client could end `live` by itself, if the receiver told it until when the source counts as heard. That is not built.
+relay came back with a heartbeat of a source that had died 3 s before. We left the rule alone. The third was the system's: if the source died and the receiver was paused just before it would say so,
+the client's 3 s came on top, and seed 115 stayed `live` for 6.2 s. Since 9299d1a the client ends `live` by itself.
+
+## Silence, timed from the newest signature
+
+At a load average of 640 the rule could not tell a starved recorder from a late system. Since 2a63e90 it works out the newest signature that can have reached each subscriber,
+and recorders measure their own starvation. Its allowance fell from 1 s to 0.25. A review then looked for true breaches that the old rules caught and the new did not.
+
+| what slipped through | repair |
+| --- | --- |
+| Two measures of one starved second excused two | They excuse at most the time that they cover |
+| A reader that hung until its host lost power | The call that never returned is judged too |
+| A receiver paused for long still counted as fed | Its uplink gives it up after 3 s, as for a mute one |
+| The new stall of both ends killed the sources that a seed leaves alone. In seed 2 nothing expired, even for the receiver that is away for 43 s | It kills the other stream's, and 112 deliveries expire again |
+| On bad links, a report of loss passed for news of a dead link | Only `down` counts |
+
+247c808 lacks the client's leases and the ages that pass between writers. In seeds 1 and 2, for 200 s, it broke `falls_silent` 4 and 5 times, and `disk_bounded` in both.
+
+## Runs of the stricter rules
+
+These were on 8ce5dcc and bdcad35, with a 4-core machine for each run, or 8 cores for B, C and I.
+
+| like | runs | held | what broke |
+| --- | --- | --- | --- |
+| A | 28 | 27 | seed 123: `falls_silent`, by the Python client's 250 ms |
+| CI's, B, C | 5, 1, 1 | all | |
+| F, with the clients on other cores | 4 | 4 | |
+| G, with 20 busy processes for each core | 6 | 1 | `recoverable` in five. Seed 2 also met the 250 ms, and seed 4 broke `expiry_reported` |
+| I, emulated | 4 | 3 | seed 14 on 8ce5dcc: a restarted keeper's link was called `corrupting`. It held on bdcad35 |
+| 1% of packets damaged | 9 | 9 | |
+| a rota | 13 | 11 | on 8ce5dcc, seed 3: `alarms_true`, and seed 8: `entry_links_true`. Neither came back in one more run each |
+| H, the second time on E's links | 2 | 1 | `alarms_true`, by the checker's fault |
+
+In the first H, nodes rightly called their files damaged. The checker had put old folders back without syncing them, and then cut the power. It now syncs all but a keeper's log,
+and accepts `disk_damaged` only from a keeper whose copied log met a power cut.
