@@ -54,6 +54,29 @@ never left its first size. Until it gains on the stream, the target now follows 
 On hosts, at 4982689, 381 deliveries still expired too soon. A receiver behind a liar repaired 100 to 200 batches a second, so it stayed
 10 s late or more, and further outages then took it past the retention time.
 
+## Behind a liar
+
+The second checker could by then lay those links on one machine, so we traced a receiver's requests and windows. We had blamed the liar's
+coded repairs, but they cost only 1.3 times as much. The causes were these:
+
+| cause | change |
+| --- | --- |
+| A slow reader had 500 batches fetched ahead of it, on half of the uplink, and again after each restart or notice. | Only the foremost subscription reaches that far. Others get 16 beyond their credit, and half of what they have read without a pause. |
+| Past 100 ms of round trip, the window settled at twice the stream's rate. | Messages may have 1.5 s of the stream on the way, while answers take under a second. |
+| Each stall further up, and each false answer, took the window back to its first size or below. | An answer's wait counts from the end of the stall, and a lie only changes the order of asking. |
+
+Seeds 13, 14 and 15 ran for 180 s on 8 cores each. The old build lost 411 deliveries in the first, and that receiver's longest lag was 38, 44 and 23 s.
+With a draft of the changes it lost none, and lagged by 22, 16 and 13 s. In virtual time, making up 20 s over a round trip of 300 ms went from 28 s to 9, and with a cut in every fourth second,
+from never to 13.
+
+| also tried | why not |
+| --- | --- |
+| Passing over a subscription that has no credit | A reader that waits for one batch has credit, so it still took its share. Starved of CPU, two runs lost 1,436 and 55 deliveries. |
+| The same small reach for the foremost subscription | At 1,000 a second and 30% loss it fell behind before it had shown its pace. |
+| Ignoring every answer that a stall held up | On a link that is only slow, each flight looks like the end of a stall, and batches were fetched twice. |
+
+The feed still stays on until 4 s of batches are missing, which leaves repairs 20 to 50 a second meanwhile.
+
 ## Details that mattered
 
 - **The hold is for the many, not for all.** Every real loss waits it out, so stragglers of up to 3% are better resent.
