@@ -9,8 +9,8 @@ from . import rankcast_pb2 as pb
 # A lease with less than this left is in doubt.
 _WARNING_US = 300_000
 # How long a doubt must last. A reader that was frozen finds its renewals in that time, and is handed
-# nothing meanwhile.
-_GRACE_US = 250_000
+# nothing meanwhile. With the time to wake, it must stay within the 250 ms by which a state may be late.
+_GRACE_US = 150_000
 
 
 @dataclass(slots=True)

@@ -8,7 +8,8 @@ const SILENT: i32 = proto::State::Silent as i32;
 /// A lease with less than this left is in doubt.
 const WARNING: Duration = Duration::from_millis(300);
 /// How long a doubt must last. A reader that was away finds its renewals in that time, and is handed nothing meanwhile.
-const GRACE: Duration = Duration::from_millis(250);
+/// With the time to wake, it must stay within the 250 ms by which a state may be late.
+const GRACE: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct Standings(BTreeMap<String, Standing>);
@@ -139,7 +140,7 @@ mod tests {
     #[test]
     fn late_renewals_neither_put_a_silence_off_nor_end_it() {
         let mut standings = live_until_3500();
-        for (ms, expected) in [(9000, (None, false)), (9200, (None, false)), (9250, (Some(SILENT), true))] {
+        for (ms, expected) in [(9000, (None, false)), (9100, (None, false)), (9150, (Some(SILENT), true))] {
             renew(&mut standings, ms - 1000);
             assert_eq!(look(&mut standings, ms), expected);
         }
