@@ -33,13 +33,11 @@ impl Loader {
         let file = self.reading.remove(&done.token);
         match done.result {
             Ok(Outcome::Listed(files)) => {
-                for (file, len) in files {
+                for (file, _) in files {
                     self.last_token += 1;
                     self.reading.insert(self.last_token, file.clone());
-                    out.disk(
-                        self.last_token,
-                        Op::Read { file, offset: 0, len: MAX_FILE_BYTES.min(len as usize) },
-                    );
+                    // A longer file may have replaced it since it was listed.
+                    out.disk(self.last_token, Op::Read { file, offset: 0, len: MAX_FILE_BYTES });
                 }
             }
             Ok(Outcome::Read(bytes)) => return Some((file?, bytes)),
@@ -50,5 +48,27 @@ impl Loader {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_wire::{Action, Lane, disk::MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_replaced_while_it_loads_is_read_whole() {
+        let (mut loader, mut disk, mut out) =
+            (Loader::default(), MemoryDisk::default(), Outbox::new(Lane::Mesh));
+        save("proof".into(), "short".into(), &mut out);
+        loader.load("proof", &mut out);
+        save("proof".into(), "much longer".into(), &mut out);
+        let mut loaded = Vec::new();
+        while !out.actions.is_empty() {
+            let Action::Disk(request) = out.actions.remove(0) else { panic!("an alarm") };
+            loaded.extend(loader.disk(disk.apply(request), &mut out));
+        }
+        assert_eq!(loaded, [("proof".into(), "much longer".into())]);
     }
 }
