@@ -43,27 +43,30 @@ pub struct Sighting {
 }
 
 /// For a monitor: the links that explain what the receivers saw. An error that several saw left one relay,
-/// so only relays that all of them suspect remain. Errors that one receiver saw alone count only when no
-/// error was seen twice.
+/// so only relays that all of them suspect remain. An error that one receiver saw alone counts only if none
+/// of those relays explains it.
 pub fn narrow<'a>(sightings: impl IntoIterator<Item = &'a Sighting>) -> BTreeSet<LinkId> {
     let mut errors = BTreeMap::<_, Vec<_>>::new();
     for sighting in sightings {
         errors.entry((sighting.stream, sighting.seq, sighting.fingerprint)).or_default().push(sighting);
     }
-    let shared = errors.values().any(|seen| seen.len() > 1);
+    let (shared, lone): (Vec<_>, Vec<_>) = errors.into_values().partition(|seen| seen.len() > 1);
     let mut links = BTreeSet::new();
-    for seen in errors.values().filter(|seen| !shared || seen.len() > 1) {
+    for seen in shared {
         let mut votes = BTreeMap::<_, usize>::new();
-        for sighting in seen {
+        for sighting in &seen {
             let senders: BTreeSet<_> = sighting.links.iter().map(|&(sender, _)| sender).collect();
             senders.into_iter().for_each(|sender| *votes.entry(sender).or_default() += 1);
         }
         // The most votes rather than all, so that one false sighting cannot empty the answer.
         let most = votes.values().max();
         let suspected = seen.iter().flat_map(|sighting| &sighting.links);
-        links.extend(suspected.filter(|(sender, _)| votes.get(sender) == most).map(|&(_, link)| link));
+        links.extend(suspected.filter(|(sender, _)| votes.get(sender) == most).copied());
     }
-    links
+    let relays: BTreeSet<_> = links.iter().map(|&(sender, _)| sender).collect();
+    let unexplained = |seen: &&Sighting| seen.links.iter().all(|(sender, _)| !relays.contains(sender));
+    links.extend(lone.into_iter().flatten().filter(unexplained).flat_map(|seen| &seen.links));
+    links.into_iter().map(|(_, link)| link).collect()
 }
 
 /// The case's error, if it has one.

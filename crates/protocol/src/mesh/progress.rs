@@ -22,7 +22,7 @@ pub const MAX_SIGHTINGS: usize = 8;
 const PROMPT: Duration = Duration::from_millis(200);
 const MAX_EVENTS: usize = 8;
 const MAX_EVENT_BYTES: usize = 2 << 10;
-/// Each event goes out this often, by different paths where there are any.
+/// Each event and sighting goes out this often, by different paths where there are any.
 const REPEATS: u8 = 3;
 
 /// A node's signed account of itself.
@@ -84,7 +84,8 @@ pub struct Teller {
     number: (u64, u64),
     events: Vec<Untold>,
     last_event: u64,
-    sightings: Vec<Sighting>,
+    /// With how often each has yet to go out.
+    sightings: Vec<(Sighting, u8)>,
     due: Time,
 }
 
@@ -123,9 +124,10 @@ impl Teller {
     }
 
     pub fn sighting(&mut self, sighting: Sighting, now: Time) {
-        if self.sightings.len() < MAX_SIGHTINGS {
-            self.sightings.push(sighting);
+        if self.sightings.len() == MAX_SIGHTINGS {
+            self.sightings.remove(0);
         }
+        self.sightings.push((sighting, REPEATS));
         self.hurry(now);
     }
 
@@ -157,13 +159,15 @@ impl Teller {
             version: me.mesh.version,
             counters: totals.chain([(NEWEST_FORMAT.into(), u8::from(Format::NEWEST).into())]).collect(),
             streams: self.streams.iter().map(|(&stream, &standing)| (stream, standing)).collect(),
-            sightings: std::mem::take(&mut self.sightings),
+            sightings: self.sightings.iter().map(|(sighting, _)| sighting.clone()).collect(),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),
         };
-        self.events.retain_mut(|Untold { repeats, .. }| {
+        let again = |repeats: &mut u8| {
             *repeats -= 1;
             *repeats > 0
-        });
+        };
+        self.events.retain_mut(|event| again(&mut event.repeats));
+        self.sightings.retain_mut(|(_, repeats)| again(repeats));
         Some(Verified::sign(progress, &me.key))
     }
 }
