@@ -71,7 +71,7 @@ counters! {
     Timed "timed" "Batches that reached this receiver, live or by repair",
     DelayMicroseconds "delay_microseconds" "Their delays from the source, summed, as far as the two wall clocks agree",
     Late "late" "Those of them that took more than 50 ms",
-    Expired "expired" "Batches that expired before this receiver had them",
+    Expired "expired" "Batches that expired before a subscriber had them",
 
     // Evidence.
     Audits "audits" "Trails replayed",

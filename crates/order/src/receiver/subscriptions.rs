@@ -40,6 +40,8 @@ pub(super) struct Subscriptions {
     cursors: Vec<Cursor>,
     store: Store,
     seen: Seen,
+    /// What any subscription has had an expiry notice for. It may have been held once, and not fitted.
+    expired: Seen,
     budget: usize,
 }
 
@@ -153,7 +155,8 @@ impl Subscriptions {
             for (seqs, cause) in cursor.advance(&self.store, horizon, clock, out) {
                 fetcher.release(Owner::Subscription(cursor.ticket), seqs.clone());
                 if cause == GapCause::Expired {
-                    note_expired(seqs, &mut self.seen, routes, out);
+                    self.seen.insert(seqs.clone());
+                    note_expired(seqs, &mut self.expired, routes, out);
                 }
             }
         }
@@ -218,8 +221,8 @@ impl Subscriptions {
     }
 }
 
-fn note_expired(seqs: Range<Seq>, seen: &mut Seen, routes: &Routes, out: &mut Outbox) {
-    let new = seen.insert(seqs.clone());
+fn note_expired(seqs: Range<Seq>, noted: &mut Seen, routes: &Routes, out: &mut Outbox) {
+    let new = noted.insert(seqs.clone());
     if new > 0 {
         out.count(Counter::Expired, new);
         let stream = routes.mesh.stream_name(routes.stream);

@@ -76,6 +76,20 @@ fn a_stalled_subscription_stalls_nobody_and_is_fed_again_from_the_log() {
 }
 
 #[test]
+fn an_expiry_is_reported_though_the_receiver_once_held_the_batches() {
+    let mut world = World::new(&chain(), 1);
+    let stalled = world.subscribe("x", Start::At(1));
+    world.clients[stalled].reads = false;
+    world.load(200, 48_000, secs(10));
+    world.run(secs(60));
+    world.resume(stalled);
+    world.run(secs(5));
+    let missed: u64 = world.clients[stalled].gaps.iter().map(|(gap, _)| gap.end - gap.start).sum();
+    assert!(missed > 0);
+    assert_eq!(world.counter("x", Counter::Expired), missed);
+}
+
+#[test]
 fn an_ended_subscription_fetches_no_more() {
     let mut world = World::new(&chain(), 1);
     world.load(1000, 100, secs(5));
