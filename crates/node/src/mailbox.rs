@@ -30,6 +30,8 @@ use crate::{
 /// What a worker can be told.
 pub(crate) enum Mail {
     Datagrams(Lane, Run),
+    /// Frames that worker 0 has opened.
+    Opened(LinkId, Lane, Vec<Bytes>),
     /// Another worker's frames, to seal and send.
     Frames(LinkId, Lane, Vec<Bytes>),
     Input(Lane, Input),

@@ -1,8 +1,12 @@
 //! How many threads and how much socket buffer a node needs, and which thread runs which lane.
 
-use std::{collections::BTreeMap, num::NonZeroU8, thread::available_parallelism};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU8,
+    thread::available_parallelism,
+};
 
-use rankcast_topology::{LinkId, Mesh, NodeId, Role, Stream, StreamId};
+use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Role, Stream, StreamId};
 use rankcast_wire::Lane;
 
 /// What a batch costs beyond its size, in bytes' worth of work.
@@ -10,6 +14,8 @@ const BATCH_OVERHEAD: u64 = 2_000;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The declared bytes a second that one thread is given to seal and send, summed over links.
 const SENT_BYTES_A_THREAD: u64 = 800_000_000;
+/// Under N-1 a relay opens a second feed, and on a ring mixes twice. That is the work of sending on this many links.
+const SECOND_PATH_LINKS: u64 = 5;
 
 fn carried(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = (&StreamId, &Stream)> {
     mesh.streams.iter().filter(move |&(&stream, _)| mesh.carries(node, stream))
@@ -24,10 +30,21 @@ fn stream_load(stream: &Stream) -> u64 {
     u64::from(stream.rate) * (u64::from(stream.batch_bytes) + BATCH_OVERHEAD)
 }
 
-/// The links on which a relay may send frames.
+/// The links on which a relay or source may send every batch.
 fn outbound(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = LinkId> {
-    let far = mesh.neighbours(node).iter().filter(|far| matches!(far.role, Role::Relay | Role::Receiver));
+    let takers = if mesh.nodes[&node].role == Role::Source { Role::Keeper } else { Role::Receiver };
+    let far = mesh.neighbours(node).iter().filter(move |far| far.role == Role::Relay || far.role == takers);
     far.map(|far| far.link)
+}
+
+/// The most that a stream's thread may have to do beyond mixing once, in links' worth of sending. Any failure
+/// can bring a plan that asks for it.
+fn most_links_of_work(mesh: &Mesh, node: NodeId) -> u64 {
+    outbound(mesh, node).count() as u64 + if has_second_paths(mesh) { SECOND_PATH_LINKS } else { 0 }
+}
+
+fn has_second_paths(mesh: &Mesh) -> bool {
+    mesh.plan == PlanKind::NMinusOne
 }
 
 /// The least socket buffer that rides out an ordinary hiccup: about 6 ms of traffic.
@@ -50,13 +67,15 @@ pub(crate) fn needs_own_buffer(mesh: &Mesh, node: NodeId, link: LinkId, granted:
 }
 
 /// Which worker runs each lane. It is fixed for the life of the process, because a lane's replay
-/// windows live on its worker. Worker 0 also runs the sockets and links.
+/// windows live on its opener. Worker 0 also runs the sockets and links.
 pub(crate) struct Placement {
     pub(crate) workers: usize,
     pub(crate) audit: Option<usize>,
     mesh: usize,
     streams: [u8; 256],
     senders: BTreeMap<LinkId, usize>,
+    /// The streams whose frames worker 0 opens for their own workers.
+    opened_first: BTreeSet<StreamId>,
 }
 
 impl Placement {
@@ -76,6 +95,12 @@ impl Placement {
         let each = (2 * SENT_BYTES_A_THREAD / load(mesh, node).max(1)).max(1) as usize;
         let senders =
             outbound(mesh, node).zip(idle.clone().cycle()).take(each.saturating_mul(idle.len())).collect();
+        // A worker that may mix twice leaves its feeds' seals to worker 0, if that has the time.
+        let opens = role == Role::Relay
+            && has_second_paths(mesh)
+            && threads > carried(mesh, node).count()
+            && 2 * load(mesh, node) <= SENT_BYTES_A_THREAD;
+        let opened_first = carried(mesh, node).map(|(&stream, _)| stream).filter(|_| opens).collect();
         // Planning and auditing take long, so they get a worker of their own.
         let (plans, audits) = (role == Role::Source, role == Role::Receiver);
         Self {
@@ -84,12 +109,21 @@ impl Placement {
             mesh: if plans { threads } else { 0 },
             streams,
             senders,
+            opened_first,
         }
     }
 
     /// The worker that seals and sends a link's frames, unless each lane's own does.
     pub(crate) fn sender(&self, link: LinkId) -> Option<usize> {
         self.senders.get(&link).copied()
+    }
+
+    /// The worker that opens a lane's frames, and holds its replay windows.
+    pub(crate) fn opener(&self, lane: Lane) -> usize {
+        match lane {
+            Lane::Stream(stream) if self.opened_first.contains(&stream) => 0,
+            _ => self.worker(lane),
+        }
     }
 
     pub(crate) fn worker(&self, lane: Lane) -> usize {
@@ -105,15 +139,17 @@ impl Placement {
 fn default_threads(mesh: &Mesh, node: NodeId, role: Role) -> usize {
     let bytes_a_thread = match role {
         Role::Source => 30_000_000,
-        Role::Relay => 750_000_000 / (3 + outbound(mesh, node).count().min(10) as u64),
+        Role::Relay => 750_000_000 / (3 + most_links_of_work(mesh, node).min(10)),
         Role::Keeper | Role::Receiver | Role::Monitor => 200_000_000,
     };
     let cores = available_parallelism().map_or(1, usize::from);
     let useful = cores.min(carried(mesh, node).count() + 1).min(MAX_DEFAULT_THREADS);
+    // Under a lean plan a source seldom sends on more than one link into the mesh.
+    let fans_out = role == Role::Relay || role == Role::Source && has_second_paths(mesh);
     match load(mesh, node).div_ceil(bytes_a_thread) as usize {
         0 | 1 => 1,
         // Once one thread is not enough, the links get one to themselves, and each stream too.
-        _ if role == Role::Relay => useful + default_senders(mesh, node).min(cores - 1),
+        _ if fans_out => useful + default_senders(mesh, node).min(cores - 1),
         _ => useful,
     }
 }
@@ -122,7 +158,7 @@ fn default_threads(mesh: &Mesh, node: NodeId, role: Role) -> usize {
 fn default_senders(mesh: &Mesh, node: NodeId) -> usize {
     let links = outbound(mesh, node).count() as u64;
     let busiest = carried(mesh, node).map(|(_, stream)| stream_load(stream)).max().unwrap_or(0);
-    if busiest * links <= SENT_BYTES_A_THREAD {
+    if busiest * most_links_of_work(mesh, node) <= SENT_BYTES_A_THREAD {
         return 0;
     }
     ((load(mesh, node) * links).div_ceil(SENT_BYTES_A_THREAD).min(links) as usize).min(MAX_DEFAULT_THREADS)
@@ -157,5 +193,21 @@ mod tests {
         let mesh = sample.mesh();
         let placement = Placement::new(&mesh, mesh.node_named("r").unwrap(), NonZeroU8::new(3));
         assert_eq!(placement.senders.into_values().collect::<Vec<_>>(), [1, 1]);
+    }
+
+    #[test]
+    fn under_n_minus_one_a_busy_streams_worker_neither_seals_nor_opens() {
+        let place = |plan, name| {
+            let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+            (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 3_000);
+            let mesh = sample.mesh();
+            let node = mesh.node_named(name).unwrap();
+            let threads = NonZeroU8::new(2 + default_senders(&mesh, node) as u8);
+            let (placement, lane) = (Placement::new(&mesh, node, threads), Lane::Stream(StreamId(0)));
+            (placement.worker(lane), placement.opener(lane), placement.senders.len())
+        };
+        assert_eq!(place(PlanKind::Lean, "r"), (1, 1, 0));
+        assert_eq!(place(PlanKind::NMinusOne, "r"), (2, 0, 1));
+        assert_eq!(place(PlanKind::NMinusOne, "s"), (2, 2, 4));
     }
 }

@@ -156,7 +156,7 @@ impl Net {
                     self.hear(link, reached, bytes.chunks(segment), local);
                     true
                 }
-                Kind::Frames(lane) if self.shared.placement.worker(lane) != 0 => self.passing.offer(run()),
+                Kind::Frames(lane) if self.shared.placement.opener(lane) != 0 => self.passing.offer(run()),
                 _ => self.backlog.offer(run()),
             };
             if !taken {

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use lane::Running;
 use ports::Ports;
 use rankcast_protocol::{Input, lanes};
@@ -24,7 +25,7 @@ use ticks::Ticks;
 use crate::{
     Unavailable, clock,
     hooks::WrapMachine,
-    mailbox::{Inbox, Mail},
+    mailbox::{Class, Inbox, Mail},
     net::{Net, Run},
     shared::{Shared, lock},
 };
@@ -107,6 +108,8 @@ impl Worker {
     pub(crate) fn take(&mut self, mail: Mail) {
         match mail {
             Mail::Datagrams(lane, run) => self.open(lane, run),
+            Mail::Opened(link, ..) if !self.ports.is_up(link) => {}
+            Mail::Opened(link, lane, frames) => self.frames(link, lane, frames),
             Mail::Frames(link, lane, frames) => self.ports.send(link, lane, frames),
             Mail::Input(_, Input::Message { link, .. }) if !self.ports.is_up(link) => {}
             Mail::Input(lane, input) => self.input(lane, input),
@@ -142,16 +145,26 @@ impl Worker {
 
     /// Gives a lane the frames in a run.
     pub(crate) fn open(&mut self, lane: Lane, run: Run) {
-        let link = run.link;
-        if !self.lanes.contains_key(&lane) || !self.ports.is_up(link) {
+        let (link, own) = (run.link, self.shared.placement.worker(lane) == self.index);
+        if own && !self.lanes.contains_key(&lane) || !self.ports.is_up(link) {
             return self.shared.count(Counter::Stray, run.datagrams().count() as u64);
         }
         let frames = self.ports.open(lane, run);
-        if !frames.is_empty() {
-            self.input(lane, Input::Frames { link, frames });
-            // Through a backlog, earlier flights must leave while later ones are worked on.
-            self.ports.release(clock::now());
+        if frames.is_empty() {
+            return;
+        } else if own {
+            return self.frames(link, lane, frames);
         }
+        let (count, bytes) = (frames.len() as u64, frames.iter().map(Bytes::len).sum());
+        if !self.shared.mailbox(lane).offer(Mail::Opened(link, lane, frames), Class::Frames, bytes) {
+            self.shared.count(Counter::FramesShed, count);
+        }
+    }
+
+    fn frames(&mut self, link: LinkId, lane: Lane, frames: Vec<Bytes>) {
+        self.input(lane, Input::Frames { link, frames });
+        // Through a backlog, earlier flights must leave while later ones are worked on.
+        self.ports.release(clock::now());
     }
 
     fn down(&mut self, link: LinkId) {

@@ -3,7 +3,7 @@ use std::{io::IoSliceMut, net::UdpSocket, os::fd::AsRawFd, sync::mpsc, time::Dur
 use bytes::Bytes;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use rankcast_node::{Hooks, Shaper, Unavailable, Wire, now};
-use rankcast_topology::{StreamId, draft};
+use rankcast_topology::{PlanKind, StreamId, draft};
 use rankcast_wire::{
     Action, Counter, Event, Lane, Time,
     api::{Request, Start},
@@ -25,6 +25,16 @@ fn frames_and_messages_reach_their_lanes_with_any_number_of_threads() {
         r.act(STREAM, [Action::Frames { link, frames: frames.clone() }]);
         x.wait(STREAM, "every frame", |seen| seen.frames.iter().map(|(_, frame)| frame).eq(&frames));
     }
+}
+
+#[test]
+fn a_relay_under_n_minus_one_gets_the_frames_that_worker_0_opens() {
+    let site = Site::with(|sample| sample.draft.plan = PlanKind::NMinusOne);
+    let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 3)), site.link("r--x"));
+    x.reaches(&r, STREAM, link);
+    let frames: Vec<Bytes> = (0..60).map(|i| vec![i; 1450].into()).collect();
+    x.act(STREAM, [Action::Frames { link, frames: frames.clone() }]);
+    r.wait(STREAM, "every frame", |seen| seen.frames.iter().map(|(_, frame)| frame).eq(&frames));
 }
 
 #[test]
