@@ -39,7 +39,17 @@ impl Sheet {
 
     /// The first `count` rows, as the output of a product.
     pub fn output(&mut self, count: usize) -> Rows<'_> {
-        Rows::new(Block::bytes_mut(&mut self.blocks), count, self.len, self.stride)
+        self.output_from(0, count)
+    }
+
+    /// `count` rows from `first` on, as the output of a product.
+    pub fn output_from(&mut self, first: usize, count: usize) -> Rows<'_> {
+        Rows::new(
+            &mut Block::bytes_mut(&mut self.blocks)[first * self.stride..],
+            count,
+            self.len,
+            self.stride,
+        )
     }
 
     /// The first `count` rows, as the input of a product.
@@ -49,25 +59,40 @@ impl Sheet {
     }
 }
 
-/// At most 51 rows, listed on the stack.
-pub struct List<'a> {
-    rows: [&'a [u8]; DEGREE],
+/// At most `N` rows, listed on the stack.
+pub struct List<'a, const N: usize = DEGREE> {
+    rows: [&'a [u8]; N],
     count: usize,
+}
+
+impl<'a, const N: usize> List<'a, N> {
+    #[inline]
+    pub fn new() -> Self {
+        Self { rows: [&[]; N], count: 0 }
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.count = 0;
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: &'a [u8]) {
+        self.rows[self.count] = row;
+        self.count += 1;
+    }
 }
 
 impl<'a> FromIterator<&'a [u8]> for List<'a> {
     #[inline]
     fn from_iter<I: IntoIterator<Item = &'a [u8]>>(rows: I) -> Self {
-        let mut list = Self { rows: [&[]; DEGREE], count: 0 };
-        for row in rows {
-            list.rows[list.count] = row;
-            list.count += 1;
-        }
+        let mut list = Self::new();
+        rows.into_iter().for_each(|row| list.push(row));
         list
     }
 }
 
-impl<'a> std::ops::Deref for List<'a> {
+impl<'a, const N: usize> std::ops::Deref for List<'a, N> {
     type Target = [&'a [u8]];
 
     fn deref(&self) -> &Self::Target {

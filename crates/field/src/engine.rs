@@ -2,13 +2,13 @@
 
 use std::sync::LazyLock;
 
-use crate::kernels::{element, eliminate, planes, product};
+use crate::kernels::{element, eliminate, planes, product, syndromes};
 use crate::lanes::naive::Naive;
 #[cfg(target_arch = "aarch64")]
 use crate::lanes::neon::Neon;
 #[cfg(target_arch = "x86_64")]
 use crate::lanes::{avx2::Avx2, avx512::Avx512};
-use crate::{BLOCK, Block, Matrix, Pivots, Rows, scalar};
+use crate::{BLOCK, Block, Matrix, Pivots, Rows};
 
 /// The kernels for one instruction set that this processor has. All engines give the same bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,22 +137,6 @@ impl Engine {
         product
     }
 
-    /// 1 / a in F, and 0 for 0: the product of a's other conjugates, over the norm.
-    pub fn inverse(self, a: &Block) -> Block {
-        // `run` is a · θ(a) ··· θ^(len − 1)(a). The bits of 50 lead from one factor to fifty.
-        let (mut run, mut len) = (*a, 1);
-        for odd in [true, false, false, true, false] {
-            (run, len) = (self.times(&run, &run, len), 2 * len);
-            if odd {
-                (run, len) = (self.times(a, &run, 1), len + 1);
-            }
-        }
-        let norm = self.times(a, &run, 1)[0];
-        let mut inverse = Block::ZERO;
-        self.scale(scalar::inverse(norm), &*self.frobenius(&run, 1), &mut *inverse);
-        inverse
-    }
-
     kernels! {
         fn set_or_add_product(matrix: Matrix, inputs: &[&[u8]], out: Rows, add: bool) = product::run;
 
@@ -164,6 +148,10 @@ impl Engine {
 
         /// Sets `to` to x^power · `from`, a packet of 51 planes. The power is from −51 to 51.
         pub fn shift_packet(from: &[u8], power: isize, to: &mut [u8]) = planes::shift;
+
+        /// Sets output s to Σ_j z^(sj) · x^j · packets\[j\], and returns whether any output is not zero.
+        /// There are at most 51 of each, and all are 51 planes of one width.
+        pub fn syndromes(packets: &[&[u8]], out: Rows) -> bool = syndromes::run;
 
         /// Writes column c of a packet of 51 planes of `w` bytes to `to[c * stride]`, as an element of F.
         /// At least 15 more bytes, of any value, must follow the planes in `packet`.
@@ -183,6 +171,9 @@ impl Engine {
 
         /// θ^power(a) in F, where θ(a) = a^256.
         pub fn frobenius(a: &Block, power: isize) -> Block = element::frobenius;
+
+        /// 1 / a in F, and 0 for 0.
+        pub fn inverse(a: &Block) -> Block = element::inverse;
 
         /// Multiplies element j by x^j in F. There are at most 51.
         pub fn shift_each(elements: &mut [Block]) = element::shift_each;

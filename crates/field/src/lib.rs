@@ -16,12 +16,14 @@ mod block;
 mod engine;
 mod kernels;
 mod lanes;
+mod rows;
 pub mod scalar;
 
 pub use block::{BLOCK, Block};
 pub use engine::Engine;
+pub use kernels::element::POWERS;
 pub use kernels::eliminate::Pivots;
-pub use kernels::product::{Matrix, Rows};
+pub use rows::{Matrix, Rows};
 
 /// The degree of F over K, so the bytes in an element of F.
 pub const DEGREE: usize = 51;

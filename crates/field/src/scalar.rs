@@ -53,6 +53,11 @@ pub const fn inverse(a: u8) -> u8 {
     INVERSE[a as usize]
 }
 
+/// g^exponent.
+pub(crate) const fn power(exponent: usize) -> u8 {
+    EXP[exponent % 255]
+}
+
 /// z^power, where z = g^5 has order 51. The Frobenius map θ of F sends x to z·x.
 #[inline]
 pub const fn z(power: usize) -> u8 {

@@ -81,6 +81,68 @@ fn products_of_every_length_touch_only_their_rows() {
 }
 
 #[test]
+fn large_products_fill_two_buffers() {
+    on_every_engine(150, |engine, _, rng| {
+        let (outputs, columns) = (rng.random_range(0..70), rng.random_range(0..70));
+        let (len, split, add) = (rng.random_range(1..450), rng.random_range(0..=outputs), rng.random());
+        let (stride, matrix) = (len + rng.random_range(0..3), bytes(outputs * columns, rng));
+        let inputs: Vec<_> = (0..columns).map(|_| bytes(len + rng.random_range(0..70), rng)).collect();
+        let mut buffer = bytes(outputs * stride + 1, rng);
+
+        let mut expected = buffer.clone();
+        for (i, at) in (0..outputs).flat_map(|i| (0..len).map(move |at| (i, at))) {
+            let sum = &mut expected[i * stride + usize::from(i >= split) + at];
+            *sum *= u8::from(add);
+            (0..columns).for_each(|j| *sum ^= mul(matrix[i * columns + j], inputs[j][at]));
+        }
+        let inputs: Vec<_> = inputs.iter().map(Vec::as_slice).collect();
+        let (first, second) = buffer.split_at_mut(split * stride + 1);
+        let out = Rows::in_two([(first, split), (second, outputs - split)], len, stride);
+        let apply = if add { Engine::add_product } else { Engine::product };
+        apply(engine, Matrix::new(&matrix, columns), &inputs, out);
+        assert_eq!(buffer, expected, "{outputs} × {columns} × {len}");
+    });
+}
+
+#[test]
+fn syndromes_follow_their_definition() {
+    on_every_engine(4 * (DEGREE + 1), |engine, round, rng| {
+        let (n, count) = (round % (DEGREE + 1), rng.random_range(0..=DEGREE));
+        let w = rng.random_range(1..if round % 3 == 0 { 33 } else { 7 });
+        let (len, stride) = (DEGREE * w, DEGREE * w + 1);
+        // A lone byte is the hardest to notice, and no byte at all must be reported as such.
+        let mut packets = vec![vec![0; len]; n];
+        match round % 5 {
+            0 => {}
+            1 if n > 0 => packets[rng.random_range(0..n)][rng.random_range(0..len)] = 1,
+            _ => packets.iter_mut().for_each(|packet| rng.fill_bytes(packet)),
+        }
+        let mut buffer = bytes(count * stride, rng);
+
+        let mut expected = buffer.clone();
+        for (s, sum) in expected.chunks_mut(stride).enumerate() {
+            sum[..len].fill(0);
+            for (j, packet) in packets.iter().enumerate() {
+                let weight = (0..5 * s * j % 255).fold(1, |power, _| mul(power, 3));
+                for (at, &byte) in (j * w..).zip(packet) {
+                    sum[at % len] ^= mul(weight, mul(byte, if at < len { 1 } else { 3 }));
+                }
+            }
+        }
+        let packets: Vec<_> = packets.iter().map(Vec::as_slice).collect();
+        let any = engine.syndromes(&packets, Rows::new(&mut buffer, count, len, stride));
+        assert_eq!(buffer, expected, "{count} sums of {n} packets, w = {w}");
+        assert_eq!(any, expected.chunks(stride).any(|sum| sum[..len].iter().any(|&byte| byte != 0)));
+    });
+}
+
+#[test]
+#[should_panic(expected = "differ in length")]
+fn a_short_packet_is_caught_before_it_is_read() {
+    Engine::best().syndromes(&[&[0; 153], &[0; 102]], Rows::new(&mut [0; 153], 1, 153, 153));
+}
+
+#[test]
 #[should_panic(expected = "shorter than the outputs")]
 fn a_short_input_is_caught_before_it_is_read() {
     Engine::best().product(Matrix::new(&[1], 1), &[&[0; 99]], Rows::new(&mut [0; 100], 1, 100, 100));

@@ -2,10 +2,9 @@
 //!
 //! A locator is an element of F whose coefficient of x^j says how much of its value packet j holds.
 
-use rankcast_field::{BLOCK, Block, Engine, Matrix, Rows};
+use rankcast_field::{BLOCK, Block, Engine, Matrix, POWERS, Rows};
 
 use super::moore::{Moore, cancel, extend};
-use super::word::POWERS;
 use crate::scratch::List;
 
 #[derive(Clone, Default)]
@@ -14,8 +13,8 @@ pub struct Locator {
     pub roots: Vec<Block>,
     /// The locator of each deviation.
     pub placed: Vec<Block>,
-    /// The linearised polynomial that vanishes on the locators found so far.
-    poly: Vec<Block>,
+    /// The linearised polynomial that vanishes on the locators found so far, and in the end on `roots`.
+    pub poly: Vec<Block>,
     /// The syndromes without those locators; entry s is twisted by θ^(−s), which saves twisting `poly`.
     left: Vec<Block>,
     /// The same without the deviations either, which leaves the errors.
@@ -48,14 +47,9 @@ impl Locator {
         }
         if !deviations.is_empty() {
             // What is left is Σ_i poly(locator_i) · θ^(−s)(deviation_i): a Moore system for those images.
-            let known = deviations.len();
-            self.work.clear();
-            self.work.extend((0..known).map(|s| apply(engine, key, &self.left[s..])));
-            for row in moore.invert(engine, deviations, -1)?.chunks(known) {
-                let mut image = Block::ZERO;
-                row.iter().zip(&self.work).for_each(|(a, b)| engine.add_times(&mut image, a, b, 0));
-                self.placed.push(image);
-            }
+            let side = |s| engine.frobenius(&apply(engine, key, &self.left[s..]), s as isize);
+            self.placed.extend((0..deviations.len()).map(side));
+            moore.solve(engine, deviations, -1, &mut self.placed)?;
         }
         if key.len() == 1 && (erased.is_empty() || deviations.is_empty()) {
             // No root is new, and either there are no images or `poly` is the identity.
@@ -71,7 +65,7 @@ impl Locator {
         for i in 0..erased.len() {
             let (at, later) = self.work[i..].split_first_mut().expect("i is in range");
             later.iter_mut().for_each(|locator| *locator = cancel(engine, at, locator, locator, 1));
-            extend(engine, &mut self.poly, at, 1);
+            extend(engine, &mut self.poly, at);
             for s in 1..self.left.len() {
                 self.left[s - 1] = cancel(engine, at, &self.left[s], &self.left[s - 1], 1);
             }

@@ -10,6 +10,7 @@ mod fold;
 mod locate;
 mod moore;
 mod reduce;
+mod toom;
 mod word;
 
 use rankcast_field::Engine;
@@ -118,8 +119,7 @@ impl Decoder {
         let (engine, r) = (*engine, shape.r());
         let mut errata = Errata { errors: 0, erasures: erased.len(), deviations: deviations.rank() };
 
-        word.compute_syndromes(engine, shape, batch, r);
-        let is_codeword = (0..r).all(|s| engine.first_nonzero(word.syndromes.row(s)).is_none());
+        let is_codeword = !word.compute_syndromes(engine, shape, batch, r);
         if is_codeword && errata == Errata::default() {
             return Some(errata);
         }
@@ -141,7 +141,7 @@ impl Decoder {
             if errata.deviations > 0 {
                 word.compute_syndromes(engine, shape, batch, roots.len());
             }
-            word.subtract_unknown(engine, shape, batch, roots, moore.invert(engine, roots, 1)?);
+            word.subtract_unknown(engine, shape, batch, roots, moore.invert(engine, roots, &locator.poly)?);
         }
         Some(errata)
     }

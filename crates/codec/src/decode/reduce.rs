@@ -1,7 +1,5 @@
 //! Undoes the mixing: reduces the coefficients alone, then applies the result to the payloads at once.
 
-use std::ops::Range;
-
 use rankcast_field::{Block, Engine, Matrix, Pivots, Rows};
 
 use super::word::Word;
@@ -51,9 +49,8 @@ impl Reducer {
 
         // A column with no pivot has weight 0 everywhere, so any packet can stand in it.
         let payloads: List = (0..n).map(|j| &packets[self.places[pivots.row(j).unwrap_or(0)]][n..]).collect();
-        unmix(engine, &self.matrix, 0..k, &payloads, batch);
         word.parity.resize(shape.r() * len, 0);
-        unmix(engine, &self.matrix, k..n, &payloads, &mut word.parity);
+        unmix(engine, &self.matrix, &payloads, (batch, k), &mut word.parity);
 
         self.deviations.clear();
         self.tails.reshape(SPARES, len);
@@ -95,18 +92,27 @@ impl Reducer {
     }
 }
 
-/// Writes rows `range` of `matrix · payloads` back to back. A packet that came unmixed is only copied, so a
-/// sender of reduced rows saves its receivers most of their work.
-fn unmix(engine: Engine, matrix: &[Block], range: Range<usize>, payloads: &[&[u8]], out: &mut [u8]) {
+/// Writes `matrix · payloads`: k rows to `data` and the rest to `parity`. A packet that came unmixed is only
+/// copied, so a sender of reduced rows saves its receivers most of their work.
+fn unmix(
+    engine: Engine,
+    matrix: &[Block],
+    payloads: &[&[u8]],
+    (data, k): (&mut [u8], usize),
+    parity: &mut [u8],
+) {
     let len = payloads[0].len();
     let came_unmixed = |j: usize| matrix[j][j] == 1 && matrix[j] == Block::unit(j);
-    let mut j = range.start;
-    while j < range.end {
-        let out = &mut out[(j - range.start) * len..];
-        let mixed = (j..range.end).take_while(|&j| !came_unmixed(j)).count();
-        match mixed {
-            0 => out[..len].copy_from_slice(payloads[j]),
-            _ => engine.product(Matrix::of_blocks(&matrix[j..]), payloads, Rows::new(out, mixed, len, len)),
+    let mut j = 0;
+    while j < matrix.len() {
+        let (data, parity) = (&mut data[j.min(k) * len..], &mut parity[j.saturating_sub(k) * len..]);
+        let mixed = (j..matrix.len()).take_while(|&j| !came_unmixed(j)).count();
+        if mixed == 0 {
+            (if j < k { data } else { parity })[..len].copy_from_slice(payloads[j]);
+        } else {
+            let of_data = mixed.min(k.saturating_sub(j));
+            let out = Rows::in_two([(data, of_data), (parity, mixed - of_data)], len, len);
+            engine.product(Matrix::of_blocks(&matrix[j..]), payloads, out);
         }
         j += mixed.max(1);
     }

@@ -2,5 +2,7 @@
 
 pub mod element;
 pub mod eliminate;
+mod karatsuba;
 pub mod planes;
 pub mod product;
+pub mod syndromes;

@@ -6,61 +6,16 @@
 // Index loops over the tile's arrays unroll into registers; iterator adapters may not be inlined.
 #![allow(clippy::needless_range_loop)]
 
+use super::karatsuba;
 use crate::lanes::{Lanes, lanes_from};
-use crate::{BLOCK, Block};
-
-/// Coefficients: one row for each output, one column for each input.
-#[derive(Clone, Copy, Debug)]
-pub struct Matrix<'a> {
-    bytes: &'a [u8],
-    stride: usize,
-}
-
-impl<'a> Matrix<'a> {
-    /// Row i starts at `bytes[i * stride]`.
-    #[inline]
-    pub fn new(bytes: &'a [u8], stride: usize) -> Self {
-        Self { bytes, stride }
-    }
-
-    /// One row in each block.
-    #[inline]
-    pub fn of_blocks(rows: &'a [Block]) -> Self {
-        Self::new(Block::bytes(rows), BLOCK)
-    }
-}
-
-/// Rows to write, evenly spaced in one buffer. The bytes between them are left alone.
-#[derive(Debug)]
-pub struct Rows<'a> {
-    bytes: &'a mut [u8],
-    count: usize,
-    len: usize,
-    stride: usize,
-}
-
-impl<'a> Rows<'a> {
-    /// `count` rows of `len` bytes; row i starts at `bytes[i * stride]`.
-    ///
-    /// # Panics
-    /// If the rows overlap or do not fit.
-    #[inline]
-    pub fn new(bytes: &'a mut [u8], count: usize, len: usize, stride: usize) -> Self {
-        assert!(len <= stride && holds(bytes, count, len, stride), "the output rows do not fit their buffer");
-        Self { bytes, count, len, stride }
-    }
-}
-
-#[inline]
-fn holds(bytes: &[u8], count: usize, len: usize, stride: usize) -> bool {
-    count == 0 || (count - 1).saturating_mul(stride).saturating_add(len) <= bytes.len()
-}
+use crate::rows::holds;
+use crate::{BLOCK, Matrix, Rows};
 
 /// A product whose sizes `run` has checked.
-struct Product<'a> {
-    matrix: Matrix<'a>,
-    inputs: &'a [&'a [u8]],
-    out: Rows<'a>,
+pub struct Product<'a> {
+    pub matrix: Matrix<'a>,
+    pub inputs: &'a [&'a [u8]],
+    pub out: Rows<'a>,
     add: bool,
 }
 
@@ -72,6 +27,9 @@ pub fn run<L: Lanes>(lanes: L, matrix: Matrix, inputs: &[&[u8]], out: Rows, add:
         assert!(input.len() >= len, "an input row is shorter than the outputs");
     }
     let mut product = Product { matrix, inputs, out, add };
+    if L::LOOKS_UP && karatsuba::suits(&product) {
+        return karatsuba::run(lanes, &mut product);
+    }
     if len < BLOCK {
         return product.strip::<L, 1, true>(lanes, 0);
     }
@@ -101,41 +59,32 @@ impl Product<'_> {
     fn strip<L: Lanes, const C: usize, const SHORT: bool>(&mut self, lanes: L, start: usize) {
         let mut row = 0;
         while row < self.out.count {
-            if C == 2 && self.out.count - row >= 8 {
-                self.tile::<L, 8, C, SHORT>(lanes, row, start);
-                row += 8;
-                continue;
-            }
-            match self.out.count - row {
+            let left = self.out.in_one_buffer(row);
+            row += match left {
                 1 => self.tile::<L, 1, C, SHORT>(lanes, row, start),
                 2 => self.tile::<L, 2, C, SHORT>(lanes, row, start),
                 3 => self.tile::<L, 3, C, SHORT>(lanes, row, start),
+                8.. if C == 2 => self.tile::<L, 8, C, SHORT>(lanes, row, start),
                 _ => self.tile::<L, 4, C, SHORT>(lanes, row, start),
-            }
-            row += 4;
+            };
         }
     }
 
-    /// `C` blocks of `R` outputs.
+    /// `C` blocks of `R` outputs, which lie in one buffer. Returns `R`.
     #[inline(always)]
     fn tile<L: Lanes, const R: usize, const C: usize, const SHORT: bool>(
         &mut self,
         lanes: L,
         row: usize,
         start: usize,
-    ) {
-        let mut offsets = [0; C];
-        for c in 0..C {
-            offsets[c] = start + c * BLOCK;
-        }
-        // A row's last block steps back over the one before it, so that it needs no partial load.
-        offsets[C - 1] = offsets[C - 1].min(self.out.len.saturating_sub(BLOCK));
+    ) -> usize {
+        let (offsets, stride) = (self.offsets::<C>(start), self.out.stride);
 
         // A batch's memory is seldom in a cache, and its rows are too many for the processor to foresee.
+        let next_strip = self.out.onward(row).as_ptr().wrapping_add(start + C * BLOCK);
         for r in 0..R {
             for c in 0..C {
-                let next_strip = (row + r) * self.out.stride + start + (C + c) * BLOCK;
-                lanes.prefetch(self.out.bytes.as_ptr().wrapping_add(next_strip));
+                lanes.prefetch(next_strip.wrapping_add(r * stride + c * BLOCK));
             }
         }
 
@@ -154,21 +103,58 @@ impl Product<'_> {
             column += 1;
         }
 
-        let fresh = lanes_from(start + (C - 1) * BLOCK - offsets[C - 1]);
-        let len = if SHORT { self.out.len } else { BLOCK };
-        for r in 0..R {
-            for c in 0..C {
-                let at = (row + r) * self.out.stride + offsets[c];
-                // SAFETY: the row exists, these bytes end within it, and `Rows::new` checked that it fits.
-                let to = unsafe { self.out.bytes.get_unchecked_mut(at..at + len) };
-                let mut sum = sums[r][c];
-                if self.add {
-                    sum =
-                        lanes.xor(lanes.load_short(to), if c == C - 1 { lanes.and(sum, fresh) } else { sum });
+        // SAFETY: `strip` keeps the rows in one buffer, and only its last block can pass a row's end.
+        unsafe { self.write::<L, R, C, SHORT>(lanes, row, start, sums) };
+        R
+    }
+
+    /// Sets or adds to a tile. If its last block would overrun the rows, it stands for their last 64 bytes.
+    ///
+    /// # Safety
+    /// The `R` rows lie in one buffer, every block starts within them, and `SHORT` says whether they are
+    /// shorter than a block.
+    #[inline(always)]
+    pub unsafe fn write<L: Lanes, const R: usize, const C: usize, const SHORT: bool>(
+        &mut self,
+        lanes: L,
+        row: usize,
+        start: usize,
+        mut sums: [[L::Vector; C]; R],
+    ) {
+        let (stride, len) = (self.out.stride, if SHORT { self.out.len } else { BLOCK });
+        let offsets = self.offsets::<C>(start);
+        let out = self.out.onward(row);
+        if self.add {
+            // All loads go before any store, so what the last block shares with this tile is added once.
+            let fresh = lanes_from(start.saturating_sub(offsets[C - 1]));
+            for r in 0..R {
+                sums[r][C - 1] = lanes.and(sums[r][C - 1], fresh);
+                for c in 0..C {
+                    let at = r * stride + offsets[c];
+                    // SAFETY: these bytes end within a row, and `Rows` checked that the rows fit.
+                    let before = lanes.load_short(unsafe { out.get_unchecked(at..at + len) });
+                    sums[r][c] = lanes.xor(sums[r][c], before);
                 }
-                lanes.store_short(to, sum);
             }
         }
+        for r in 0..R {
+            for c in 0..C {
+                let at = r * stride + offsets[c];
+                // SAFETY: as above.
+                lanes.store_short(unsafe { out.get_unchecked_mut(at..at + len) }, sums[r][c]);
+            }
+        }
+    }
+
+    /// Where a strip's blocks start. A row's last steps back over the one before, to need no partial load.
+    #[inline(always)]
+    fn offsets<const C: usize>(&self, start: usize) -> [usize; C] {
+        let mut offsets = [0; C];
+        for c in 0..C {
+            offsets[c] = start + c * BLOCK;
+        }
+        offsets[C - 1] = offsets[C - 1].min(self.out.len.saturating_sub(BLOCK));
+        offsets
     }
 
     /// Adds the share of `N` inputs to a tile.
@@ -189,14 +175,18 @@ impl Product<'_> {
         for i in 0..N {
             for c in 0..C {
                 // SAFETY: the caller's promise, and `run` checked that every input has `out.len` bytes.
-                operands[i][c] = lanes.operand(unsafe {
-                    let input = self.inputs.get_unchecked(column + i);
-                    if SHORT {
-                        lanes.load_short(input.get_unchecked(..self.out.len))
-                    } else {
-                        lanes.load(&*input.as_ptr().add(offsets[c]).cast())
-                    }
-                });
+                operands[i][c] =
+                    lanes.operand(unsafe {
+                        let input = self.inputs.get_unchecked(column + i);
+                        if SHORT {
+                            // Lanes past the row are never stored, and a whole block is the quicker load.
+                            lanes.load_short(input.get_unchecked(
+                                ..if L::ROOMY { self.out.len } else { input.len().min(BLOCK) },
+                            ))
+                        } else {
+                            lanes.load(&*input.as_ptr().add(offsets[c]).cast())
+                        }
+                    });
             }
         }
         for r in 0..R {

@@ -21,6 +21,7 @@ impl<const GFNI: bool> Lanes for Avx2<GFNI> {
     type Factor = [__m256i; 2];
     /// The low nibbles and the high ones. With GFNI, the vector itself, twice.
     type Operand = [Self::Vector; 2];
+    const LOOKS_UP: bool = !GFNI;
 
     #[inline(always)]
     fn load(self, from: &[u8; BLOCK]) -> Self::Vector {
@@ -58,9 +59,20 @@ impl<const GFNI: bool> Lanes for Avx2<GFNI> {
 
     #[inline(always)]
     fn operand(self, a: Self::Vector) -> Self::Operand {
-        if GFNI {
-            return [a; 2];
+        if GFNI { [a; 2] } else { self.nibbles(a) }
+    }
+
+    #[inline(always)]
+    fn look_up(self, table: &[u8; 16], nibbles: Self::Vector) -> Self::Vector {
+        // SAFETY: `self` proves the instruction set, and the table is 16 bytes.
+        unsafe {
+            let table = _mm256_broadcastsi128_si256(_mm_loadu_si128(table.as_ptr().cast()));
+            [_mm256_shuffle_epi8(table, nibbles[0]), _mm256_shuffle_epi8(table, nibbles[1])]
         }
+    }
+
+    #[inline(always)]
+    fn nibbles(self, a: Self::Vector) -> [Self::Vector; 2] {
         // SAFETY: `self` proves the instruction set.
         let high = unsafe { [_mm256_srli_epi16::<4>(a[0]), _mm256_srli_epi16::<4>(a[1])] };
         [self.and(a, &[15; BLOCK]), self.and(high, &[15; BLOCK])]

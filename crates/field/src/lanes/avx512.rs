@@ -19,16 +19,14 @@ impl Avx512 {
     }
 }
 
-/// For each power of x, the lane that each lane comes from. Lanes past an element keep their zeros.
-static ROTATIONS: [Block; DEGREE] = {
-    let mut table = [Block([BLOCK as u8 - 1; BLOCK]); DEGREE];
-    let mut i = 0;
-    while i < DEGREE * DEGREE {
-        let (power, lane) = (i / DEGREE, i % DEGREE);
-        table[power].0[lane] = ((lane + DEGREE - power) % DEGREE) as u8;
-        i += 1;
+static LANE_NUMBERS: Block = {
+    let mut numbers = Block::ZERO;
+    let mut lane = 0;
+    while lane < BLOCK {
+        numbers.0[lane] = lane as u8;
+        lane += 1;
     }
-    table
+    numbers
 };
 
 #[inline(always)]
@@ -119,11 +117,17 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
-    fn shift(self, a: __m512i, power: usize) -> __m512i {
+    fn slide(self, [low, high]: &[Block; 2], start: usize) -> __m512i {
         // SAFETY: `self` proves the instruction set.
         unsafe {
-            let turned = _mm512_permutexvar_epi8(self.load(&ROTATIONS[power]), a);
-            _mm512_mask_gf2p8mul_epi8(turned, first_lanes(power), turned, self.factor(scalar::G))
+            let sources = _mm512_add_epi8(self.load(&LANE_NUMBERS), self.factor(start as u8));
+            _mm512_permutex2var_epi8(self.load(low), sources, self.load(high))
         }
+    }
+
+    #[inline(always)]
+    fn doubled(self, a: __m512i) -> [Block; 2] {
+        let wrapped = self.slide(&[Block::ZERO, Block(self.bytes(self.scale(scalar::G, a)))], DEGREE);
+        [Block(self.bytes(wrapped)), Block(self.bytes(a))]
     }
 }

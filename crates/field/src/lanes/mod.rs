@@ -23,6 +23,8 @@ pub trait Lanes: Copy {
     type Operand: Copy;
     /// Whether 32 vectors fit in registers.
     const ROOMY: bool = false;
+    /// Whether a product costs two of `look_up`.
+    const LOOKS_UP: bool = false;
 
     fn load(self, from: &[u8; BLOCK]) -> Self::Vector;
     fn bytes(self, a: Self::Vector) -> [u8; BLOCK];
@@ -48,13 +50,19 @@ pub trait Lanes: Copy {
     /// Loads at most 64 bytes; the other lanes are zero.
     #[inline(always)]
     fn load_short(self, from: &[u8]) -> Self::Vector {
-        self.load(&Block::padded(from))
+        match from.try_into() {
+            Ok(whole) => self.load(whole),
+            Err(_) => self.load(&Block::padded(from)),
+        }
     }
 
     /// Stores the first lanes, at most 64.
     #[inline(always)]
     fn store_short(self, to: &mut [u8], a: Self::Vector) {
-        to.copy_from_slice(&self.bytes(a)[..to.len()]);
+        match to.first_chunk_mut() {
+            Some(whole) => *whole = self.bytes(a),
+            None => to.copy_from_slice(&self.bytes(a)[..to.len()]),
+        }
     }
 
     #[inline(always)]
@@ -64,6 +72,18 @@ pub trait Lanes: Copy {
             a[lane] &= mask[lane];
         }
         self.load(&a)
+    }
+
+    /// Each lane's low nibble, and its high one.
+    #[inline(always)]
+    fn nibbles(self, a: Self::Vector) -> [Self::Vector; 2] {
+        [self.and(a, &[15; BLOCK]), self.load(&self.bytes(a).map(|byte| byte >> 4))]
+    }
+
+    /// The entry of `table` for each lane, which must be below 16.
+    #[inline(always)]
+    fn look_up(self, table: &[u8; 16], nibbles: Self::Vector) -> Self::Vector {
+        self.load(&self.bytes(nibbles).map(|nibble| table[usize::from(nibble)]))
     }
 
     #[inline(always)]
@@ -107,16 +127,25 @@ pub trait Lanes: Copy {
     /// x^power · a in F, for a power below 51.
     #[inline(always)]
     fn shift(self, a: Self::Vector, power: usize) -> Self::Vector {
-        self.and(self.load(window(&self.doubled(a), DEGREE - power)), lanes_below(DEGREE))
+        self.and(self.slide(&self.doubled(a), BLOCK - power), lanes_below(DEGREE))
     }
 
-    /// g · a and then a, so that x^power · a starts `power` bytes before the second.
+    /// The 64 bytes from `start` on, which is at most 64.
     #[inline(always)]
-    fn doubled(self, a: Self::Vector) -> [u8; DEGREE + BLOCK] {
-        let mut doubled = [0; DEGREE + BLOCK];
-        doubled[..BLOCK].copy_from_slice(&self.bytes(self.scale(scalar::G, a)));
-        doubled[DEGREE..].copy_from_slice(&self.bytes(a));
-        doubled
+    fn slide(self, pair: &[Block; 2], start: usize) -> Self::Vector {
+        self.load(window(Block::bytes(pair), start))
+    }
+
+    /// g · a at the end of one block and a in the next, so that x^power · a starts `power` bytes before that.
+    #[inline(always)]
+    fn doubled(self, a: Self::Vector) -> [Block; 2] {
+        let mut pair = [Block::ZERO; 2];
+        self.store_short(
+            &mut Block::bytes_mut(&mut pair)[BLOCK - DEGREE..][..BLOCK],
+            self.scale(scalar::G, a),
+        );
+        pair[1].0 = self.bytes(a);
+        pair
     }
 }
 
