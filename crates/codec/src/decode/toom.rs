@@ -74,7 +74,7 @@ impl Toom {
             engine.scale(G, packet, wrapped);
             plain.copy_from_slice(packet);
             let windows: List =
-                (0..DEGREE).map(|p| &self.values.onward(0)[len - p * (len / DEGREE)..]).collect();
+                (0..DEGREE).map(|p| &self.values.row(0)[len - p * (len / DEGREE)..]).collect();
             let column = Matrix::new(Block::bytes(&matrix[j..]), count * BLOCK);
             let apply = if j == 0 { Engine::product } else { Engine::add_product };
             apply(engine, column, &windows, out.output(count));

@@ -43,12 +43,16 @@ pub fn exchange<L: Lanes>(lanes: L, rows: &mut [Block], dependent: &mut Vec<usiz
     dependent.clear();
     for i in 0..rows.len() {
         let row = lanes.load(&rows[i]);
-        let candidates = lanes.nonzero(row) & !pivots.columns;
-        if candidates == 0 {
-            dependent.push(i);
-            continue;
+        // In a dense row the first free column will do. Guessing so keeps the search off the critical path.
+        let mut column = pivots.columns.trailing_ones() as usize;
+        if rows[i].get(column).is_none_or(|&entry| entry == 0) {
+            let candidates = lanes.nonzero(row) & !pivots.columns;
+            if candidates == 0 {
+                dependent.push(i);
+                continue;
+            }
+            column = candidates.trailing_zeros() as usize;
         }
-        let column = candidates.trailing_zeros() as usize;
         // With the unit added, the sweep leaves the multiplier in the lane that it would have cleared.
         // So the inverse grows in place, and a row stays one block wide.
         let unit = lanes.load(&UNITS[column]);

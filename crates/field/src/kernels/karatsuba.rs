@@ -99,8 +99,10 @@ type Offsets = [[u16; BLOCK]; 3];
 /// Whether this way is open to a product, and the faster.
 #[inline(always)]
 pub fn suits(product: &Product) -> bool {
-    (8..=BLOCK).contains(&product.out.count)
-        && (12..=BLOCK).contains(&product.inputs.len())
+    let (outputs, inputs) = (product.out.count, product.inputs.len());
+    outputs.max(inputs) <= BLOCK
+        && outputs.min(inputs) >= 16
+        && outputs * inputs >= 640
         && product.out.len >= 4 * BLOCK
 }
 

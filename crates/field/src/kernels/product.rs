@@ -132,7 +132,7 @@ impl Product<'_> {
                 for c in 0..C {
                     let at = r * stride + offsets[c];
                     // SAFETY: these bytes end within a row, and `Rows` checked that the rows fit.
-                    let before = lanes.load_short(unsafe { out.get_unchecked(at..at + len) });
+                    let before = lanes.load_scrambled(unsafe { out.get_unchecked(at..at + len) });
                     sums[r][c] = lanes.xor(sums[r][c], before);
                 }
             }
@@ -141,7 +141,7 @@ impl Product<'_> {
             for c in 0..C {
                 let at = r * stride + offsets[c];
                 // SAFETY: as above.
-                lanes.store_short(unsafe { out.get_unchecked_mut(at..at + len) }, sums[r][c]);
+                lanes.store_scrambled(unsafe { out.get_unchecked_mut(at..at + len) }, sums[r][c]);
             }
         }
     }
@@ -175,18 +175,14 @@ impl Product<'_> {
         for i in 0..N {
             for c in 0..C {
                 // SAFETY: the caller's promise, and `run` checked that every input has `out.len` bytes.
-                operands[i][c] =
-                    lanes.operand(unsafe {
-                        let input = self.inputs.get_unchecked(column + i);
-                        if SHORT {
-                            // Lanes past the row are never stored, and a whole block is the quicker load.
-                            lanes.load_short(input.get_unchecked(
-                                ..if L::ROOMY { self.out.len } else { input.len().min(BLOCK) },
-                            ))
-                        } else {
-                            lanes.load(&*input.as_ptr().add(offsets[c]).cast())
-                        }
-                    });
+                operands[i][c] = lanes.operand(unsafe {
+                    let input = self.inputs.get_unchecked(column + i);
+                    if SHORT {
+                        lanes.load_scrambled(input.get_unchecked(..self.out.len))
+                    } else {
+                        lanes.load(&*input.as_ptr().add(offsets[c]).cast())
+                    }
+                });
             }
         }
         for r in 0..R {

@@ -39,6 +39,7 @@ impl<const C: usize> Turned<'_, C> {
             // SAFETY: in the three cases, `at` is no later than `start`, over `C` blocks from the packet's
             // end, and no later than the seam's middle.
             blocks[c] = lanes.load(unsafe { &*bytes.as_ptr().add(at + c * BLOCK).cast() });
+            lanes.prefetch(bytes.as_ptr().wrapping_add(at + (C + c + 1) * BLOCK - 1));
             if wrapped {
                 blocks[c] = lanes.scale(scalar::G, blocks[c]);
             }
@@ -125,7 +126,9 @@ impl<const C: usize> Pass<'_, C> {
                 for class in 0..3 {
                     let operand = lanes.operand(combinations[class]);
                     for s in 0..R {
-                        if s % 3 == class {
+                        if first + s == 0 && class == 0 {
+                            sums[s][c] = lanes.xor(sums[s][c], combinations[0]);
+                        } else if s % 3 == class {
                             sums[s][c] = lanes.xor(sums[s][c], lanes.mul(lanes.factor(powers[s]), operand));
                         }
                     }

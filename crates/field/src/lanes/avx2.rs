@@ -35,6 +35,23 @@ impl<const GFNI: bool> Lanes for Avx2<GFNI> {
         unsafe { transmute(a) }
     }
 
+    /// A row's first 32 bytes and its last 32, which overlap.
+    #[inline(always)]
+    fn load_scrambled(self, from: &[u8]) -> Self::Vector {
+        match (from.first_chunk::<32>(), from.last_chunk()) {
+            // SAFETY: both types are 64 plain bytes.
+            (Some(&first), Some(&last)) => unsafe { transmute::<[[u8; 32]; 2], Self::Vector>([first, last]) },
+            _ => self.load_short(from),
+        }
+    }
+
+    #[inline(always)]
+    fn store_scrambled(self, to: &mut [u8], a: Self::Vector) {
+        let Some(last) = to.len().checked_sub(32) else { return self.store_short(to, a) };
+        to[..32].copy_from_slice(&self.bytes(a)[..32]);
+        to[last..].copy_from_slice(&self.bytes(a)[32..]);
+    }
+
     #[inline(always)]
     fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector {
         // SAFETY: `self` proves the instruction set.

@@ -78,7 +78,7 @@ impl Lanes for Avx512 {
     #[inline(always)]
     fn prefetch(self, line: *const u8) {
         // SAFETY: a prefetch never faults.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.cast()) }
     }
 
     #[inline(always)]

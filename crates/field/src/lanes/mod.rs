@@ -33,7 +33,7 @@ pub trait Lanes: Copy {
     fn operand(self, a: Self::Vector) -> Self::Operand;
     fn mul(self, a: Self::Factor, b: Self::Operand) -> Self::Vector;
 
-    /// Hints that a line will soon be written. The address need not be valid.
+    /// Hints that a line will soon be used. The address need not be valid.
     #[inline(always)]
     fn prefetch(self, _line: *const u8) {}
 
@@ -63,6 +63,18 @@ pub trait Lanes: Copy {
             Some(whole) => *whole = self.bytes(a),
             None => to.copy_from_slice(&self.bytes(a)[..to.len()]),
         }
+    }
+
+    /// Loads at most 64 bytes. Fewer may go to any lanes, but the same ones for every row of that length.
+    #[inline(always)]
+    fn load_scrambled(self, from: &[u8]) -> Self::Vector {
+        self.load_short(from)
+    }
+
+    /// Undoes `load_scrambled`.
+    #[inline(always)]
+    fn store_scrambled(self, to: &mut [u8], a: Self::Vector) {
+        self.store_short(to, a);
     }
 
     #[inline(always)]
