@@ -22,7 +22,8 @@ const MEMORY: Duration = Duration::from_secs(60);
 const LOSS_SAMPLE: (u64, u64) = (20_000, 150);
 /// The first few failed seals may be strays from an earlier connection.
 const DAMAGE_SAMPLE: u64 = 5;
-/// A neighbour's new session fails the seal until this end has it too. So the old one must live this long after.
+/// The two ends change sessions at different times, and meanwhile seals fail. So failures count only this long
+/// after a session's start, and before its end.
 const DAMAGE_DOUBT: Duration = Duration::from_millis(500);
 /// A feed is judged over at least this many generations, and this long.
 const FEED_SAMPLE: (u64, Duration) = (4, Duration::from_millis(250));
@@ -42,6 +43,8 @@ struct Seen {
     loss_from: LinkHealth,
     loss: Option<(Loss, Time)>,
     damage_from: u64,
+    /// When its health was first and last seen in this session.
+    sampled: Option<(Time, Time)>,
     /// When enough seals had failed, and how many datagrams had opened by then.
     suspected: Option<(Time, u64)>,
     damaged_at: Option<Time>,
@@ -79,7 +82,7 @@ impl Watch {
 
     pub fn link(&mut self, link: LinkId, up: bool, now: Time) {
         let Some(seen) = self.links.get_mut(&link) else { return };
-        (seen.up, seen.suspected) = (up, None);
+        (seen.up, seen.sampled, seen.suspected) = (up, None, None);
         if up {
             let hold = seen.failures.checked_sub(1).map(|more| FIRST_HOLD * (1 << more.min(MOST_DOUBLINGS)));
             seen.down.1 = Some(now + hold.unwrap_or_default());
@@ -98,15 +101,7 @@ impl Watch {
             (seen.loss_from, seen.damage_from) = (health, health.damaged);
             return;
         }
-        if health.damaged >= seen.damage_from + DAMAGE_SAMPLE {
-            seen.damage_from = health.damaged;
-            seen.suspected.get_or_insert((now, health.received));
-        }
-        let lives =
-            |(at, opened): &mut (Time, u64)| now.since(*at) >= DAMAGE_DOUBT && health.received > *opened;
-        if seen.suspected.take_if(lives).is_some() {
-            seen.damaged_at = Some(now);
-        }
+        seen.judge_damage(health, now);
         let lost = health.lost.saturating_sub(seen.loss_from.lost);
         let sent = health.received.saturating_sub(seen.loss_from.received) + lost;
         let runs = health.loss_runs.saturating_sub(seen.loss_from.loss_runs);
@@ -185,6 +180,22 @@ impl Seen {
         self.down.0 <= now && self.down.1.is_none_or(|until| now < until)
     }
 
+    fn judge_damage(&mut self, health: LinkHealth, now: Time) {
+        let (first, last) = self.sampled.unwrap_or((now, now));
+        self.sampled = Some((first, now));
+        if last.since(first) < DAMAGE_DOUBT {
+            self.damage_from = health.damaged;
+        } else if health.damaged >= self.damage_from + DAMAGE_SAMPLE {
+            self.damage_from = health.damaged;
+            self.suspected.get_or_insert((now, health.received));
+        }
+        let lives =
+            |(at, opened): &mut (Time, u64)| now.since(*at) >= DAMAGE_DOUBT && health.received > *opened;
+        if self.suspected.take_if(lives).is_some() {
+            self.damaged_at = Some(now);
+        }
+    }
+
     /// A figure rises at once, with headroom, and falls only when it has not been seen for a while.
     fn judge_loss(&mut self, share: f32, burst: f32, declared: f32, now: Time) {
         if share < 1.5 * declared + 0.002 && (burst < 2.0 || share < 0.3 * declared) {
@@ -210,24 +221,28 @@ impl Seen {
 mod tests {
     use super::*;
 
-    /// Whether a link is called corrupting after 50 seals failed on it, if its session then ends or `lives`.
-    fn blamed(lives: bool) -> bool {
-        let (link, at) = (LinkId(0), |ms: u64| Time(ms * 1000));
+    /// Whether a link is called corrupting, if 50 seals fail in this second of a session that lasts so many.
+    fn blamed((failed, lasts): (u64, u64)) -> bool {
+        let (link, at) = (LinkId(0), |second: u64| Time(second * 1_000_000));
         let mut watch = Watch { links: [(link, Seen::default())].into(), ..Watch::default() };
-        let health = |received| LinkHealth { received, damaged: 50, ..LinkHealth::default() };
         watch.link(link, true, at(0));
-        watch.health(link, health(100), 0.0, at(1000));
-        if !lives {
-            watch.health(link, health(100), 0.0, at(2000));
-            watch.link(link, false, at(2010));
-            watch.link(link, true, at(2020));
+        for second in 1..10 {
+            let damaged = if second >= failed { 50 } else { 0 };
+            watch.health(
+                link,
+                LinkHealth { received: second, damaged, ..LinkHealth::default() },
+                0.0,
+                at(second),
+            );
+            if second == lasts {
+                [false, true].into_iter().for_each(|up| watch.link(link, up, at(second)));
+            }
         }
-        watch.health(link, health(200), 0.0, at(3000));
-        watch.findings(at(3000)).links.iter().any(|(_, finding)| finding.corrupting)
+        watch.findings(at(10)).links.iter().any(|(_, finding)| finding.corrupting)
     }
 
     #[test]
-    fn a_restarted_neighbours_first_frames_are_not_damage() {
-        assert_eq!([true, false].map(blamed), [true, false]);
+    fn seals_that_fail_while_sessions_change_are_not_damage() {
+        assert_eq!([(1, 10), (2, 10), (4, 4), (4, 10)].map(blamed), [false, false, false, true]);
     }
 }
