@@ -64,11 +64,17 @@ impl<'a> Rows<'a> {
     }
 
     /// A row and the rest of its buffer.
+    ///
+    /// # Safety
+    /// `index` is below `count`.
     #[inline(always)]
-    pub(crate) fn onward(&mut self, index: usize) -> &mut [u8] {
-        match index.checked_sub(self.split) {
-            None => &mut self.bytes[index * self.stride..],
-            Some(index) => &mut self.more[index * self.stride..],
+    pub(crate) unsafe fn onward(&mut self, index: usize) -> &mut [u8] {
+        // SAFETY: the row exists, and `in_two` checked that it fits.
+        unsafe {
+            match index.checked_sub(self.split) {
+                None => self.bytes.get_unchecked_mut(index * self.stride..),
+                Some(index) => self.more.get_unchecked_mut(index * self.stride..),
+            }
         }
     }
 }

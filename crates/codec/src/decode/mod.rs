@@ -4,7 +4,7 @@
 //! 2. `word` computes the syndromes. For a clean generation that is all.
 //! 3. `fold` shrinks each syndrome and deviation to one element of F.
 //! 4. `locate` finds, from those, which combinations of packets are wrong.
-//! 5. `word` subtracts the deviations, and then solves for the other values and subtracts them.
+//! 5. `word` subtracts the deviations, and then solves for the other values, through `toom`, and subtracts them.
 
 mod fold;
 mod locate;

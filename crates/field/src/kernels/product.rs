@@ -81,7 +81,8 @@ impl Product<'_> {
         let (offsets, stride) = (self.offsets::<C>(start), self.out.stride);
 
         // A batch's memory is seldom in a cache, and its rows are too many for the processor to foresee.
-        let next_strip = self.out.onward(row).as_ptr().wrapping_add(start + C * BLOCK);
+        // SAFETY: `strip` keeps the rows in range.
+        let next_strip = unsafe { self.out.onward(row) }.as_ptr().wrapping_add(start + C * BLOCK);
         for r in 0..R {
             for c in 0..C {
                 lanes.prefetch(next_strip.wrapping_add(r * stride + c * BLOCK));
@@ -123,7 +124,8 @@ impl Product<'_> {
     ) {
         let (stride, len) = (self.out.stride, if SHORT { self.out.len } else { BLOCK });
         let offsets = self.offsets::<C>(start);
-        let out = self.out.onward(row);
+        // SAFETY: the caller's promise.
+        let out = unsafe { self.out.onward(row) };
         if self.add {
             // All loads go before any store, so what the last block shares with this tile is added once.
             let fresh = lanes_from(start.saturating_sub(offsets[C - 1]));

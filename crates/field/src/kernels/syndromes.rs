@@ -126,6 +126,7 @@ impl<const C: usize> Pass<'_, C> {
                 for class in 0..3 {
                     let operand = lanes.operand(combinations[class]);
                     for s in 0..R {
+                        // S_0 has weights of 1.
                         if first + s == 0 && class == 0 {
                             sums[s][c] = lanes.xor(sums[s][c], combinations[0]);
                         } else if s % 3 == class {
@@ -138,7 +139,8 @@ impl<const C: usize> Pass<'_, C> {
         let (len, mut nonzero) = (if C > 1 { BLOCK } else { self.out.len.min(BLOCK) }, 0);
         for s in 0..R {
             if first + s < self.out.count {
-                let strip = &mut self.out.onward(first + s)[start..][..C * len];
+                // SAFETY: the row exists.
+                let strip = &mut unsafe { self.out.onward(first + s) }[start..][..C * len];
                 for c in 0..C {
                     lanes.store_short(&mut strip[c * len..][..len], sums[s][c]);
                     nonzero |= lanes.nonzero(sums[s][c]);
