@@ -4,27 +4,29 @@
 `rlnc-simdx`: a clean decode 1.8 times as fast, a rank-4 decode faster than its clean one, a 60/40 mix of the two
 twice as fast, and mixing 2.3 times as fast. `docs/code.md` has the current figures.
 
-**Outcome.** All are met at the default k = 36. At k = 32 the 60/40 mix **misses on a quiet machine: 1.90**, about
-0.7 µs short. On a busy one it is 2.04 to 2.07. With `target-cpu=native` on both sides the peer gains 7% and
-rankcast 3%, which makes it about 1.84.
+**Outcome.** With AVX-512 and GFNI all are met. The 60/40 mix at k = 32 was the last: it rose from 1.92 to 2.16 in the
+[second round](#second-round-fewer-multiplications). **With plain AVX2 the aims are missed:** that mix is 0.95 times the peer's speed, and rank 4 is 0.67.
 
 Times below are the best of several alternating runs on Zen 5. The same binary took up to 1.8 times as long at other
 moments, probably when the core's other hardware thread was busy, so only paired runs mean anything.
 
 ## Design
 
-- **One kernel for every full-width step:** a small matrix times long rows, in tiles of 4 outputs by 4 vectors, with two
-  products for each three-way XOR. It takes 0.16 ns for a 64-byte product; a bare loop of multiplies takes 0.15.
+- **One kernel for most full-width steps:** a small matrix times long rows, in tiles of 16 vectors, with two
+  products for each three-way XOR. It takes 0.135 ns for a 64-byte product; a bare loop of multiplies takes 0.13.
+- **Syndromes have their own kernel.** It reads each packet rotated in place. Since 51 = 3 × 17, packets 17 apart
+  combine first, and a syndrome takes 17 products.
+- **Toom-3 gives the error values,** unless they are few or short.
 - **Inversion in place.** Gauss-Jordan by exchange keeps each row in one vector, with no identity beside it. The same
   kernel gives erasure locators, the root space, and the plain erasure code's inverse.
-- **Berlekamp-Massey without division** solves the key equation. The Moore matrix is inverted through a Newton basis,
-  with one inversion in F for all its pivots.
+- **Berlekamp-Massey without division** solves the key equation. A Moore system is solved in about m² products,
+  with one inversion in F for all its pivots. Its inverse follows from one column and the locator polynomial.
 - **No second check at full width.** The locators must explain all n − k folded syndromes. Unless the fold lost rank,
   that implies the same at full width. The tests check each answer, on junk too, against a fresh encoding.
 - **Every spare packet is checked,** at 0.25 µs each. Skipping them would still give the right batch, but would hide a
   liar whose packets come last.
 
-## What was tried
+## First round
 
 | change | result | kept |
 | --- | --- | --- |
@@ -45,16 +47,54 @@ moments, probably when the core's other hardware thread was busy, so only paired
 Wrong guesses: that the compiler would vectorise the word swaps well, and that the rotated copy was slow because of
 cache misses or alignment.
 
-## Why the last 5% is hard
+## Second round: fewer multiplications
 
-A profile of a rank-4 decode at k = 32: products 63%, arithmetic in F 10%, the two eliminations 7%, rotation 5%,
-transposition 3%, and the rest in small pieces. The products already run at the multiplier's rate, so only fewer
-multiplications would help. These were counted, not built:
+The products already ran at the multiplier's rate, so only fewer of them could help. Times are µs at k = 32 and 48,000 B
+unless stated, each beside its own baseline. The core's clock moved between 3.8 and 4.3 GHz, so rows do not add up.
+`bdcad35` is the code before.
 
-- Toom-3 for the error values cuts 19,600 vector products to about 13,000, but needs 20 short calls where there are 4.
-  It may pay on AVX2, where a product costs four times as much, and for many erasures.
-- On AVX2, Karatsuba over GF(16) would save a quarter of the lookups. Even then rank 4 would stay behind the peer, which does under half the products.
-- One level of Strassen saves 0.75 µs and adds about 1 µs of passes over memory.
+| change | result | kept |
+| --- | --- | --- |
+| syndromes in one pass, by threes, a vector at a time, with the tile's height chosen at run time | slower: clean 9.3 to 9.6. Finding each window cost more than multiplying it | no |
+| the same two vectors at a time, with fixed heights | clean 8.2 to 7.5 | yes |
+| the encoder through that kernel | no gain with AVX-512; 3.1 to 3.5 on `avx2-gfni`, 5.9 to 5.5 on `avx2` | no |
+| Toom-3 for the error values | with the syndromes, 8 erasures 28.9 to 25.8, and 129 to 104 on AVX2. Little at rank 4 with AVX-512 | yes |
+| Toom-3 at every size | up to 0.5 slower at 100 to 12,000 B, or at rank 1 | no |
+| Moore systems in m² products where they took m³ | 8 erasures 23.3 to 21.5; nothing at rank 4 | yes |
+| the same with a second inversion, to make the polynomial monic | rank 1 10.7 to 11.1: an inversion is a chain of 8 products that cannot overlap | no |
+| multiplying in F with small steps in the 13 spare lanes, one way for all engines | AVX2: about 70 to 52 ns. AVX-512: none | yes |
+| on AVX2, Karatsuba over GF(16), with two outputs in each lookup | mixing 25.6 to 20.5 | yes |
+| the same for small matrices | 8 × 32 takes 1.1 to 1.3 times as long as the plain way, 24 × 24 0.9 to 1.0, and 44 × 44 0.8 | no |
+| data and parity unmixed in one product, so that inputs change basis once | AVX2: clean 26.1 to 24.0 | yes |
+| on AVX2, a row of 32 to 63 bytes as two overlapping halves, with no padded copy | clean at 100 B: 7.9 to 3.9, and 5.9 to 2.7 with GFNI | yes |
+| trying the first free column as the pivot before searching | 0.1 for each elimination | yes |
+| prefetching into the first-level cache, and in the syndromes too | 1 to 2% | yes |
+| subtracting errors four rows at a time, from end to end | none | no |
+| four inputs for each turn of the product's loop | 1% slower | no |
+| Winograd's inner products again, in a bare C loop, for 2 to 8 of a tile's 8 rows | 4.7 against 4.5 | no |
+
+Old and new gave the same packets, batches, errata and refusals for 40,000 random shapes and errors, on each x86 vector engine.
+
+Wrong guesses: that Karatsuba would pay from 8 outputs on; that Toom-3 would save 1 µs at rank 4, when listing its windows and its
+extra passes take half of that; and that the arithmetic in F was slow because blocks are copied outside the vector code,
+which a build for the native processor did not improve.
+
+## What is left
+
+| part of a rank-4 decode at k = 32 | AVX-512 | AVX2 |
+| --- | --- | --- |
+| unmixing | 5.1 | 19.3 |
+| error values, and subtracting them | 3.4 | 10.8 |
+| arithmetic in F | 2.1 | 7.9 |
+| syndromes | 1.3 | 4.0 |
+| folding | 1.0 | 3.4 |
+| the two eliminations | 0.9 | 2.1 |
+
+On AVX2 the products fill about 3.6 of the 4 vector pipes, and the peer does under half as many. These were counted, not built:
+
+- A second level of Karatsuba, over GF(4), saves about 9% of the unmixing on AVX2, once its tables are built for each matrix.
+- Four-Russians tables, bit-sliced or not, are bound by loads at about the rate that Karatsuba reaches.
+- One level of Strassen, inside a strip, saves 6 to 7% of the unmixing on either engine.
 
 Two shortcuts would be faster, and were refused:
 
@@ -64,4 +104,4 @@ Two shortcuts would be faster, and were refused:
 ## NEON
 
 The tests of both crates passed on the NEON engine under `qemu-aarch64`, cross-compiled with Rust 1.94. It has not run
-on Arm hardware, and its tile is the AVX2 one, untuned.
+on Arm hardware, and its tile is the AVX2 one, untuned. It does not use Karatsuba, whose gain there is unknown.
