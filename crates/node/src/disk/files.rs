@@ -123,6 +123,8 @@ impl Files {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let file = OpenOptions::new().read(true).append(true).create(create).open(path)?;
+                // Readers ask for much at a time, and pace themselves. Reading megabytes further would hold up syncs.
+                _ = fadvise(&file, 0, None, Advice::Random);
                 entry.insert(Open { file: file.into(), named: false })
             }
         })
