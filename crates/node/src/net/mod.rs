@@ -51,7 +51,6 @@ pub(crate) struct Net {
     /// Other workers' frames from the socket that is being read. Joined, they wake those workers less.
     passing: Backlog,
     shelf: Shelf,
-    bulk: bool,
     buffer: Vec<u8>,
     upkeep: upkeep::Upkeep,
     /// When to bring the links in line with the topology, if they are not.
@@ -87,7 +86,6 @@ impl Net {
             passing: Backlog::new(BACKLOG_BYTES),
             shelf: Shelf::new(sizing::stocked_bytes(&folder.mesh, folder.node).min(BACKLOG_BYTES)),
             buffer: Vec::new(),
-            bulk: false,
             upkeep: upkeep::Upkeep::default(),
             rewire_at: None,
         };
@@ -107,11 +105,6 @@ impl Net {
         }
         let links = self.links.values().flat_map(|slot| [Some(slot.link.deadline()), slot.shaper_at]);
         earliest(links.chain([self.rewire_at])).map_or(self.upkeep.at, |at| at.min(self.upkeep.at))
-    }
-
-    pub(crate) fn nap(&mut self) -> Option<std::time::Duration> {
-        static NAP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("NAP").map_or(0, |n| n.parse().unwrap()));
-        (std::mem::take(&mut self.bulk) && *NAP > 0).then(|| std::time::Duration::from_micros(*NAP))
     }
 
     /// Reads from each of these sockets, and works on the backlog. Returns whether nothing is left.
@@ -145,7 +138,6 @@ impl Net {
         match self.routes.get(&(near, from)).filter(|_| !bytes.is_empty()) {
             Some(&link) => {
                 let len = bytes.len();
-                self.bulk |= len > 48_000;
                 let read = self.shelf.take(len);
                 self.sort(link, read, segment, reached, local);
             }

@@ -69,10 +69,7 @@ impl Worker {
             let lanes = earliest(self.lanes.values().map(Running::deadline));
             let deadlines = [ticks.wake(lanes), self.ports.deadline(), net.as_ref().map(Net::deadline)];
             let sleep = earliest(deadlines).map_or(LONGEST_SLEEP, |at| at.since(now).min(LONGEST_SLEEP));
-            if let Some(nap) = net.as_mut().and_then(Net::nap).filter(|_| !sleep.is_zero()) {
-                inbox.wait(std::iter::empty(), nap.min(sleep));
-            }
-            let readable = inbox.wait(net.iter().flat_map(Net::sockets), sleep.saturating_sub(clock::now().since(now)));
+            let readable = inbox.wait(net.iter().flat_map(Net::sockets), sleep);
             ticks.woke(clock::now(), now + sleep);
 
             let drained = net.as_mut().is_none_or(|net| net.receive(&readable, &mut self));
