@@ -6,6 +6,7 @@ mod conductor;
 mod embedded;
 mod fleet;
 mod logbook;
+mod reserve;
 mod site;
 mod stand_in;
 
@@ -113,12 +114,15 @@ pub fn run(
     let clients = Clients { runtime: runtime.handle().clone(), clock: Clock::new(), notes };
     let (site, deployment) = Site::new(scenario, options)?;
     let out = out.unwrap_or_else(|| site.scratch());
+    // Several hosts have a time to start at.
+    let reserve = if options.host.is_none() { site.reserve(scenario)? } else { None };
     if let Some((_, address)) = &site.console {
         eprintln!("While it runs, the console is at http://{address}");
     }
     let ran = Conductor::new(scenario, options, (&site, deployment), &out, (clients, inbox, speak), status)
         .and_then(Conductor::conduct);
     runtime.shutdown_background();
+    drop(reserve);
     ran?;
     status("checking the records".into());
     options.host.is_none().then(|| Records::read(&out)).transpose()

@@ -14,7 +14,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rankcast_topology::Role;
 
-use super::Options;
+use super::{
+    Options,
+    reserve::{Reserve, free_bytes},
+};
 use crate::{
     deployment::{Deployment, PORT, loopback},
     scenario::{Action, Scenario, Trigger},
@@ -26,6 +29,8 @@ const PORT_LIMIT: usize = 16_384;
 const SOCKET_PATH: usize = 107;
 /// Keepers hold a batch about this many seconds beyond the retention time.
 const LINGER: f64 = 10.0;
+/// So many seconds of their writing are kept free, which the nodes' own memory draws on too.
+const AHEAD: f64 = 2.0;
 const TMPFS_MAGIC: i64 = 0x0102_1994;
 
 pub struct Site {
@@ -96,8 +101,8 @@ impl Site {
         self.check_room(scenario)
     }
 
-    fn check_room(&self, scenario: &Scenario) -> Result<()> {
-        let held = scenario.duration.min(f64::from(scenario.retention) + LINGER);
+    /// The most bytes that this host's keepers write in so many seconds.
+    fn written(&self, scenario: &Scenario, held: f64) -> f64 {
         let need = scenario.streams.iter().map(|stream| {
             let rates = &stream.traffic.rates;
             let seconds = rates.iter().chain(rates.last().into_iter().cycle());
@@ -106,8 +111,15 @@ impl Site {
             let copies = stream.keepers.iter().filter(|keeper| self.nodes.contains(*keeper)).count();
             copies as f64 * batches * (stream.traffic.mean_size() + 200.0)
         });
-        let (need, disk) = (need.sum::<f64>() / 1e9, rustix::fs::statvfs(&self.roots[1])?);
-        let free = disk.f_bavail as f64 * disk.f_frsize as f64 / 1e9;
+        need.sum()
+    }
+
+    fn need(&self, scenario: &Scenario) -> f64 {
+        self.written(scenario, scenario.duration.min(f64::from(scenario.retention) + LINGER))
+    }
+
+    fn check_room(&self, scenario: &Scenario) -> Result<()> {
+        let (need, free) = (self.need(scenario) / 1e9, free_bytes(&self.roots[1])? as f64 / 1e9);
         ensure!(
             need * 1.05 <= free,
             "the keepers will hold {need:.1} GB, and {} has {free:.1} GB free; shorten the run, or give \
@@ -115,6 +127,13 @@ impl Site {
             self.roots[1].display()
         );
         Ok(())
+    }
+
+    /// Takes the keepers' room beforehand, if it is memory.
+    pub fn reserve(&self, scenario: &Scenario) -> io::Result<Option<Reserve>> {
+        let (need, ahead) = (self.need(scenario) as u64, self.written(scenario, AHEAD) as u64);
+        let logs = self.keepers.iter().map(|keeper| self.folder(keeper).join(rankcast_node::folder::DATA));
+        self.memory_backed()?.then(|| Reserve::take(&self.roots[1], logs.collect(), need, ahead)).transpose()
     }
 
     /// How often nodes save what they have used, so that the host does a thousand savings a second at most.

@@ -1,0 +1,75 @@
+//! Takes the keepers' memory before a run, and hands it over as they fill it.
+//!
+//! A virtual machine gets idle pages from its host on first use, which is slow and stalls every process. Keepers
+//! that had run for the retention time would use their own pages again, but a short run needs only new ones.
+
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::mpsc::{RecvTimeoutError, Sender, channel},
+    thread,
+    time::Duration,
+};
+
+use rayon::prelude::*;
+
+const PIECE_BYTES: u64 = 64 << 20;
+const POLL: Duration = Duration::from_millis(50);
+
+/// What is left is given up when this is dropped.
+pub struct Reserve {
+    _stop: Sender<()>,
+}
+
+impl Reserve {
+    /// Fills `bytes` of the file system of `root`, and frees them `ahead` of what the `folders` hold.
+    pub fn take(root: &Path, folders: Vec<PathBuf>, bytes: u64, ahead: u64) -> io::Result<Self> {
+        let (taken, zeros) = ((bytes + ahead).min(free_bytes(root)?), vec![0; PIECE_BYTES as usize]);
+        let piece =
+            |_| tempfile::tempfile_in(root).and_then(|mut file| file.write_all(&zeros).map(|()| file));
+        let mut pieces =
+            (0..taken / PIECE_BYTES).into_par_iter().map(piece).collect::<io::Result<Vec<_>>>()?;
+        let mut make_room = move || {
+            let held: u64 = folders.iter().map(|folder| held_bytes(folder)).sum();
+            pieces.truncate((taken.saturating_sub(ahead + held) / PIECE_BYTES) as usize);
+            !pieces.is_empty()
+        };
+        make_room();
+        let (_stop, stopped) = channel();
+        let follow =
+            move || while stopped.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) && make_room() {};
+        thread::Builder::new().name("reserve".into()).spawn(follow)?;
+        Ok(Self { _stop })
+    }
+}
+
+/// A folder may not be there yet, and its files come and go.
+fn held_bytes(folder: &Path) -> u64 {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    files.flat_map(|file| file.metadata()).map(|metadata| metadata.len()).sum()
+}
+
+pub fn free_bytes(folder: &Path) -> io::Result<u64> {
+    Ok(rustix::fs::statvfs(folder).map(|disk| disk.f_bavail * disk.f_frsize)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_is_freed_as_the_folders_fill() {
+        let root = tempfile::tempdir().unwrap();
+        let is_piece =
+            |fd: &fs::DirEntry| fs::read_link(fd.path()).is_ok_and(|to| to.parent() == Some(root.path()));
+        let pieces = || fs::read_dir("/proc/self/fd").unwrap().flatten().filter(is_piece).count();
+        let log = root.path().join("log");
+        let _reserve = Reserve::take(root.path(), vec![log.clone()], 2 * PIECE_BYTES, PIECE_BYTES).unwrap();
+        assert_eq!(pieces(), 2);
+        fs::create_dir(&log).unwrap();
+        fs::write(log.join("segment"), "batch").unwrap();
+        let changed = (0..1000).map(|_| thread::sleep(POLL)).map(|()| pieces()).find(|&left| left != 2);
+        assert_eq!(changed, Some(1));
+    }
+}
