@@ -53,6 +53,21 @@ Thinking through the loss of a whole site found one more. Keepers that have all 
 the source would have numbered from 1 again, with receivers dropping every batch as old. Relays now show a source the newest plan
 that they hold, which proves an epoch.
 
+## Torn blocks and failing syncs
+
+Simulated power cuts had only ever kept a prefix of an unsynced write, and no sync had failed. Direct writes can land in any order, so a cut now keeps any
+blocks or sectors, with zeros or a removed file's bytes for the rest. The lab had held unsynced writes in the node's memory, so they never reached a disk.
+Now they do, and it tears them after the kill.
+
+| what went wrong | cause | now |
+| --- | --- | --- |
+| keepers that could not write lost their logs at the next start | to make room they removed expired segments, whose checkpoints the last synced one still led back to | they cut those segments down to their checkpoints |
+| keepers merged for ever | the only copy of an uncommitted flight was damaged, and they could not count until they had it | its keeper drops it, and merges like one that has lost its disk |
+| a source and keepers that lived for 15 ms at a time needed about 2,000 lives to expire 100 batches | the log's clock was sent only with a commit or a beat, and stored at doubling gaps | early beats are closer, and the gap is an eighth of the run. It takes 634 lives |
+
+One test was wrong itself. It flipped a bit at a fixed share of the disk and demanded an alarm, but the states between entries are never read again.
+It now flips on until it reaches a batch.
+
 ## Planted bugs
 
 The first seed that failed, with one bug at a time. The log's simulation ran up to 300 seeds (`LOG_SEEDS`), and
