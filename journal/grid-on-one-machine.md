@@ -48,6 +48,11 @@ then 16 cores for some seconds, and the slowest batch took 25, 19, 19 and 20 s i
 verdict was kept, every batch came, but 2 of 5,400 subscriptions still said `live` over 5 s after a batch that they lacked. The protocol's own bound is 4.5 s,
 so those receivers were probably kept off the cores, which their lower priority makes likelier. That was not confirmed. A fifth, with niceness 19 on a slower host, took 46 s and failed too.
 
+**With leases.** Since 9299d1a a subscriber ends `live` by itself. No run since has broken that rule, or any other: ten at a rate of 3, two at 2 and one at 4.
+In four of them the host took a third of the cores' time, and batches were up to 43 s late. The figures are in [docs/performance.md](../docs/performance.md#on-one-machine). Only two of the six other runs at 3
+on Zen 3 got back to a steady delay early, so 3 is the edge and 2 is what holds. The tenth, on 16 shared Zen 5 cores, had a slowest batch of 11.6 s. There about 780 receivers each proved the
+lie for themselves, most of them in the third second. The burst after the first lie is as it was.
+
 ## What did not help
 
 | tried | result |
@@ -69,5 +74,33 @@ Plain resident size on the idle grid, in MB, as median and largest. The kernel m
 | release | 14 to 16 | 20.7, 21.4 | 21.8, 26.2 | 23.6, 23.7 | 18.9, 19.2 |
 | fat LTO, one code unit, `opt-level = "z"` but for the data path, folded functions, packed relocations | 10.4 to 11.1 | 16.0, 16.3 | 17.5, 20.9 | 19.1, 19.1 | 14.7, 14.9 |
 
-A receiver has 5.5 MB of its own, and the largest relay 12. The small build cost the grid no CPU, but it takes three minutes, was not measured at
+The small build cost the grid no CPU, but it takes three minutes, was not measured at
 high rates, and still misses 15 MB, so it was not kept. Unmapping start-up code would lower the figure and free no memory, since all nodes share it.
+
+### Ordering the code
+
+A breakpoint on every function showed that an idle node runs under 2 MB of the 14 MB of code, and all roles together 2.9. Those functions lay in 9 to 11 MB of 64 KB blocks.
+
+| option | code mapped by a small mesh's idle relay | |
+| --- | --- | --- |
+| none | 9.2 MB | |
+| one code unit | 9.0 MB | 130 s to build on 4 cores |
+| no lab | 8.9 MB | |
+| no lab, fat LTO and one code unit | 7.6 MB | 133 s |
+| 160 rules that move cold modules away, by v0 names | 6.8 MB, worked out | hot and cold are mixed within every module |
+| a traced list of names | 7.9 MB listed, for all roles | each name takes every instance of a generic function |
+| **a traced list of names, each with its crate** | 3.8 MB | 4,200 generated lines, and about 4 s more to link |
+| the exact functions | 2.8 MB, worked out | needs v0 names, a list several times as long, and new flags for every build |
+
+We had meant to write a few rules by hand, and the fifth row is why we did not. Packed relocations would save 0.8 MB more, but need glibc 2.36 to run.
+With and without the list, in turns, a relay cost 205, 210 and 246 µs a batch against 258, 194 and 240, and a receiver 138, 132 and 165 against 176, 127 and 160.
+
+| MB, before and after | source | keeper | relay | receiver | monitor |
+| --- | --- | --- | --- | --- | --- |
+| the idle grid, median resident | 23.8, 18.5 | 18.8, 13.6 | 22.0, 16.1 | 20.9, 14.7 | 19.8, 15.0 |
+| the package on a small mesh: the least cgroup limit, worst of three | 17.0, 14.0 | 16.3, 14.0 | 16.3, 11.8 | 23.0, 19.3 | 15.5, 12.5 |
+
+For a limit, the node had its own copy of the binary, none of it cached, and had to serve its socket and take at most three major faults between its fifth and eighth second.
+
+A node's own memory is unchanged. A heap profile of a relay and a receiver in a mesh of 345 nodes found nothing large: the relay's 3.9 MB were mostly its links' QUIC state, in a dozen parts of under 0.5 MB, and
+purging at once freed nothing. The small mesh's receiver has 7.5 MB of decoding buffers that it prepares for its declared rate. We left that, since it is there for the tail at the start of a heavy load.

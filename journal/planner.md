@@ -124,6 +124,41 @@ third of a second, just when the mesh is weakest.
 Under N-1 we looked for a stall, and found none. In four runs on real processes the slowest batch within 300 ms of the death took 17 to 22 ms,
 and the slowest later on 19 to 31. Runs over 50 ms came on a busy machine, and had commits of 49 ms or more.
 
+## N-1 at 2,000 a second
+
+On 10 relays and 10 receivers the longest wait was 90 to 164 ms, and the p99 stayed up after the death. We guessed that the new plan piled children on few relays.
+It does not: on five seeds no relay had more than six before or after. Each thread's CPU time, from `schedstat` four times a second, showed the cause. The stream's one thread
+on some relays was at 96 to 100% while a third of the machine was idle, and the wait grew steadily from the new plan on. Those were relays with four or five links, too few to be
+given senders, which the new plan gave a second feed or a second stage. In seed 1, relay10 went from one feed and one stage to two of each, and from 75 to 100%.
+On Zen 3 the source's thread was full too, even before the death.
+
+So the plan is as it was, and nodes size their threads for what any N-1 plan may ask. These are the slowest batches in ms from 0.2 s before the death on, on 32 Zen 3 cores, one run each:
+
+| | seeds 1, 2, 5 at 1,500 a second | the busiest stream's thread | seeds 1, 2 at 2,000 |
+| --- | --- | --- | --- |
+| before | 299, 4,739, 54 | 99 to 100% | 2,466, 5,857 |
+| senders for such relays, and for the source | 67, 57, 48 | 86 to 90% | 423, 1,913 |
+| and worker 0 opens the feeds (kept, 7f54bb7) | 58, 55, 43 | 77 to 80% | 273, 330 |
+
+Relays with three links had one thread in all, and now count second paths there too. Then, in turns, and but for seed 1 on seeds that played no part in the choice:
+
+| | 940cffa | after |
+| --- | --- | --- |
+| Zen 3, 1,500 a second, seeds 1 and 21 to 25, from the death on | 210, 108, 73, 94, 343, 1,646 | 43, 52, 36, 37, 44, 63 |
+
+| the whole run, on 16 Zen 5 cores at 2,000 a second | bdcad35 | after |
+| --- | --- | --- |
+| seeds 11 to 13 | 21, 23, 22 | 22, 23, 24 |
+| seeds 31 to 36 | 89*, 42, 58, 25, 28, 28 | 44, 32, 39, 27, 24, 34 |
+| seeds 1, 2 and 22 | 1,369*, 128*, 122, 103, 83*, 44 | 35, 86*, 53, 479*, 76*, 37 |
+
+In the runs marked *, other work kept 8 to 16 of the machine's other cores busy. In 12 more pairs, for which we did not note that, threads often waited as long as they ran, and the
+two gave 25 to 503 and 23 to 380. On a quiet Zen 5 the old build often passed too, with its busiest thread at about 60% where the new one's is at 35. The later builds also have the faster decoder.
+The further threads cost about a tenth more CPU on Zen 3, partly as flights are smaller when nothing queues. There the first 0.2 s of load take 52 to 98 ms, with no failure.
+
+A relay with two stages still mixes and hashes twice on one thread, which bounds a stream at about 1,900 a second on Zen 3. Not built: dealing flights among threads, and sparing a
+relay the check of its own first stage, which we put at a twentieth of that thread.
+
 ## What running it showed
 
 - Admission allowed 1.2 times the declared rate. On a link planned to 90%, that shed packets, and an overdriven
