@@ -1,4 +1,4 @@
-//! The last release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
+//! A release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
 
 use std::{env, mem, path::PathBuf};
 
@@ -13,7 +13,7 @@ const BATCHES: usize = 10;
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
 
 fn released() -> PathBuf {
-    env::var_os("RANKCAST_RELEASED").expect("RANKCAST_RELEASED names the last release's binary").into()
+    env::var_os("RANKCAST_RELEASED").expect("RANKCAST_RELEASED names a release's binary").into()
 }
 
 fn status(grid: &Grid, node: &str) -> Status {
@@ -50,12 +50,15 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
     grid.start_all();
     grid.binary = today;
     carries(&grid);
+    let older_format = grid.read("topology.toml").lines().all(|line| !line.starts_with(NEWEST.trim_end()));
     for (step, node) in order.enumerate() {
         eprintln!("upgrading {node}");
         let draft = grid.read("topology.toml");
-        grid.write("topology.toml", format!("{NEWEST}{draft}"));
-        grid.fails("topology apply --yes", node);
-        grid.write("topology.toml", draft);
+        if older_format {
+            grid.write("topology.toml", format!("{NEWEST}{draft}"));
+            grid.fails("topology apply --yes", node);
+            grid.write("topology.toml", draft);
+        }
 
         grid.kill(node);
         // Whatever is published meanwhile must be fetched across the two builds.
@@ -74,8 +77,10 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
         assert_eq!(named, []);
         assert!(bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets), "{bad_links:?}");
     }
-    grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
-    grid.ok("topology apply --yes --all --wait 50s");
+    if older_format {
+        grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
+        grid.ok("topology apply --yes --all --wait 50s");
+    }
     carries_live(&grid);
     for node in NODES.split(' ') {
         let events = grid.ok(&format!("events {node}"));
@@ -86,13 +91,13 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
 }
 
 #[test]
-#[ignore = "needs the last release's binary"]
+#[ignore = "needs a release's binary"]
 fn nodes_are_upgraded_one_at_a_time_from_the_keepers_on() {
     upgrade(NODES.split(' '));
 }
 
 #[test]
-#[ignore = "needs the last release's binary"]
+#[ignore = "needs a release's binary"]
 fn nodes_are_upgraded_one_at_a_time_from_the_sources_on() {
     upgrade(NODES.rsplit(' '));
 }
