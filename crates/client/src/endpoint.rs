@@ -113,7 +113,10 @@ fn tuned(endpoint: transport::Endpoint) -> transport::Endpoint {
 
 async fn connect_socket(path: PathBuf) -> io::Result<TokioIo<UnixStream>> {
     let socket = if Path::is_dir(&path) { path.join(SOCKET_FILE) } else { path };
-    UnixStream::connect(&ShortPath::new(&socket)?).await.map(TokioIo::new)
+    let stream = UnixStream::connect(&ShortPath::new(&socket)?).await?;
+    // The usual buffer holds four batches, and on a busy machine each refill waits for two threads to be run.
+    rustix::net::sockopt::set_socket_send_buffer_size(&stream, CALL_WINDOW as usize)?;
+    Ok(TokioIo::new(stream))
 }
 
 /// Takes endpoints in turn, and pauses after each round in which none served.
