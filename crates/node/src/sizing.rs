@@ -16,6 +16,8 @@ const MAX_DEFAULT_THREADS: usize = 8;
 const SENT_BYTES_A_THREAD: u64 = 800_000_000;
 /// Under N-1 a relay opens a second feed, and on a ring mixes twice. That is the work of sending on this many links.
 const SECOND_PATH_LINKS: u64 = 5;
+/// The same for a source's hashing and cutting of batches for its log.
+const LOG_LINKS: u64 = 2;
 
 fn carried(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = (&StreamId, &Stream)> {
     mesh.streams.iter().filter(move |&(&stream, _)| mesh.carries(node, stream))
@@ -40,7 +42,8 @@ fn outbound(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = LinkId> {
 /// The most that a stream's thread may have to do beyond mixing once, in links' worth of sending. Any failure
 /// can bring a plan that asks for it.
 fn most_links_of_work(mesh: &Mesh, node: NodeId) -> u64 {
-    outbound(mesh, node).count() as u64 + if has_second_paths(mesh) { SECOND_PATH_LINKS } else { 0 }
+    let own = if mesh.nodes[&node].role == Role::Source { LOG_LINKS } else { 0 };
+    outbound(mesh, node).count() as u64 + if has_second_paths(mesh) { SECOND_PATH_LINKS } else { own }
 }
 
 fn has_second_paths(mesh: &Mesh) -> bool {
@@ -144,8 +147,7 @@ fn default_threads(mesh: &Mesh, node: NodeId, role: Role) -> usize {
     };
     let cores = available_parallelism().map_or(1, usize::from);
     let useful = cores.min(carried(mesh, node).count() + 1).min(MAX_DEFAULT_THREADS);
-    // Under a lean plan a source seldom sends on more than one link into the mesh.
-    let fans_out = role == Role::Relay || role == Role::Source && has_second_paths(mesh);
+    let fans_out = matches!(role, Role::Relay | Role::Source);
     match load(mesh, node).div_ceil(bytes_a_thread) as usize {
         0 | 1 => 1,
         // Once one thread is not enough, the links get one to themselves, and each stream too.
@@ -196,7 +198,7 @@ mod tests {
     }
 
     #[test]
-    fn under_n_minus_one_a_busy_streams_worker_neither_seals_nor_opens() {
+    fn a_busy_streams_worker_leaves_seals_to_others() {
         let place = |plan, name| {
             let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
             (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 3_000);
@@ -208,6 +210,8 @@ mod tests {
         };
         assert_eq!(place(PlanKind::Lean, "r"), (1, 1, 0));
         assert_eq!(place(PlanKind::NMinusOne, "r"), (2, 0, 1));
-        assert_eq!(place(PlanKind::NMinusOne, "s"), (2, 2, 4));
+        for plan in [PlanKind::Lean, PlanKind::NMinusOne] {
+            assert_eq!(place(plan, "s"), (2, 2, 4));
+        }
     }
 }
