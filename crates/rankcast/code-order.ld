@@ -882,7 +882,6 @@ SECTIONS { .text.node : {
 .text._ZN77_$LT$alloc..raw_vec..RawVec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text._ZN78_$LT$quinn_proto..config..EndpointConfig$u20$as$u20$core..default..Default$GT$*
 .text._ZN79_$LT$hashbrown..raw..RawTable$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
-.text._ZN7tinyvec*
 .text._ZN83_$LT$quinn_proto..frame..Iter$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
 .text._ZN86_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$*
 .text._ZN86_$LT$quinn_proto..frame..AckIter$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
@@ -978,9 +977,13 @@ SECTIONS { .text.node : {
 .text._ZN75_$LT$F$u20$as$u20$clap_builder..builder..value_parser..TypedValueParser$GT$9parse_ref*
 .text._ZN76_$LT$rankcast..commands..lab..Args$u20$as$u20$clap_builder..derive..Args$GT$*
 .text._ZN78_$LT$rankcast..framing..Framing$u20$as$u20$clap_builder..derive..ValueEnum$GT$*
+.text._ZN80_$LT$rankcast..commands..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$*
+.text._ZN81_$LT$rankcast..commands..topology..File$u20$as$u20$clap_builder..derive..Args$GT$*
 .text._ZN84_$LT$rankcast..commands..Command$u20$as$u20$clap_builder..derive..FromArgMatches$GT$*
 .text._ZN86_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
+.text._ZN87_$LT$rankcast..commands..topology..Args$u20$as$u20$clap_builder..derive..Subcommand$GT$*
 .text._ZN8rankcast4main*
+.text._ZN8rankcast7logging*
 .text._ZN8rankcast8commands7Command*
 .text._ZN97_$LT$rankcast..commands..subscribe..output..Format$u20$as$u20$clap_builder..derive..ValueEnum$GT$*
 .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$9from_iter*
@@ -989,22 +992,16 @@ SECTIONS { .text.node : {
 .text.unlikely._ZN73_$LT$rankcast..connect..TlsArgs$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN74_$LT$rankcast..connect..NodeArgs$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN75_$LT$rankcast..commands..up..Args$u20$as$u20$clap_builder..derive..Args$GT$*
-.text.unlikely._ZN76_$LT$rankcast..commands..man..Args$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN77_$LT$rankcast..commands..plan..Args$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN79_$LT$rankcast..commands..events..Args$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN79_$LT$rankcast..commands..status..Args$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN79_$LT$rankcast..commands..verify..Args$u20$as$u20$clap_builder..derive..Args$GT$*
-.text.unlikely._ZN80_$LT$rankcast..commands..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$*
 .text.unlikely._ZN80_$LT$rankcast..commands..publish..Args$u20$as$u20$clap_builder..derive..Args$GT$*
-.text.unlikely._ZN81_$LT$rankcast..commands..takeover..Args$u20$as$u20$clap_builder..derive..Args$GT$*
-.text.unlikely._ZN81_$LT$rankcast..commands..topology..File$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN82_$LT$rankcast..commands..log..Args$u20$as$u20$clap_builder..derive..Subcommand$GT$*
 .text.unlikely._ZN82_$LT$rankcast..commands..subscribe..Args$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN83_$LT$rankcast..operator..apply..ApplyArgs$u20$as$u20$clap_builder..derive..Args$GT$*
-.text.unlikely._ZN84_$LT$rankcast..commands..completions..Args$u20$as$u20$clap_builder..derive..Args$GT$*
 .text.unlikely._ZN84_$LT$rankcast..commands..proof..Args$u20$as$u20$clap_builder..derive..Subcommand$GT$*
 .text.unlikely._ZN85_$LT$rankcast..commands..keygen..Args$u20$as$u20$clap_builder..derive..Subcommand$GT$*
-.text.unlikely._ZN87_$LT$rankcast..commands..topology..Args$u20$as$u20$clap_builder..derive..Subcommand$GT$*
 .text.unlikely._ZN96_$LT$rankcast..commands..subscribe..output..OutputArgs$u20$as$u20$clap_builder..derive..Args$GT$*
 )
 *.rankcast_carry.*-cgu*(
@@ -1076,14 +1073,12 @@ SECTIONS { .text.node : {
 )
 *.rankcast_lab.*-cgu*(
 .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold*
-.text._ZN118_$LT$clap_builder..builder..value_parser..ValueParser$u20$as$u20$core..convert..From$LT$$u5b$P$u3b$$u20$C$u5d$$GT$$GT$*
 .text._ZN127_$LT$I$u20$as$u20$clap_builder..builder..resettable..IntoResettable$LT$clap_builder..builder..value_parser..ValueParser$GT$$GT$*
 .text._ZN12clap_builder7builder*
 .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$*
 .text._ZN4core3ptr78drop_in_place$LT$clap_builder..builder..value_parser..PossibleValuesParser$GT$*
 .text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text._ZN77_$LT$alloc..raw_vec..RawVec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
-.text._ZN97_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend*
 .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$9from_iter*
 .text.unlikely._ZN3std4sync9once_lock17OnceLock$LT$T$GT$10initialize*
 .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one*
@@ -1467,7 +1462,13 @@ SECTIONS { .text.node : {
 .text._ZN13rankcast_plan5model4Plan4sink*
 .text._ZN17rankcast_topology*
 .text._ZN182_$LT$serde_core..de..impls..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$..deserialize..VecVisitor$LT$T$GT$$u20$as$u20$serde_core..de..Visitor$GT$*
+.text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$16deallocating_end*
+.text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$17deallocating_next*
+.text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front*
+.text._ZN5alloc4sync*
+.text._ZN77_$LT$alloc..raw_vec..RawVec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text._ZN8postcard*
+.text._ZN99_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 )
 *.rankcast_protocol.*-cgu*(
 .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold*
@@ -1724,13 +1725,7 @@ SECTIONS { .text.node : {
 .text._ZN13rankcast_wire6outbox6Outbox10send_bytes*
 .text._ZN13rankcast_wire6outbox6Outbox4disk*
 .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$3fmt*
-.text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$16deallocating_end*
-.text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$17deallocating_next*
-.text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front*
-.text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow*
 .text._ZN66_$LT$rankcast_wire..event..Event$u20$as$u20$core..fmt..Display$GT$*
-.text._ZN77_$LT$alloc..raw_vec..RawVec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
-.text._ZN99_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one*
 .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow*
 )
@@ -2294,6 +2289,7 @@ SECTIONS { .text.node : {
 )
 /* An idle relay in the lab */
 *-static.o(
+.text._mi_page_to_full*
 .text.mi_theap_malloc_zero_aligned_at_generic*
 )
 *.blake3.*-cgu*(
@@ -2319,6 +2315,7 @@ SECTIONS { .text.node : {
 .text._ZN5alloc11collections5btree4node127NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$18pop_internal_level*
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge*
 .text._ZN5alloc3vec*
+.text._ZN7tinyvec*
 )
 *.rand_chacha.*-cgu*(
 .text._ZN11rand_chacha4guts11init_chacha*
@@ -2337,6 +2334,7 @@ SECTIONS { .text.node : {
 .text._ZN103_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold*
 .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next*
 .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next*
+.text._ZN10serde_core2de5impls76_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$std..path..PathBuf$GT$*
 .text._ZN10serde_core2de5impls87_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$11deserialize*
 .text._ZN10serde_core3ser12SerializeMap15serialize_entry*
 .text._ZN10serde_core3ser5impls110_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$alloc..collections..btree..map..BTreeMap$LT$K$C$V$GT$$GT$*
@@ -2379,6 +2377,7 @@ SECTIONS { .text.node : {
 .text._ZN190_$LT$rankcast_lab..run..child.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$rankcast_lab..run..child..Order$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
 .text._ZN190_$LT$rankcast_lab..run..child.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$rankcast_lab..run..child..Setup$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
 .text._ZN205_$LT$rankcast_lab..scenario..model.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$rankcast_lab..scenario..model..Conditions$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str*
+.text._ZN3std2fs11OpenOptions*
 .text._ZN3std2os*
 .text._ZN3std3sys9backtrace28__rust_begin_short_backtrace*
 .text._ZN3std4sync4mpmc15Sender$LT$T$GT$4send*
@@ -2455,6 +2454,10 @@ SECTIONS { .text.node : {
 .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$11from_box_in*
 )
 *.rankcast_order.*-cgu*(
+.text._ZN4core5slice4sort6shared9smallsort*
+.text._ZN4core5slice4sort6stable14driftsort_main*
+.text._ZN4core5slice4sort6stable5drift4sort*
+.text._ZN4core5slice4sort6stable9quicksort9quicksort*
 .text._ZN5alloc11collections5btree4node127NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$18pop_internal_level*
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$15bulk_steal_left*
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
@@ -2462,7 +2465,6 @@ SECTIONS { .text.node : {
 )
 *.rankcast_protocol.*-cgu*(
 .text._ZN5alloc11collections5btree3fix176_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$31fix_node_and_affected_ancestors*
-.text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge*
 )
 *.rankcast_sim.*-cgu*(
@@ -2472,12 +2474,6 @@ SECTIONS { .text.node : {
 *.rankcast_topology.*-cgu*(
 .text._ZN17rankcast_topology5model8Topology11stream_name*
 .text._ZN5alloc11collections5btree4node212Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Internal$GT$$C$alloc..collections..btree..node..marker..KV$GT$5split*
-)
-*.rustls.*-cgu*(
-.text._ZN4core3ptr61drop_in_place$LT$rustls..server..tls13..ExpectCertificate$GT$*
-.text._ZN4core3ptr61drop_in_place$LT$rustls..tls13..key_schedule..KeySchedule$GT$*
-.text._ZN4core3ptr69drop_in_place$LT$rustls..client..tls13..ExpectEncryptedExtensions$GT$*
-.text._ZN4core3ptr93drop_in_place$LT$rustls..tls13..key_schedule..KeyScheduleTrafficWithClientFinishedPending$GT$*
 )
 *.serde_json.*-cgu*(
 .text._ZN10serde_json4read9SliceRead*
@@ -2490,7 +2486,6 @@ SECTIONS { .text.node : {
 /* An idle receiver, and its subscriber */
 *-static.o(
 .text._mi_arenas_page_try_reabandon_to_mapped*
-.text._mi_page_to_full*
 .text._mi_theap_malloc_with_profile_info*
 .text.mi_abandoned_page_try_reclaim*
 .text.mi_abandoned_page_unown_from_free*
@@ -2721,11 +2716,6 @@ SECTIONS { .text.node : {
 .text._ZN14rankcast_field6engine6Engine4best*
 .text._ZN3std*
 .text._ZN4core3ops8function6FnOnce9call_once*
-)
-*.rankcast_lab.*-cgu*(
-.text._ZN5alloc11collections5btree4node127NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$18pop_internal_level*
-.text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
-.text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge*
 )
 *.rankcast_node.*-cgu*(
 .text._ZN13rankcast_node6handle6Handle4call*
@@ -2989,6 +2979,11 @@ SECTIONS { .text.node : {
 *.rankcast_wire.*-cgu*(
 .text._ZN13rankcast_wire6outbox6Outbox5reply*
 )
+*.rustls.*-cgu*(
+.text._ZN4core3ptr61drop_in_place$LT$rustls..server..tls13..ExpectCertificate$GT$*
+.text._ZN4core3ptr61drop_in_place$LT$rustls..tls13..key_schedule..KeySchedule$GT$*
+.text._ZN4core3ptr93drop_in_place$LT$rustls..tls13..key_schedule..KeyScheduleTrafficWithClientFinishedPending$GT$*
+)
 *.tokio.*-cgu*(
 .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$13push_back_mut*
 .text._ZN5tokio3net4unix5ucred*
@@ -3027,6 +3022,8 @@ SECTIONS { .text.node : {
 .text._ZN5tonic8metadata3map*
 .text._ZN5tonic9transport6server4unix*
 .text._ZN5tonic9transport7service12grpc_timeout*
+.text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one*
+.text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow*
 )
 *.tracing.*-cgu*(
 .text._ZN7tracing4span4Span7current*
@@ -3043,7 +3040,6 @@ SECTIONS { .text.node : {
 .text._ZN4core3ptr41drop_in_place$LT$rustls..error..Error$GT$*
 .text._ZN50_$LT$u16$u20$as$u20$quinn_proto..coding..Codec$GT$6decode*
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
-.text._ZN5bytes3buf8buf_impl3Buf8get_uint*
 )
 *.rankcast_carry.*-cgu*(
 .text._ZN5alloc11collections5btree3map5entry30OccupiedEntry$LT$K$C$V$C$A$GT$9remove_kv*
@@ -3058,6 +3054,9 @@ SECTIONS { .text.node : {
 *.rankcast_lab.*-cgu*(
 .text._ZN10serde_json7lexical9algorithm26multiply_exponent_extended*
 .text._ZN12rankcast_lab5hooks6shaper*
+.text._ZN5alloc11collections5btree4node127NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$18pop_internal_level*
+.text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
+.text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge*
 .text._ZN88_$LT$serde_json..de..VariantAccess$LT$R$GT$$u20$as$u20$serde_core..de..VariantAccess$GT$13tuple_variant*
 )
 *.rankcast_node.*-cgu*(
@@ -3065,18 +3064,10 @@ SECTIONS { .text.node : {
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge*
 )
-*.rankcast_order.*-cgu*(
-.text._ZN14rankcast_order5fetch6record6Record6strike*
-.text._ZN14rankcast_order5fetch7fetcher16Fetcher$LT$K$GT$4park*
-.text._ZN14rankcast_order5fetch7fetcher16Fetcher$LT$K$GT$7refused*
-.text._ZN4core5slice4sort6shared9smallsort*
-.text._ZN4core5slice4sort6stable14driftsort_main*
-.text._ZN4core5slice4sort6stable5drift4sort*
-.text._ZN4core5slice4sort6stable9quicksort9quicksort*
-)
 *.rankcast_protocol.*-cgu*(
 .text._ZN123_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..double_ended..DoubleEndedIterator$GT$9next_back*
 .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$15bulk_steal_left*
+.text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right*
 .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$6retain*
 )
 *.rankcast_topology.*-cgu*(
@@ -3141,7 +3132,6 @@ SECTIONS { .text.node : {
 )
 *.h2.*-cgu*(
 .text._ZN2h25frame7go_away*
-.text._ZN2h25proto7go_away6GoAway11go_away_now*
 .text._ZN2h25proto7streams10prioritize10Prioritize18clear_pending_open*
 .text._ZN2h25proto7streams10prioritize10Prioritize18clear_pending_send*
 .text._ZN2h25proto7streams10prioritize10Prioritize20reclaim_all_capacity*
@@ -3172,10 +3162,7 @@ SECTIONS { .text.node : {
 .text.unlikely._ZN5alloc*
 )
 *.hyper.*-cgu*(
-.text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$*
-.text._ZN5alloc5boxed7convert156_$LT$impl$u20$core..convert..From$LT$E$GT$$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$core..error..Error$u2b$core..marker..Sync$u2b$core..marker..Send$GT$$GT$4from*
 .text._ZN5hyper5error5Error3new*
-.text._ZN5hyper5error5Error6new_h2*
 )
 *.matchit.*-cgu*(
 .text._ZN4core5slice*
@@ -3362,7 +3349,6 @@ SECTIONS { .text.node : {
 .text._ZN208_$LT$rankcast_node..console_config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$rankcast_node..console_config..ConsoleConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
 .text._ZN3std4sync4mpmc15Sender$LT$T$GT$*
 .text._ZN3std6thread6scoped*
-.text._ZN4core3ptr156drop_in_place$LT$slab..Entry$LT$h2..proto..streams..buffer..Slot$LT$h2..frame..Frame$LT$hyper..proto..h2..SendBuf$LT$bytes..bytes..Bytes$GT$$GT$$GT$$GT$$GT$*
 .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$rankcast_node..console_config..RemoteConsole$GT$$GT$*
 .text._ZN4core4hash11BuildHasher8hash_one*
 .text._ZN4core5slice4sort6shared5pivot11median3_rec*
@@ -3499,9 +3485,6 @@ SECTIONS { .text.node : {
 .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv*
 .text._ZN5alloc11collections5btree6remove269_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$18remove_kv_tracking*
 .text._ZN5alloc11collections5btree6search142_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$11search_tree*
-.text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$16deallocating_end*
-.text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$17deallocating_next*
-.text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front*
 .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$11extend_with*
 .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$14extend_trusted*
 .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$16extend_desugared*
@@ -3512,7 +3495,6 @@ SECTIONS { .text.node : {
 .text._ZN62_$LT$T$u20$as$u20$alloc..vec..spec_from_elem..SpecFromElem$GT$9from_elem*
 .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone*
 .text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
-.text._ZN77_$LT$alloc..raw_vec..RawVec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text._ZN79_$LT$alloc..vec..drain..Drain$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$*
 .text._ZN86_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text._ZN88_$LT$alloc..collections..btree..set..BTreeSet$LT$T$C$A$GT$$u20$as$u20$core..cmp..Ord$GT$*
@@ -3520,7 +3502,6 @@ SECTIONS { .text.node : {
 .text._ZN96_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
 .text._ZN97_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend*
 .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$9from_iter*
-.text._ZN99_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text._ZN99_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text.unlikely._ZN5alloc*
 )
@@ -3540,12 +3521,14 @@ SECTIONS { .text.node : {
 .text._ZN13rankcast_plan*
 .text._ZN13rankcast_wire*
 .text._ZN17rankcast_protocol4mesh5board5Board11withholding*
+.text._ZN17rankcast_protocol4mesh8overview8Overview4note*
 .text._ZN17rankcast_protocol4mesh8overview8Overview5offer*
 .text._ZN17rankcast_protocol4mesh8progress6Teller4load*
 .text._ZN17rankcast_protocol4mesh8progress6Teller5event*
 .text._ZN17rankcast_protocol6stream*
 .text._ZN182_$LT$rankcast_wire..event.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$rankcast_wire..event..Event$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str*
 .text._ZN4core3ptr47drop_in_place$LT$rankcast_log..group..Group$GT$*
+.text._ZN4core3ptr48drop_in_place$LT$rankcast_wire..event..Event$GT$*
 .text._ZN4core3ptr52drop_in_place$LT$rankcast_plan..model..BoundPlan$GT$*
 .text._ZN4core3ptr58drop_in_place$LT$serde_core..private..content..Content$GT$*
 .text._ZN4core3ptr60drop_in_place$LT$rankcast_order..heads..witness..Witness$GT$*
@@ -3569,6 +3552,7 @@ SECTIONS { .text.node : {
 .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$11extend_with*
 .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$6remove*
 .text._ZN62_$LT$T$u20$as$u20$alloc..vec..spec_from_elem..SpecFromElem$GT$*
+.text._ZN66_$LT$rankcast_wire..event..Event$u20$as$u20$core..clone..Clone$GT$*
 .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone*
 .text._ZN6base646engine6Engine6encode*
 .text._ZN80_$LT$serde_json..de..MapAccess$LT$R$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
@@ -3608,15 +3592,12 @@ SECTIONS { .text.node : {
 .text._ZN16rankcast_service7publish9Publisher3new*
 .text._ZN279_$LT$$LT$rankcast_client..proto..rankcast_server..RankcastServer$LT$T$GT$$u20$as$u20$tower_service..Service$LT$http..request..Request$LT$B$GT$$GT$$GT$..call..PublishSvc$LT$T$GT$$u20$as$u20$tonic..server..service..StreamingService$LT$rankcast_client..proto..PublishRequest$GT$$GT$*
 .text._ZN2h25codec12framed_write24FramedWrite$LT$T$C$B$GT$8shutdown*
-.text._ZN2h25frame*
-.text._ZN2h25proto10connection22DynConnection$LT$B$GT$*
+.text._ZN2h25proto10connection22DynConnection$LT$B$GT$19handle_poll2_result*
 .text._ZN2h25proto7streams10prioritize*
 .text._ZN2h25proto7streams6counts6Counts10transition*
 .text._ZN2h25proto7streams7streams19DynStreams$LT$B$GT$10recv_reset*
 .text._ZN2h25proto7streams7streams19DynStreams$LT$B$GT$12recv_go_away*
-.text._ZN2h25proto7streams7streams19DynStreams$LT$B$GT$17last_processed_id*
 .text._ZN2h25proto7streams7streams19DynStreams$LT$B$GT$8recv_eof*
-.text._ZN2h25proto7streams7streams20Streams$LT$B$C$P$GT$11has_streams*
 .text._ZN3std3sys3net*
 .text._ZN4axum7routing11path_router23PathRouter$LT$S$C$_$GT$10with_state*
 .text._ZN4axum7routing11path_router23PathRouter$LT$S$C$_$GT$5layer*
@@ -3647,7 +3628,6 @@ SECTIONS { .text.node : {
 .text._ZN4core3ptr330drop_in_place$LT$$LP$axum_server..server..accept$LT$tokio..net..tcp..listener..TcpListener$C$tokio..net..tcp..stream..TcpStream$C$core..net..socket_addr..SocketAddr$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$axum_server..handle..Handle$LT$core..net..socket_addr..SocketAddr$GT$..wait_graceful_shutdown..$u7b$$u7b$closure$u7d$$u7d$$RP$$GT$*
 .text._ZN4core3ptr358drop_in_place$LT$tonic..codec..encode..EncodeBody$LT$tonic_prost..codec..ProstEncoder$LT$rankcast_client..proto..PublishReply$GT$$C$core..pin..Pin$LT$alloc..boxed..Box$LT$dyn$u20$futures_core..stream..Stream$u2b$Item$u20$$u3d$$u20$core..result..Result$LT$rankcast_client..proto..PublishReply$C$tonic..status..Status$GT$$u2b$core..marker..Send$GT$$GT$$GT$$GT$*
 .text._ZN4core3ptr37drop_in_place$LT$h2..error..Error$GT$*
-.text._ZN4core3ptr40drop_in_place$LT$hyper..error..Error$GT$*
 .text._ZN4core3ptr444drop_in_place$LT$$LP$axum_server..handle..Handle$LT$core..net..socket_addr..SocketAddr$GT$..wait_shutdown..$u7b$$u7b$closure$u7d$$u7d$$C$axum_server..server..Server$LT$core..net..socket_addr..SocketAddr$C$rankcast_console..guard..Door$GT$..serve$LT$axum..extract..connect_info..IntoMakeServiceWithConnectInfo$LT$axum..routing..Router$C$core..net..socket_addr..SocketAddr$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$RP$$GT$*
 .text._ZN4core3ptr46drop_in_place$LT$h2..hpack..header..Header$GT$*
 .text._ZN4core3ptr474drop_in_place$LT$http_body_util..combinators..map_err..MapErr$LT$tonic..codec..encode..EncodeBody$LT$tonic_prost..codec..ProstEncoder$LT$rankcast_client..proto..PublishReply$GT$$C$core..pin..Pin$LT$alloc..boxed..Box$LT$dyn$u20$futures_core..stream..Stream$u2b$Item$u20$$u3d$$u20$core..result..Result$LT$rankcast_client..proto..PublishReply$C$tonic..status..Status$GT$$u2b$core..marker..Send$GT$$GT$$GT$$C$tonic..status..Status..map_error$LT$tonic..status..Status$GT$$GT$$GT$*
@@ -3671,7 +3651,6 @@ SECTIONS { .text.node : {
 .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$*
 .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_uninit_in*
 .text._ZN5alloc5boxed7convert156_$LT$impl$u20$core..convert..From$LT$E$GT$$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$core..error..Error$u2b$core..marker..Sync$u2b$core..marker..Send$GT$$GT$4from*
-.text._ZN5bytes5bytes12static_clone*
 .text._ZN5hyper5error5Error4with*
 .text._ZN5tokio4sync7oneshot*
 .text._ZN5tokio7runtime4task3raw7dealloc*
@@ -3704,6 +3683,7 @@ SECTIONS { .text.node : {
 .text._ZN110_$LT$alloc..collections..btree..map..Values$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
 .text._ZN13rankcast_wire6flight10loaded_gap*
 .text._ZN13rankcast_wire6outbox*
+.text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front*
 )
 *.rustls.*-cgu*(
 .text._ZN4core4hash11BuildHasher8hash_one*
@@ -3727,6 +3707,11 @@ SECTIONS { .text.node : {
 *.toml.*-cgu*(
 .text._ZN5alloc4sync12Arc$LT$T$GT$*
 .text._ZN5alloc4sync22Arc$LT$$u5b$T$u5d$$GT$*
+)
+*.tonic.*-cgu*(
+.text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow*
+.text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
+.text._ZN77_$LT$alloc..raw_vec..RawVec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 )
 /* Traffic */
 *-static.o(
@@ -3949,6 +3934,7 @@ SECTIONS { .text.node : {
 .text.unlikely._ZN5alloc*
 )
 *.rankcast_lab.*-cgu*(
+.text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold*
 .text._ZN109_$LT$alloc..collections..vec_deque..iter..Iter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold*
 .text._ZN109_$LT$serde..private..de..content..ContentRefDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$16deserialize_enum*
 .text._ZN10serde_core2de12Deserializer24__deserialize_content_v1*
@@ -4001,7 +3987,7 @@ SECTIONS { .text.node : {
 .text._ZN4core3ptr58drop_in_place$LT$serde_core..private..content..Content$GT$*
 .text._ZN4core3ptr63drop_in_place$LT$rankcast_evidence..fetch..message..Message$GT$*
 .text._ZN4core3ptr86drop_in_place$LT$rankcast_lab..records..Stamped$LT$rankcast_lab..records..Seen$GT$$GT$*
-.text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains*
+.text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$*
 .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5entry*
 .text._ZN5alloc11collections5btree3map5entry22Entry$LT$K$C$V$C$A$GT$10or_default*
 .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$12pop_front_if*
@@ -4018,6 +4004,7 @@ SECTIONS { .text.node : {
 .text._ZN89_$LT$serde_json..de..UnitVariantAccess$LT$R$GT$$u20$as$u20$serde_core..de..EnumAccess$GT$12variant_seed*
 .text._ZN8postcard2de*
 .text._ZN92_$LT$rankcast_lab..hooks..post..Account$u20$as$u20$rankcast_lab..scenario..lies..LiarLog$GT$*
+.text._ZN97_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend*
 .text._ZN99_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text.unlikely._ZN5serde7private2de7content18content_unexpected*
 )
@@ -4054,7 +4041,8 @@ SECTIONS { .text.node : {
 .text._ZN14rankcast_order8receiver5store5Store6insert*
 .text._ZN14rankcast_order8receiver8Receiver4live*
 .text._ZN14rankcast_order8receiver8Receiver6accept*
-.text._ZN14rankcast_order8receiver8ripening*
+.text._ZN14rankcast_order8receiver8ripening5Holes*
+.text._ZN14rankcast_order8receiver8ripening8Ripening6arrive*
 .text._ZN4core5slice5index*
 .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$10insert_mut*
 .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$13push_back_mut*
@@ -4072,16 +4060,13 @@ SECTIONS { .text.node : {
 .text._ZN17rankcast_protocol4mesh6docket6Docket5admit*
 .text._ZN17rankcast_protocol4mesh6docket6Docket5offer*
 .text._ZN17rankcast_protocol4mesh6docket9file_name*
-.text._ZN17rankcast_protocol4mesh8overview8Overview4note*
 .text._ZN17rankcast_protocol4mesh8progress*
 .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$3fmt*
-.text._ZN4core3ptr48drop_in_place$LT$rankcast_wire..event..Event$GT$*
 .text._ZN4core3ptr53drop_in_place$LT$rankcast_protocol..machine..Note$GT$*
 .text._ZN4core4iter*
 .text._ZN5alloc11collections5btree3map*
 .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$14push_front_mut*
 .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$8truncate*
-.text._ZN66_$LT$rankcast_wire..event..Event$u20$as$u20$core..clone..Clone$GT$*
 .text._ZN80_$LT$serde_json..de..SeqAccess$LT$R$GT$$u20$as$u20$serde_core..de..SeqAccess$GT$17next_element_seed16has_next_element*
 .text._ZN80_$LT$serde_json..de..SeqAccess$LT$R$GT$$u20$as$u20$serde_core..de..SeqAccess$GT$17next_element_seed*
 .text._ZN87_$LT$serde..private..de..content..ContentVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_seq*
@@ -4130,6 +4115,8 @@ SECTIONS { .text.node : {
 .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$3get*
 .text._ZN5alloc3str*
 .text._ZN5alloc3vec*
+.text._ZN5alloc4sync*
+.text._ZN77_$LT$alloc..raw_vec..RawVec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop*
 .text._ZN80_$LT$serde_core..de..impls..StringVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
 .text._ZN8postcard*
 .text._ZN92_$LT$ExtendT$u20$as$u20$core..iter..traits..collect..default_extend..SpecExtend$LT$I$GT$$GT$*
