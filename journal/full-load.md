@@ -1,6 +1,7 @@
 # The full load on one machine
 
-**Not reached.** Six sources at 1,500 batches a second each keep up with a p99.9 of 50 to 68 ms, and at 1,750 they fall behind. The limit is the machine's total CPU.
+**Reached on one machine, with keepers in memory.** Until 247c808, six sources kept up with 1,500 batches a second each, and fell behind at 1,750.
+[What changed](#what-reached-it) was in good part the test bed, and the earlier sections are as we saw it before.
 
 The command is `rankcast lab run --sources 6 --relays 4 --receivers 4 --rate R --duration 15 --loss 0.01 --liars 1 --liar-rank 4 --taint 0.4
 --no-quarantine --plan lean --keeper-dir /dev/shm`, on a 32-core AMD EPYC (Zen 5) virtual machine. Every promise held in every run that ended.
@@ -20,6 +21,32 @@ The command is `rankcast lab run --sources 6 --relays 4 --receivers 4 --rate R -
 
 At 1,250 on 9f8e83e the worst second was the first, and the next seven had a p99 of 44 to 61 ms. Once a node falls behind, repair adds to the load, and the mesh
 stays behind until the load ends. Runs of 6 s on commits between the two varied widely: R = 1,500 gave 82 ms once and 390 ms once, and R = 2,000 gave 912 ms once and over 4 s twice.
+
+## What reached it
+
+We had concluded that the limit was total CPU, and that a third of it had to go. Then the same command, on another 32-core Zen 5 machine with
+faster cores, kept up at R = 2,000 with a quarter of them idle. Its p99 was about 30 ms in most seconds, and hundreds in others.
+
+| tried, at R = 2,000 | p99.9, ms | what it showed |
+| --- | --- | --- |
+| 12 GB touched and freed before 6 s of load | 175, 84 | only the last second was slow, as the touched pages ran out |
+| 45 GB before 15 s | 644, 538 | a stall after 7 or 8 s. The system hands free pages back to its host within seconds, so touching more does not help |
+| The sockets' thread naps for 200 or 500 µs after a full read (2159597) | 125, 297; 225 | wake-ups were 7% of the profile, but context switches fell by only a tenth, and CPU not at all. Removed |
+| Holding the keepers' memory, and freeing it 1 GB ahead of them | 138, 140 | only the first second was slow, while the nodes' own memory grew |
+| The same, 4 GB ahead, for 3 s | 29 | |
+| The same in the lab, paced by the file system's free space | 4,866, 5,422, 4,912 | other programs were on the machine, and their files probably freed it all at once |
+| **The same, paced by the keepers' folders** | 37, 32, 45 | kept |
+
+Keepers that have run for the retention time free as much as they take, so the stalls belong to a short run. This is a change to the lab, and makes no node faster.
+
+**Uneven sources** still gave 161 to 370 ms, nearly all of it before the acknowledgement at the source of 4,000 a second.
+
+| change | p99.9, ms |
+| --- | --- |
+| A publisher's socket holds 2 MB. At the usual 208 KB, each refill waited for two threads to be run | 65, 219, 109 |
+| Other threads seal for that source, whose stream's thread was 89% busy, and is now under 40% | 29, 43, 30 |
+
+On a 32-core Zen 3 without GFNI, whose host took a quarter of the cores' time, R = 1,500 fell 14 s behind. `SCHED_BATCH`, huge pages and no purging made no difference there.
 
 ## Where the time goes
 

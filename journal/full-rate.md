@@ -1,6 +1,6 @@
 # A receiver at 12,000 batches a second
 
-**Reached in some runs, and not held reliably.** A batch took 165 to 180 µs, and now takes 70 to 76 against the aim of 83.
+**Held on a quiet machine with fast cores,** where a batch takes about 50 µs. On the slower ones below it went from 165 to 180 µs to 70 to 76, against the aim of 83.
 That leaves too little slack for these virtual cores, which run up to 1.5 times slower for seconds at a time, probably while
 their other hardware thread is busy. [docs/performance.md](../docs/performance.md) has the current figures, and
 [relay-cost.md](relay-cost.md) a relay's.
@@ -109,4 +109,4 @@ one of two before. With the share measured over the base round trip alone it gav
   that is most of the 83. Plan for a physical core for 9,000 a second, and more cores for the full load.
 - **Once a receiver on one core has shed frames at 12,000 a second, it does not catch up** until the load falls.
 - **Socket buffers.** A cap of 4 MB is 5 ms of the full load on one link. A longer time off the core still means repair.
-- **Without GFNI,** decoding alone takes about 55 µs.
+- **Without GFNI,** decoding alone took about 55 µs, before [a sixth came off](decoder.md).
