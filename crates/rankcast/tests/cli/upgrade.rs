@@ -48,9 +48,9 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
     let today = mem::replace(&mut grid.binary, released());
     grid.ok(&format!("init . --address {}", grid.address));
     grid.start_all();
+    let older_format = !grid.ok("--version").contains("0.2.0");
     grid.binary = today;
     carries(&grid);
-    let older_format = grid.read("topology.toml").lines().all(|line| !line.starts_with(NEWEST.trim_end()));
     for (step, node) in order.enumerate() {
         eprintln!("upgrading {node}");
         let draft = grid.read("topology.toml");
