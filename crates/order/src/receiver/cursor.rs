@@ -47,6 +47,8 @@ pub(super) struct Cursor {
     held_until: Option<Time>,
     /// From when it accepts an expiry notice.
     gives_up: Time,
+    /// It has accepted one up to here, so it does not wait again at each hole between the batches that it holds.
+    given_up: Seq,
     /// The batches that its client has taken since it was last sated.
     run: u64,
 }
@@ -65,6 +67,7 @@ impl Cursor {
             goal: None,
             held_until: None,
             gives_up: Time(0),
+            given_up: 0,
             run: 0,
         };
         cursor.send(Delivery::Begin(position), out);
@@ -101,10 +104,11 @@ impl Cursor {
             if let Some(batch) = store.get(self.position) {
                 self.deliver(batch, clock, out);
             } else if let Some((end, cause, head)) = horizon.gap(self.position) {
-                if cause == GapCause::Expired && out.now < self.gives_up {
+                if cause == GapCause::Expired && self.position >= self.given_up && out.now < self.gives_up {
                     self.held_until = Some(self.gives_up);
                     break;
                 }
+                self.given_up = end;
                 let seqs = self.position..store.first_from(self.position).map_or(end, |held| held.min(end));
                 self.send(Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) }, out);
                 self.move_to(seqs.end, out.now);

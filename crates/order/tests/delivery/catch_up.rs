@@ -8,6 +8,7 @@ use rankcast_wire::{
 
 use crate::{
     chain,
+    client::Client,
     liar::Liar,
     world::{World, ms, secs},
 };
@@ -83,6 +84,23 @@ fn after_a_longer_cut_a_notice_covers_exactly_what_expired() {
         assert_eq!((client.next, client.state()), (world.log.extent.next, StreamState::Live));
         assert_eq!(world.counter("x", Counter::Expired), gap.end - gap.start);
     }
+}
+
+#[test]
+fn expired_holes_among_held_batches_are_passed_together() {
+    let mut world = World::new(&chain(), 1);
+    let x = world.subscribe("x", Start::At(1));
+    world.load(100, 200, secs(1));
+    world.set_cut("a--b", true);
+    world.live.loss = 0.5;
+    world.load(100, 200, secs(1));
+    world.live.loss = 0.0;
+    cut_off(&mut world, 100, 200, 50);
+    let oldest = world.log.extent.oldest;
+    world.load(100, 200, secs(3));
+    let Client { gaps, next, .. } = &world.clients[x];
+    assert!(gaps.len() > 10 && *next > oldest, "at {next} of {oldest}, after {gaps:?}");
+    assert!(gaps.iter().all(|(gap, _)| gap.end <= oldest + 20), "{gaps:?} go beyond {oldest}");
 }
 
 #[test]
