@@ -29,3 +29,17 @@ three times each, on a quiet 32-core AMD EPYC with AVX2 and no GFNI, and 4 MB so
 The second run of `all-promises` failed at 500: two batches came by repair, which set its p99.9 at 55 ms. A run this
 short has only 2,000 batches. Every run delivered everything exactly, `baseline` also at 2,000, with a p99.9 of 186 ms.
 Neither commit is measurably faster than the other.
+
+## Before 0.2.0
+
+One source, two relays and two receivers, with the same command, on a 32-core Zen 3. Old and new took turns, three times each.
+
+| p99.9, ms | `baseline` | 823db73 | `all-promises` | 5848cd2 |
+| --- | --- | --- | --- | --- |
+| at 1,000 a second | 38, 39, 42 | 26, 27, 26 | 46, 40, 42 | 31, 37, 27 |
+| at 1,500 | 86, 78, 52 | 93, 41, 47 | 63, 49, 43 | 39, 40, 34 |
+| at 2,000 | 402, 56, 77 | 191, 58, 83 | 142, 73, 86 | 102, 133, 178 |
+| at 3,000 | 2,835, 1,773, 1,293 | 838, 801, 767 | 754, 1,002, 750 | 1,591, 951, 744 |
+| µs a batch at 1,000: source, keeper, relay, receiver | 1,020, 321, 699, 441 | 766, 242, 432, 341 | 1,084, 307, 554, 410 | 805, 258, 458, 357 |
+
+In these coarse steps, the median highest rate within 50 ms is 1.5 times `baseline`'s, and the same as that of `all-promises`.
