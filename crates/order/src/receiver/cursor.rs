@@ -45,9 +45,9 @@ pub(super) struct Cursor {
     /// The end of the log when the cursor last reached its goal, and when that was.
     goal: Option<(Seq, Time)>,
     held_until: Option<Time>,
-    /// From when it accepts an expiry notice.
-    gives_up: Time,
-    /// It has accepted one up to here, so it does not wait again at each hole between the batches that it holds.
+    /// When `position` last changed.
+    moved: Option<Time>,
+    /// It has accepted a notice up to here, so it does not wait again at each hole between the batches that it holds.
     given_up: Seq,
     /// The batches that its client has taken since it was last sated.
     run: u64,
@@ -66,7 +66,7 @@ impl Cursor {
             behind: true,
             goal: None,
             held_until: None,
-            gives_up: Time(0),
+            moved: None,
             given_up: 0,
             run: 0,
         };
@@ -94,7 +94,7 @@ impl Cursor {
         if self.state.is_none() {
             self.report(horizon.next, silent, out);
         }
-        if self.credit == 0 && out.now + EXPIRY_WAIT >= self.gives_up + SATED {
+        if self.credit == 0 && self.moved.is_some_and(|moved| out.now >= moved + SATED) {
             self.run = 0;
         }
         let mut gaps = Vec::new();
@@ -104,8 +104,8 @@ impl Cursor {
             if let Some(batch) = store.get(self.position) {
                 self.deliver(batch, clock, out);
             } else if let Some((end, cause, head)) = horizon.gap(self.position) {
-                if cause == GapCause::Expired && self.position >= self.given_up && out.now < self.gives_up {
-                    self.held_until = Some(self.gives_up);
+                if cause == GapCause::Expired && self.position >= self.given_up && out.now < self.gives_up() {
+                    self.held_until = Some(self.gives_up());
                     break;
                 }
                 self.given_up = end;
@@ -145,7 +145,12 @@ impl Cursor {
     }
 
     fn move_to(&mut self, position: Seq, now: Time) {
-        (self.position, self.gives_up) = (position, now + EXPIRY_WAIT);
+        (self.position, self.moved) = (position, Some(now));
+    }
+
+    /// From when it accepts an expiry notice.
+    fn gives_up(&self) -> Time {
+        self.moved.map_or(Time(0), |moved| moved + EXPIRY_WAIT)
     }
 
     /// Tells the client if its state has changed.
@@ -175,7 +180,7 @@ impl Cursor {
 
     /// Whether its client waits for batches, or has lately taken one.
     pub fn is_reading(&self, now: Time) -> bool {
-        self.credit > 0 || now < self.gives_up
+        self.credit > 0 || now < self.gives_up()
     }
 
     /// How far ahead it is worth fetching. That follows the client's reading, or a slow one would take a quick
