@@ -11,11 +11,13 @@ pub enum Format {
     One = 1,
     /// Statements hash packets with BLAKE3.
     Two = 2,
+    /// Every node knows what releases after 0.3.0 say to each other, and the topology's newer keys.
+    Three = 3,
 }
 
 impl Format {
     /// What a new deployment gets.
-    pub const NEWEST: Self = Self::Two;
+    pub const NEWEST: Self = Self::Three;
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::One
@@ -41,7 +43,8 @@ impl TryFrom<u8> for Format {
         match number {
             1 => Ok(Self::One),
             2 => Ok(Self::Two),
-            _ => Err(format!("format is {number}, and this release knows 1 and 2")),
+            3 => Ok(Self::Three),
+            _ => Err(format!("format is {number}, and this release knows 1 to 3")),
         }
     }
 }
@@ -57,6 +60,6 @@ mod tests {
         let old = Topology { format: Format::One, ..new.clone() };
         let bytes = postcard::to_stdvec(&old).unwrap();
         let read = |end: &[u8]| postcard::from_bytes::<Topology>(&[&bytes, end].concat()).ok();
-        assert_eq!([read(&[]), read(&[2]), read(&[3])], [Some(old), Some(new), None]);
+        assert_eq!([read(&[]), read(&[3]), read(&[4])], [Some(old), Some(new), None]);
     }
 }
