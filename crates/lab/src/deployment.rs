@@ -139,6 +139,7 @@ fn declare_link(link: &LinkSpec) -> draft::Link {
         name: link.name.clone(),
         delay_ms: (conditions.delay_ms + conditions.jitter_ms).min(2000.0),
         loss: (conditions.loss + conditions.corruption).min(0.5),
+        burst: (conditions.burst > 1.0).then_some(conditions.burst.min(u8::MAX.into())),
         capacity_mbit: forth.zip(back).map(|each| draft::Capacity::Each(each.into())),
         mtu: conditions.mtu,
         ..draft::Link::new(&link.ends[0], &link.ends[1])

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Code, Draft, End, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey, Stream, StreamId,
-    Topology, Verified,
+    Additions, Code, Draft, End, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey, Stream,
+    StreamId, Topology, Verified,
     draft::{self, Mistake},
     validate,
 };
@@ -46,6 +46,9 @@ impl Draft {
             list.iter().map(|text| text.parse().map_err(Mistake::at(key, None))).collect()
         };
         let revoked = keys("revoked", &self.revoked)?;
+        let bursts = links.entries(&self.links, LinkId, |link| {
+            Ok(within("burst", link.burst.unwrap_or(1.0), 1.0, u8::MAX.into())?.round() as u8)
+        })?;
         let mut topology = Topology {
             deployment: self.deployment.parse().map_err(Mistake::at("deployment", None))?,
             version: previous.map_or(1, |previous| previous.version + 1),
@@ -64,6 +67,7 @@ impl Draft {
             )?,
             unused: (NodeId(nodes.unused), LinkId(links.unused), StreamId(streams.unused as u8)),
             format: self.format.or(previous.map(|previous| previous.format)).unwrap_or(Format::NEWEST),
+            additions: Additions { bursts: bursts.into_iter().filter(|&(_, burst)| burst > 1).collect() },
         };
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });
@@ -80,10 +84,6 @@ impl Draft {
     }
 
     fn compile_link(&self, link: &draft::Link, nodes: &Names) -> Result<Link, String> {
-        let within = |name: &str, value: f64, low: f64, high: f64| match (low..=high).contains(&value) {
-            true => Ok(value),
-            false => Err(format!("{name} is {value}, and must be from {low} to {high}")),
-        };
         let end = |side: usize| -> Result<End, String> {
             let (entry, id) = nodes.find(&link.ends[side])?;
             let address = link.addresses.map(|pair| pair[side]).or(self.nodes[entry].address);
@@ -105,6 +105,13 @@ impl Draft {
             dscp: within("dscp", link.dscp.into(), 0.0, 63.0)? as u8,
             drained: link.drained,
         })
+    }
+}
+
+fn within(name: &str, value: f64, low: f64, high: f64) -> Result<f64, String> {
+    match (low..=high).contains(&value) {
+        true => Ok(value),
+        false => Err(format!("{name} is {value}, and must be from {low} to {high}")),
     }
 }
 

@@ -91,6 +91,8 @@ pub struct Link {
     pub delay_ms: f64,
     #[serde(default = "defaults::loss")]
     pub loss: f64,
+    /// The mean number of datagrams lost in a row.
+    pub burst: Option<f64>,
     pub capacity_mbit: Option<Capacity>,
     #[serde(default = "defaults::mtu")]
     pub mtu: u16,
@@ -193,6 +195,7 @@ impl Link {
             addresses: None,
             delay_ms: defaults::delay_ms(),
             loss: defaults::loss(),
+            burst: None,
             capacity_mbit: None,
             mtu: defaults::mtu(),
             dscp: 0,

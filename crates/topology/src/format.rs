@@ -1,6 +1,10 @@
 //! What all nodes of a deployment must agree on, and cannot settle link by link.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::LinkId;
 
 /// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
 /// A node of an earlier release cannot read such a topology, so it never judges by the wrong rules.
@@ -27,6 +31,24 @@ impl Format {
     pub(crate) fn at_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
         u8::deserialize(rest)
             .map_or(Ok(Self::One), |number| number.try_into().map_err(serde::de::Error::custom))
+    }
+}
+
+/// The fields that format 3 adds. They end a signed topology, and take no byte while all have their defaults,
+/// as they do under earlier formats.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Additions {
+    /// The links that lose datagrams in runs, each with a run's mean length.
+    pub bursts: BTreeMap<LinkId, u8>,
+}
+
+impl Additions {
+    pub(crate) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(crate) fn at_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        Ok(Self::deserialize(rest).unwrap_or_default())
     }
 }
 

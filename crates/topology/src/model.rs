@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Deref, sync::Arc, time::D
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeploymentId, Format, LinkId, NodeId, PublicKey, Rejected, Signable, Signed, StreamId, Verified,
+    Additions, DeploymentId, Format, LinkId, NodeId, PublicKey, Rejected, Signable, Signed, StreamId,
+    Verified,
 };
 
 /// The largest batch.
@@ -40,9 +41,12 @@ pub struct Topology {
     pub streams: BTreeMap<StreamId, Stream>,
     /// The first node, link and stream ids that no version has used.
     pub unused: (NodeId, LinkId, StreamId),
-    /// The form of statements. It must stay the last field.
+    /// The form of statements. Only `additions` may follow it.
     #[serde(skip_serializing_if = "Format::is_first", deserialize_with = "Format::at_end")]
     pub format: Format,
+    /// What only format 3 can say.
+    #[serde(skip_serializing_if = "Additions::is_empty", deserialize_with = "Additions::at_end")]
+    pub additions: Additions,
 }
 
 impl Signable for Topology {
@@ -257,6 +261,11 @@ impl Topology {
     /// `node`'s key, if it is one of the stream's keepers.
     pub fn keeper_key(&self, stream: StreamId, node: NodeId) -> Option<PublicKey> {
         self.key(node).filter(|_| self.streams.get(&stream).is_some_and(|s| s.keepers.contains(&node)))
+    }
+
+    /// The mean number of datagrams that a link is expected to lose in a row.
+    pub fn burst(&self, link: LinkId) -> u8 {
+        self.additions.bursts.get(&link).copied().unwrap_or(1)
     }
 
     /// Whether a node sends, keeps, relays or takes a stream.

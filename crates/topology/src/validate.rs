@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Code, Link, LinkId, MAX_BATCH_BYTES, NodeId, PublicKey, Role, Stream, StreamId, Topology};
+use crate::{
+    Code, Format, Link, LinkId, MAX_BATCH_BYTES, NodeId, PublicKey, Role, Stream, StreamId, Topology,
+};
 
 /// The most that a frame adds to a packet.
 const FRAME_HEAD_BYTES: usize = 6;
@@ -113,6 +115,11 @@ fn links(topology: &Topology) -> Result<Adjacent, (Place, String)> {
         require!(a.address.is_ipv4() == b.address.is_ipv4(), at, "its ends must both be IPv4, or both IPv6");
         let needed = usize::from(link.mtu) + topology.code.packet_len(MAX_BATCH_BYTES) + FRAME_HEAD_BYTES
             - link.max_frame();
+        require!(
+            topology.burst(id) == 1 || topology.format >= Format::Three,
+            at,
+            "`burst` needs `format = 3`: raise that once every node runs a release after 0.3.0"
+        );
         require!(link.mtu >= 1280, at, "its MTU is {}, and must be at least 1280", link.mtu);
         require!(
             fits(topology.code, link),

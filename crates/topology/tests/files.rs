@@ -1,7 +1,7 @@
 //! Topology files as operators write, save and change them.
 
 use rankcast_topology::{
-    Draft, Mesh, PlanKind, Rejected, Role, Sample,
+    Draft, Format, Mesh, PlanKind, Rejected, Role, Sample,
     text::{self, FileError},
 };
 
@@ -52,6 +52,21 @@ fn a_mistake_names_its_line_and_cause() {
         let error = load(clean.replacen(right, wrong, 1).as_bytes()).unwrap_err();
         assert!(error.cause.contains(cause) && error.line == Some(line), "{wrong}: {error}, not line {line}");
     }
+}
+
+#[test]
+fn a_burst_is_signed_under_format_3_and_refused_under_earlier_ones() {
+    let mut bursty = sample();
+    let at = bursty.draft.links.len() - 1;
+    bursty.draft.links[at].burst = Some(7.6);
+    let read = Mesh::trust(load(bursty.draft.to_toml().as_bytes()).unwrap().signed().clone()).unwrap();
+    let bursts: Vec<_> = read.links.keys().map(|&link| read.burst(link)).collect();
+    assert_eq!(bursts, [vec![1; at], vec![8]].concat());
+
+    bursty.draft.format = Some(Format::Two);
+    assert!(refusal(&bursty, None).contains("`burst` needs `format = 3`"));
+    bursty.draft.links[at].burst = Some(0.0);
+    assert!(refusal(&bursty, None).contains("must be from 1 to 255"));
 }
 
 #[test]

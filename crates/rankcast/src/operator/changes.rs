@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use rankcast_topology::{Link, Node, NodeId, Stream, Topology};
+use rankcast_topology::{Link, LinkId, Node, NodeId, Stream, Topology};
 
 /// A thing's settings, under their names in `topology.toml`.
 type Fields = Vec<(&'static str, String)>;
@@ -28,7 +28,7 @@ pub fn describe(old: &Topology, new: &Topology) -> Vec<String> {
 fn things(topology: &Topology) -> BTreeMap<String, Fields> {
     let operators = topology.operators.iter().map(|key| (format!("operator {key}"), Vec::new()));
     let nodes = topology.nodes.values().map(|n| (format!("node {}", n.name), node(topology, n)));
-    let links = topology.links.values().map(|l| (format!("link {}", l.name), link(topology, l)));
+    let links = topology.links.iter().map(|(&id, l)| (format!("link {}", l.name), link(topology, id, l)));
     let streams = topology.streams.values().map(|s| (format!("stream {}", s.name), stream(topology, s)));
     let settings = ("settings".to_owned(), settings(topology));
     operators.chain(nodes).chain(links).chain(streams).chain([settings]).collect()
@@ -56,7 +56,7 @@ fn node(topology: &Topology, node: &Node) -> Fields {
     ]
 }
 
-fn link(topology: &Topology, link: &Link) -> Fields {
+fn link(topology: &Topology, id: LinkId, link: &Link) -> Fields {
     let mbit = |bits: Option<u64>| bits.map_or("uncapped".into(), |bits| (bits as f64 / 1e6).to_string());
     vec![
         ("ends", names(topology, link.ends.iter().map(|end| &end.node))),
@@ -64,6 +64,7 @@ fn link(topology: &Topology, link: &Link) -> Fields {
         ("capacity_mbit", list(link.ends.iter().map(|end| mbit(end.capacity)))),
         ("delay_ms", (link.delay.as_nanos() as f64 / 1e6).to_string()),
         ("loss", link.loss.to_string()),
+        ("burst", topology.burst(id).to_string()),
         ("mtu", link.mtu.to_string()),
         ("dscp", link.dscp.to_string()),
         ("drained", link.drained.to_string()),
