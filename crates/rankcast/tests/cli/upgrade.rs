@@ -1,4 +1,4 @@
-//! A release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
+//! The last release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
 
 use std::{env, mem, path::PathBuf};
 
@@ -8,7 +8,7 @@ use rankcast_wire::LinkFault;
 use crate::grid::{Grid, NODES, eventually, noise};
 
 /// The last step of an upgrade, which is refused while any node is left.
-const NEWEST: &str = "format = 2\n";
+const NEWEST: &str = "format = 3\n";
 const BATCHES: usize = 10;
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
 
@@ -48,17 +48,14 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
     let today = mem::replace(&mut grid.binary, released());
     grid.ok(&format!("init . --address {}", grid.address));
     grid.start_all();
-    let older_format = !grid.ok("--version").contains("0.2.0");
     grid.binary = today;
     carries(&grid);
     for (step, node) in order.enumerate() {
         eprintln!("upgrading {node}");
         let draft = grid.read("topology.toml");
-        if older_format {
-            grid.write("topology.toml", format!("{NEWEST}{draft}"));
-            grid.fails("topology apply --yes", node);
-            grid.write("topology.toml", draft);
-        }
+        grid.write("topology.toml", format!("{NEWEST}{draft}"));
+        grid.fails("topology apply --yes", node);
+        grid.write("topology.toml", draft);
 
         grid.kill(node);
         // Whatever is published meanwhile must be fetched across the two builds.
@@ -77,10 +74,8 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
         assert_eq!(named, []);
         assert!(bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets), "{bad_links:?}");
     }
-    if older_format {
-        grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
-        grid.ok("topology apply --yes --all --wait 50s");
-    }
+    grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
+    grid.ok("topology apply --yes --all --wait 50s");
     carries_live(&grid);
     for node in NODES.split(' ') {
         let events = grid.ok(&format!("events {node}"));
