@@ -22,9 +22,10 @@ pub struct Director<'a> {
     cues: BTreeMap<Micros, Vec<Cue>>,
     /// Faults that wait for their triggers.
     waiting: Vec<usize>,
-    /// Partitions and changes of conditions that are in force.
+    /// Partitions, changes of conditions and starvations that are in force.
     in_force: BTreeSet<usize>,
     wires: Vec<[Conditions; 2]>,
+    cpu_shares: Vec<Option<f64>>,
     dead: BTreeSet<String>,
     paused: BTreeSet<String>,
 }
@@ -38,6 +39,7 @@ impl<'a> Director<'a> {
             waiting: Vec::new(),
             in_force: BTreeSet::new(),
             wires: scenario.links.iter().map(|link| [link.conditions; 2]).collect(),
+            cpu_shares: scenario.nodes.iter().map(|node| node.cpu_share).collect(),
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
         };
@@ -111,13 +113,15 @@ impl<'a> Director<'a> {
                 let paused = nodes.into_iter().filter(|node| self.paused.remove(node));
                 effects.extend(paused.map(|node| Effect::Resume { node }));
             }
-            Action::Partition { .. } | Action::Degrade { .. } => {
+            Action::Partition { .. } | Action::Degrade { .. } | Action::Starve { .. } => {
                 self.in_force.insert(index);
                 self.rewire(effects);
+                self.share_processors(effects);
             }
             Action::Heal { fault } => {
                 self.in_force.remove(&fault);
                 self.rewire(effects);
+                self.share_processors(effects);
             }
             Action::ClockStep { nodes, seconds } => {
                 effects.extend(nodes.into_iter().map(|node| Effect::ClockStep { node, seconds }));
@@ -148,6 +152,21 @@ impl<'a> Director<'a> {
                         conditions,
                     });
                 }
+            }
+        }
+    }
+
+    /// Gives each node the least of its own share and those of the starvations in force.
+    fn share_processors(&mut self, effects: &mut Vec<Effect>) {
+        for (node, given) in self.scenario.nodes.iter().zip(&mut self.cpu_shares) {
+            let starved =
+                self.in_force.iter().filter_map(|&index| match &self.scenario.faults[index].action {
+                    Action::Starve { nodes, cpu_share } if nodes.contains(&node.name) => Some(*cpu_share),
+                    _ => None,
+                });
+            let cpu_share = starved.chain(node.cpu_share).reduce(f64::min);
+            if std::mem::replace(given, cpu_share) != cpu_share {
+                effects.push(Effect::Processor { node: node.name.clone(), cpu_share });
             }
         }
     }

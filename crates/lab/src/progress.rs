@@ -34,8 +34,8 @@ struct Reading {
 
 pub struct Progress {
     publishing: Vec<Publishing>,
-    /// By receiver, then by stream.
-    reading: BTreeMap<String, BTreeMap<usize, Reading>>,
+    /// By receiver, then by stream and reader.
+    reading: BTreeMap<String, BTreeMap<(usize, usize), Reading>>,
     /// The nodes that are dead or paused.
     pub stopped: BTreeSet<String>,
     lying: BTreeSet<String>,
@@ -49,7 +49,7 @@ pub struct Progress {
     planned: Vec<u64>,
     /// When something last moved, or the load's end if that is later.
     moved: Micros,
-    /// When the load or the latest fault ended.
+    /// When the load, the latest fault or the last slow reading ended.
     calm_from: Micros,
     retention: Micros,
 }
@@ -58,7 +58,9 @@ impl Progress {
     pub fn new(scenario: &Scenario) -> Self {
         let reading = scenario.nodes.iter().map(|node| {
             let streams = scenario.streams.iter().enumerate().filter(|(_, stream)| node.takes(stream));
-            (node.name.clone(), streams.map(|(index, _)| (index, Reading::default())).collect())
+            let each =
+                streams.flat_map(|(stream, _)| node.readers().map(move |(reader, _)| (stream, reader)));
+            (node.name.clone(), each.map(|key| (key, Reading::default())).collect())
         });
         let reading: BTreeMap<_, BTreeMap<_, _>> = reading.collect();
         Self {
@@ -80,7 +82,9 @@ impl Progress {
     pub fn begin(&mut self, manifest: &Manifest) {
         let streams = manifest.scenario.streams.iter();
         self.planned = streams.map(|stream| Load::new(manifest, stream).count() as u64).collect();
-        self.moved = manifest.zero + micros(manifest.scenario.duration);
+        let slow = manifest.scenario.nodes.iter().flat_map(|node| &node.slow_readers);
+        let last = slow.map(|reader| reader.until).fold(manifest.scenario.duration, f64::max);
+        self.moved = manifest.zero + micros(last);
         self.calm_from = self.moved;
     }
 
@@ -96,13 +100,15 @@ impl Progress {
     }
 
     pub fn received(&mut self, receiver: &str, at: Micros, line: &Received) {
-        let Some(reading) = self.reading.get_mut(receiver).and_then(|each| each.get_mut(&line.stream)) else {
+        let Some(reading) =
+            self.reading.get_mut(receiver).and_then(|each| each.get_mut(&(line.stream, line.reader)))
+        else {
             return;
         };
         match line.got {
             Got::Batch { seq, request, .. } => {
                 (reading.request, reading.next) = (request, seq + 1);
-                self.delivered += 1;
+                self.delivered += u64::from(line.reader == 0);
             }
             Got::Expired { next, .. } | Got::Voided { next, .. } => reading.next = next,
             Got::Live => {
@@ -129,9 +135,9 @@ impl Progress {
         self.lying.insert(relay.to_owned());
     }
 
-    /// A receiver's position in a stream.
-    pub fn position(&self, receiver: &str, stream: usize) -> u64 {
-        self.reading[receiver][&stream].next.max(1)
+    /// A reader's position in a stream.
+    pub fn position(&self, receiver: &str, stream: usize, reader: usize) -> u64 {
+        self.reading[receiver][&(stream, reader)].next.max(1)
     }
 
     /// The batches that one stream's publisher has offered.
@@ -153,7 +159,7 @@ impl Progress {
     }
 
     fn drained(&self) -> bool {
-        let current = |(&stream, reading): (&usize, &Reading)| {
+        let current = |(&(stream, _), reading): (&(usize, usize), &Reading)| {
             let Publishing { acknowledged, seq, .. } = self.publishing[stream];
             reading.request >= acknowledged || seq.is_some_and(|seq| reading.next > seq)
         };

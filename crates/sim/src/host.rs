@@ -26,6 +26,7 @@ pub struct Process {
     pub clock_offset: u64,
     /// What has piled up, while it is paused.
     pub backlog: Option<Vec<(Lane, Input)>>,
+    pub paused_at: Time,
     pub disk_free_at: Time,
     pub links_up: BTreeSet<LinkId>,
     /// What each link had seen before this process started.

@@ -18,7 +18,9 @@ const QUIC_BYTES: usize = 32;
 const MESSAGE_CHUNK: usize = 1400;
 /// Messages get one turn in this many on a busy link.
 const MESSAGE_TURN: u32 = 10;
+/// As in the real pacer, a frame may wait this long beyond the time that the link needs for `FLIGHT_BYTES`.
 const FRAME_PATIENCE: Duration = Duration::from_millis(100);
+const FLIGHT_BYTES: usize = 160_000;
 const QUEUE_BYTES: usize = 32 << 20;
 /// How far ahead of the clock the pacer may send.
 const SLICE_NS: u64 = 1_000_000;
@@ -101,8 +103,11 @@ impl Pipe {
     ) -> Option<Time> {
         let capacity = self.declared.into_iter().chain(self.wire.conditions.capacity).min();
         self.free_at_ns = self.free_at_ns.max(now.0 * 1000);
+        let flight =
+            Duration::from_nanos(capacity.map_or(0, |capacity| serialise_ns(FLIGHT_BYTES, capacity)));
         for frames in &mut self.frames {
-            while frames.pop_front_if(|(queued, ..)| now.since(*queued) > FRAME_PATIENCE).is_some() {}
+            while frames.pop_front_if(|(queued, ..)| now.since(*queued) > FRAME_PATIENCE + flight).is_some() {
+            }
         }
         while self.free_at_ns < now.0 * 1000 + SLICE_NS {
             self.turn = (self.turn + 1) % MESSAGE_TURN;

@@ -109,6 +109,7 @@ impl World {
             lanes,
             clock_offset,
             backlog: None,
+            paused_at: Time(0),
             disk_free_at,
             links_up: Default::default(),
             health_before,
@@ -127,10 +128,17 @@ impl World {
 
     /// Freezes a node. Its clock keeps counting.
     pub fn pause(&mut self, node: NodeId) {
+        let now = self.now();
         if let Some(process) = &mut self.host(node).process {
+            process.paused_at = now;
             process.backlog.get_or_insert_default();
         }
         self.review_links(node);
+    }
+
+    /// When a node froze, if it is paused.
+    pub fn paused_since(&self, node: NodeId) -> Option<Time> {
+        self.hosts[&node].process.as_ref().filter(|process| process.backlog.is_some()).map(|p| p.paused_at)
     }
 
     /// Wakes a paused node.

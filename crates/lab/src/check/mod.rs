@@ -77,7 +77,7 @@ pub fn check(records: &Records) -> Summary {
     for (stream, ledger) in ledgers.iter().enumerate() {
         for receiver in timeline.connected[stream].keys() {
             let lines = records.received.get(receiver).into_iter().flatten();
-            let lines = lines.filter(|line| line.what.stream == stream).collect();
+            let lines = lines.filter(|line| line.what.stream == stream && line.what.reader == 0).collect();
             let subscription = Subscription { receiver, stream, lines, ledger };
             subscription.judge(&mut judge, tallies.entry(receiver).or_default());
             freshness::judge(&mut judge, &subscription);

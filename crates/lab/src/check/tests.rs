@@ -29,7 +29,7 @@ fn at<T>(seconds: f64, what: T) -> Stamped<T> {
 }
 
 fn got(seconds: f64, got: Got) -> Stamped<Received> {
-    at(seconds, Received { stream: 0, got })
+    at(seconds, Received { stream: 0, reader: 0, got })
 }
 
 /// A run in which batch N is due at N - 0.5 s, and is delivered 10 ms later.

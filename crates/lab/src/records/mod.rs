@@ -108,6 +108,8 @@ pub enum Effect {
     Snapshot { node: String, as_of: f64 },
     /// What `from` sends on `link` now meets these conditions. A partition is a loss of 1.
     Wire { link: String, from: String, conditions: Conditions },
+    /// The node now has this share of one core, or with none all that it needs.
+    Processor { node: String, cpu_share: Option<f64> },
     /// The node's wall clock stepped.
     ClockStep { node: String, seconds: f64 },
     /// The source was told to take its stream over.
@@ -130,6 +132,7 @@ impl Effect {
             | Self::Resume { node }
             | Self::Snapshot { node, .. }
             | Self::Wire { from: node, .. }
+            | Self::Processor { node, .. }
             | Self::ClockStep { node, .. }
             | Self::Takeover { node }
             | Self::RotateKey { node }
@@ -154,9 +157,16 @@ pub enum Published {
 pub struct Received {
     /// The stream's place in the scenario.
     pub stream: usize,
+    /// Which of the receiver's readers it was: 0 is the prompt one, and its slow ones count from 1.
+    #[serde(default, skip_serializing_if = "is_prompt")]
+    pub reader: usize,
     /// What the subscription gave.
     #[serde(flatten)]
     pub got: Got,
+}
+
+fn is_prompt(reader: &usize) -> bool {
+    *reader == 0
 }
 
 /// What a subscription gave.

@@ -18,15 +18,12 @@ use std::{
 use anyhow::{Context, Result};
 use rand::RngExt;
 use rankcast_node::Hooks;
-use rustix::{
-    process::{Signal, set_parent_process_death_signal},
-    time::{ClockId, clock_gettime},
-};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use super::embedded::Embedding;
 use crate::{
-    hooks::{Line, Post, PostOrders, Report, WatchedDisk, wire_conditions},
+    hooks::{Line, Post, PostOrders, Report, Throttle, WatchedDisk, cpu_time, wire_conditions},
     records::{Folder, Journal, Micros, Received, Seen, Stamped, Usage, read_lines},
     scenario::{Conditions, LinkSpec},
     seeded,
@@ -58,6 +55,8 @@ pub enum Order {
     Begin(Micros),
     /// A link's conditions change.
     Wire(String, Conditions),
+    /// The node has this share of one core, or all that it needs.
+    Processor(Option<f64>),
     /// The wall clock steps by this many seconds.
     StepClock(f64),
 }
@@ -84,6 +83,7 @@ enum Errand {
 struct Controls {
     setup: Setup,
     post: Post,
+    throttle: Throttle,
     lines: BTreeMap<String, Line>,
     scribe: Sender<Errand>,
 }
@@ -145,11 +145,17 @@ impl Controls {
         let line = |link: &LinkSpec| {
             (link.name.clone(), Line::new(setup.imposed(link, link.conditions), rng.random()))
         };
-        Self { lines: setup.links.iter().map(line).collect(), setup, post, scribe }
+        Self {
+            lines: setup.links.iter().map(line).collect(),
+            setup,
+            post,
+            throttle: Throttle::default(),
+            scribe,
+        }
     }
 
     fn hooks(&self) -> Result<Hooks> {
-        let (post, lines) = (self.post.clone(), self.lines.clone());
+        let (post, throttle, lines) = (self.post.clone(), self.throttle.clone(), self.lines.clone());
         let data = self.setup.folder.join(rankcast_node::folder::DATA);
         let notes = self
             .setup
@@ -158,7 +164,9 @@ impl Controls {
             .map(|notes| OpenOptions::new().write(true).open(notes))
             .transpose()?;
         Ok(Hooks {
-            machine: Some(Box::new(move |identity, lane, machine| post.wrap(identity, lane, machine))),
+            machine: Some(Box::new(move |identity, lane, machine| {
+                throttle.wrap(post.wrap(identity, lane, machine))
+            })),
             disk: Some(Box::new(move |disk| match notes {
                 Some(notes) => Box::new(WatchedDisk::new(disk, data, notes)),
                 None => disk,
@@ -181,6 +189,7 @@ impl Controls {
                     self.lines[name].set(self.setup.imposed(link, *conditions));
                 }
             }
+            Order::Processor(share) => self.throttle.set(*share),
             Order::StepClock(seconds) => self.post.step_clock(*seconds),
         }
     }
@@ -244,8 +253,7 @@ impl Setup {
 }
 
 pub fn cpu_us() -> u64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+    cpu_time().as_micros() as u64
 }
 
 /// `getrusage` would count the lab's own memory, which the process had until its `exec`.

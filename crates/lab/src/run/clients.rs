@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::mpsc::Sender,
+    sync::{Arc, OnceLock, mpsc::Sender},
     thread,
     time::{Duration, Instant},
 };
@@ -24,7 +24,8 @@ use tokio::{
 use super::Note;
 use crate::{
     load::{Load, PUBLISHER, WINDOW},
-    records::{Got, Micros, Published, Received, Stamped, digest},
+    records::{Got, Micros, Published, Received, Stamped, digest, micros, seconds},
+    scenario::SlowReader,
 };
 
 /// How long the operator waits before trying a node again.
@@ -84,6 +85,8 @@ pub struct Clients {
     pub runtime: Handle,
     pub clock: Clock,
     pub notes: Sender<Note>,
+    /// When the load begins, once that is known.
+    pub zero: Arc<OnceLock<Micros>>,
 }
 
 impl Clients {
@@ -91,19 +94,20 @@ impl Clients {
         let _ = self.notes.send(note);
     }
 
-    /// Records what the receiver at this place in the scenario delivers, from these positions.
+    /// Records what the receiver at this place in the scenario delivers to one reader, from these positions.
     pub fn record(
         &self,
         receiver: usize,
+        (reader, slow): (usize, Option<SlowReader>),
         node: Endpoint,
         positions: Vec<(usize, Position)>,
     ) -> io::Result<()> {
-        let this = self.clone();
+        let (this, clock, zero) = (self.clone(), self.clock, self.zero.clone());
         let mut subscriber = Subscriber::new([node], positions.iter().map(|(_, at)| Start::At(at.clone())));
         let note = move |stream, got| {
             this.note(Note::Received(
                 receiver,
-                Stamped { at: this.clock.now(), what: Received { stream, got } },
+                Stamped { at: this.clock.now(), what: Received { stream, reader, got } },
             ));
         };
         alone("recorder", async move {
@@ -112,6 +116,10 @@ impl Clients {
                     Ok(event) => {
                         let stream = positions.iter().find(|(_, at)| at.stream == event.stream);
                         stream.into_iter().for_each(|&(stream, _)| note(stream, got(&event.kind)));
+                        if let (Kind::Batch(_), Some(slow), Some(zero)) = (&event.kind, slow, zero.get()) {
+                            let ready = zero + micros(slow.ready_after(seconds(clock.now() - zero)));
+                            tokio::time::sleep(clock.until(ready)).await;
+                        }
                     }
                     Err(error) => break error,
                 }

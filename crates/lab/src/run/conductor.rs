@@ -148,11 +148,22 @@ impl<'a> Conductor<'a> {
         for receiver in self.logbook.receivers().into_iter().filter(|_| self.options.embed.is_none()) {
             let node = &scenario.nodes[receiver];
             let taken = scenario.streams.iter().enumerate().filter(|(_, stream)| node.takes(stream));
-            let positions = taken.map(|(index, stream)| {
-                let next = self.logbook.progress.position(&node.name, index);
-                (index, Position { deployment: deployment.clone(), stream: stream.name.clone(), next })
-            });
-            self.clients.record(receiver, self.endpoint(&node.name), positions.collect())?;
+            for (reader, slow) in node.readers() {
+                let positions = taken.clone().map(|(index, stream)| {
+                    let next = self.logbook.progress.position(&node.name, index, reader);
+                    (index, Position { deployment: deployment.clone(), stream: stream.name.clone(), next })
+                });
+                // A slow reader keeps its pace in each stream, so each has a subscriber of its own.
+                let positions: Vec<_> = positions.collect();
+                for positions in positions.chunks(if slow.is_some() { 1 } else { positions.len().max(1) }) {
+                    self.clients.record(
+                        receiver,
+                        (reader, slow),
+                        self.endpoint(&node.name),
+                        positions.to_vec(),
+                    )?;
+                }
+            }
         }
         let publisher = |index: usize| {
             let stream = &scenario.streams[index];
@@ -184,6 +195,7 @@ impl<'a> Conductor<'a> {
         let manifest = Manifest { zero, simulated: false, memory_backed, scenario: self.scenario.clone() };
         self.folder.write_manifest(&manifest)?;
         self.logbook.progress.begin(&manifest);
+        let _ = self.clients.zero.set(zero);
         self.site.nodes.iter().for_each(|node| self.fleet.order(node, Order::Begin(zero)));
         Ok(manifest)
     }
@@ -315,6 +327,7 @@ impl<'a> Conductor<'a> {
             Effect::Wire { link, from, conditions } => {
                 self.fleet.order(from, Order::Wire(link.clone(), *conditions))
             }
+            Effect::Processor { node, cpu_share } => self.fleet.order(node, Order::Processor(*cpu_share)),
             Effect::ClockStep { node, seconds } => self.fleet.order(node, Order::StepClock(*seconds)),
             Effect::Takeover { node } => self.clients.take_over(self.endpoint(node)),
             Effect::Crash { .. } => {}

@@ -44,6 +44,8 @@ impl Embedding {
             .iter()
             .all(|fault| matches!(fault.action, Action::Pause { .. } | Action::Resume { .. }));
         ensure!(pauses, "--embed is for measuring, and takes no faults but pauses");
+        let prompt = scenario.nodes.iter().all(|node| node.slow_readers.is_empty());
+        ensure!(prompt, "--embed is for measuring, and takes no slow readers");
         let receivers = scenario.nodes.iter().enumerate().filter(|(_, node)| node.role == Role::Receiver);
         let Some((turn, (receiver, node))) = receivers.enumerate().find(|(_, (_, node))| node.name == name)
         else {
@@ -103,7 +105,10 @@ impl Embedding {
                 feed.recv()?
             };
             if let Some(stream) = self.place(&event) {
-                let line = Stamped { at: clock.now(), what: Received { stream, got: got(&event.delivery) } };
+                let line = Stamped {
+                    at: clock.now(),
+                    what: Received { stream, reader: 0, got: got(&event.delivery) },
+                };
                 serde_json::to_writer(&mut lines, &Word::Received(self.receiver, line))?;
                 lines.push(b'\n');
             }

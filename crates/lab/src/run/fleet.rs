@@ -96,7 +96,9 @@ impl Fleet {
                 real_links: scenario.real_links,
                 usage_period: site.usage_period(),
                 embedding: embed.map_or(Ok(None), |cores| Embedding::new(scenario, name, cores))?,
-                orders: Vec::new(),
+                orders: vec![Order::Processor(
+                    scenario.nodes.iter().find(|node| node.name == *name).and_then(|node| node.cpu_share),
+                )],
             };
             let unsynced = unsynced.map(|notes| (notes, seeded::rng(scenario.seed, "tears", name)));
             let yields = crowded && receivers.contains(name);

@@ -111,7 +111,8 @@ pub fn run(
             .filter_map(|line| serde_json::from_str(&line).ok())
             .try_for_each(|word| listener.send(Note::Word(word)))
     });
-    let clients = Clients { runtime: runtime.handle().clone(), clock: Clock::new(), notes };
+    let clients =
+        Clients { runtime: runtime.handle().clone(), clock: Clock::new(), notes, zero: Default::default() };
     let (site, deployment) = Site::new(scenario, options)?;
     let out = out.unwrap_or_else(|| site.scratch());
     // Several hosts have a time to start at.

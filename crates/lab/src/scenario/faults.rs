@@ -4,7 +4,7 @@ use rankcast_topology::Role;
 
 use super::{
     Action, Amount, Conditions, DiskState, Fault, Scenario, Trigger,
-    file::{ConditionKeys, FaultKind, FaultTable, MAX_SECONDS, NumberOrWord, within},
+    file::{ConditionKeys, FaultKind, FaultTable, MAX_SECONDS, NumberOrWord, cpu_share, within},
     placement::Placer,
 };
 
@@ -35,19 +35,20 @@ pub fn add(table: &FaultTable, scenario: &mut Scenario, placer: &Placer) -> Resu
 
 /// A key that the fault's kind would ignore is a mistake.
 fn refuse_stray_keys(table: &FaultTable) -> Result<(), String> {
-    use FaultKind::{ClockStep, Degrade, Kill, Partition, Pause, Restart, RestartLog};
+    use FaultKind::{ClockStep, Degrade, Kill, Partition, Pause, Restart, RestartLog, Starve};
     let kind = table.kind;
     let degrades = table.keys() != ConditionKeys::default();
     let keys = [
         (
             "`for`",
             table.lasts.is_some(),
-            matches!(kind, Kill | Restart | Pause | Partition | Degrade | ClockStep),
+            matches!(kind, Kill | Restart | Pause | Partition | Degrade | Starve | ClockStep),
         ),
         ("`disk`", table.disk.is_some(), kind == Restart || (kind == Kill && table.lasts.is_some())),
         ("`others` and `one_way`", table.others.is_some() || table.one_way.is_some(), kind == Partition),
         ("`links` and link conditions", table.links.is_some() || degrades, kind == Degrade),
         ("`seconds`", table.seconds.is_some(), kind == ClockStep),
+        ("`cpu_share`", table.cpu_share.is_some(), kind == Starve),
         ("`stream`", table.stream.is_some(), kind == RestartLog),
         ("`nodes` and `stagger`", table.nodes.is_some() || table.stagger.is_some(), kind != RestartLog),
     ];
@@ -95,6 +96,10 @@ fn actions(
             (Action::Partition { nodes, others, one_way: table.one_way.unwrap_or(false) }, heal)
         }
         FaultKind::Degrade => (Action::Degrade { links: degraded(table, &nodes, scenario)? }, heal),
+        FaultKind::Starve => {
+            let cpu_share = cpu_share(table.cpu_share.ok_or("give the `cpu_share` that they are left")?)?;
+            (Action::Starve { nodes, cpu_share }, heal)
+        }
         FaultKind::ClockStep => {
             let seconds = within("seconds", table.seconds.ok_or("give the step in `seconds`")?, -1e9, 1e9)?;
             (

@@ -6,7 +6,7 @@ use rankcast_topology::{PlanKind, Role, draft::Capacity, text};
 use rankcast_wire::MAX_BATCH_BYTES;
 use serde::{Deserialize, Deserializer};
 
-use super::{Arrivals, Bounds, Conditions, LieKind, SizeBand, Traffic};
+use super::{Arrivals, Bounds, Conditions, LieKind, SizeBand, SlowReader, Traffic};
 
 /// The latest time that a scenario may name: a day.
 pub const MAX_SECONDS: f64 = 86_400.0;
@@ -74,6 +74,35 @@ pub struct NodeTable {
     pub site: Option<String>,
     pub position: Option<[f32; 2]>,
     pub takes: Option<Vec<String>>,
+    pub cpu_share: Option<f64>,
+    #[serde(default)]
+    pub slow_readers: Vec<SlowReaderTable>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlowReaderTable {
+    pub rate: f64,
+    #[serde(default)]
+    pub from: f64,
+    pub until: Option<f64>,
+}
+
+impl SlowReaderTable {
+    /// Unless it says otherwise, it is slow until the load ends.
+    pub fn resolve(&self, duration: f64) -> Result<SlowReader, String> {
+        let from = within("a slow reader's from", self.from, 0.0, MAX_SECONDS)?;
+        Ok(SlowReader {
+            rate: within("a slow reader's rate", self.rate, 0.0, MAX_RATE)?,
+            from,
+            until: within("a slow reader's until", self.until.unwrap_or(duration), from, MAX_SECONDS)?,
+        })
+    }
+}
+
+/// A share of one core. Below the least, a node's start alone would take minutes.
+pub fn cpu_share(share: f64) -> Result<f64, String> {
+    within("cpu_share", share, 0.0001, 1.0)
 }
 
 /// One value, or a list.
@@ -166,6 +195,7 @@ shared_keys! {
         one_way: Option<bool>,
         disk: Option<NumberOrWord>,
         seconds: Option<f64>,
+        cpu_share: Option<f64>,
         stream: Option<String>,
     }
 }
@@ -198,6 +228,7 @@ pub enum FaultKind {
     Pause,
     Partition,
     Degrade,
+    Starve,
     ClockStep,
     Takeover,
     RestartLog,

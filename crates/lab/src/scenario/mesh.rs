@@ -5,9 +5,12 @@ use rankcast_topology::{Role, draft::Mistake};
 
 use super::{
     Conditions, LinkSpec, NodeSpec, Scenario, StreamSpec, Traffic,
-    file::{File, Generate, LinkTable, StreamTable, within},
+    file::{File, Generate, LinkTable, NodeTable, StreamTable, cpu_share, within},
     recipe::blame,
 };
+
+/// With the prompt one, that is as many subscriptions to one stream as a receiver takes.
+const MAX_SLOW_READERS: usize = 255;
 
 struct Builder<'a> {
     scenario: &'a mut Scenario,
@@ -27,15 +30,8 @@ pub fn build(file: &File, scenario: &mut Scenario) -> Result<(), Mistake> {
         builder.generate(counts).map_err(blame("generate", None))?;
     }
     let first_node = builder.scenario.nodes.len();
-    for node in &file.node {
-        let (name, site) = (node.name.clone(), node.site.clone());
-        builder.scenario.nodes.push(NodeSpec {
-            name,
-            role: node.role,
-            site,
-            position: node.position,
-            takes: None,
-        });
+    for (entry, node) in file.node.iter().enumerate() {
+        builder.listed_node(node).map_err(blame("node", entry))?;
     }
     for (entry, link) in file.link.iter().enumerate() {
         builder.link(link).map_err(blame("link", entry))?;
@@ -95,7 +91,23 @@ impl Builder<'_> {
     }
 
     fn add_node(&mut self, name: &str, role: Role, position: Option<[f32; 2]>) {
-        self.scenario.nodes.push(NodeSpec { name: name.into(), role, site: None, position, takes: None });
+        self.scenario.nodes.push(NodeSpec { position, ..NodeSpec::new(name, role) });
+    }
+
+    fn listed_node(&mut self, table: &NodeTable) -> Result<(), String> {
+        if table.role != Role::Receiver && !table.slow_readers.is_empty() {
+            return Err("only a receiver can have `slow_readers`".into());
+        }
+        within("the number of slow readers", table.slow_readers.len(), 0, MAX_SLOW_READERS)?;
+        let slow_readers = table.slow_readers.iter().map(|reader| reader.resolve(self.scenario.duration));
+        self.scenario.nodes.push(NodeSpec {
+            site: table.site.clone(),
+            position: table.position,
+            cpu_share: table.cpu_share.map(cpu_share).transpose()?,
+            slow_readers: slow_readers.collect::<Result<_, _>>()?,
+            ..NodeSpec::new(&table.name, table.role)
+        });
+        Ok(())
     }
 
     fn add_link(&mut self, a: &str, b: &str, conditions: Conditions) {

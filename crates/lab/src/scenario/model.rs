@@ -83,9 +83,44 @@ pub struct NodeSpec {
     pub position: Option<[f32; 2]>,
     /// The streams that a receiver takes, if not all.
     pub takes: Option<Vec<String>>,
+    /// The share of one core that it has while no fault starves it. With none, it has all that it needs.
+    #[serde(default)]
+    pub cpu_share: Option<f64>,
+    /// A receiver's subscribers beside its prompt one. They are its readers 1, 2 and so on.
+    #[serde(default)]
+    pub slow_readers: Vec<SlowReader>,
+}
+
+/// A subscriber to all of its receiver's streams, which is slow for a while and prompt otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlowReader {
+    /// The most batches that it reads in a second, of each stream. At 0 it stalls.
+    pub rate: f64,
+    /// When it slows down.
+    pub from: f64,
+    /// When it is prompt again.
+    pub until: f64,
+}
+
+impl SlowReader {
+    /// When it is ready for more, if it takes a batch at `at`.
+    pub fn ready_after(&self, at: f64) -> f64 {
+        if (self.from..self.until).contains(&at) { (at + 1.0 / self.rate).min(self.until) } else { at }
+    }
 }
 
 impl NodeSpec {
+    /// A node with nothing but a name and a role.
+    pub fn new(name: &str, role: Role) -> Self {
+        let (site, position, takes, cpu_share, slow_readers) = Default::default();
+        Self { name: name.into(), role, site, position, takes, cpu_share, slow_readers }
+    }
+
+    /// A receiver's readers, by number. Reader 0 is the prompt one.
+    pub fn readers(&self) -> impl Iterator<Item = (usize, Option<SlowReader>)> {
+        [None].into_iter().chain(self.slow_readers.iter().copied().map(Some)).enumerate()
+    }
+
     /// Whether it is a receiver that takes this stream.
     pub fn takes(&self, stream: &StreamSpec) -> bool {
         self.role == Role::Receiver && self.takes.as_ref().is_none_or(|takes| takes.contains(&stream.name))
@@ -237,7 +272,9 @@ pub enum Action {
     Partition { nodes: Vec<String>, others: Vec<String>, one_way: bool },
     /// Changes links' conditions.
     Degrade { links: Vec<(String, Conditions)> },
-    /// Ends the partition or the change of conditions that is this entry of [`Scenario::faults`].
+    /// Leaves nodes at most this share of one core.
+    Starve { nodes: Vec<String>, cpu_share: f64 },
+    /// Ends the partition, the change of conditions or the starvation that is this entry of [`Scenario::faults`].
     Heal { fault: usize },
     /// Steps wall clocks.
     ClockStep { nodes: Vec<String>, seconds: f64 },

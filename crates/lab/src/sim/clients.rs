@@ -17,22 +17,26 @@ use rankcast_wire::{
 use super::Stage;
 use crate::{
     load::{Load, PUBLISHER, WINDOW},
-    records::{Got, Manifest, Micros, Published, Received, SECOND, Stamped, digest},
-    scenario::Trigger,
+    records::{Got, Manifest, Micros, Published, Received, SECOND, Stamped, digest, micros, seconds},
+    scenario::{SlowReader, Trigger},
 };
 
-/// How long a source may owe an answer before the next one is tried.
-const PATIENCE: Micros = 3 * SECOND;
+/// How long a source may owe an answer before the next one is tried, as in the client library.
+const PATIENCE: Micros = 30 * SECOND;
+/// How long the library's pings take to find that a source is frozen. It then tries the next.
+const PING: Micros = 3 * SECOND;
+/// How many of a call's offers the service lets await their outcome.
+const OUTSTANDING: usize = 256;
 /// How long a client waits after a failure.
 const BACK_OFF: Micros = SECOND / 20;
-/// The batches that a recorder lets its receiver send ahead.
-const CREDIT: u32 = 256;
+/// The batches that a recorder lets its receiver send ahead, as a feed does.
+const CREDIT: u32 = 64;
 
 /// What a ticket was for.
 #[derive(Clone)]
 enum Errand {
     Publish { stream: usize, request: u64 },
-    Subscribe { stream: usize },
+    Subscribe { stream: usize, reader: usize },
     Takeover { stream: StreamId },
     Apply(Bytes),
 }
@@ -49,12 +53,23 @@ struct Publisher {
     backing_off: bool,
 }
 
+/// A slow reader of one stream. It is recorded as it is handed each batch, and gives credit as it reads them.
+struct Reading {
+    pace: SlowReader,
+    /// When it will have read what it has been handed, in seconds after the load began.
+    ready: f64,
+}
+
 pub struct Clients {
     publishers: Vec<Publisher>,
     open: BTreeMap<(NodeId, Ticket), Errand>,
     tickets: Ticket,
     /// Errands to run again, by when.
     later: VecDeque<(Micros, NodeId, Errand)>,
+    /// By receiver, stream and reader.
+    slow_readers: BTreeMap<(NodeId, usize, usize), Reading>,
+    /// The credit that slow readers will return, by when, and the stream that it is for.
+    credits: BTreeMap<(Micros, NodeId, Ticket), (usize, u32)>,
     dead: Vec<NodeId>,
 }
 
@@ -78,14 +93,26 @@ impl Clients {
             until: 0,
             backing_off: false,
         };
-        let mut open = BTreeMap::new();
+        let (mut open, mut slow_readers) = (BTreeMap::new(), BTreeMap::new());
         for (node, &id) in scenario.nodes.iter().zip(mesh.nodes.keys()) {
             for (stream, _) in scenario.streams.iter().enumerate().filter(|(_, stream)| node.takes(stream)) {
-                open.insert((id, open.len() as Ticket), Errand::Subscribe { stream });
+                for (reader, slow) in node.readers() {
+                    open.insert((id, open.len() as Ticket), Errand::Subscribe { stream, reader });
+                    slow_readers
+                        .extend(slow.map(|pace| ((id, stream, reader), Reading { pace, ready: 0.0 })));
+                }
             }
         }
         let publishers = mesh.streams.values().map(publisher).collect();
-        Self { publishers, tickets: open.len() as Ticket, open, later: VecDeque::new(), dead: Vec::new() }
+        Self {
+            publishers,
+            tickets: open.len() as Ticket,
+            open,
+            later: VecDeque::new(),
+            slow_readers,
+            credits: BTreeMap::new(),
+            dead: Vec::new(),
+        }
     }
 
     pub fn begin(&mut self, manifest: &Manifest) {
@@ -102,6 +129,10 @@ impl Clients {
     pub fn tick(&mut self, stage: &mut Stage) {
         while let Some((_, node, errand)) = self.later.pop_front_if(|(at, ..)| *at <= stage.now()) {
             self.run(stage, node, errand);
+        }
+        while let Some(due) = self.credits.first_entry().filter(|due| due.key().0 <= stage.now()) {
+            let ((_, node, ticket), (stream, credit)) = due.remove_entry();
+            stage.world.request(node, lane(stream), Request::Credit { ticket, credit });
         }
         (0..self.publishers.len()).for_each(|stream| self.publish(stage, stream));
     }
@@ -135,12 +166,17 @@ impl Clients {
             (publisher.backing_off, publisher.until) = (false, now + PATIENCE);
         }
         let source = publisher.sources[0];
-        if now > publisher.until || self.dead.contains(&source) {
+        let frozen = stage
+            .world
+            .paused_since(source)
+            .is_some_and(|since| stage.world.now().since(since).as_micros() as Micros > PING);
+        if now > publisher.until || frozen || self.dead.contains(&source) {
             return self.fail_over(now, stream);
         }
         publisher.pending.iter_mut().take(1).for_each(|oldest| oldest.resumes = true);
-        let unsent: Vec<_> = publisher.pending.range(publisher.sent..).cloned().collect();
-        publisher.sent = publisher.pending.len();
+        let unsent: Vec<_> =
+            publisher.pending.range(publisher.sent..).take(OUTSTANDING - publisher.sent).cloned().collect();
+        publisher.sent += unsent.len();
         for publish in unsent {
             let ticket = self.ticket(source, Errand::Publish { stream, request: publish.request });
             stage.world.request(source, lane(stream), Request::Publish { ticket, publish });
@@ -159,8 +195,8 @@ impl Clients {
         let ticket = self.ticket(node, errand.clone());
         let (lane, request) = match errand {
             Errand::Publish { stream, .. } => return self.fail_over(stage.now(), stream),
-            Errand::Subscribe { stream } => {
-                let next = stage.progress.position(&stage.deployment.mesh().node_name(node), stream);
+            Errand::Subscribe { stream, reader } => {
+                let next = stage.progress.position(&stage.deployment.mesh().node_name(node), stream, reader);
                 (lane(stream), Request::Subscribe { ticket, from: Start::At(next), credit: CREDIT })
             }
             Errand::Takeover { stream } => (Lane::Stream(stream), Request::Takeover { ticket }),
@@ -185,8 +221,8 @@ impl Clients {
     pub fn died(&mut self, stage: &mut Stage, node: NodeId) {
         self.dead.push(node);
         for (_, errand) in self.open.range(tickets_at(node)) {
-            if let Errand::Subscribe { stream } = *errand {
-                stage.received(node, stream, Got::Silent);
+            if let Errand::Subscribe { stream, reader } = *errand {
+                stage.received(node, stream, reader, Got::Silent);
             }
         }
     }
@@ -204,11 +240,16 @@ impl Clients {
         if matches!(answer, Answer::Lease(_)) {
             return;
         }
-        if let (&Errand::Subscribe { stream }, Answer::Delivery(delivery)) = (&errand, &answer) {
+        if let (&Errand::Subscribe { stream, reader }, Answer::Delivery(delivery)) = (&errand, &answer) {
             if matches!(delivery, Delivery::Batch { .. }) {
-                stage.world.request(node, lane(stream), Request::Credit { ticket, credit: 1 });
+                let (now, zero) = (stage.now(), stage.records.manifest.zero);
+                let read = self.slow_readers.get_mut(&(node, stream, reader)).map_or(now, |reading| {
+                    reading.ready = reading.pace.ready_after(reading.ready.max(seconds(now - zero)));
+                    zero + micros(reading.ready)
+                });
+                self.credits.entry((read, node, ticket)).or_insert((stream, 0)).1 += 1;
             }
-            return stage.received(node, stream, got(delivery));
+            return stage.received(node, stream, reader, got(delivery));
         }
         self.open.remove(&(node, ticket));
         match (errand, answer) {
@@ -217,8 +258,8 @@ impl Clients {
             }
             (Errand::Publish { stream, .. }, _) => self.fail_over(stage.now(), stream),
             (errand @ (Errand::Subscribe { .. } | Errand::Takeover { .. }), Answer::Failed(_)) => {
-                if let Errand::Subscribe { stream } = errand {
-                    stage.received(node, stream, Got::Silent);
+                if let Errand::Subscribe { stream, reader } = errand {
+                    stage.received(node, stream, reader, Got::Silent);
                 }
                 self.later.push_back((stage.now() + BACK_OFF, node, errand));
             }
@@ -278,8 +319,9 @@ impl Stage {
         self.records.published.entry(name).or_default().push(line);
     }
 
-    fn received(&mut self, node: NodeId, stream: usize, got: Got) {
-        let (at, name, what) = (self.now(), self.deployment.mesh().node_name(node), Received { stream, got });
+    fn received(&mut self, node: NodeId, stream: usize, reader: usize, got: Got) {
+        let (at, name, what) =
+            (self.now(), self.deployment.mesh().node_name(node), Received { stream, reader, got });
         self.progress.received(&name, at, &what);
         self.records.received.entry(name).or_default().push(Stamped { at, what });
     }
