@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use rankcast_plan::Turn;
-use rankcast_topology::LinkId;
+use rankcast_evidence::Terms;
+use rankcast_plan::{Feed, Turn};
+use rankcast_topology::{LinkId, PublicKey};
 use rankcast_wire::{Counter, Outbox, Seq};
 
 use crate::route::Route;
@@ -35,6 +36,8 @@ pub struct Tally {
     pub came: u64,
     /// Packets that passed the seal, and then failed their root or had a false voucher.
     pub false_packets: u64,
+    /// The key that sealed the latest of those.
+    pub false_key: Option<PublicKey>,
 }
 
 impl Tallies {
@@ -55,9 +58,11 @@ impl Tallies {
         self.sample = if least < Turn::WHOLE { TURN_SAMPLE * weight / u64::from(least.max(1)) } else { 0 };
     }
 
-    pub(crate) fn add_false(&mut self, link: Option<LinkId>, packets: usize, out: &mut Outbox) {
-        if let Some(link) = link.filter(|_| packets > 0) {
-            self.links.entry(link).or_default().false_packets += packets as u64;
+    pub(crate) fn add_false(&mut self, terms: &Terms, feed: &Feed, packets: usize, out: &mut Outbox) {
+        if let Some(link) = feed.link.filter(|_| packets > 0) {
+            let tally = self.links.entry(link).or_default();
+            tally.false_packets += packets as u64;
+            tally.false_key = terms.key(feed.parent);
             out.count(Counter::FalsePackets, packets as u64);
         }
     }

@@ -26,10 +26,10 @@ impl AuditLane {
                     out.notes.push((Lane::Mesh, Note::Proof(Box::new((*proof, terms.plan().clone())))))
                 }
                 Verdict::Sighting(sighting) => out.notes.push((Lane::Mesh, Note::Sighting(sighting))),
-                Verdict::Distrust { link, .. } => {
+                Verdict::Distrust { link, key } => {
                     let told =
                         lanes(&self.me.mesh, self.me.node).into_iter().filter(|&lane| lane != Lane::Audit);
-                    out.notes.extend(told.map(|lane| (lane, Note::Distrust(link))));
+                    out.notes.extend(told.map(|lane| (lane, Note::Distrust(link, key))));
                 }
                 Verdict::Unverifiable { relay } => {
                     if self.unverifiable.entry(relay).or_insert(Budget::new(0.05, 1)).take(out.io.now, 1) {

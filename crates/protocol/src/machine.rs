@@ -5,7 +5,7 @@ use rankcast_carry::Tallies;
 use rankcast_evidence::{Job, Proof, Sighting};
 use rankcast_plan::{BoundPlan, Plan};
 use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role, StreamId, Topology};
-use rankcast_wire::{Counters, Event, Lane, LinkHealth, Outbox, Time, Topic, api::Request, disk};
+use rankcast_wire::{Counters, Event, Identity, Lane, LinkHealth, Outbox, Time, Topic, api::Request, disk};
 
 use crate::status::Standing;
 
@@ -33,7 +33,8 @@ pub enum Input {
     Link { link: LinkId, up: bool },
     /// To the mesh lane, a few times a second: every link's health, and the whole node's counters.
     Health { links: Vec<(LinkId, LinkHealth)>, counters: Box<Counters> },
-    /// To every lane: the node moved to a newer topology.
+    /// To every lane: the node moved to a newer topology. A link whose far end has another key in it has gone down
+    /// first, so whatever a link brings was sealed by the key that the lane's topology lists.
     Topology(Mesh),
     /// A disk operation finished.
     Disk(disk::Done),
@@ -62,8 +63,15 @@ pub enum Note {
     Audit(Box<Job>),
     /// To the audit lane: a proof convicts this key.
     Convicted(PublicKey),
-    /// To a stream and the mesh lane: this uplink sent bytes that it had not signed.
-    Distrust(LinkId),
+    /// To a stream and the mesh lane: the holder of this key sent bytes over this link that it had not signed.
+    Distrust(LinkId, PublicKey),
+}
+
+impl Note {
+    /// A [`Note::Distrust`] for bytes that a link has just brought.
+    pub fn distrust(me: &Identity, link: LinkId) -> Option<Self> {
+        Some(Self::Distrust(link, me.mesh.far_key(me.node, link)?))
+    }
 }
 
 /// What a lane asks for.

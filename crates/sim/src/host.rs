@@ -12,6 +12,8 @@ pub struct Host {
     pub key: SecretKey,
     /// The key that it moves to when a topology lists it.
     pub next_key: Option<SecretKey>,
+    /// Neighbours that have not heard of its new key expect this one.
+    pub previous_key: Option<SecretKey>,
     pub disk: MemoryDisk,
     /// The totals of earlier runs.
     pub counted: Counters,
@@ -51,7 +53,11 @@ impl Host {
     }
 
     fn holds(&self, wanted: PublicKey) -> bool {
-        [&self.key].into_iter().chain(&self.next_key).any(|key| key.public() == wanted)
+        [&self.key]
+            .into_iter()
+            .chain(&self.next_key)
+            .chain(&self.previous_key)
+            .any(|key| key.public() == wanted)
     }
 
     /// The running process's totals.

@@ -80,8 +80,19 @@ impl World {
             Some(host) => (host.key, host.mesh) = (key, mesh),
             None => {
                 let (disk, counted) = (MemoryDisk::default(), Counters::default());
-                self.hosts
-                    .insert(node, Host { mesh, key, next_key: None, disk, counted, run: 0, process: None });
+                self.hosts.insert(
+                    node,
+                    Host {
+                        mesh,
+                        key,
+                        next_key: None,
+                        previous_key: None,
+                        disk,
+                        counted,
+                        run: 0,
+                        process: None,
+                    },
+                );
             }
         }
     }

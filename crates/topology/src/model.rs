@@ -226,6 +226,11 @@ impl Mesh {
         self.neighbours(node).iter().find(|neighbour| neighbour.link == link).copied()
     }
 
+    /// The key that seals what comes to `node` over a link.
+    pub fn far_key(&self, node: NodeId, link: LinkId) -> Option<PublicKey> {
+        self.key(self.neighbour(node, link)?.node)
+    }
+
     /// Opens a signed topology that the node's owner put in place.
     pub fn trust(signed: Signed<Topology>) -> Result<Self, Rejected> {
         signed.verify(|topology| Some(topology.signer)).map(Self::new)

@@ -81,8 +81,10 @@ impl Landing {
     pub fn arrive(&mut self, arrival: Arrival, receiver: &mut Receiver) {
         let Arrival { parcel: id, generations, finished, evidence, packets, .. } = arrival;
         let at = self.parcels.iter().position(|held| held.id == id).unwrap_or_else(|| {
-            let distrusted =
-                self.route.feeds[id.feed].link.is_some_and(|link| receiver.distrusted.contains(&link));
+            let distrusted = self
+                .terms
+                .key(self.route.feeds[id.feed].parent)
+                .is_some_and(|key| receiver.distrusted.contains(&key));
             self.parcels.push(Parcel { id, distrusted, evidence: None, voucher: None, came: Vec::new() });
             self.parcels.len() - 1
         });
@@ -127,7 +129,7 @@ impl Landing {
             );
         }
         let false_packets = judged.iter().filter(|(_, standing)| *standing == Standing::False).count();
-        receiver.tallies.add_false(feed.link, false_packets, receiver.out);
+        receiver.tallies.add_false(&self.terms, feed, false_packets, receiver.out);
         self.hold(at, judged.into_iter(), receiver.out.now);
     }
 

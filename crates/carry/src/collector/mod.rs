@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rankcast_evidence::{Job, Proof};
 use rankcast_plan::BoundPlan;
-use rankcast_topology::{LinkId, Mesh, StreamId};
+use rankcast_topology::{LinkId, Mesh, PublicKey, StreamId};
 use rankcast_wire::{Batch, Identity, Outbox, Seq, Time, earliest};
 
 use self::{desk::Desk, landing::Landing};
@@ -45,7 +45,7 @@ pub struct Collected {
 /// What a flight needs of the receiver around it.
 struct Receiver<'a> {
     desk: &'a mut Desk,
-    distrusted: &'a BTreeSet<LinkId>,
+    distrusted: &'a BTreeSet<PublicKey>,
     tallies: &'a mut Tallies,
     collected: &'a mut Collected,
     out: &'a mut Outbox,
@@ -61,7 +61,7 @@ pub struct Collector {
     gate: Gate,
     flights: Flights<Landing>,
     desk: Desk,
-    distrusted: BTreeSet<LinkId>,
+    distrusted: BTreeSet<PublicKey>,
     switch: Switch,
 }
 
@@ -129,9 +129,9 @@ impl Collector {
         self.desk.next = self.desk.next.max(next);
     }
 
-    /// From now on, checks an uplink's packets against their roots before it uses them.
-    pub fn distrust(&mut self, link: LinkId) {
-        self.distrusted.insert(link);
+    /// From now on, checks the packets of the uplink with this key against their roots before it uses them.
+    pub fn distrust(&mut self, key: PublicKey) {
+        self.distrusted.insert(key);
     }
 
     /// Asks the uplinks to stop or resume the live feed. It is on at the start.

@@ -229,7 +229,9 @@ impl Gate {
         packets: &mut Vec<Packet>,
     ) -> State {
         let place = self.window.get(&header).and_then(|fresh| {
-            let feed = feed_of(&fresh.route, link, label)?;
+            // False bytes are held against the key that the plan lists, so that must be the one that sealed them.
+            let sealed = fresh.terms.key(label.stage) == self.mesh.far_key(self.node, link);
+            let feed = feed_of(&fresh.route, link, label).filter(|_| sealed)?;
             let generations =
                 Generations(label.generations) & Generations::below(fresh.terms.header().batches.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;

@@ -97,7 +97,7 @@ impl Transit {
             Err(Flaw::False) => packets.len(),
             Err(Flaw::Conflict) => 0,
         };
-        relay.tallies.add_false(feed.link, false_packets, relay.out);
+        relay.tallies.add_false(&self.terms, feed, false_packets, relay.out);
     }
 
     /// Makes every emission that is due. Parents come first, so one stage's may set off the next.

@@ -206,7 +206,9 @@ fn a_distrusted_uplink_is_checked_before_use() {
     net.rewrite(("a", "y"), HOP, random_error(12));
     net.delay(("b", "y"), 5 * HOP);
     let links = [net.link("a", "y"), net.link("b", "y")];
-    net.with_collector("y", |collector, _| links.into_iter().for_each(|link| collector.distrust(link)));
+    for uplink in ["a", "b"] {
+        net.with_collector("y", |collector, _| collector.distrust(Sample::key(uplink).public()));
+    }
     net.publish(2, &[48_000]);
     net.settle();
     net.assert_complete("y");
@@ -229,8 +231,7 @@ fn a_distrusted_uplinks_errors_within_t_are_still_corrected_when_there_is_no_oth
             frames.retain(|frame| !withholds_voucher || *frame == label || is_packet(frame));
             vec![(HOP, frames)]
         });
-        let link = net.link("b", "x");
-        net.with_collector("x", |collector, _| collector.distrust(link));
+        net.with_collector("x", |collector, _| collector.distrust(Sample::key("b").public()));
         net.publish(2, &[48_000]);
         net.assert_complete("x");
         assert_eq!((counts(&net, "x"), net.node("x").failed.len()), ([2, 2, 0, 0], 0));

@@ -46,8 +46,8 @@ pub enum Verdict {
     Distrust {
         /// The uplink.
         link: LinkId,
-        /// The relay at its far end.
-        relay: NodeId,
+        /// The key that its far end had. The relay may have another by now.
+        key: PublicKey,
     },
     /// Where an error may have entered, for monitors to [`narrow`]. It is in this node's events too.
     Sighting(Sighting),

@@ -150,13 +150,14 @@ impl Uplinks {
 
     fn distrust(&mut self, job: &Job, arrival: &Arrival, now: Time) {
         let stage = arrival.feed.parent;
-        let relay = job.terms.stage(stage).filter(|_| stage > 0).map(|stage| stage.node);
-        let Some((link, relay)) = arrival.feed.link.zip(relay) else { return };
-        let (uplink, key) = (self.links.entry(link).or_default(), job.terms.key(stage));
+        let Some((link, key)) = arrival.feed.link.zip(job.terms.key(stage)).filter(|_| stage > 0) else {
+            return;
+        };
+        let uplink = self.links.entry(link).or_default();
         uplink.run = Run::default();
-        if std::mem::replace(&mut uplink.named, key) != key || uplink.reminder <= now {
+        if std::mem::replace(&mut uplink.named, Some(key)) != Some(key) || uplink.reminder <= now {
             uplink.reminder = now + REMINDER;
-            self.verdicts.push(Verdict::Distrust { link, relay });
+            self.verdicts.push(Verdict::Distrust { link, key });
         }
     }
 }

@@ -83,7 +83,9 @@ impl<'a> Desk<'a> {
     /// The relays that it named with no proof.
     pub fn witnessed(&self) -> BTreeSet<String> {
         let named = |verdict: &Verdict| match verdict {
-            Verdict::Distrust { relay, .. } => Some(self.grid.plan.mesh.node_name(*relay)),
+            Verdict::Distrust { key, .. } => {
+                self.grid.plan.mesh.nodes.values().find(|node| node.key == *key).map(|node| node.name.clone())
+            }
             _ => None,
         };
         self.verdicts.iter().filter_map(named).collect()

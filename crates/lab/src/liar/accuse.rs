@@ -25,7 +25,7 @@ pub fn accuse(relay: &Relay, accused: &str, parcel: &Parcel, rewrite: &Rewrite, 
     out.notes.push((Lane::Mesh, Note::Told(Event::Named { relay: accused.to_owned(), proof: None })));
     let links =
         neighbours.iter().map(|neighbour| neighbour.link).filter(|&link| relay.neighbour(link) == accused);
-    out.notes.extend(links.map(|link| (Lane::Mesh, Note::Distrust(link))));
+    out.notes.extend(links.filter_map(|link| Some((Lane::Mesh, Note::distrust(&relay.me, link)?))));
 }
 
 /// The accused's own statement if the trail has it, or else a forged one, with packets that it did not use.

@@ -19,7 +19,9 @@ impl Net {
         if mesh.version <= self.mesh.version {
             return;
         }
-        for &link in self.links.keys().filter(|link| !mesh.links.contains_key(link)) {
+        // Lanes must not take what a replaced key has sealed for the work of its successor.
+        let far_key = |mesh: &Mesh, link| mesh.far_key(self.shared.node, link);
+        for &link in self.links.keys().filter(|&&link| far_key(&mesh, link) != far_key(&self.mesh, link)) {
             self.broadcast(local, || Mail::Down(link));
         }
         if let Some(key) = key.filter(|key| key.public() != self.key.public()) {

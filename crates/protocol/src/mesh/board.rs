@@ -32,10 +32,24 @@ pub type Direction = (LinkId, NodeId);
 
 struct Held {
     report: Verified<Report>,
+    /// Its findings, without any false packets that may have come from a key that is no longer in force.
+    findings: Findings,
     /// When the next may be passed on.
     quiet_until: Time,
     /// Counts the work of checking those that were.
     passed: Budget,
+}
+
+impl Held {
+    /// Whether it goes from this node over a link. One that may accuse a replaced key goes back to its signer
+    /// alone, or a node that has yet to hear of the new key would act on it.
+    fn flows(&self, me: &Identity, link: LinkId) -> bool {
+        let (origin, Some(far)) = (self.report.node, me.mesh.neighbour(me.node, link)) else { return false };
+        let forwards =
+            origin == me.node || me.mesh.nodes.get(&me.node).is_some_and(|node| node.role == Role::Relay);
+        let wants = matches!(far.role, Role::Relay | Role::Source | Role::Monitor);
+        forwards && (far.node == origin || (wants && self.findings == self.report.findings))
+    }
 }
 
 #[derive(Default)]
@@ -52,9 +66,14 @@ pub struct Board {
 
 impl Board {
     /// Signs this node's findings, if they are news. Those that must wait are offered again soon.
-    pub fn publish(&mut self, me: &Identity, findings: Findings, now: Time) {
-        let last = self.held.get(&me.node).map(|held| &held.report);
-        if last.map_or(findings == Findings::default(), |last| last.findings == findings) {
+    pub fn publish(&mut self, me: &Identity, mut findings: Findings, now: Time) {
+        let (last, version) = (self.held.get(&me.node).map(|held| &*held.report), me.mesh.version);
+        let dated = last.and_then(Report::version);
+        // After its disk was put back, a node's numbers claim a version whose keys it does not know yet.
+        findings.acquit(|_| dated > Some(version));
+        // False packets count only under the reader's own version, so they are reported again under each.
+        let renewed = findings.accuse() && dated != Some(version);
+        if !renewed && last.map_or(findings == Findings::default(), |last| last.findings == findings) {
             return;
         }
         let fresh = Budget::new(share(&me.mesh, me.node), REPORTS_IN_A_ROW);
@@ -66,12 +85,13 @@ impl Board {
         };
         // So may an excuse, without which sources would soon plan around this node.
         let said = |stream| last.is_some_and(|last| last.findings.starved.contains(stream));
-        let urgent = grave(&findings) != last.map(|last| grave(&last.findings)).unwrap_or_default()
+        let urgent = renewed
+            || grave(&findings) != last.map(|last| grave(&last.findings)).unwrap_or_default()
             || !findings.starved.iter().all(said);
         if !((urgent || budget.has(now, REPORTS_IN_A_ROW)) && budget.take(now, 1)) {
             return;
         }
-        let number = last.map_or(1, |last| last.number.saturating_add(1));
+        let number = Report::next_number(last, version);
         let report = Report { deployment: me.mesh.deployment, node: me.node, number, findings };
         self.keep(&me.mesh, Verified::sign(report, &me.key), None, now);
     }
@@ -115,7 +135,9 @@ impl Board {
         let fresh = (now, Budget::new(rate, 2 * REPORTS_IN_A_ROW));
         let (quiet_until, passed) =
             self.held.get(&node).map_or(fresh, |held| (held.quiet_until, held.passed));
-        self.held.insert(node, Held { report, quiet_until, passed });
+        let mut findings = report.findings.clone();
+        findings.acquit(|_| report.version().is_some_and(|version| version != mesh.version));
+        self.held.insert(node, Held { report, findings, quiet_until, passed });
         self.unsent.insert(node, from);
         self.revision += 1;
     }
@@ -134,7 +156,7 @@ impl Board {
             for neighbour in
                 me.mesh.neighbours(me.node).iter().filter(|neighbour| Some(neighbour.link) != from)
             {
-                if flows(me, *origin, neighbour.link) {
+                if held.flows(me, neighbour.link) {
                     out.send_bytes(neighbour.link, Topic::Gossip, message.clone());
                 }
             }
@@ -148,15 +170,34 @@ impl Board {
 
     /// Brings a neighbour up to date.
     pub fn sync(&self, me: &Identity, link: LinkId, out: &mut Outbox) {
-        for (_, held) in self.held.iter().filter(|&(&origin, _)| flows(me, origin, link)) {
+        for held in self.held.values().filter(|held| held.flows(me, link)) {
             out.send(link, Topic::Gossip, &Message::Report(held.report.signed().clone()));
         }
     }
 
-    /// Drops the reports of keys that the topology no longer lists.
+    /// Drops the reports of keys that the topology no longer lists, and what others have reported of those keys.
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
         self.held.retain(|&node, _| mesh.key(node) == before.key(node));
+        for (&node, held) in self.held.iter_mut().filter(|(_, held)| held.report.findings.accuse()) {
+            match held.report.version() {
+                // It came before its topology did.
+                Some(version) if version == mesh.version => {
+                    held.findings = held.report.findings.clone();
+                    self.unsent.entry(node).or_default();
+                }
+                Some(_) => {
+                    held.findings.acquit(|link| mesh.far_key(node, link) != before.far_key(node, link))
+                }
+                None => {}
+            }
+        }
         self.revision += 1;
+    }
+
+    /// Whether a node's findings are known to be about the keys now in force. A report that gives no version
+    /// may be of any age, so that holds for it only while no key can have changed.
+    pub fn is_about_present_keys(&self, mesh: &Mesh, node: NodeId) -> bool {
+        mesh.version == 1 || self.held.get(&node).is_some_and(|held| held.report.version().is_some())
     }
 
     /// Every finding that its signer may make.
@@ -171,12 +212,8 @@ impl Board {
         signers: impl RangeBounds<NodeId>,
     ) -> impl Iterator<Item = (Direction, &'a Finding)> {
         self.held.range(signers).flat_map(move |(&node, held)| {
-            let own = held
-                .report
-                .findings
-                .links
-                .iter()
-                .filter(move |(link, _)| mesh.neighbour(node, *link).is_some());
+            let own =
+                held.findings.links.iter().filter(move |(link, _)| mesh.neighbour(node, *link).is_some());
             own.map(move |(link, finding)| ((*link, node), finding))
         })
     }
@@ -216,12 +253,4 @@ impl Board {
 /// How many reports a second a node may make.
 fn share(mesh: &Mesh, node: NodeId) -> f64 {
     REPORTS_PER_SECOND * mesh.neighbours(node).len().max(1) as f64 / (2 * mesh.links.len()) as f64
-}
-
-/// Whether `origin`'s report goes from this node over a link.
-fn flows(me: &Identity, origin: NodeId, link: LinkId) -> bool {
-    let forwards =
-        origin == me.node || me.mesh.nodes.get(&me.node).is_some_and(|node| node.role == Role::Relay);
-    let wants = |role| matches!(role, Role::Relay | Role::Source | Role::Monitor);
-    forwards && me.mesh.neighbour(me.node, link).is_some_and(|far| wants(far.role) || far.node == origin)
 }

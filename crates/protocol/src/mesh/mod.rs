@@ -126,8 +126,8 @@ impl MeshLane {
         match note {
             Note::Tallies(stream, tallies) => self.watch.tallies(stream, *tallies, now),
             Note::Standing(stream, standing) => drop(self.teller.streams.insert(stream, standing)),
-            Note::Distrust(link) => {
-                self.watch.false_packets(link, now);
+            Note::Distrust(link, key) => {
+                self.watch.false_packets(link, key, now);
                 self.review_soon(now);
             }
             Note::Told(event) => {

@@ -117,6 +117,11 @@ impl Overview {
         let same = |node: &NodeId| mesh.key(*node) == before.key(*node);
         self.heard.retain(|node, _| same(node));
         self.witnesses.retain(|node, _| same(node));
+        self.witnesses.values_mut().for_each(|witnesses| witnesses.retain(same));
+        self.unverifiable.retain(|node, _| same(node));
+        self.faults.retain(|&((link, node), kind)| {
+            kind != LinkFault::FalsePackets || mesh.far_key(node, link) == before.far_key(node, link)
+        });
     }
 
     /// Tells operators of new faults: all of them on a monitor, and elsewhere the node's own.
@@ -135,7 +140,7 @@ impl Overview {
             if self.allowances.take(direction.1, &event, out.now) {
                 out.event(event);
             }
-            if kind == LinkFault::FalsePackets {
+            if kind == LinkFault::FalsePackets && board.is_about_present_keys(mesh, direction.1) {
                 self.witness(me, direction, out);
             }
         }

@@ -10,8 +10,21 @@ use serde::{Deserialize, Serialize};
 pub struct Report {
     pub deployment: DeploymentId,
     pub node: NodeId,
+    /// The topology's version in the high half, and a count in the low half. Release 0.3.0 only counts.
     pub number: u64,
     pub findings: Findings,
+}
+
+impl Report {
+    /// The number that follows `last` under a version of the topology.
+    pub fn next_number(last: Option<&Self>, version: u64) -> u64 {
+        last.map_or(0, |last| last.number).max(version << u32::BITS).saturating_add(1)
+    }
+
+    /// The version of the topology that it was made under, which says whose keys it speaks of.
+    pub fn version(&self) -> Option<u64> {
+        Some(self.number >> u32::BITS).filter(|&version| version > 0)
+    }
 }
 
 impl Signable for Report {
@@ -24,6 +37,18 @@ pub struct Findings {
     pub links: Vec<(LinkId, Finding)>,
     /// Streams of which the node got too little to pass on, so its own silence is not its fault.
     pub starved: Vec<StreamId>,
+}
+
+impl Findings {
+    /// Whether any link has brought false packets.
+    pub fn accuse(&self) -> bool {
+        self.links.iter().any(|(_, finding)| finding.false_packets)
+    }
+
+    /// Withdraws the finding of false packets from the links that are `cleared`.
+    pub fn acquit(&mut self, cleared: impl Fn(LinkId) -> bool) {
+        self.links.iter_mut().for_each(|(link, finding)| finding.false_packets &= !cleared(*link));
+    }
 }
 
 /// What is wrong with one inbound link.

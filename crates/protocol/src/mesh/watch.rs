@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_carry::Tallies;
 use rankcast_plan::Loss;
-use rankcast_topology::{LinkId, Mesh, NodeId, StreamId};
+use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, StreamId};
 use rankcast_wire::{LinkHealth, Time};
 
 use super::report::{Finding, Findings};
@@ -48,6 +48,8 @@ struct Seen {
     /// When enough seals had failed, and how many datagrams had opened by then.
     suspected: Option<(Time, u64)>,
     damaged_at: Option<Time>,
+    /// The far end's key, and when it last sealed false bytes.
+    key: Option<PublicKey>,
     false_at: Option<Time>,
     /// For each stream that falls short: the first and the last of the samples running.
     short: BTreeMap<StreamId, (Time, Time)>,
@@ -72,7 +74,11 @@ impl Watch {
         self.links.retain(|link, _| mesh.links.contains_key(link));
         let grace = START_GRACE.max(START_GRACE_EACH * mesh.nodes.len() as u32);
         for neighbour in mesh.neighbours(node) {
-            self.links.entry(neighbour.link).or_insert(Seen { down: (now + grace, None), ..Seen::default() });
+            let unseen = Seen { down: (now + grace, None), ..Seen::default() };
+            let (seen, key) = (self.links.entry(neighbour.link).or_insert(unseen), mesh.key(neighbour.node));
+            if seen.key != key {
+                (seen.key, seen.false_at) = (key, None);
+            }
         }
     }
 
@@ -114,8 +120,9 @@ impl Watch {
         }
     }
 
-    pub fn false_packets(&mut self, link: LinkId, now: Time) {
-        if let Some(seen) = self.links.get_mut(&link) {
+    /// Word of a key that has since been replaced counts for nothing.
+    pub fn false_packets(&mut self, link: LinkId, key: PublicKey, now: Time) {
+        if let Some(seen) = self.links.get_mut(&link).filter(|seen| seen.key == Some(key)) {
             seen.false_at = Some(now);
         }
     }
@@ -133,7 +140,7 @@ impl Watch {
         for (link, tally) in &tallies.links {
             let Some(seen) = self.links.get_mut(link) else { continue };
             let before = stream.judged.links.get(link).copied().unwrap_or_default();
-            if tally.false_packets > before.false_packets {
+            if tally.false_packets > before.false_packets && tally.false_key == seen.key {
                 seen.false_at = Some(now);
             }
             let expected = tally.expected.saturating_sub(before.expected);

@@ -17,6 +17,7 @@ const LATE_US: u64 = 50_000;
 const LONGEST_US: u64 = 3_600_000_000;
 
 pub struct Receiver {
+    me: Identity,
     collector: Collector,
     order: rankcast_order::Receiver,
     plans: Plans,
@@ -26,6 +27,7 @@ pub struct Receiver {
 impl Receiver {
     pub fn new(me: &Identity, stream: StreamId) -> Self {
         Self {
+            me: me.clone(),
             collector: Collector::new(me, stream),
             order: rankcast_order::Receiver::new(me, stream),
             plans: Plans::new(me, stream),
@@ -49,7 +51,8 @@ impl Receiver {
             time(&batch, &mut out.io);
             self.collector.repaired(&batch, &mut out.io);
         }
-        out.notes.extend(self.order.next_false_link().map(|link| (Lane::Mesh, Note::Distrust(link))));
+        let distrust = self.order.next_false_link().and_then(|link| Note::distrust(&self.me, link));
+        out.notes.extend(distrust.map(|note| (Lane::Mesh, note)));
     }
 
     fn add_plans(&mut self, plans: impl IntoIterator<Item = BoundPlan>, out: &mut Output) {
@@ -89,12 +92,13 @@ impl Machine for Receiver {
                 self.order.link(link, up, &mut out.io);
             }
             Input::Topology(mesh) => {
+                self.me.mesh = mesh.clone();
                 self.collector.set_mesh(mesh.clone());
                 self.order.set_mesh(mesh.clone(), &mut out.io);
                 let plans = self.plans.set_mesh(mesh, &mut out.io);
                 self.add_plans(plans, out);
             }
-            Input::Note(Note::Distrust(link)) => self.collector.distrust(link),
+            Input::Note(Note::Distrust(_, key)) => self.collector.distrust(key),
             Input::Tick => {
                 let collected = self.collector.tick(&mut out.io);
                 self.collected(collected, out);

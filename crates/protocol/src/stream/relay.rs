@@ -11,6 +11,7 @@ use super::{bulletin::Bulletin, plans::Plans};
 use crate::{Input, Machine, Note, Output};
 
 pub struct Relay {
+    me: Identity,
     mixer: Mixer,
     witness: Witness,
     order: rankcast_order::Relay,
@@ -21,6 +22,7 @@ pub struct Relay {
 impl Relay {
     pub fn new(me: &Identity, stream: StreamId) -> Self {
         Self {
+            me: me.clone(),
             mixer: Mixer::new(me, stream),
             witness: Witness::new(me),
             order: rankcast_order::Relay::new(me, stream),
@@ -75,6 +77,7 @@ impl Machine for Relay {
                 self.order.link(link, up, io);
             }
             Input::Topology(mesh) => {
+                self.me.mesh = mesh.clone();
                 self.mixer.set_mesh(mesh.clone());
                 self.witness.set_mesh(mesh.clone());
                 self.order.set_mesh(mesh.clone(), io);
@@ -89,7 +92,8 @@ impl Machine for Relay {
             }
             _ => {}
         }
-        out.notes.extend(self.order.next_false_link().map(|link| (Lane::Mesh, Note::Distrust(link))));
+        let distrust = self.order.next_false_link().and_then(|link| Note::distrust(&self.me, link));
+        out.notes.extend(distrust.map(|note| (Lane::Mesh, note)));
         self.bulletin.post(|| None, Some(self.mixer.tallies()), out);
     }
 

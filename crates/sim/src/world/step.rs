@@ -146,10 +146,17 @@ impl World {
 
     fn adopt(&mut self, node: NodeId, mesh: Mesh) {
         self.lay_links(node, &mesh);
+        let before = std::mem::replace(&mut self.host(node).mesh, mesh.clone());
+        for far in mesh.neighbours(node) {
+            let connection = self.network.connections.get_mut(&far.link).expect("links stay laid");
+            if connection.up && before.far_key(node, far.link) != mesh.key(far.node) {
+                connection.unsettle(far.link, &mut self.agenda, &mut self.rng);
+                self.announce(far.link, false);
+            }
+        }
         let host = self.host(node);
-        host.mesh = mesh.clone();
         if let Some(key) = host.next_key.take_if(|key| mesh.key(node) == Some(key.public())) {
-            host.key = key;
+            host.previous_key = Some(std::mem::replace(&mut host.key, key));
             self.stop(node);
             return self.start(node);
         }

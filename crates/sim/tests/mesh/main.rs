@@ -2,6 +2,7 @@
 
 mod flood;
 mod hostile;
+mod reinstating;
 mod rig;
 
 use std::time::Duration;

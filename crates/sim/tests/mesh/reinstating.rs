@@ -1,0 +1,264 @@
+//! A relay that was named, and has a new key, answers for nothing that the old key did.
+
+use std::sync::{Arc, Mutex};
+
+use rankcast_lab::{
+    liar,
+    scenario::{Amount, Liar, LiarLog, Lie, LieKind},
+};
+use rankcast_protocol::{Finding, Findings, Input, Machine, MeshMessage, Note, Output, Report, machine};
+use rankcast_topology::{Role, Sample, Verified};
+use rankcast_wire::{Action, Event, Identity, Lane, LinkFault, Time, Topic, decode, encode};
+
+use crate::rig::Rig;
+
+/// The relay `liar` is the only uplink of `x` and `y`, which reach the monitor through it.
+fn sample(liars_key: &str) -> Sample {
+    let relays = Sample::new().stream("s", &["liar"]).link("liar", "a");
+    let mut sample =
+        relays.receiver("x", &["liar"]).receiver("y", &["liar"]).attach("m", Role::Monitor, &["a"]);
+    let liar = sample.draft.nodes.iter_mut().find(|node| node.name == "liar").unwrap();
+    liar.key = Sample::key(liars_key).public().to_string();
+    sample
+}
+
+struct Always;
+
+impl LiarLog for Always {
+    fn now(&self) -> f64 {
+        0.0
+    }
+
+    fn claim(&self) -> bool {
+        true
+    }
+
+    fn record(&self, _: Lie) {}
+}
+
+/// A lane, with a say in what it is given. The filter returns the inputs to hand over instead.
+struct Filtered<F>(Box<dyn Machine>, F);
+
+impl<F: FnMut(Input, &mut Output) -> Vec<Input> + Send> Machine for Filtered<F> {
+    fn handle(&mut self, input: Input, out: &mut Output) {
+        (self.1)(input, out).into_iter().for_each(|input| self.0.handle(input, out));
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.0.deadline()
+    }
+}
+
+/// A mesh in which whoever holds one of `keys` lies.
+fn lying(
+    keys: &'static [&str],
+    kind: LieKind,
+    wrap: impl Fn(&Identity, Lane, Box<dyn Machine>) -> Box<dyn Machine> + Send + Sync + 'static,
+) -> Rig {
+    let factory = move |me: &Identity, lane| {
+        if keys.iter().all(|key| Sample::key(key).public() != me.key.public()) {
+            return wrap(me, lane, machine(me, lane));
+        }
+        let script = Liar { kind, amount: Amount::Share(1.0), ..Liar::errors("liar".into(), 2) };
+        liar::wrap(machine(me, lane), me, lane, 1, &[(script, Arc::new(Always))])
+    };
+    Rig::with(&sample("liar"), Box::new(factory))
+}
+
+fn false_bytes(keys: &'static [&str]) -> Rig {
+    lying(keys, LieKind::FalseBytes, |_, _, lane| lane)
+}
+
+fn named(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").named.into_iter().map(|named| named.relay).collect()
+}
+
+fn expose(rig: &mut Rig) {
+    rig.load(1000);
+    assert_eq!(named(rig), ["liar"]);
+}
+
+/// Gives the liar a new key, by way of the relay `a`.
+fn rotate(rig: &mut Rig) {
+    rig.world.prepare_key(rig.id("liar"), Sample::key("next"));
+    rig.mesh = sample("next").draft.sign(Some(&rig.mesh), &Sample::key("operator")).unwrap();
+    rig.apply("a", &rig.mesh.clone());
+    rig.events.clear();
+}
+
+fn restart(rig: &mut Rig, name: &str) {
+    rig.world.kill(rig.id(name));
+    rig.world.start(rig.id(name));
+}
+
+#[track_caller]
+fn assert_reinstated(rig: &mut Rig) {
+    rig.load(3000);
+    let blames = |event: &&(String, Event)| {
+        matches!(event.1, Event::Named { .. } | Event::BadLink { kind: LinkFault::FalsePackets, .. })
+    };
+    assert_eq!(rig.events.iter().find(blames), None);
+    let status = rig.status("m");
+    assert_eq!((status.version, status.named), (2, Vec::new()));
+    assert!(status.nodes.iter().all(|node| node.unheard || node.version == Some(2)));
+    assert!(status.bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets));
+}
+
+#[test]
+fn no_nodes_restart_brings_the_naming_back() {
+    for kind in [LieKind::FalseBytes, LieKind::Error] {
+        let mut rig = lying(&["liar"], kind, |_, _, lane| lane);
+        expose(&mut rig);
+        rotate(&mut rig);
+        for node in ["m", "x", "a", "liar", "m"] {
+            rig.load(2000);
+            restart(&mut rig, node);
+        }
+        assert_reinstated(&mut rig);
+    }
+}
+
+#[test]
+fn nor_do_witnesses_that_died_before_the_rotation() {
+    let mut rig = false_bytes(&["liar"]);
+    expose(&mut rig);
+    ["x", "y"].into_iter().for_each(|witness| rig.world.kill(rig.id(witness)));
+    rotate(&mut rig);
+    rig.load(2000);
+    restart(&mut rig, "m");
+    assert_reinstated(&mut rig);
+}
+
+#[test]
+fn nor_a_monitor_that_missed_the_rotation() {
+    let mut rig = false_bytes(&["liar"]);
+    expose(&mut rig);
+    ["x", "y", "m"].into_iter().for_each(|node| rig.world.kill(rig.id(node)));
+    rotate(&mut rig);
+    rig.load(2000);
+    rig.world.start(rig.id("m"));
+    assert_reinstated(&mut rig);
+}
+
+#[test]
+fn nor_audits_that_were_waiting() {
+    let mut rig = lying(&["liar"], LieKind::FalseBytes, |_, lane, machine| {
+        let mut last = None;
+        let audit_late = move |input: Input, _: &mut Output| match &input {
+            Input::Note(Note::Audit(_)) if lane == Lane::Audit => {
+                last.get_or_insert_with(|| input.clone());
+                vec![input]
+            }
+            Input::Link { up: true, .. } => [input].into_iter().chain(last.clone()).collect(),
+            _ => vec![input],
+        };
+        Box::new(Filtered(machine, audit_late))
+    });
+    expose(&mut rig);
+    rotate(&mut rig);
+    assert_reinstated(&mut rig);
+}
+
+/// Has the relay `a` play all that it ever heard of reports and proofs to each link that comes up.
+fn replaying(kind: LieKind) -> Rig {
+    let heard = Arc::new(Mutex::new(Vec::new()));
+    lying(&["liar"], kind, move |me, lane, machine| {
+        if (lane, &*me.mesh.node_name(me.node)) != (Lane::Mesh, "a") {
+            return machine;
+        }
+        let heard = Arc::clone(&heard);
+        let replay = move |input: Input, out: &mut Output| {
+            let mut heard = heard.lock().unwrap();
+            match &input {
+                Input::Message { bytes, .. } => match decode(bytes) {
+                    Some(MeshMessage::Report(_) | MeshMessage::Proof { .. }) => heard.push(bytes.clone()),
+                    _ => {}
+                },
+                &Input::Link { link, up: true } => {
+                    let send = |bytes| Action::Message { link, lane, topic: Topic::Gossip, bytes };
+                    out.io.actions.extend(heard.iter().cloned().map(send));
+                }
+                _ => {}
+            }
+            vec![input]
+        };
+        Box::new(Filtered(machine, replay))
+    })
+}
+
+#[test]
+fn nor_reports_and_proofs_that_a_relay_replays() {
+    for kind in [LieKind::FalseBytes, LieKind::Error] {
+        let mut rig = replaying(kind);
+        expose(&mut rig);
+        ["x", "y"].into_iter().for_each(|witness| rig.world.kill(rig.id(witness)));
+        rotate(&mut rig);
+        rig.load(2000);
+        restart(&mut rig, "m");
+        assert_reinstated(&mut rig);
+    }
+}
+
+#[test]
+fn a_new_key_that_lies_is_named_again() {
+    let mut rig = false_bytes(&["liar", "next"]);
+    expose(&mut rig);
+    rotate(&mut rig);
+    rig.load(2000);
+    expose(&mut rig);
+    assert!(rig.events.iter().any(|(node, event)| node == "m" && matches!(event, Event::Named { .. })));
+}
+
+#[test]
+fn another_change_of_topology_reinstates_nobody() {
+    let mut rig = false_bytes(&["liar"]);
+    expose(&mut rig);
+    rig.events.clear();
+    rig.change(&sample("liar"), "operator");
+    rig.wait(2000);
+    assert!(!rig.events.iter().any(|(_, event)| matches!(event, Event::BadLink { .. })));
+    restart(&mut rig, "m");
+    rig.wait(2000);
+    assert_eq!(named(&mut rig), ["liar"]);
+}
+
+/// What the monitor makes of two receivers' reports that do not say which topology they were made under, as
+/// those of release 0.3.0 do not: who is named, and how many links carry false packets.
+fn told_by_older_receivers(rotated: bool) -> (Vec<String>, usize) {
+    let mut rig = lying(&[], LieKind::Error, |me, lane, machine| {
+        let mesh = me.mesh.clone();
+        let report = move |name| {
+            let node = mesh.node_named(name).unwrap();
+            let link = mesh.neighbours(node)[0].link;
+            let links = vec![(link, Finding { false_packets: true, ..Finding::default() })];
+            let findings = Findings { links, starved: Vec::new() };
+            let report = Report { deployment: mesh.deployment, node, number: 100, findings };
+            encode(&MeshMessage::Report(Verified::sign(report, &Sample::key(name)).signed().clone()))
+        };
+        let is_monitor = (lane, &*me.mesh.node_name(me.node)) == (Lane::Mesh, "m");
+        let tell = move |input: Input, _: &mut Output| match input {
+            Input::Link { link, up: true } if is_monitor => {
+                let told =
+                    ["x", "y"].map(|by| Input::Message { link, topic: Topic::Gossip, bytes: report(by) });
+                [input].into_iter().chain(told).collect()
+            }
+            _ => vec![input],
+        };
+        Box::new(Filtered(machine, tell))
+    });
+    ["x", "y"].into_iter().for_each(|witness| rig.world.kill(rig.id(witness)));
+    if rotated {
+        rotate(&mut rig);
+        rig.wait(2000);
+    }
+    restart(&mut rig, "m");
+    rig.wait(2000);
+    let bad_links = rig.status("m").bad_links.into_iter();
+    (named(&mut rig), bad_links.filter(|bad| bad.kind == LinkFault::FalsePackets).count())
+}
+
+#[test]
+fn reports_with_no_version_show_the_links_and_name_a_relay_only_if_no_key_can_have_changed() {
+    assert_eq!(told_by_older_receivers(false), (vec!["liar".into()], 2));
+    assert_eq!(told_by_older_receivers(true), (Vec::new(), 2));
+}
