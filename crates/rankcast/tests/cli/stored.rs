@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use crate::grid::{Grid, NODES, eventually};
 
-const RELEASES: [&str; 1] = ["0.1.0"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
@@ -35,7 +35,7 @@ fn keys_topologies_events_proofs_and_headers_open() {
         }
         let check = grid.ok("topology check");
         assert!(check.contains("It is signed, as version 3"), "{check}");
-        assert_eq!(grid.ok("events monitor"), grid.read("monitor/events.jsonl"));
+        assert_eq!(grid.ok("events monitor --without progress"), grid.read("monitor/events.jsonl"));
 
         let mut data = fs::read_dir(grid.path("monitor/data")).unwrap().map(|file| file.unwrap().file_name());
         let proof = data.find(|name| name.to_string_lossy().starts_with("proof-")).unwrap();
@@ -49,6 +49,16 @@ fn keys_topologies_events_proofs_and_headers_open() {
             let verdict = grid.ok(&format!("verify saved/north-{:020}.batch --topology {topology}", 2));
             assert!(verdict.contains("batch 2 of stream north") && verdict.contains("source-1"), "{verdict}");
         }
+    }
+}
+
+#[test]
+fn signed_progress_opens() {
+    // The first release kept none.
+    for grid in RELEASES[1..].iter().copied().map(left_by) {
+        let events = grid.pipe("events monitor", b"");
+        let verdict = String::from_utf8(grid.pipe("proof progress", &events)).unwrap();
+        assert!(verdict.contains("receiver-1") && verdict.contains("receiver-2"), "{verdict}");
     }
 }
 
@@ -75,7 +85,7 @@ fn a_mesh_goes_on_from_its_folders() {
         assert_eq!(all, "abcdefgh");
         assert_eq!(grid.ok("subscribe receiver-1 --position position --count 1"), "c");
 
-        assert!(grid.ok("events monitor").starts_with(&events));
+        assert!(grid.ok("events monitor --without progress").starts_with(&events));
         for node in NODES.split(' ') {
             let events = grid.ok(&format!("events {node}"));
             assert!(!events.contains(r#""kind":"disk"#), "{node} found fault with its files: {events}");
