@@ -95,7 +95,7 @@ impl Group {
     pub fn receive(&self, link: LinkId, bytes: &Bytes, out: &mut Outbox) -> Option<(NodeId, Message, Bytes)> {
         let parsed = self.mesh.neighbour(self.me, link).zip(Message::parse(bytes));
         let entitled = parsed.filter(|(from, (message, _))| match message {
-            Message::Claim { .. } | Message::Append | Message::Mark(_) => {
+            Message::Claim { .. } | Message::Append | Message::Mark(..) => {
                 self.stream.sources.contains(&from.node)
             }
             _ => self.stream.keepers.contains(&from.node),

@@ -38,20 +38,13 @@ pub struct State {
     pub oldest: Seq,
 }
 
-/// Follows a report, and so says that the keeper takes frames. Builds that do not know it read past it.
+/// Orders a keeper's reports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Serial {
     /// Drawn when the keeper starts.
     pub run: u64,
     /// Counts that run's reports, which may pass each other.
     pub count: u64,
-}
-
-/// Follows a fetch, and so says that the keeper takes an answer in parts. It is read past likewise.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Parts {
-    /// If they may come as frames, the epoch to label them with. Their indices count from 1.
-    pub label: Option<Epoch>,
 }
 
 /// The most stamps in [`Ages`].
@@ -67,8 +60,7 @@ pub struct Ages {
 }
 
 /// What a writer leaves with the keepers, so that a restart neither starts the retention time afresh nor
-/// earns a new burst. It follows a mark, and a promise hands it on. Any one, however old, is safe to go on from.
-/// Builds that do not know it read past it.
+/// earns a new burst. A mark holds it, and a promise hands it on. Any one, however old, is safe to go on from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bequest {
     pub epoch: Epoch,
@@ -95,15 +87,15 @@ pub enum Message {
     Promise(Promise),
     /// Source to keeper: one entry follows.
     Append,
-    /// Source to keeper: a commit mark, which is also its heartbeat. A [`Bequest`] may follow.
-    Mark(Mark),
-    /// Keeper to source, after each sync and at each beat. A [`Serial`] may follow.
+    /// Source to keeper: a commit mark, which is also its heartbeat.
+    Mark(Mark, Bequest),
+    /// Keeper to source, after each sync and at each beat.
     Report(Report),
     /// Keeper to keeper, at each beat.
     Gossip(State),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
-    /// [`Parts`] may follow.
-    Fetch { shape: Shape, bytes: u64 },
+    /// If the answer's parts may come as frames, `label` is the epoch to label them with. Their indices count from 1.
+    Fetch { shape: Shape, bytes: u64, label: Option<Epoch> },
     /// Answers a fetch: entries follow, maybe none, from a log with this tip.
     Entries { tip: Position, fence: Fence, commit: Position },
     /// Answers a fetch from `asked` when they share nothing that is still held.
@@ -141,6 +133,7 @@ pub struct Report {
     pub echo: Option<Echo>,
     /// Whoever holds its fence has been silent for a while.
     pub quiet: bool,
+    pub serial: Serial,
 }
 
 /// Answers the latest mark that passed a keeper's fence.

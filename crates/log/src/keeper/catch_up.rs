@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use rand::RngExt;
 use rankcast_topology::{Link, NodeId};
-use rankcast_wire::{Counter, Outbox, Time};
+use rankcast_wire::{Counter, Epoch, Outbox, Time};
 
 use super::{reads::Reader, replica::Replica};
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE, is_uncapped},
     ledger::Ledger,
-    message::{Incarnation, Message, Parts, Shape},
+    message::{Incarnation, Message, Shape},
     pieces::Arrivals,
 };
 
@@ -29,8 +29,6 @@ const PART_BYTES: u64 = 768 << 10;
 /// After each loss a link's messages stand still for a round trip, which between distant keepers holds them
 /// near a full stream's own rate. So answers come as frames, and for this long as messages if one fails.
 const REST: Duration = Duration::from_secs(30);
-/// The largest answer to a keeper that takes no parts.
-const MAX_WHOLE: u64 = 6 << 20;
 /// How long an answer should take: many round trips, and well short of the silence after which its
 /// sender, whose gossip waits behind it, would be taken to be away.
 const ANSWER_TIME: Duration = Duration::from_millis(250);
@@ -70,14 +68,15 @@ impl CatchUp {
     }
 
     /// Starts on an answer that will come over `link`. One in frames that is still under way has failed.
-    fn expect(&mut self, link: &Link, label: u64, now: Time) -> Parts {
+    /// Returns `label`, if this one may come as frames.
+    fn expect(&mut self, link: &Link, label: Epoch, now: Time) -> Option<Epoch> {
         if self.framed.is_some() {
             self.rested = now + REST;
         }
         let label = Some(label).filter(|_| is_uncapped(link) && now >= self.rested);
         (self.framed, self.parts) = (label.map(|epoch| Position { epoch, index: 0 }), Arrivals::default());
         (self.asked, self.answered) = (now, 0);
-        Parts { label }
+        label
     }
 
     /// Sizes the next fetch by how fast the last was answered.
@@ -107,10 +106,10 @@ impl Replica {
             return;
         };
         let Some(link) = group.link_to(peer).and_then(|link| group.mesh.links.get(&link)) else { return };
-        let parts = self.catch_up.expect(link, self.rng.random_range(1..=u64::MAX), out.now);
+        let label = self.catch_up.expect(link, self.rng.random_range(1..=u64::MAX), out.now);
         // If no answer comes, the next fetch is a small one.
         let bytes = std::mem::take(&mut self.catch_up.chunk).clamp(MIN_CHUNK, MAX_CHUNK);
-        group.send(peer, &(Message::Fetch { shape: index.shape(from.index), bytes }, parts), out);
+        group.send(peer, &Message::Fetch { shape: index.shape(from.index), bytes, label }, out);
         (self.catch_up.peer, self.catch_up.fruitful, self.catch_up.due) =
             (Some(peer), false, out.now + SILENCE);
     }
@@ -171,7 +170,7 @@ impl Replica {
         peer: NodeId,
         shape: &Shape,
         bytes: u64,
-        parts: Option<Parts>,
+        label: Option<Epoch>,
         group: &Group,
         out: &mut Outbox,
     ) {
@@ -182,11 +181,10 @@ impl Replica {
             let base = Message::Base { asked, tip, fence, oldest: self.oldest, base: index.base().clone() };
             return group.send(peer, &base, out);
         };
-        let (part, most) = if parts.is_some() { (PART_BYTES, MAX_CHUNK) } else { (MAX_WHOLE, 1) };
-        let (mut spans, mut last, mut left) = (Vec::new(), shared, bytes.min(most));
+        let (mut spans, mut last, mut left) = (Vec::new(), shared, bytes.min(MAX_CHUNK));
         while left > 0
             && spans.len() < self.reads.room() / 2
-            && let Some((op, places)) = self.store.span(last, tip.index, bytes.min(part))
+            && let Some((op, places)) = self.store.span(last, tip.index, bytes.min(PART_BYTES))
         {
             last += places.len() as u64;
             left = left.saturating_sub(places.iter().map(|(_, place)| u64::from(place.len)).sum());
@@ -202,7 +200,7 @@ impl Replica {
                 true => Message::Part { tip, fence, commit },
                 false => Message::Entries { tip, fence, commit },
             };
-            let label = parts.and_then(|parts| parts.label).map(|epoch| Position { epoch, index });
+            let label = label.map(|epoch| Position { epoch, index });
             self.reads.start(Reader::Peer { peer, message: message.to_vec().into(), label }, span, out);
         }
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, decode, disk};
+use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, disk};
 
 use super::{Served, catch_up::CatchUp, merge::Merge, reads::Reads};
 use crate::{
@@ -142,10 +142,10 @@ impl Replica {
                 self.hurried = false;
                 self.append(from, rest, group, out);
             }
-            Message::Mark(mark) => self.mark(from, mark, decode(&rest), false, group, out),
+            Message::Mark(mark, bequest) => self.mark(from, mark, bequest, false, group, out),
             Message::Gossip(state) => self.gossip(from, state, group, out.now),
-            Message::Fetch { shape, bytes } => {
-                self.answer_fetch(from, &shape, bytes, decode(&rest), group, out)
+            Message::Fetch { shape, bytes, label } => {
+                self.answer_fetch(from, &shape, bytes, label, group, out)
             }
             Message::Part { tip, fence, commit } => {
                 let fruitful = self.take_entries(tip, fence, rest, group, out);
@@ -184,7 +184,7 @@ impl Replica {
         }
         for mark in marks {
             match Message::parse(&mark) {
-                Some((Message::Mark(mark), rest)) => self.mark(source, mark, decode(&rest), true, group, out),
+                Some((Message::Mark(mark, bequest), _)) => self.mark(source, mark, bequest, true, group, out),
                 _ => out.count(Counter::Malformed, 1),
             }
         }
@@ -228,7 +228,7 @@ impl Replica {
         &mut self,
         source: NodeId,
         mark: Mark,
-        bequest: Option<Bequest>,
+        bequest: Bequest,
         hurried: bool,
         group: &Group,
         out: &mut Outbox,
@@ -238,7 +238,7 @@ impl Replica {
             return self.report(source, false, group, out);
         }
         (self.hurried, self.probed) = (hurried, self.probed || !hurried);
-        bequest.into_iter().for_each(|bequest| self.store.bequeath(bequest));
+        self.store.bequeath(bequest);
         let index = self.store.index();
         self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
         self.report_due = true;
@@ -367,7 +367,7 @@ impl Replica {
         let Some(state) = self.told() else { return };
         let quiet = out.now.since(self.holder_heard) >= SILENCE;
         self.serial.count += 1;
-        let report = (Message::Report(Report { state, echo: self.echo, quiet }), self.serial);
+        let report = Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial });
         if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }
     }
 

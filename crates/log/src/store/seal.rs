@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{entry::FRAME_HEAD, message::Bequest};
 
-/// Follows the state that ends a group, as an `Option`, so that the zeros or nothing of earlier builds
-/// read as none. Those builds read past it.
+/// Follows the state that ends a group, as an `Option`, so that the zeros or nothing that releases
+/// up to 0.2.0 stored read as none.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Seal {
     /// The segment and offset of its own frame.

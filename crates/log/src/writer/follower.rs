@@ -41,8 +41,8 @@ pub struct Follower {
 
 impl Follower {
     /// Decides by which means it is sent what comes next.
-    pub fn review(&mut self, link: &Link, takes_frames: bool, synced: u64, now: Time) {
-        self.framed = takes_frames && is_uncapped(link) && now >= self.rewound + self.rest;
+    pub fn review(&mut self, link: &Link, synced: u64, now: Time) {
+        self.framed = is_uncapped(link) && now >= self.rewound + self.rest;
         self.grace = 2 * link.delay + OVERTAKING;
         self.posted.take_if(|posted| *posted <= synced);
     }

@@ -116,15 +116,14 @@ impl Writer {
     /// Takes a log message. Returns the flights that it committed, in order, for the mesh.
     pub fn message(&mut self, link: LinkId, bytes: Bytes, out: &mut Outbox) -> Vec<Flight> {
         match self.group.receive(link, &bytes, out) {
-            Some((keeper, Message::Report(report), rest)) => {
-                let serial = decode(&rest);
-                if self.roll.is_stale(keeper, serial) {
+            Some((keeper, Message::Report(report), _)) => {
+                if self.roll.is_stale(keeper, report.serial) {
                     return Vec::new();
                 }
                 if let (Role::Leading(lead), Some(echo)) = (&mut self.role, report.echo) {
                     lead.pipeline.echoed(keeper, echo, out);
                 }
-                self.roll.hear(keeper, report, serial, out.now);
+                self.roll.hear(keeper, report, out.now);
             }
             Some((keeper, Message::Promise(promise), rest)) => {
                 self.promised(keeper, promise, decode(&rest), out)

@@ -118,7 +118,7 @@ impl Pipeline {
             follower.sent = follower.sent.max(synced);
             let link = group.link_to(keeper).filter(|_| synced >= self.dropped);
             if let Some((id, link)) = link.and_then(|id| Some((id, group.mesh.links.get(&id)?))) {
-                follower.review(link, roll.takes_frames(keeper), synced, out.now);
+                follower.review(link, synced, out.now);
                 // Flights are no use to a keeper until it has the log that this epoch continues.
                 let last = if synced > self.adopted.index { self.tip() } else { self.adopted.index + 1 };
                 let limit = self.bytes_upto(synced) + window(group);
@@ -154,8 +154,10 @@ impl Pipeline {
             let commit =
                 Some(self.position(self.stored.min(follower.sent))).filter(|at| at.epoch == self.epoch);
             let sent = self.position(follower.landed(out.now));
-            let mark =
-                (Message::Mark(Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest }), bequest);
+            let mark = Message::Mark(
+                Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest },
+                bequest.clone(),
+            );
             if hurry && follower.takes_hurried_marks() {
                 group.hurry(keeper, &mark, out);
                 self.marks_due = self.marks_due.max(Some(out.now + follower.grace));

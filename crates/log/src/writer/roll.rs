@@ -31,26 +31,18 @@ pub fn counts<'a>(
 #[derive(Default)]
 pub struct Roll {
     reports: BTreeMap<NodeId, (Report, Time)>,
-    /// The serials of those reports that had one.
-    serials: BTreeMap<NodeId, Serial>,
     /// The highest fence in recent reports. Sources that went by older ones could each defer to the other.
     pub highest: Fence,
 }
 
 impl Roll {
     /// Whether a report has been overtaken by a later one.
-    pub fn is_stale(&self, keeper: NodeId, serial: Option<Serial>) -> bool {
-        let pair = serial.zip(self.serials.get(&keeper));
-        pair.is_some_and(|(serial, last)| serial.run == last.run && serial.count <= last.count)
+    pub fn is_stale(&self, keeper: NodeId, serial: Serial) -> bool {
+        self.report(keeper)
+            .is_some_and(|last| serial.run == last.serial.run && serial.count <= last.serial.count)
     }
 
-    pub fn takes_frames(&self, keeper: NodeId) -> bool {
-        self.serials.contains_key(&keeper)
-    }
-
-    pub fn hear(&mut self, keeper: NodeId, report: Report, serial: Option<Serial>, now: Time) {
-        self.serials.remove(&keeper);
-        self.serials.extend(serial.map(|serial| (keeper, serial)));
+    pub fn hear(&mut self, keeper: NodeId, report: Report, now: Time) {
         self.reports.insert(keeper, (report, now));
         self.highest = self.recent(now).map(|(_, report)| report.state.fence).max().unwrap_or_default();
     }
