@@ -2,6 +2,7 @@
 
 mod delivery;
 mod freshness;
+mod lag;
 mod ledger;
 mod naming;
 mod spans;

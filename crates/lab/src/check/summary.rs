@@ -7,7 +7,7 @@ use rankcast_wire::{Counter, Event, LinkFault};
 use serde::Serialize;
 use serde_json::Value;
 
-use super::{Breaches, Judge, Rule, delivery::Tally, ledger::Ledger, naming::Verdicts};
+use super::{Breaches, Judge, Rule, delivery::Tally, lag, ledger::Ledger, naming::Verdicts};
 use crate::records::{Effect, Micros, Usage, seconds};
 
 const ROLES: [Role; 4] = [Role::Source, Role::Keeper, Role::Relay, Role::Receiver];
@@ -36,6 +36,7 @@ pub struct Summary {
     pub latency_ms: Latency,
     pub steady_latency_ms: Latency,
     pub p99_by_second_ms: BTreeMap<usize, f64>,
+    pub final_lag_ms: f64,
     pub acknowledge_ms: Latency,
     pub takeover_s: Option<f64>,
     pub wire_bytes_per_delivered_byte: f64,
@@ -125,6 +126,7 @@ impl Summary {
         };
         summary.add_publishers(&judge, ledgers);
         summary.add_receivers(&judge, tallies);
+        summary.final_lag_ms = lag::at_end(&judge, ledgers) as f64 / 1e3;
         summary.add_usage(&judge);
         summary.add_reports(&judge);
         summary.judge_expectations(&mut judge);

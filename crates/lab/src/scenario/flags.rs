@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use rankcast_topology::{PlanKind, draft::Capacity};
 
-use super::file::{ConditionKeys, File, LiarTable, NumberOrWord, Several, TrafficKeys, within};
+use super::{
+    CampaignKind,
+    file::{ConditionKeys, File, LiarTable, NumberOrWord, Several, TrafficKeys, within},
+};
 
 /// What to run.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -81,6 +84,9 @@ pub struct Flags {
     /// Draw a small mesh with its traffic, faults, liars and key rotations from the seed
     #[arg(long, conflicts_with = "scenario")]
     pub random: bool,
+    /// Draw the scenario from the seed, as `lab draw` prints it
+    #[arg(long, value_name = "KIND", ignore_case = true, conflicts_with_all = ["scenario", "random"])]
+    pub campaign: Option<CampaignKind>,
     /// Every random choice follows from it [default: 1]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,

@@ -4,6 +4,7 @@
 //! is left to choose.
 
 mod chaos;
+mod draw;
 mod faults;
 mod file;
 mod flags;
@@ -15,6 +16,7 @@ mod recipe;
 #[cfg(test)]
 mod tests;
 
+pub use draw::Kind as CampaignKind;
 pub use flags::Flags;
 pub use lies::{Amount, Liar, LiarLog, Lie, LieKind, Rank};
 pub use model::*;

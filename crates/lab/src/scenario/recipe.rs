@@ -49,6 +49,11 @@ impl Recipe {
 
     /// Makes every choice that is left, from `seed`.
     pub fn scenario(&self, seed: u64) -> Result<Scenario> {
+        if let Some(kind) = self.flags.campaign {
+            let mut flags = self.flags.clone();
+            flags.campaign = None;
+            return Self::from_text(Some(kind.draw(seed)), flags)?.scenario(seed);
+        }
         let mut file = if self.flags.random { chaos::random_file(seed) } else { self.file.clone() };
         self.flags.amend(&mut file).map_err(|cause| anyhow!(cause))?;
         self.flags.conditions().over(Conditions::default()).map_err(|cause| anyhow!(cause))?;

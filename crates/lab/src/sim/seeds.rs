@@ -47,7 +47,17 @@ impl fmt::Display for Campaign {
         match failed.first() {
             None => write!(f, "Every promise held."),
             Some(first) => {
-                write!(f, "{} failed. Replay one, as with --seed {} --out DIR.", failed.len(), first.seed)
+                let mut by_rule = BTreeMap::<_, usize>::new();
+                failed
+                    .iter()
+                    .flat_map(|seed| seed.broken.keys())
+                    .for_each(|rule| *by_rule.entry(rule).or_default() += 1);
+                write!(
+                    f,
+                    "{} failed: {by_rule:?}. Replay one, as with --seed {} --out DIR.",
+                    failed.len(),
+                    first.seed
+                )
             }
         }
     }
@@ -56,7 +66,9 @@ impl fmt::Display for Campaign {
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "seed {}:", self.seed)?;
-        self.broken.iter().try_for_each(|(rule, breaches)| write!(f, " {rule:?} ({})", breaches.examples[0]))
+        self.broken.iter().try_for_each(|(rule, breaches)| {
+            write!(f, " {rule:?} x{} ({})", breaches.count, breaches.examples[0])
+        })
     }
 }
 

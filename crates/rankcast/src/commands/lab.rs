@@ -14,7 +14,7 @@ use rankcast_lab::{
     feed,
     records::Records,
     run::{self, Interrupted, Options},
-    scenario::{Flags, Recipe},
+    scenario::{CampaignKind, Flags, Recipe},
     sim,
 };
 
@@ -59,6 +59,14 @@ enum Command {
         /// Run this many seeds from --seed on, on all cores, and list those that fail
         #[arg(long, value_name = "N", conflicts_with = "out", value_parser = clap::value_parser!(u64).range(1..))]
         seeds: Option<u64>,
+    },
+    /// Print one seed of a campaign as a scenario file
+    Draw {
+        #[arg(ignore_case = true)]
+        kind: CampaignKind,
+        /// Which one
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        seed: u64,
     },
     /// Measure one embedded receiver, fed over a socket with flights that were prepared beforehand; or one relay
     Feed {
@@ -143,6 +151,10 @@ fn execute(Args { command, json }: Args) -> Result<bool> {
             bar.finish_and_clear();
             println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
             Ok(report.ok)
+        }
+        Command::Draw { kind, seed } => {
+            print!("{}", kind.draw(seed).text);
+            Ok(true)
         }
         Command::Take => feed::take().map(|()| true),
         Command::Check { dir } => report(&Records::read(&dir)?, json),
