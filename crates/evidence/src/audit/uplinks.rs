@@ -155,7 +155,7 @@ impl Uplinks {
         };
         let uplink = self.links.entry(link).or_default();
         uplink.run = Run::default();
-        if std::mem::replace(&mut uplink.named, Some(key)) != Some(key) || uplink.reminder <= now {
+        if uplink.named.replace(key) != Some(key) || uplink.reminder <= now {
             uplink.reminder = now + REMINDER;
             self.verdicts.push(Verdict::Distrust { link, key });
         }
