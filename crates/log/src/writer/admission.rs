@@ -1,4 +1,4 @@
-//! Holds a stream to its declared rate, in batches and in bytes.
+//! Holds a stream to its declared rate, in batches and in bytes, and spreads it so that links can carry it.
 
 use rankcast_topology::Stream;
 use rankcast_wire::{Budget, Time};
@@ -13,23 +13,46 @@ const BURST_BATCHES: f64 = 32.0;
 /// this many microseconds of its time. Beyond those, the link would shed packets.
 const MOST_FILL: f64 = 0.92;
 const MOST_QUEUE_US: f64 = 50_000.0;
+/// Coefficients, padding and evidence cost a link about as much as this many more bytes in each batch.
+const OVERHEAD_BYTES: f64 = 8_000.0;
 
-/// Two budgets, whose tokens are microseconds of the stream's time.
-pub struct Admission {
-    batches: Budget,
-    bytes: Budget,
+/// A budget whose tokens are microseconds of the stream's time.
+struct Limit {
+    budget: Budget,
     batch_us: f64,
     byte_us: f64,
     burst_us: u64,
+}
+
+impl Limit {
+    fn charge(&mut self, len: u32, at: Time) {
+        self.budget.charge(at, (self.batch_us + self.byte_us * f64::from(len)) as u64);
+    }
+
+    fn repaid(&self) -> Time {
+        self.budget.holds_at(0)
+    }
+}
+
+/// A stream within its declared rate and mean size passes, however its sizes are mixed or ordered.
+///
+/// `batches` and `bytes` count from a batch's arrival, so neither loses its credit while a batch waits for the
+/// other. `wire` counts from its departure, and is linear in the size, so any mix costs what its mean does.
+pub struct Admission {
+    batches: Limit,
+    bytes: Limit,
+    wire: Limit,
+    /// When a batch last found nothing owed. A wait before that was not for admission, and earns no credit.
+    idle_at: Time,
     /// The share of the fullest link that the declared rate takes.
     fill: f64,
 }
 
 impl Admission {
     pub fn new(stream: &Stream) -> Self {
-        let budget = Budget::new(1e6, 0);
+        let limit = || Limit { budget: Budget::new(1e6, 0), batch_us: 0.0, byte_us: 0.0, burst_us: 0 };
         let mut admission =
-            Self { batches: budget, bytes: budget, batch_us: 0.0, byte_us: 0.0, burst_us: 0, fill: 0.0 };
+            Self { batches: limit(), bytes: limit(), wire: limit(), idle_at: Time(0), fill: 0.0 };
         admission.adjust(stream, None);
         admission
     }
@@ -37,38 +60,92 @@ impl Admission {
     /// Takes a new declared rate, or a new plan's fill. What has been charged stands.
     pub fn adjust(&mut self, stream: &Stream, fill: Option<f64>) {
         self.fill = fill.unwrap_or(self.fill);
-        let slack = (MOST_FILL / self.fill).clamp(1.0, SLACK);
-        self.batch_us = 1e6 / (slack * f64::from(stream.rate.max(1)));
-        self.byte_us = self.batch_us / f64::from(stream.batch_bytes.max(1));
-        self.burst_us = BURST_US.max(BURST_BATCHES * self.batch_us).min(MOST_QUEUE_US / self.fill) as u64;
+        let (gap_us, usual) = (1e6 / f64::from(stream.rate.max(1)), f64::from(stream.batch_bytes.max(1)));
+        let batch_us = gap_us / SLACK;
+        let burst_us = BURST_US.max(BURST_BATCHES * batch_us);
+        self.batches = Limit { batch_us, burst_us: burst_us as u64, ..self.batches };
+        self.bytes = Limit { byte_us: batch_us / usual, burst_us: burst_us as u64, ..self.bytes };
+
+        let byte_us = gap_us / (MOST_FILL / self.fill).clamp(1.0, SLACK) / (usual + OVERHEAD_BYTES);
+        let burst_us = burst_us.min(MOST_QUEUE_US / self.fill) as u64;
+        self.wire = Limit { batch_us: byte_us * OVERHEAD_BYTES, byte_us, burst_us, ..self.wire };
     }
 
     /// When the next batch may go.
     pub fn opens(&self) -> Time {
-        Time(self.repaid().0.saturating_sub(self.burst_us - 1))
+        self.latest(|limit| Time(limit.repaid().0.saturating_sub(limit.burst_us - 1)))
     }
 
-    fn repaid(&self) -> Time {
-        self.batches.holds_at(0).max(self.bytes.holds_at(0))
+    fn latest(&self, time: impl Fn(&Limit) -> Time) -> Time {
+        time(&self.batches).max(time(&self.bytes)).max(time(&self.wire))
     }
 
     /// The microseconds until the whole burst is there again.
     pub fn owed(&self, now: Time) -> u64 {
-        self.repaid().0.saturating_sub(now.0)
+        self.latest(Limit::repaid).0.saturating_sub(now.0)
     }
 
     /// Takes on what an earlier writer owed, and the batches that it admitted after it had said so.
     pub fn resume(&mut self, owed: u64, later_batches: u64, now: Time) {
         // Word may be old, and so miss any number of batches that have long been paid for.
-        let later = (later_batches as f64 * self.batch_us).min(self.burst_us as f64) as u64;
-        let owed = owed.saturating_add(later).min(2 * self.burst_us);
-        self.batches.charge(now, owed);
-        self.bytes.charge(now, owed);
+        let later_us = later_batches as f64 * self.batches.batch_us;
+        for limit in [&mut self.batches, &mut self.bytes, &mut self.wire] {
+            let later = (later_us as u64).min(limit.burst_us);
+            limit.budget.charge(now, owed.saturating_add(later).min(2 * limit.burst_us));
+        }
     }
 
-    /// Charges for a batch.
-    pub fn charge(&mut self, len: u32, now: Time) {
-        self.batches.charge(now, self.batch_us as u64);
-        self.bytes.charge(now, (self.byte_us * f64::from(len)) as u64);
+    /// Charges for a batch that has waited since it `arrived`.
+    pub fn charge(&mut self, len: u32, arrived: Time, now: Time) {
+        if self.owed(now) == 0 {
+            self.idle_at = now;
+        }
+        let since = arrived.max(self.idle_at);
+        self.batches.charge(len, since);
+        self.bytes.charge(len, since);
+        self.wire.charge(len, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+
+    use super::*;
+
+    const RATE: u64 = 20;
+
+    /// The longest wait, in seconds, in each half of a long run that repeats these sizes at the declared rate.
+    fn longest_waits(sizes: &[u32], fill: f64) -> [f64; 2] {
+        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        let batch_bytes = sizes.iter().sum::<u32>().div_ceil(sizes.len() as u32);
+        let stream =
+            Stream { rate: RATE as u32, batch_bytes, ..mesh.streams.values().next().unwrap().clone() };
+        let mut admission = Admission::new(&stream);
+        admission.adjust(&stream, Some(fill));
+        let (mut now, mut longest) = (Time(0), [0.0; 2]);
+        for (at, &len) in (0..20_000).zip(sizes.iter().cycle()) {
+            let arrived = Time(at * 1_000_000 / RATE);
+            now = now.max(arrived).max(admission.opens());
+            admission.charge(len, arrived, now);
+            let longest = &mut longest[usize::from(at >= 10_000)];
+            *longest = now.since(arrived).as_secs_f64().max(*longest);
+        }
+        longest
+    }
+
+    #[test]
+    fn no_mix_or_order_of_sizes_makes_a_stream_within_its_declaration_wait_ever_longer() {
+        for fill in [0.0, 0.5, 0.9] {
+            for (large, small) in [(1, 1), (1, 4), (4, 1), (1, 99), (10, 40), (100, 400), (400, 100)] {
+                let sizes = [vec![48_000; large], vec![100; small]].concat();
+                let [early, late] = longest_waits(&sizes, fill);
+                let period = sizes.len() as f64 / RATE as f64;
+                assert!(
+                    late <= early + 0.01 && late < period,
+                    "{large} + {small} at {fill}: {early}, {late}"
+                );
+            }
+        }
     }
 }

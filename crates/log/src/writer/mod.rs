@@ -332,7 +332,7 @@ impl Writer {
             }
             match self.intake.take(&mut lead.register, self.expiry.oldest(), out.now) {
                 Some(Taken::Batch(batch, arrived)) => {
-                    self.admission.charge(batch.info().len, out.now);
+                    self.admission.charge(batch.info().len, arrived, out.now);
                     let (batches, accepted) = lead.boarding.get_or_insert((Vec::new(), arrived));
                     *accepted = arrived.min(*accepted);
                     batches.push(batch);
