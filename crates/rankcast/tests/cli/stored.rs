@@ -58,7 +58,7 @@ fn signed_progress_opens() {
     for grid in RELEASES[1..].iter().copied().map(left_by) {
         let events = grid.pipe("events monitor", b"");
         let verdict = String::from_utf8(grid.pipe("proof progress", &events)).unwrap();
-        assert!(verdict.contains("receiver-1") && verdict.contains("receiver-2"), "{verdict}");
+        assert!(verdict.starts_with("verified: 2 lines"), "{verdict}");
     }
 }
 
