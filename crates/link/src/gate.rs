@@ -1,11 +1,8 @@
 //! The part of a link that threads share.
 
-use std::{
-    sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Mutex, MutexGuard, PoisonError,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -13,9 +10,6 @@ use rankcast_topology::SEAL_BYTES;
 use rankcast_wire::{Lane, LinkHealth, Time};
 
 use crate::{Terms, messages::Reports, pacer::Pacer};
-
-/// Long enough for a gap to be reached in a queue, and then judged.
-const EXCUSE: Duration = Duration::from_secs(1);
 
 /// A link's pacer, its health, and when it was last used. It outlasts sessions.
 pub struct Gate {
@@ -27,7 +21,7 @@ pub struct Gate {
     framed: AtomicU64,
     heard: AtomicU64,
     traffic: AtomicU64,
-    excused_until: AtomicU64,
+    excusable: AtomicU64,
     reports: Mutex<Reports>,
 }
 
@@ -42,7 +36,7 @@ impl Gate {
             framed: AtomicU64::new(0),
             heard: AtomicU64::new(0),
             traffic: AtomicU64::new(0),
-            excused_until: AtomicU64::new(0),
+            excusable: AtomicU64::new(0),
             reports: Mutex::default(),
         }
     }
@@ -75,10 +69,21 @@ impl Gate {
         self.oversized.swap(0, Relaxed) + self.pacer().map_or(0, |mut pacer| std::mem::take(&mut pacer.shed))
     }
 
-    /// Says that this node has just dropped datagrams itself, so gaps are not the link's for a while.
+    /// Says that this node has just dropped up to so many datagrams itself, whose gaps are not the link's.
     /// Blaming the link would have plans send more spares to a node that already cannot keep up.
-    pub fn excuse_loss(&self, now: Time) {
-        self.excused_until.store((now + EXCUSE).0, Relaxed);
+    pub fn excuse_loss(&self, datagrams: u64) {
+        // What the link lost among them is in the same gap, and would look like one long burst.
+        self.excusable.fetch_add(datagrams + datagrams / 4, Relaxed);
+    }
+
+    /// Counts datagrams that were too damaged for the kernel to hand over.
+    pub fn count_damage(&self, datagrams: u64) {
+        self.health().damaged += datagrams;
+    }
+
+    /// All the loss that this node's own drops could ever explain.
+    pub(crate) fn excusable(&self) -> u64 {
+        self.excusable.load(Relaxed)
     }
 
     /// The bytes of all frames that it has been offered.
@@ -104,10 +109,8 @@ impl Gate {
         }
         let mut health = self.health();
         health.received += more.received;
-        if now.0 >= self.excused_until.load(Relaxed) {
-            health.lost += more.lost;
-            health.loss_runs += more.loss_runs;
-        }
+        health.lost += more.lost;
+        health.loss_runs += more.loss_runs;
         health.damaged += more.damaged;
     }
 

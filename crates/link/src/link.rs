@@ -262,7 +262,7 @@ impl Link {
     fn finish_handshake(&mut self, now: Time) {
         let instant = self.instant(now);
         let Some(connection) = self.endpoint.advance(instant) else { return };
-        let Some(session) = Session::export(&connection.quic, now).map(Arc::new) else {
+        let Some(session) = Session::export(&connection.quic).map(Arc::new) else {
             return self.endpoint.end(instant, connection, None);
         };
         self.end(now, None);

@@ -36,6 +36,7 @@ counters! {
     Stray "stray" "Datagrams that belong to no link, session or lane",
     FramesShed "frames_shed" "Frames dropped by this node, as a link or a thread could not keep up",
     Overflowed "overflowed" "Batches of datagrams that the kernel dropped, as this node's socket buffer was full",
+    BadChecksums "bad_checksums" "Datagrams that the kernel dropped, as they were damaged on the way",
     MessagesDropped "messages_dropped" "Messages dropped by this node, as a link was down or a queue full",
     NotesDropped "notes_dropped" "Work for another of this node's lanes, dropped as that lane could not keep up",
     EventsDropped "events_dropped" "Events that could not be written to the event log",

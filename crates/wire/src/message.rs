@@ -60,7 +60,7 @@ pub struct LinkHealth {
     pub lost: u64,
     /// The runs that those losses came in.
     pub loss_runs: u64,
-    /// Datagrams that failed their seal.
+    /// Datagrams that failed their seal, or their UDP checksum.
     pub damaged: u64,
     /// The smoothed round trip, in microseconds.
     pub round_trip_us: u64,

@@ -1,6 +1,6 @@
 //! Sealing and opening, on one thread.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use aws_lc_rs::aead::{Aad, Nonce};
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use rankcast_wire::{Lane, LinkHealth, Time};
 
 use super::{
     chunks::{CHUNK_BYTES, Chunks},
+    excuse::Excuse,
     session::{Key, Secret, Session},
     window::Window,
 };
@@ -21,8 +22,6 @@ const HEAD_BYTES: usize = 6;
 const TAG_BYTES: usize = SEAL_BYTES - HEAD_BYTES;
 /// The most frames that share a chunk.
 const CHUNK_FRAMES: usize = 16;
-/// Datagrams of the session before may arrive for this long. They fail the seal, but are not damage.
-const STRAGGLERS: Duration = Duration::from_millis(250);
 
 /// One thread's use of a [`Session`]. Any channel may seal for any lane, but all of a lane's
 /// datagrams must be opened by the same one, which holds its replay window.
@@ -32,12 +31,15 @@ pub struct Channel {
     sealers: BTreeMap<Slot, Key>,
     openers: BTreeMap<Slot, Box<Opener>>,
     chunks: Chunks,
+    /// Drops from before this channel began leave no gap in it.
+    excusable_before: u64,
 }
 
 impl Channel {
     /// A channel that counts what it opens in `gate`.
     pub fn new(session: Arc<Session>, gate: Arc<Gate>) -> Self {
-        Self { session, gate, sealers: BTreeMap::new(), openers: BTreeMap::new(), chunks: Chunks::default() }
+        let (sealers, openers, chunks) = Default::default();
+        Self { excusable_before: gate.excusable(), session, gate, sealers, openers, chunks }
     }
 
     /// Seals frames in `buffer`, and passes each batch to `send` with its segment size. No frame
@@ -102,7 +104,8 @@ impl Channel {
         frames: &mut Vec<Bytes>,
     ) -> bool {
         let secret = &self.session.receiving;
-        let opener = self.openers.entry(slot).or_insert_with(|| Opener::new(secret, slot));
+        let opener =
+            self.openers.entry(slot).or_insert_with(|| Opener::new(secret, slot, self.excusable_before));
         let mut health = LinkHealth::default();
         let segment = segment.max(1);
         for sealed in run.chunks(segment * (CHUNK_BYTES / segment).clamp(1, CHUNK_FRAMES)) {
@@ -115,13 +118,16 @@ impl Channel {
                         *len = Some(datagram.len() - SEAL_BYTES);
                     }
                     Some(_) => {}
-                    None => health.damaged += u64::from(now.since(self.session.began) > STRAGGLERS),
+                    None => health.damaged += 1,
                 }
             }
             let (chunk, starts) = (self.chunks.share(chunk), (0..).step_by(segment));
             frames.extend(starts.zip(lens).filter_map(|(start, len)| Some(chunk.slice(start..start + len?))));
         }
-        opener.window.settle(now, &mut health);
+        if opener.window.settle(now, &mut health) {
+            opener.excuse.age(self.gate.excusable());
+        }
+        opener.excuse.deduct(self.gate.excusable(), &mut health);
         self.gate.record(now, &health);
         health.received > 0
     }
@@ -144,11 +150,12 @@ fn nonce(number: u64) -> Nonce {
 struct Opener {
     key: Key,
     window: Window,
+    excuse: Excuse,
 }
 
 impl Opener {
-    fn new(secret: &Secret, slot: Slot) -> Box<Self> {
-        Box::new(Self { key: secret.key(slot, 0), window: Window::new() })
+    fn new(secret: &Secret, slot: Slot, excusable: u64) -> Box<Self> {
+        Box::new(Self { key: secret.key(slot, 0), window: Window::new(), excuse: Excuse::new(excusable) })
     }
 
     /// Decrypts into the start of `room`, and returns the datagram's number. A forgery changes no state.
@@ -179,7 +186,7 @@ mod tests {
     fn channel(sending: u8, receiving: u8) -> Channel {
         let mesh = Sample::new().stream("s", &["r"]).mesh();
         let gate = Gate::new(&Terms::new(&mesh, NodeId(0), LinkId(0)).unwrap());
-        Channel::new(Arc::new(Session::new(&[sending; 32], &[receiving; 32], Time(0))), Arc::new(gate))
+        Channel::new(Arc::new(Session::new(&[sending; 32], &[receiving; 32])), Arc::new(gate))
     }
 
     #[test]

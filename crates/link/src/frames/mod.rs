@@ -2,6 +2,7 @@
 
 mod channel;
 mod chunks;
+mod excuse;
 mod session;
 mod window;
 

@@ -10,7 +10,6 @@ use aws_lc_rs::{
     hkdf::{HKDF_SHA256, Prk},
 };
 use quinn_proto::Connection;
-use rankcast_wire::Time;
 use zeroize::Zeroizing;
 
 use crate::datagram::{PULSE, Slot};
@@ -22,14 +21,13 @@ pub(super) const KEY_LIFE_BITS: u32 = 23;
 pub struct Session {
     pub(super) sending: Secret,
     pub(super) receiving: Secret,
-    pub(super) began: Time,
     /// Numbers are drawn here alone, so no two threads can use one nonce.
     next: [AtomicU64; PULSE as usize + 1],
 }
 
 impl Session {
     /// Exports a secret for each direction from a finished handshake.
-    pub(crate) fn export(connection: &Connection, now: Time) -> Option<Self> {
+    pub(crate) fn export(connection: &Connection) -> Option<Self> {
         let secret = |from_dialer: bool| {
             let mut secret = Zeroizing::new([0; 32]);
             let (tls, label) = (connection.crypto_session(), b"EXPORTER-rankcast-seal");
@@ -37,13 +35,13 @@ impl Session {
             Some(secret)
         };
         let dials = connection.side().is_client();
-        Some(Self::new(&*secret(dials)?, &*secret(!dials)?, now))
+        Some(Self::new(&*secret(dials)?, &*secret(!dials)?))
     }
 
-    pub(super) fn new(sending: &[u8; 32], receiving: &[u8; 32], began: Time) -> Self {
+    pub(super) fn new(sending: &[u8; 32], receiving: &[u8; 32]) -> Self {
         let secret = |bytes| Secret(Prk::new_less_safe(HKDF_SHA256, bytes));
         let next = std::array::from_fn(|_| AtomicU64::new(0));
-        Self { sending: secret(sending), receiving: secret(receiving), began, next }
+        Self { sending: secret(sending), receiving: secret(receiving), next }
     }
 
     /// Reserves `count` numbers in a slot, and returns the first.
@@ -54,7 +52,7 @@ impl Session {
 
 impl fmt::Debug for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Session").field("began", &self.began).finish_non_exhaustive()
+        f.debug_struct("Session").finish_non_exhaustive()
     }
 }
 

@@ -45,12 +45,14 @@ impl Window {
         true
     }
 
-    /// Counts the gaps that have stood long enough.
-    pub(super) fn settle(&mut self, now: Time, health: &mut LinkHealth) {
-        if now >= self.due.0 {
+    /// Counts the gaps that have stood long enough. Returns whether it was time to.
+    pub(super) fn settle(&mut self, now: Time, health: &mut LinkHealth) -> bool {
+        let due = now >= self.due.0;
+        if due {
             self.judge(self.due.1, health);
             self.due = (now + SETTLE, self.end);
         }
+        due
     }
 
     fn advance(&mut self, end: u64, health: &mut LinkHealth) {

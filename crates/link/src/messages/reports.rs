@@ -1,7 +1,7 @@
 //! What each end tells the other's window, in its pulses.
 //!
 //! After a pulse's flags come the hold and the lag in microseconds (4 B each), and the missing frames in
-//! percent (1 B). An older build sends none of them, and reads past them.
+//! percent (1 B).
 
 use std::time::Duration;
 
@@ -81,7 +81,7 @@ impl Reports {
 
     /// Takes what follows a pulse's flags.
     pub(crate) fn hear(&mut self, said: &[u8]) {
-        let [h0, h1, h2, h3, l0, l1, l2, l3, missing] = said.first_chunk().copied().unwrap_or_default();
+        let Some(&[h0, h1, h2, h3, l0, l1, l2, l3, missing]) = said.first_chunk() else { return };
         let wait = |bytes| Duration::from_micros(u32::from_be_bytes(bytes).into());
         let (hold, lag) = (wait([h0, h1, h2, h3]).min(MOST_HOLD), wait([l0, l1, l2, l3]).min(MOST_LAG));
         self.far = Report { hold, lag, missing };

@@ -63,3 +63,43 @@ fn a_path_narrower_than_its_mtu_is_reported() {
         }
     }
 }
+
+/// The loss that is charged to the link in so many ticks of 5 ms, of 50 frames each. The node itself drops
+/// all the frames of some ticks.
+fn charged(pair: &mut Pair, ticks: u64, loss: f64, drops: impl Fn(u64) -> bool) -> u64 {
+    let before = pair.ends[1].link.health().lost;
+    for tick in 0..ticks {
+        pair.loss[0] = if drops(tick) { 1.0 } else { loss };
+        pair.ends[1].link.gate().excuse_loss(if drops(tick) { 51 } else { 0 });
+        pair.offer(0, LANE, vec![Bytes::from_static(b"frame"); 50]);
+        pair.run(ms(5));
+    }
+    pair.ends[1].link.health().lost - before
+}
+
+#[test]
+fn a_nodes_own_drops_excuse_what_they_explain_and_no_more() {
+    let mut pair = Pair::settled(|_| {});
+    let now_and_then = |tick| tick % 100 == 10;
+    assert!(charged(&mut pair, 1_000, 0.0, now_and_then) <= 10, "only pulses may be missed");
+    let lossy = charged(&mut pair, 1_000, 0.08, now_and_then);
+    assert!((3_400..4_200).contains(&lossy), "{lossy} of about 4,000");
+}
+
+#[test]
+fn an_excuse_that_is_not_used_lapses() {
+    let mut pair = Pair::settled(|_| {});
+    charged(&mut pair, 1, 0.0, |_| false);
+    pair.ends[1].link.gate().excuse_loss(1_000_000);
+    charged(&mut pair, 500, 0.0, |_| false);
+    assert!(charged(&mut pair, 1_000, 0.08, |_| false) > 3_600);
+}
+
+#[test]
+fn a_drop_is_excused_however_late_its_gap_shows() {
+    let mut pair = Pair::settled(|_| {});
+    charged(&mut pair, 2, 0.0, |tick| tick == 1);
+    pair.loss[0] = 0.0;
+    pair.run(ms(30_000));
+    assert_eq!(charged(&mut pair, 100, 0.0, |_| false), 0);
+}

@@ -19,7 +19,7 @@ const LINK_TOTALS: [LinkTotal; 4] = [
     ("link_received", "Sealed datagrams that opened", |health| health.received),
     ("link_lost", "Sealed datagrams that never opened", |health| health.lost),
     ("link_loss_runs", "The runs that losses came in", |health| health.loss_runs),
-    ("link_damaged", "Datagrams that failed their seal", |health| health.damaged),
+    ("link_damaged", "Datagrams that failed their seal or checksum", |health| health.damaged),
 ];
 
 /// Every metric, in the OpenMetrics text format. `status` is the mesh lane's, if it answered.

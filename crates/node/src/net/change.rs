@@ -104,7 +104,7 @@ impl Net {
     }
 
     /// The kernel caps each socket's buffer, so a socket for each busy link rides out a longer pause.
-    fn branch(&mut self, socket: &Socket, terms: &Terms) {
+    pub(super) fn branch(&mut self, socket: &Socket, terms: &Terms) {
         if self.sockets.iter().any(|other| (other.address, other.only) == (terms.near, Some(terms.far))) {
             return;
         }

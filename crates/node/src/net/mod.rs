@@ -3,6 +3,7 @@
 pub(crate) mod advice;
 mod backlog;
 mod change;
+mod drops;
 mod outlet;
 mod shelf;
 mod socket;
@@ -53,6 +54,7 @@ pub(crate) struct Net {
     shelf: Shelf,
     buffer: Vec<u8>,
     upkeep: upkeep::Upkeep,
+    drops: drops::Drops,
     /// When to bring the links in line with the topology, if they are not.
     rewire_at: Option<Time>,
 }
@@ -87,6 +89,7 @@ impl Net {
             shelf: Shelf::new(sizing::stocked_bytes(&folder.mesh, folder.node).min(BACKLOG_BYTES)),
             buffer: Vec::new(),
             upkeep: upkeep::Upkeep::default(),
+            drops: drops::Drops::new(),
             rewire_at: None,
         };
         net.load_keys();
@@ -104,7 +107,8 @@ impl Net {
             return Time(0);
         }
         let links = self.links.values().flat_map(|slot| [Some(slot.link.deadline()), slot.shaper_at]);
-        earliest(links.chain([self.rewire_at])).map_or(self.upkeep.at, |at| at.min(self.upkeep.at))
+        earliest(links.chain([self.rewire_at, self.drops.deadline()]))
+            .map_or(self.upkeep.at, |at| at.min(self.upkeep.at))
     }
 
     /// Reads from each of these sockets, and works on the backlog. Returns whether nothing is left.
@@ -125,23 +129,18 @@ impl Net {
             self.shared.events.log("receive_error", format!("cannot receive on {near}: {error}"));
             None
         });
-        let Some(Batch { from, bytes, segment, overflowed, reached }) = batch else { return false };
-        if overflowed > 0 {
-            self.shared.count(Counter::Overflowed, overflowed.into());
-            let socket = &self.sockets[socket];
-            let links = self
-                .links
-                .values()
-                .filter(|slot| socket.serves(slot.link.terms().near, slot.link.terms().far));
-            links.for_each(|slot| slot.outlet.gate.excuse_loss(clock::now()));
+        let Some(Batch { from, bytes, segment, dropped, reached }) = batch else { return false };
+        let len = bytes.len();
+        if dropped > 0 {
+            self.drops.add(&self.sockets[socket], dropped);
+            self.explain_drops(clock::now());
         }
-        match self.routes.get(&(near, from)).filter(|_| !bytes.is_empty()) {
+        match self.routes.get(&(near, from)).filter(|_| len > 0) {
             Some(&link) => {
-                let len = bytes.len();
                 let read = self.shelf.take(len);
                 self.sort(link, read, segment, reached, local);
             }
-            None => self.shared.count(Counter::Stray, bytes.len().div_ceil(segment).max(1) as u64),
+            None => self.shared.count(Counter::Stray, len.div_ceil(segment).max(1) as u64),
         }
         true
     }
@@ -176,7 +175,7 @@ impl Net {
 
     fn shed(&mut self, link: LinkId, datagrams: usize) {
         self.shared.count(Counter::FramesShed, datagrams as u64);
-        self.links.entry(link).and_modify(|slot| slot.outlet.gate.excuse_loss(clock::now()));
+        self.links.entry(link).and_modify(|slot| slot.outlet.gate.excuse_loss(datagrams as u64));
     }
 
     fn work_off(&mut self, local: &mut Worker) {
@@ -234,6 +233,7 @@ impl Net {
         if self.rewire_at.is_some_and(|at| at <= now) {
             self.rewire(local, |_, _| true);
         }
+        self.explain_drops(now);
         if self.upkeep.at <= now {
             self.keep_up(now, local);
         }

@@ -49,8 +49,8 @@ pub(crate) struct Batch<'a> {
     pub(crate) from: SocketAddr,
     pub(crate) bytes: &'a [u8],
     pub(crate) segment: usize,
-    /// How many batches the kernel dropped just before this one, from any sender.
-    pub(crate) overflowed: u32,
+    /// How many batches the kernel dropped before this one, from any sender and for any cause.
+    pub(crate) dropped: u32,
     /// When the kernel got it.
     pub(crate) reached: Time,
 }
@@ -117,12 +117,12 @@ impl Socket {
             Err(_) if self.only.is_some() => return Ok(None),
             read => read?,
         };
-        let (len, mut segment, mut overflowed, mut stamp) = (read.bytes, read.bytes, 0, u64::MAX);
+        let (len, mut segment, mut dropped, mut stamp) = (read.bytes, read.bytes, 0, u64::MAX);
         for message in read.cmsgs()? {
             match message {
                 ControlMessageOwned::UdpGroSegments(size) => segment = size as usize,
                 ControlMessageOwned::RxqOvfl(total) => {
-                    overflowed = total.wrapping_sub(self.dropped.swap(total, Relaxed))
+                    dropped = total.wrapping_sub(self.dropped.swap(total, Relaxed))
                 }
                 ControlMessageOwned::ScmTimestamp(wall) => stamp = wall.num_microseconds() as u64,
                 _ => {}
@@ -133,7 +133,7 @@ impl Socket {
             from,
             bytes: &buffer[..len],
             segment: segment.max(1),
-            overflowed,
+            dropped,
             reached: clock::recent(stamp),
         }))
     }
