@@ -1,22 +1,53 @@
-//! The first three promises, for one receiver and one stream: exact, in order, and complete.
+//! The first two promises, for one subscription: exact, and in order.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{
+    Judge, Rule,
+    ledger::{Ledger, Offer},
+    spans::Spans,
 };
-
-use super::{Judge, Rule, ledger::Ledger};
-use crate::records::{Got, Micros, Received, SECOND, Stamped, micros};
+use crate::{
+    records::{Got, Micros, Received, SECOND, Stamped, micros, seconds},
+    scenario::SlowReader,
+};
 
 /// How long an operator's order may take to come into force.
 const ORDER: Micros = 2 * SECOND;
 
-/// What one receiver's recorder logged of one stream.
+/// What one of a receiver's readers logged of one stream.
 pub struct Subscription<'a> {
     pub receiver: &'a str,
     pub stream: usize,
+    pub reader: usize,
+    /// How it reads, unless it is the prompt one.
+    pub pace: Option<SlowReader>,
     pub lines: Vec<&'a Stamped<Received>>,
     pub ledger: &'a Ledger,
+    /// Every acknowledged batch, once the subscription has been judged.
+    pub batches: Vec<Batch>,
+}
+
+/// What became of an acknowledged batch.
+#[derive(Clone, Copy)]
+pub struct Batch {
+    pub request: u64,
+    pub len: u32,
+    pub due: Micros,
+    pub acknowledged: Micros,
+    /// Its acknowledgement, or if that is later, when a slow reader had read all before it.
+    pub asked: Micros,
+    pub delivered: Option<Micros>,
+    pub notice: Notice,
+}
+
+/// What a subscriber was told of a batch that it never got.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Notice {
+    None,
+    Expired,
+    /// An operator's restart of the log gave it up.
+    Abandoned,
 }
 
 /// What a receiver was given.
@@ -32,7 +63,8 @@ pub struct Tally {
 /// What a subscription accounted for.
 #[derive(Default)]
 struct Accounted {
-    requests: BTreeSet<u64>,
+    /// When each request came.
+    delivered: BTreeMap<u64, Micros>,
     expired: Vec<Range<u64>>,
     voided: Vec<Range<u64>>,
 }
@@ -40,10 +72,11 @@ struct Accounted {
 impl Subscription<'_> {
     /// Who and what, for messages.
     pub fn label(&self, judge: &Judge) -> String {
-        format!("{} from {}", self.receiver, judge.scenario().streams[self.stream].name)
+        let reader = self.pace.map_or(String::new(), |_| format!("reader {} at ", self.reader));
+        format!("{reader}{} from {}", self.receiver, judge.scenario().streams[self.stream].name)
     }
 
-    pub fn judge(&self, judge: &mut Judge, tally: &mut Tally) {
+    pub fn judge(&mut self, judge: &mut Judge, tally: &mut Tally) {
         let who = self.label(judge);
         let mut accounted = Accounted::default();
         let mut expected = 1;
@@ -59,7 +92,7 @@ impl Subscription<'_> {
                         let due = self.ledger.offers[&request].due;
                         let second = (due - judge.records.manifest.zero).max(0) / SECOND;
                         tally.latencies.entry(second as usize).or_default().push(line.at - due);
-                        accounted.requests.insert(request);
+                        accounted.delivered.entry(request).or_insert(line.at);
                     } else {
                         judge.fail(Rule::Wrong, || format!("{who}: batch {seq} is not what was sent"));
                     }
@@ -91,7 +124,7 @@ impl Subscription<'_> {
             }
             expected = next;
         }
-        self.judge_completeness(judge, &accounted);
+        self.batches = self.outcomes(&accounted, &self.busy(judge.records.manifest.zero));
     }
 
     /// A notice may cover only batches that have outlived the retention time.
@@ -103,28 +136,39 @@ impl Subscription<'_> {
         }
     }
 
-    /// Thirty seconds are promised, and the rest of the retention time, up to a third, is for catching up.
-    fn judge_completeness(&self, judge: &mut Judge, accounted: &Accounted) {
-        let (who, retention) = (self.label(judge), micros(judge.scenario().retention.into()));
-        let (connected, end) = (&judge.timeline.connected[self.stream][self.receiver], judge.records.end);
-        let catching_up = (retention / 3).min(retention - micros(30.0));
-        for (request, offer) in &self.ledger.offers {
-            let Some(acknowledged) = offer.acknowledged.filter(|_| !accounted.requests.contains(request))
-            else {
-                continue;
-            };
+    /// What became of each acknowledged batch.
+    fn outcomes(&self, accounted: &Accounted, busy: &Spans) -> Vec<Batch> {
+        let mut last_read = Micros::MIN;
+        let outcome = |(&request, offer): (&u64, &Offer)| {
+            let (acknowledged, delivered) = (offer.acknowledged?, accounted.delivered.get(&request).copied());
             // With no number known, any notice may be the one that covers it.
             let covered =
                 |gaps: &[Range<u64>]| gaps.iter().any(|gap| offer.seq.is_none_or(|s| gap.contains(&s)));
-            let owed = connected.within(acknowledged, acknowledged + retention) >= catching_up;
             let abandoned = self.ledger.restarts.iter().any(|&at| offer.due <= at + ORDER);
-            let excused = (covered(&accounted.voided) && abandoned)
-                || (!owed && (covered(&accounted.expired) || !connected.covers(end, end)));
-            if !excused {
-                judge.fail(Rule::Missing, || {
-                    format!("{who}: never got request {request} (number {:?})", offer.seq)
-                });
+            let notice = match delivered {
+                None if abandoned && covered(&accounted.voided) => Notice::Abandoned,
+                None if covered(&accounted.expired) => Notice::Expired,
+                _ => Notice::None,
+            };
+            let asked = busy.end_by(last_read).map_or(acknowledged, |at| at.max(acknowledged));
+            last_read = delivered.unwrap_or(last_read);
+            Some(Batch { request, len: offer.len, due: offer.due, acknowledged, asked, delivered, notice })
+        };
+        self.ledger.offers.iter().filter_map(outcome).collect()
+    }
+
+    /// When a slow reader was still reading, and wanted nothing more.
+    pub fn busy(&self, zero: Micros) -> Spans {
+        let (mut busy, mut free) = (Spans::default(), zero);
+        let Some(pace) = self.pace else { return busy };
+        for line in self.lines.iter().filter(|line| matches!(line.what.got, Got::Batch { .. })) {
+            let from = free.max(line.at);
+            let until = zero + micros(pace.ready_after(seconds(from - zero)));
+            if from < until {
+                busy.push(from, until);
+                free = until;
             }
         }
+        busy
     }
 }

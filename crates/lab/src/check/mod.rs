@@ -1,16 +1,21 @@
 //! The checker. It reads only a run's records, and shares no logic with the protocol.
 
 mod delivery;
+mod flow;
 mod freshness;
 mod lag;
 mod ledger;
+mod moment;
 mod naming;
+mod recovery;
+mod room;
 mod spans;
 mod summary;
 mod table;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod traffic;
 
 use std::collections::BTreeMap;
 
@@ -38,8 +43,10 @@ pub enum Rule {
     Wrong,
     /// A delivery repeats, reorders or skips.
     OutOfOrder,
-    /// A connected receiver never got an acknowledged batch.
+    /// A receiver never got an acknowledged batch that there was room to bring it, or had no notice of a loss.
     Missing,
+    /// After the last fault, a lag lasted although there was room to work it off.
+    Lagging,
     /// One request got two numbers.
     SentTwice,
     /// A notice covered batches that had neither expired nor been given up by an operator.
@@ -75,15 +82,28 @@ pub fn check(records: &Records) -> Summary {
     let mut judge = Judge::new(records, &timeline);
     let ledgers: Vec<_> = (0..scenario.streams.len()).map(|index| Ledger::new(&mut judge, index)).collect();
     let mut tallies = BTreeMap::<&str, Tally>::new();
+    let mut subscriptions = Vec::new();
     for (stream, ledger) in ledgers.iter().enumerate() {
-        for receiver in timeline.connected[stream].keys() {
-            let lines = records.received.get(receiver).into_iter().flatten();
-            let lines = lines.filter(|line| line.what.stream == stream && line.what.reader == 0).collect();
-            let subscription = Subscription { receiver, stream, lines, ledger };
-            subscription.judge(&mut judge, tallies.entry(receiver).or_default());
-            freshness::judge(&mut judge, &subscription);
+        for node in scenario.nodes.iter().filter(|node| node.takes(&scenario.streams[stream])) {
+            for (reader, pace) in node.readers() {
+                let receiver = node.name.as_str();
+                let lines = records.received.get(receiver).into_iter().flatten();
+                let lines = lines.filter(|line| (line.what.stream, line.what.reader) == (stream, reader));
+                let (lines, batches) = (lines.collect(), Vec::new());
+                let mut subscription =
+                    Subscription { receiver, stream, reader, pace, lines, ledger, batches };
+                // Figures and states are the prompt reader's.
+                if pace.is_none() {
+                    subscription.judge(&mut judge, tallies.entry(receiver).or_default());
+                    freshness::judge(&mut judge, &subscription);
+                } else {
+                    subscription.judge(&mut judge, &mut Tally::default());
+                }
+                subscriptions.push(subscription);
+            }
         }
     }
+    recovery::judge(&mut judge, &subscriptions);
     for fault in &records.faults {
         if let Effect::Crash { node, detail } = &fault.what {
             judge.fail(Rule::Crashed, || format!("{node}: {detail}"));

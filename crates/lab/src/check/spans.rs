@@ -35,6 +35,11 @@ impl Spans {
             .filter(|(start, end)| start < end)
     }
 
+    /// The end of the last span that began by `at`.
+    pub fn end_by(&self, at: Micros) -> Option<Micros> {
+        self.0[..self.0.partition_point(|span| span.0 <= at)].last().map(|span| span.1)
+    }
+
     /// The spans.
     pub fn iter(&self) -> impl Iterator<Item = (Micros, Micros)> {
         self.0.iter().copied()

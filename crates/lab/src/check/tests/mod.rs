@@ -1,5 +1,7 @@
 //! Each rule, broken by a doctored record. The clean records are made by hand, not by the product.
 
+mod recovery;
+
 use rankcast_topology::text::Text;
 use rankcast_wire::Event;
 
