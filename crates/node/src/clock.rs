@@ -1,14 +1,27 @@
 //! The machine's two clocks.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::{
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    time::{SystemTime, UNIX_EPOCH},
+};
 
 use rankcast_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
 
-/// The time that lanes and shapers see: `CLOCK_BOOTTIME`, which keeps counting through a suspend.
+/// The time that lanes and shapers see: `CLOCK_MONOTONIC_RAW`, plus the time spent suspended. Time daemons slew
+/// every other clock, by as much as 8%.
 pub fn now() -> Time {
-    let time = clock_gettime(ClockId::Boottime);
-    Time(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
+    static SUSPENDED: AtomicI64 = AtomicI64::new(i64::MIN);
+    let nanos = |clock| {
+        let time = clock_gettime(clock);
+        time.tv_sec * 1_000_000_000 + time.tv_nsec
+    };
+    // A delay between the two readings makes this too low, so the highest yet is the best.
+    let suspended = nanos(ClockId::Boottime) - nanos(ClockId::Monotonic);
+    if suspended > SUSPENDED.load(Relaxed) {
+        SUSPENDED.fetch_max(suspended, Relaxed);
+    }
+    Time((SUSPENDED.load(Relaxed) + nanos(ClockId::MonotonicRaw)) as u64 / 1_000)
 }
 
 /// The wall clock in Unix microseconds.

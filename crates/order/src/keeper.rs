@@ -171,7 +171,11 @@ impl Keeper {
             }
             Heard::Poll(number) => {
                 if let Some(extent) = self.extent.clone().filter(|_| self.counts) {
-                    out.send(link, Topic::Head, &HeadMessage::Polled(number, extent));
+                    out.send(
+                        link,
+                        Topic::Head,
+                        &(HeadMessage::Polled(number, extent), self.witness.stamp(out.now)),
+                    );
                 }
             }
             Heard::Polled(number, extent) => self.witness.polled(link, number, extent, &self.routes),

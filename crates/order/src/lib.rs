@@ -23,7 +23,7 @@ mod repair;
 mod routes;
 mod source;
 
-pub use heads::{Head, Nonce, Reading};
+pub use heads::{Head, Nonce, Reading, Stamp};
 pub use keeper::{Keeper, Read};
 pub use receiver::{Receiver, Status};
 pub use relay::Relay;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Budget, Outbox, Time};
+use rankcast_wire::{Budget, Outbox, Time, earliest};
 
 use super::{ASK_LIFE, Key, MAX_WINDOW, refuse};
 use crate::{message::Ask, routes::Routes};
@@ -78,7 +78,7 @@ impl<K: Key> Desk<K> {
             until: out.now + life(ms),
             reminder: ask.reminder,
         }));
-        self.due = Some(out.now);
+        self.due = earliest([self.due, Some(out.now + K::GATHER)]);
         refuse(over.iter().take(MAX_WINDOW).map(|&(key, _)| (link, key)), out);
     }
 

@@ -37,6 +37,8 @@ pub(crate) trait Key: Copy + Ord {
     const FRAMED: bool;
     /// How much longer than a link's usual time an answer may take before it is late.
     const LEEWAY: Duration;
+    /// How long a request waits for others to share its message.
+    const GATHER: Duration = Duration::ZERO;
 
     /// The requests that may wait on a link before it has answered any.
     fn first_window(route: Route) -> usize;
@@ -80,6 +82,8 @@ impl Key for Nonce {
     const FRAMED: bool = false;
     // A detour that is not needed sends a nonce across the mesh.
     const LEEWAY: Duration = Duration::from_millis(300);
+    // Neighbours time their nonces to come together, and each hop's wait adds to every age.
+    const GATHER: Duration = Duration::from_millis(1);
 
     fn first_window(_: Route) -> usize {
         MAX_WINDOW

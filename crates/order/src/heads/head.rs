@@ -2,7 +2,7 @@
 
 use rankcast_topology::{DeploymentId, NodeId, Rejected, Signable, Signed, StreamId, Topology, Verified};
 use rankcast_wire::{Epoch, Extent, Time};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// A receiver's unpredictable number. A head that holds it was signed after it was drawn.
 pub type Nonce = [u8; 16];
@@ -27,6 +27,24 @@ pub struct Head {
     pub extent: Extent,
     /// In a fresh head, `extent` covers everything acknowledged before these were drawn.
     pub nonces: Vec<Nonce>,
+    /// In a fresh head, the clocks of the keepers that were polled. Before topology format 3 the head ends without them.
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "unless_ended")]
+    pub stamps: Vec<Stamp>,
+}
+
+fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<Vec<Stamp>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
+}
+
+/// A time on one keeper's monotonic clock. Those clocks carry ages on when a writer's has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Whose clock: a number that the keeper drew when it started.
+    pub run: u64,
+    /// What it showed.
+    pub time: Time,
+    /// At most how long after the start of the poll that was. A head's own reading is of that start.
+    pub within_us: u32,
 }
 
 /// A time on the monotonic clock of one epoch's writer.

@@ -9,7 +9,7 @@ mod witness;
 use std::{collections::BTreeSet, time::Duration};
 
 use board::Board;
-pub use head::{Head, Nonce, Reading};
+pub use head::{Head, Nonce, Reading, Stamp};
 use rankcast_topology::{LinkId, Mesh, Role, Signed, Verified};
 use rankcast_wire::{Counter, Extent, Outbox, Seq, Time, Topic, decode, earliest, encode};
 pub(crate) use witness::{View, Witness};
@@ -33,7 +33,7 @@ pub(crate) enum Heard {
     /// A fresh head that was asked for.
     Fresh(Verified<Head>),
     Poll(u64),
-    Polled(u64, Extent),
+    Polled(u64, (Extent, Option<Stamp>)),
 }
 
 /// A node's share in spreading heads.
@@ -77,7 +77,10 @@ impl Heads {
             }
             HeadMessage::Fresh(head) => return self.fresh(link, head, routes, out).map(Heard::Fresh),
             HeadMessage::Poll(number) => return Some(Heard::Poll(number)),
-            HeadMessage::Polled(number, extent) => return Some(Heard::Polled(number, extent)),
+            HeadMessage::Polled(number, extent) => {
+                let stamp = decode::<(HeadMessage, Stamp)>(bytes).map(|(_, stamp)| stamp);
+                return Some(Heard::Polled(number, (extent, stamp)));
+            }
             HeadMessage::Ask(_) if routes.role == Role::Receiver => {}
             HeadMessage::Ask(ask) => self.desk.take(link, ask, routes, out),
             HeadMessage::Lack(nonces) => {

@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{LinkId, NodeId, Role, SecretKey, Verified};
+use rankcast_topology::{Format, LinkId, NodeId, Role, SecretKey, Verified};
 use rankcast_wire::{Epoch, Extent, Identity, Outbox, Time, Topic, encode};
 
 use super::head::MAX_NONCES;
 use crate::{
-    Head, Nonce, Reading,
+    Head, Nonce, Reading, Stamp,
     fetch::{Asked, refuse},
     message::HeadMessage,
     routes::Routes,
@@ -37,6 +37,8 @@ pub(crate) struct View<'a> {
 /// A signer, and the nonces that wait for it.
 pub(crate) struct Witness {
     key: SecretKey,
+    /// Names its clock.
+    run: u64,
     waiting: Vec<(LinkId, Nonce)>,
     poll: Option<Poll>,
     /// Starts at random, so that an answer to a poll from before a restart does not count.
@@ -47,13 +49,20 @@ pub(crate) struct Witness {
 struct Poll {
     started: Time,
     nonces: Vec<(LinkId, Nonce)>,
-    answers: BTreeMap<NodeId, Extent>,
+    answers: BTreeMap<NodeId, (Extent, Option<Stamp>)>,
 }
 
 impl Witness {
     pub fn new(identity: &Identity) -> Self {
         let polls = identity.seed("polls").iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
-        Self { key: identity.key.clone(), waiting: Vec::new(), poll: None, polls, next_poll: Time(0) }
+        Self {
+            key: identity.key.clone(),
+            run: polls,
+            waiting: Vec::new(),
+            poll: None,
+            polls,
+            next_poll: Time(0),
+        }
     }
 
     /// Signs a heartbeat.
@@ -61,15 +70,20 @@ impl Witness {
         Verified::sign(Head { serial, ..head(view, now, routes) }, &self.key)
     }
 
+    /// A reading of its own clock.
+    pub fn stamp(&self, time: Time) -> Stamp {
+        Stamp { run: self.run, time, within_us: 0 }
+    }
+
     pub fn take(&mut self, asked: Asked<Nonce>) {
         self.waiting.push((asked.link, asked.key));
     }
 
     /// Takes a keeper's answer to a poll.
-    pub fn polled(&mut self, link: LinkId, number: u64, extent: Extent, routes: &Routes) {
+    pub fn polled(&mut self, link: LinkId, number: u64, answer: (Extent, Option<Stamp>), routes: &Routes) {
         let keeper = routes.peer(link).filter(|peer| peer.role == Role::Keeper && number == self.polls);
         if let (Some(poll), Some(keeper)) = (&mut self.poll, keeper) {
-            poll.answers.insert(keeper.node, extent);
+            poll.answers.insert(keeper.node, answer);
         }
     }
 
@@ -108,11 +122,17 @@ impl Witness {
     fn answer(&self, poll: Poll, view: View, routes: &Routes, out: &mut Outbox) {
         // The earliest reading that follows every nonce gives receivers the tightest bound on ages.
         let mut merged = head(view, poll.started, routes);
-        for extent in poll.answers.into_values() {
+        let mut stamps = Vec::from_iter(view.epoch.is_none().then(|| self.stamp(poll.started)));
+        let within_us = u32::try_from(out.now.since(poll.started).as_micros()).unwrap_or(u32::MAX);
+        for (extent, stamp) in poll.answers.into_values() {
+            stamps.extend(stamp.map(|stamp| Stamp { within_us, ..stamp }));
             merged.extent.oldest = merged.extent.oldest.max(extent.oldest);
             if extent.next > merged.extent.next {
                 (merged.extent.next, merged.extent.voids) = (extent.next, extent.voids);
             }
+        }
+        if routes.mesh.format >= Format::Three {
+            merged.stamps = stamps;
         }
         for asked in poll.nonces.chunks(MAX_NONCES) {
             let nonces = asked.iter().map(|&(_, nonce)| nonce).collect();
@@ -134,5 +154,6 @@ fn head(view: View, time: Time, routes: &Routes) -> Head {
         clock: view.epoch.map(|epoch| Reading { epoch, time }),
         extent: view.extent.clone(),
         nonces: Vec::new(),
+        stamps: Vec::new(),
     }
 }

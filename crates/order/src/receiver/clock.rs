@@ -1,69 +1,178 @@
 //! Ties the source's clock to this receiver's, which bounds the age of everything that the source signs.
 //!
 //! The source read its clock for a fresh head *after* this receiver drew the nonce. So any other reading
-//! of that clock has an earliest possible local time. Delay can only make a tie looser, and the tightest
-//! is kept: a relay can make a batch look older than it is, never younger.
+//! of that clock has an earliest possible local time. Delay can only make a tie looser: a relay can make a
+//! batch look older than it is, never younger.
+//!
+//! A clock may also stop unnoticed, as in a paused virtual machine. If the receiver's does, the ties before the
+//! stop give too low an age, so ties lapse. If the source's does, the ties after it give too low an age to what
+//! was accepted before. So an age is the greater of two: by the current ties, and by those just before the batch.
+//!
+//! A writer that has ended gives no more ties. Fresh heads also hold keepers' clocks, which then stand in for its own.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rankcast_wire::{Epoch, Time};
 
-use crate::Reading;
+use super::nonces::{RENEWAL, TIE_LIFE};
+use crate::{Reading, Stamp};
 
-/// Two clocks may differ in rate by one part in this many: each by the 500 ppm that NTP may slew.
+/// Two clocks may differ in rate by one part in this many. Oscillators that nobody slews are within a tenth of that.
 const DRIFT: i128 = 1000;
 /// A source is silent when nothing provably this recent has come from it.
 const SILENCE: Duration = Duration::from_millis(3500);
+/// The writers whose clocks are followed. More within one retention time are a crash loop.
 const EPOCHS: usize = 8;
+/// The keepers' runs that are remembered for each: five keepers, and a restart of every one.
+const STAND_INS: usize = 10;
 
 /// Microseconds on the local clock. They are negative before it started.
 type Local = i128;
 
-/// What is known of the sources' clocks.
+/// The source's clock showed `source` no earlier than the local time `drawn`.
+#[derive(Clone, Copy)]
+struct Tie {
+    source: Time,
+    drawn: Time,
+}
+
+impl Tie {
+    /// The earliest local time at which the source's clock can have shown `time`, if neither clock stopped between.
+    fn not_before(&self, time: Time) -> Local {
+        let span = Local::from(time.0) - Local::from(self.source.0);
+        // The 2 µs cover rounding, here and in both clocks.
+        Local::from(self.drawn.0) + span - span.abs() / DRIFT - 2
+    }
+}
+
+/// What is known of one writer's clock.
 #[derive(Default)]
+struct Writer {
+    /// Oldest first.
+    ties: VecDeque<Tie>,
+    /// Keepers' stamps, each with the most that the writer's clock showed then. Oldest first.
+    stand_ins: VecDeque<(Stamp, Time)>,
+}
+
+impl Writer {
+    /// The most that its clock would show at one of these stamps.
+    fn carry_on(&self, stamps: &[Stamp]) -> Option<Time> {
+        self.stand_ins.iter().find_map(|(then, source)| {
+            let now = stamps.iter().find(|now| now.run == then.run && now.time >= then.time)?;
+            Some(*source + now.time.since(then.time))
+        })
+    }
+
+    /// Takes a poll's stamps. Its clock showed `source` or less at the start of that poll.
+    fn stand_in(&mut self, stamps: &[Stamp], source: Time) {
+        for stamp in stamps {
+            if self.stand_ins.iter().all(|(known, _)| known.run != stamp.run) {
+                self.stand_ins.push_back((*stamp, source + Duration::from_micros(stamp.within_us.into())));
+            }
+        }
+        self.stand_ins.drain(..self.stand_ins.len().saturating_sub(STAND_INS));
+    }
+
+    fn tie(&mut self, tie: Tie, kept: Duration) {
+        // Stand-ins run ahead of a writer that was only stopped.
+        self.ties.truncate(self.ties.partition_point(|earlier| earlier.source <= tie.source));
+        // Nonces that are drawn for other ends would make many.
+        if self.ties.iter().nth_back(1).is_some_and(|earlier| tie.drawn < earlier.drawn + RENEWAL) {
+            self.ties.pop_back();
+        }
+        self.ties.push_back(tie);
+        self.ties
+            .drain(..self.ties.len().saturating_sub(2 * (kept.as_secs() / RENEWAL.as_secs()) as usize + 2));
+    }
+}
+
+/// What is known of the sources' clocks.
 pub(super) struct Clock {
-    /// For each epoch, a time on its clock and a local time that was not after it.
-    ties: BTreeMap<Epoch, (Time, Time)>,
+    writers: BTreeMap<Epoch, Writer>,
+    /// How long a tie is current after its nonce was drawn, and how far back ties are kept.
+    life: Duration,
+    kept: Duration,
+    /// When the nonce of the latest tie was drawn.
+    tied: Time,
+    /// The local clock is known to have stopped before this time, so earlier nonces give no current tie.
+    stopped: Time,
     newest: Option<Reading>,
-    /// When the newest epoch was first heard of.
-    epoch_heard: Time,
+    /// Whether the newest reading found no current tie.
+    untied: bool,
     silent_from: Time,
 }
 
+impl Default for Clock {
+    fn default() -> Self {
+        let (writers, kept, tied, stopped, newest, untied, silent_from) = Default::default();
+        Self { writers, life: TIE_LIFE, kept, tied, stopped, newest, untied, silent_from }
+    }
+}
+
 impl Clock {
-    /// The source signed this reading. Returns whether it is the first of a new epoch.
-    pub fn observe(&mut self, reading: Reading, now: Time) -> bool {
-        let new_epoch = self.newest.is_none_or(|newest| newest.epoch < reading.epoch);
-        if new_epoch {
-            self.epoch_heard = now;
-        }
-        self.newest = self.newest.max(Some(reading));
-        if let Some(alive) = self.newest.and_then(|newest| self.not_before(newest)) {
-            let silent_from = u64::try_from(alive + SILENCE.as_micros() as Local).unwrap_or_default();
-            self.silent_from = self.silent_from.max(Time(silent_from));
-        }
-        new_epoch
+    /// Sets the life of ties, and how long batches are kept.
+    pub fn size(&mut self, life: Duration, retention: Duration) {
+        (self.life, self.kept) = (life, retention);
     }
 
-    /// The source took this reading after the local time `drawn`.
-    pub fn tie(&mut self, reading: Reading, drawn: Time) {
-        if self.not_before(reading).is_none_or(|bound| bound < drawn.0.into()) {
-            self.ties.insert(reading.epoch, (reading.time, drawn));
+    /// The source signed this reading. Returns whether it is the first to find no current tie.
+    pub fn observe(&mut self, reading: Reading, now: Time) -> bool {
+        self.untied &= self.newest.is_some_and(|newest| newest.epoch >= reading.epoch);
+        let newest = *self.newest.insert(self.newest.map_or(reading, |newest| newest.max(reading)));
+        match self.current(newest, now) {
+            Some(alive) if alive <= now.0.into() => {
+                self.hear(alive);
+                self.untied = false;
+                return false;
+            }
+            // A reading from the future shows that the local clock has lost time.
+            Some(_) => self.stopped = now,
+            None => {}
         }
-        if self.ties.len() > EPOCHS {
-            self.ties.pop_first();
+        !std::mem::replace(&mut self.untied, true)
+    }
+
+    /// Takes a fresh head's reading and stamps, which were taken after the local time `drawn`.
+    pub fn tie(&mut self, reading: Option<Reading>, stamps: &[Stamp], drawn: Time) {
+        if drawn < self.tied {
+            return;
+        }
+        self.tied = drawn;
+        if let Some(Reading { epoch, time }) = reading {
+            self.hear(Tie { source: time, drawn }.not_before(time));
+            let writer = self.writers.entry(epoch).or_default();
+            writer.stand_ins.retain(|(known, _)| stamps.iter().all(|stamp| stamp.run != known.run));
+        }
+        for (&epoch, writer) in &mut self.writers {
+            let own = reading.filter(|reading| reading.epoch == epoch).map(|reading| reading.time);
+            if let Some(source) = own.or_else(|| writer.carry_on(stamps)) {
+                writer.tie(Tie { source, drawn }, self.kept);
+                writer.stand_in(stamps, source);
+            }
+        }
+        if self.writers.len() > EPOCHS {
+            self.writers.pop_first();
         }
     }
 
     /// An upper bound on the time since a reading.
     pub fn age(&self, reading: Reading, now: Time) -> Option<Duration> {
-        let micros = (Local::from(now.0) - self.not_before(reading)?).max(0);
+        let (current, ties) = (self.current(reading, now)?, &self.writers.get(&reading.epoch)?.ties);
+        // The tighter of two, so that one slow nonce does not age a second's batches. If no tie came before the
+        // reading, the first is the nearest.
+        let before = ties.range(..ties.partition_point(|tie| tie.source <= reading.time).max(1));
+        let then = before.rev().take(2).map(|tie| tie.not_before(reading.time)).max()?;
+        let micros = (Local::from(now.0) - current.min(then)).max(0);
         u64::try_from(micros).ok().map(Duration::from_micros)
     }
 
-    /// When `epoch` was first heard of, if it is the newest.
-    pub fn heard_of(&self, epoch: Epoch) -> Option<Time> {
-        self.newest.filter(|newest| newest.epoch == epoch).map(|_| self.epoch_heard)
+    /// Whether a fresh head may yet give an age to this epoch's batches.
+    pub fn may_tie(&self, epoch: Epoch) -> bool {
+        self.newest.is_some_and(|newest| newest.epoch == epoch)
+            || self.writers.get(&epoch).is_some_and(|writer| !writer.stand_ins.is_empty())
     }
 
     /// From when the source counts as silent, unless it is heard again.
@@ -71,10 +180,16 @@ impl Clock {
         self.silent_from
     }
 
-    fn not_before(&self, reading: Reading) -> Option<Local> {
-        let (source, local) = self.ties.get(&reading.epoch)?;
-        let span = Local::from(reading.time.0) - Local::from(source.0);
-        // The 2 µs cover rounding, here and in both clocks.
-        Some(Local::from(local.0) + span - span.abs() / DRIFT - 2)
+    /// The source was running at this time or later.
+    fn hear(&mut self, alive: Local) {
+        let silent_from = u64::try_from(alive + SILENCE.as_micros() as Local).unwrap_or_default();
+        self.silent_from = self.silent_from.max(Time(silent_from));
+    }
+
+    /// The earliest local time of a reading, by the tightest tie that has not lapsed.
+    fn current(&self, reading: Reading, now: Time) -> Option<Local> {
+        let holds = |tie: &&Tie| tie.drawn >= self.stopped && now < tie.drawn + self.life;
+        let ties = self.writers.get(&reading.epoch)?.ties.iter().rev().take_while(holds);
+        ties.map(|tie| tie.not_before(reading.time)).max()
     }
 }

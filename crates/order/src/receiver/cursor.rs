@@ -13,8 +13,8 @@ use crate::Reading;
 
 /// A subscription is behind when it lacks what has been known of for this long.
 const BEHIND: Duration = Duration::from_secs(1);
-/// A new epoch's batches that could go stale wait this long for its clock to be tied.
-const TIE_WAIT: Duration = Duration::from_millis(250);
+/// With no current tie, batches that could go stale wait this long for one: until keepers answer for a dead source.
+const TIE_WAIT: Duration = Duration::from_secs(1);
 /// Keepers serve batches a little past their expiry. A subscription that has moved within this long goes on
 /// fetching, or one at the edge would lose a few batches to every heartbeat.
 const EXPIRY_WAIT: Duration = Duration::from_secs(1);
@@ -45,6 +45,8 @@ pub(super) struct Cursor {
     /// The end of the log when the cursor last reached its goal, and when that was.
     goal: Option<(Seq, Time)>,
     held_until: Option<Time>,
+    /// Since when batches that could go stale have had no age.
+    ageless: Option<Time>,
     /// When `position` last changed.
     moved: Option<Time>,
     /// It has accepted a notice up to here, so it does not wait again at each hole between the batches that it holds.
@@ -66,6 +68,7 @@ impl Cursor {
             behind: true,
             goal: None,
             held_until: None,
+            ageless: None,
             moved: None,
             given_up: 0,
             run: 0,
@@ -126,8 +129,9 @@ impl Cursor {
         let age = clock.age(accepted, out.now);
         let valid_for = batch.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
         let stale = valid_for.is_some_and(|valid_for| age.is_none_or(|age| age > valid_for));
-        let tied = clock.heard_of(accepted.epoch).map(|at| at + TIE_WAIT);
-        self.held_until = tied.filter(|&tied| stale && age.is_none() && out.now < tied);
+        let awaits = stale && age.is_none() && clock.may_tie(accepted.epoch);
+        self.ageless = self.ageless.or(awaits.then_some(out.now)).filter(|_| age.is_none());
+        self.held_until = self.ageless.map(|since| since + TIE_WAIT).filter(|&end| awaits && out.now < end);
         if self.held_until.is_none() {
             self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
             (self.credit, self.run) = (self.credit - 1, self.run + 1);
@@ -211,7 +215,7 @@ mod tests {
         let (mut clock, mut out) = (Clock::default(), Outbox::new(Lane::Mesh));
         let reading = Reading { epoch: 1, time: Time(signed_ms * 1000) };
         out.now = Time(now_ms * 1000);
-        clock.tie(reading, reading.time + Duration::from_micros(2));
+        clock.tie(Some(reading), &[], reading.time + Duration::from_micros(2));
         clock.observe(reading, out.now);
         cursor.advance(&Store::default(), &Horizon::new(), &clock, &mut out);
         let said = |action| match action {

@@ -38,8 +38,6 @@ use crate::{
 
 /// A heartbeat shows for this long that there is somebody to ask.
 const HEARD_FOR: Duration = Duration::from_secs(3);
-/// A fresh head that takes this much longer than its way explains gives a loose tie.
-const PROMPT: Duration = Duration::from_millis(30);
 
 /// How a receiver stands with one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +91,8 @@ impl Receiver {
     }
 
     fn size(&mut self) {
-        self.nonces.size(&self.routes.mesh);
+        self.nonces.size(&self.routes);
+        self.clock.size(nonces::tie_life(&self.routes), self.routes.mesh.retention);
         self.subscriptions.share_memory(&self.routes);
         let len = self.routes.declared().map_or(0, |stream| stream.batch_bytes as usize);
         self.feed.size(
@@ -198,19 +197,21 @@ impl Receiver {
         self.heard_until = now + HEARD_FOR;
         match head.clock {
             Some(reading) => self.observe(reading, now),
-            None => self.keeper_heard_until = self.heard_until,
+            None => {
+                // Keepers have begun to answer for the source, whose last tie is about to lapse.
+                self.nonces.heard(now >= self.keeper_heard_until, now);
+                self.keeper_heard_until = self.heard_until;
+            }
         }
         self.learn(head, now);
     }
 
     fn fresh(&mut self, head: &Verified<Head>, out: &mut Outbox) {
         self.learn(head, out.now);
-        let Some(drawn) = self.nonces.answered(head, PROMPT + 4 * self.routes.distance(), out.now) else {
-            return;
-        };
+        let Some(drawn) = self.nonces.answered(head) else { return };
+        self.clock.tie(head.clock, &head.stamps, drawn.at);
         if let Some(reading) = head.clock {
-            self.clock.tie(reading, drawn.at);
-            self.clock.observe(reading, out.now);
+            self.observe(reading, out.now);
         }
         self.subscriptions.fresh(drawn.number, &head.extent, &self.horizon, out);
     }
@@ -223,14 +224,9 @@ impl Receiver {
         self.feed.measured(self.need(now), now);
     }
 
-    /// Takes a reading that the source signed. Ties are sought only while such readings come.
+    /// Takes a reading that the source signed.
     fn observe(&mut self, reading: Reading, now: Time) {
-        if self.clock.observe(reading, now) {
-            self.nonces.new_epoch();
-        }
-        if self.nonces.tie_due(now) {
-            self.ask_head(now);
-        }
+        self.nonces.heard(self.clock.observe(reading, now), now);
     }
 
     fn ask_head(&mut self, now: Time) {
@@ -261,16 +257,13 @@ impl Receiver {
 
         let unasked =
             self.subscriptions.awaited_nonce().is_some_and(|number| !self.nonces.is_open(number, now));
-        if poll || (unasked && now < self.heard_until) {
+        if poll || self.nonces.deadline().is_some_and(|due| due <= now) || (unasked && now < self.heard_until)
+        {
             self.ask_head(now);
         }
         self.heads.pump(None, &self.routes, out);
 
-        let was_silent = std::mem::replace(&mut self.silent, now >= self.clock.silent_from());
-        if self.silent && !was_silent {
-            // The source may be well, and only the tie have grown loose.
-            self.nonces.tie_soon();
-        }
+        self.silent = now >= self.clock.silent_from();
         if now >= self.alarms.deadline() {
             self.alarms.look(self.look(now), &self.routes, out);
         }
@@ -303,6 +296,7 @@ impl Receiver {
     pub fn deadline(&self) -> Option<Time> {
         earliest([
             self.heads.deadline(),
+            self.nonces.deadline(),
             self.supply.fetcher.deadline(),
             self.ripening.deadline(),
             self.feed.deadline(),

@@ -1,22 +1,29 @@
 //! Draws nonces for fresh heads, and decides when the clocks need tying again.
+//!
+//! Every receiver needs a tie each second. So neighbours time their nonces to reach the source together, at
+//! their group's phase of its clock's second. They then share messages on the way, a poll and a signature.
 
-use std::time::Duration;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap},
+    time::Duration,
+};
 
-use rankcast_topology::Topology;
+use rankcast_topology::{NodeId, Role};
 use rankcast_wire::Time;
 
-use crate::{Head, Nonce, fetch::ASK_LIFE};
+use crate::{Head, Nonce, fetch::ASK_LIFE, routes::Routes};
 
-/// A tight tie is renewed after one to two times this long. Drift loosens it by 1 ms a second.
-const RENEWAL: Duration = Duration::from_secs(16);
-/// A loose or missing tie is tried again after this long, then twice as long, and so on.
-const FIRST_RETRY: Duration = Duration::from_millis(250);
-/// With no tie at all, the source counts as silent, so the tries stay this close.
-const UNTIED_RETRY: Duration = Duration::from_secs(3);
-/// A slow mesh gives every receiver a loose tie. Their next tries are spread over this long for each node and stream.
-const SPREAD_EACH: Duration = Duration::from_millis(2);
-/// A tie that is no looser than this keeps the source live until then.
-const USABLE: Duration = Duration::from_millis(1500);
+/// A tie lapses this long after its nonce was drawn, so a stop of the local clock misleads for no longer.
+pub(super) const TIE_LIFE: Duration = Duration::from_secs(2);
+/// Half of a tie's life. The other half is for the next nonce's round trip, with any detours.
+pub(super) const RENEWAL: Duration = Duration::from_secs(1);
+/// The most that one renewal moves toward its phase, which bounds what a relay's delays can do to their rate.
+const MAX_SHIFT: Duration = Duration::from_millis(100);
+/// The receivers that share a phase. Two groups' nonces fit in one head, and in a link's burst.
+const GROUP: usize = 32;
+/// Ties are sought for this long after the source or a keeper was heard, which spans a lost heartbeat.
+const SOUGHT_FOR: Duration = Duration::from_secs(3);
 const MAX_OPEN: usize = 8;
 
 /// A nonce that awaits its head.
@@ -34,33 +41,26 @@ pub(super) struct Nonces {
     open: Vec<Drawn>,
     drawn: u64,
     next_tie: Time,
-    retry: Duration,
-    tied: bool,
-    /// After a slow answer, the next tie waits as long again, so a slow mesh is asked less.
-    rested: Time,
-    /// Nonces from this number on were drawn since the source's epoch was first heard of.
-    epoch_from: u64,
-    spread: Duration,
+    sought_until: Time,
+    /// How far into each second of the source's clock its nonces should arrive.
+    phase: Duration,
 }
 
 impl Nonces {
     pub fn new(secret: [u8; 32]) -> Self {
-        Self {
-            secret,
-            open: Vec::new(),
-            drawn: 0,
-            next_tie: Time(0),
-            retry: FIRST_RETRY,
-            tied: false,
-            rested: Time(0),
-            epoch_from: 0,
-            spread: Duration::ZERO,
-        }
+        let (open, drawn, next_tie, sought_until, phase) = Default::default();
+        Self { secret, open, drawn, next_tie, sought_until, phase }
     }
 
-    /// Notes how many others may be asking.
-    pub fn size(&mut self, topology: &Topology) {
-        self.spread = (SPREAD_EACH * (topology.nodes.len() * topology.streams.len()) as u32).min(RENEWAL);
+    /// Finds this receiver's group, among those that have the same relays or the next in the topology.
+    pub fn size(&mut self, routes: &Routes) {
+        let mesh = &routes.mesh;
+        let place = |node: NodeId| (mesh.neighbours(node).iter().map(|uplink| uplink.node).min(), node);
+        let receivers = mesh.nodes.iter().filter(|(_, node)| node.role == Role::Receiver);
+        let places: Vec<_> = receivers.map(|(&id, _)| place(id)).collect();
+        let own = place(routes.node);
+        let group = places.iter().filter(|&&other| other < own).count() / GROUP;
+        self.phase = RENEWAL * group as u32 / (places.len() / GROUP + 1) as u32;
     }
 
     /// The number of the next nonce.
@@ -75,6 +75,7 @@ impl Nonces {
 
     /// A new nonce, unless too many are open.
     pub fn draw(&mut self, now: Time) -> Option<Nonce> {
+        self.next_tie = now + RENEWAL;
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
             return None;
@@ -89,42 +90,49 @@ impl Nonces {
         Some(nonce)
     }
 
-    /// The latest nonce that a head answers. It is `prompt` if it came within this long.
-    pub fn answered(&mut self, head: &Head, prompt: Duration, now: Time) -> Option<Drawn> {
+    /// The latest nonce that a head answers.
+    pub fn answered(&mut self, head: &Head) -> Option<Drawn> {
         let drawn = self.open.extract_if(.., |drawn| head.nonces.contains(&drawn.nonce)).last()?;
-        self.tied |= head.clock.is_some();
-        if head.clock.is_some() {
-            self.rested = now + now.since(drawn.at);
-        }
-        if head.clock.is_some() && now.since(drawn.at) <= prompt {
-            // Receivers that started together drift apart.
-            self.next_tie = now + RENEWAL + RENEWAL * drawn.nonce[0].into() / 256;
-            self.retry = FIRST_RETRY;
-        } else if head.clock.is_some() && now.since(drawn.at) <= USABLE {
-            self.next_tie = self.next_tie.max(now + self.spread * drawn.nonce[0].into() / 256);
+        if let Some(reading) = head.clock.filter(|_| drawn.number + 1 == self.drawn) {
+            // From this arrival to the phase nearest to a second later.
+            let (period, phase) = (RENEWAL.as_micros() as u64, self.phase.as_micros() as u64);
+            let wait = period / 2 + (phase + 3 * period / 2 - reading.time.0 % period) % period;
+            let wait = Duration::from_micros(wait).clamp(RENEWAL - MAX_SHIFT, RENEWAL + MAX_SHIFT);
+            self.next_tie = drawn.at + wait;
         }
         Some(drawn)
     }
 
-    /// Whether to ask for a tie now. If so, the next try is put off. A nonce that is still open is waited
-    /// for, as the fetcher already tries every way for it.
-    pub fn tie_due(&mut self, now: Time) -> bool {
-        let due = self.next_tie.max(self.rested) <= now && !self.is_open(self.epoch_from, now);
-        if due {
-            self.next_tie = now + self.retry;
-            self.retry = (2 * self.retry).min(if self.tied { RENEWAL } else { UNTIED_RETRY });
+    /// Something signed has come. If it shows that a tie is `urgent`, that is due at once.
+    pub fn heard(&mut self, urgent: bool, now: Time) {
+        self.sought_until = now + SOUGHT_FOR;
+        if urgent {
+            self.next_tie = now;
         }
-        due
     }
 
-    /// The source has a new clock, which needs a tie at once.
-    pub fn new_epoch(&mut self) {
-        (self.rested, self.epoch_from) = (Time(0), self.drawn);
-        self.tie_soon();
+    /// When a nonce is next due. However slow the answers are, that is once a second.
+    pub fn deadline(&self) -> Option<Time> {
+        Some(self.next_tie).filter(|&due| due < self.sought_until)
     }
+}
 
-    /// The tie in hand is of no more use.
-    pub fn tie_soon(&mut self) {
-        (self.next_tie, self.retry, self.tied) = (Time(0), FIRST_RETRY, false);
+/// How long this receiver's ties last. No tie could be current on a way whose round trip takes all of [`TIE_LIFE`],
+/// so it is longer there. That goes by the topology's delays, which no relay can stretch.
+pub(super) fn tie_life(routes: &Routes) -> Duration {
+    let sources = routes.declared().map_or(&[][..], |stream| &stream.sources);
+    let (mut reached, mut furthest) = (BTreeSet::new(), Duration::ZERO);
+    let mut ways = BinaryHeap::from([Reverse((Duration::ZERO, routes.node))]);
+    while let Some(Reverse((delay, node))) = ways.pop() {
+        let passes_on =
+            node == routes.node || routes.mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Relay);
+        if sources.contains(&node) && reached.insert(node) {
+            furthest = delay;
+        } else if passes_on && reached.insert(node) {
+            let onward = routes.mesh.neighbours(node).iter();
+            ways.extend(onward.map(|next| Reverse((delay + routes.mesh.links[&next.link].delay, next.node))));
+        }
     }
+    // A quarter more than the round trip, for queues and the keepers' poll.
+    TIE_LIFE.max(RENEWAL + MAX_SHIFT + 2 * furthest * 5 / 4)
 }

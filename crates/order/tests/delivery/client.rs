@@ -17,6 +17,8 @@ pub struct Client {
     pub node: NodeId,
     /// Whether it returns credit as it goes.
     pub reads: bool,
+    /// Until when a stop of a clock may make ages too low.
+    pub excused_until: Duration,
     pub begin: Option<Seq>,
     pub next: Seq,
     pub batches: Vec<Got>,
@@ -39,6 +41,7 @@ impl Client {
         Self {
             node,
             reads: true,
+            excused_until: Duration::ZERO,
             begin: None,
             next: 0,
             batches: vec![],
@@ -80,15 +83,10 @@ impl Client {
                 assert_eq!(batch.payload(), &flight.payloads()[(self.next - flight.header().first) as usize]);
                 let latency = now - *accepted;
                 // The receiver's own clock may be slow.
-                assert!(
-                    age.is_none_or(|age| age >= latency.mul_f64(0.9995)),
-                    "{age:?} old, but really {latency:?}"
-                );
+                let least = if now < self.excused_until { Duration::ZERO } else { latency.mul_f64(0.9995) };
+                assert!(age.is_none_or(|age| age >= least), "{age:?} old, but really {latency:?}");
                 let valid_for = batch.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
-                assert!(
-                    stale || valid_for.is_none_or(|valid| latency.mul_f64(0.9995) <= valid),
-                    "it looks fresh"
-                );
+                assert!(stale || valid_for.is_none_or(|valid| least <= valid), "it looks fresh");
                 self.batches.push(Got { latency, age, stale });
                 self.next += 1;
             }

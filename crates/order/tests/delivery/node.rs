@@ -31,6 +31,8 @@ pub struct Node {
     pub out: Outbox,
     /// The true time of its next tick.
     pub wake: Option<Duration>,
+    /// Until when it and its clock stand still.
+    pub stopped_until: Duration,
     started: Duration,
     /// Its clock's rate.
     speed: f64,
@@ -45,7 +47,18 @@ impl Node {
             Role::Receiver => Side::Receiver(Receiver::new(identity, stream).into()),
             _ => Side::Relay(Relay::new(identity, stream).into()),
         };
-        Self { side, out: Outbox::new(Lane::Stream(stream)), wake: None, started, speed }
+        Self {
+            side,
+            out: Outbox::new(Lane::Stream(stream)),
+            wake: None,
+            stopped_until: started,
+            started,
+            speed,
+        }
+    }
+
+    pub fn stop(&mut self, now: Duration, span: Duration) {
+        (self.started, self.stopped_until, self.wake) = (self.started + span, now + span, Some(now + span));
     }
 
     pub fn clock(&self, now: Duration) -> Time {

@@ -163,6 +163,13 @@ impl World {
         self.relink();
     }
 
+    /// Freezes a node together with its clock, as when a virtual machine is paused.
+    pub fn stop(&mut self, name: &str, span: Duration) {
+        let node = self.id(name);
+        self.nodes.get_mut(&node).unwrap().stop(self.now, span);
+        self.after(span, node, Input::Tick);
+    }
+
     /// Cuts or heals the link with this name.
     pub fn set_cut(&mut self, name: &str, cut: bool) {
         let link = *self.mesh.links.iter().find(|(_, link)| link.name == name).unwrap().0;
@@ -279,6 +286,9 @@ impl World {
     }
 
     pub fn input(&mut self, id: NodeId, input: Input) {
+        if let Some(node) = self.nodes.get(&id).filter(|node| self.now < node.stopped_until) {
+            return self.after(node.stopped_until - self.now, id, input);
+        }
         let Some(mut node) = self.nodes.remove(&id) else { return };
         node.out.now = node.clock(self.now);
         let ticked = matches!(input, Input::Tick);
