@@ -1,7 +1,7 @@
 //! The live path: a source's [`Sender`], a relay's [`Mixer`] and a receiver's [`Collector`].
 //!
 //! Each serves one stream and does no I/O: frames and the time go in, and frames come out through an
-//! [`Outbox`](rankcast_wire::Outbox). Nothing here is sent twice. Spare packets cover loss, decoding
+//! [`Outbox`](rankcast_wire::Outbox). Spare packets or top-ups cover loss, decoding
 //! covers errors, and a [`Collector`] reports whatever is left, so that it can be repaired.
 
 mod collector;
@@ -16,6 +16,7 @@ mod route;
 mod sender;
 mod switch;
 mod tally;
+mod top_up;
 mod vetting;
 
 pub use collector::{Collected, Collector};
@@ -24,3 +25,4 @@ pub use gate::MissingPlan;
 pub use mixer::{Mixer, Noticed};
 pub use sender::Sender;
 pub use tally::{Tallies, Tally};
+pub use top_up::Retained;

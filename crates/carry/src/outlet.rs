@@ -9,6 +9,7 @@ use crate::{
     format::{Framing, Label, Packed, Sheet, pack},
     generations::Generations,
     switch::Muted,
+    top_up::Retained,
 };
 
 /// A signed emission with its packets.
@@ -31,6 +32,7 @@ pub struct Outlet {
     pub node: NodeId,
     pub key: SecretKey,
     pub muted: Muted,
+    pub retained: Retained,
     serial: u32,
 }
 
@@ -38,7 +40,13 @@ impl Outlet {
     pub fn new(identity: &Identity) -> Self {
         let [a, b, c, d, ..] = identity.seed("emission serials");
         let serial = u32::from_le_bytes([a, b, c, d]);
-        Self { node: identity.node, key: identity.key.clone(), muted: Muted::default(), serial }
+        Self {
+            node: identity.node,
+            key: identity.key.clone(),
+            muted: Muted::default(),
+            retained: Retained::default(),
+            serial,
+        }
     }
 
     pub fn next_serial(&mut self) -> u32 {
@@ -47,9 +55,10 @@ impl Outlet {
     }
 
     /// Sends to those of `children` that lie across a link. Children with one slice share its frames.
-    pub fn send(&self, terms: &Terms, children: &[Feed], emitted: &Emitted, out: &mut Outbox) {
+    pub fn send(&mut self, terms: &Terms, children: &[Feed], emitted: &Emitted, out: &mut Outbox) {
         let mesh = &terms.plan().mesh;
         let mut parcels: Vec<(_, Packed)> = Vec::new();
+        self.retained.sweep(out.now);
         for feed in children {
             let link = feed.link.filter(|_| !self.muted.has(feed, terms.plan(), out.now));
             let Some((&id, link)) = link.and_then(|link| mesh.links.get_key_value(&link)) else { continue };
@@ -61,6 +70,9 @@ impl Outlet {
             let packed = &parcels[at].1;
             out.count(Counter::EvidenceBytesSent, packed.evidence_bytes);
             out.count(Counter::PacketBytesSent, packed.packet_bytes);
+            if let Some(top_ups) = terms.plan().top_ups(feed) {
+                self.retained.keep(id, top_ups, &packed.frames, out.now);
+            }
             out.frames(id, packed.frames.clone());
         }
     }

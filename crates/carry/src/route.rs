@@ -1,9 +1,9 @@
 //! One node's part in a plan.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rankcast_plan::{BoundPlan, Feed, StageId};
-use rankcast_topology::NodeId;
+use rankcast_plan::{BoundPlan, Feed, StageId, TopUps};
+use rankcast_topology::{LinkId, NodeId};
 
 /// What a plan asks of one node.
 #[derive(Debug)]
@@ -11,6 +11,8 @@ pub struct Route {
     pub plan: BoundPlan,
     /// Everything that comes in: a receiver's feeds, or those of a relay's stages, stage by stage.
     pub feeds: Vec<Feed>,
+    /// The links whose feeds have top-ups, and their timing.
+    pub top_ups: BTreeMap<LinkId, TopUps>,
     /// The node's stages, parents first.
     pub stages: Vec<OwnStage>,
     /// The longest that it waits for a feed.
@@ -52,7 +54,8 @@ impl Route {
             feeds.extend_from_slice(&stage.feeds);
         }
         let waits = stages.iter().map(|stage| stage.wait).chain(sink.map(|sink| micros(sink.wait_us)));
-        Self { wait: waits.max().unwrap_or_default(), plan, feeds, stages }
+        let top_ups = feeds.iter().filter_map(|feed| feed.link.zip(plan.top_ups(feed))).collect();
+        Self { wait: waits.max().unwrap_or_default(), plan, feeds, top_ups, stages }
     }
 
     /// The node that fills one of [`Route::feeds`].

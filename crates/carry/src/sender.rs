@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use rankcast_codec::Encoder;
 use rankcast_evidence::{Emitter, Terms};
 use rankcast_plan::BoundPlan;
@@ -46,6 +47,11 @@ impl Sender {
             );
             out.event(Event::Alarm { kind: "unsent".into(), detail });
         }
+    }
+
+    /// Takes the requests for top-ups out of a link's frames, and answers them.
+    pub fn frames(&mut self, link: LinkId, frames: &mut Vec<Bytes>, out: &mut Outbox) {
+        self.outlet.retained.answer(link, frames, out);
     }
 
     /// Takes a neighbour's message on [`Topic::Feed`](rankcast_wire::Topic::Feed).

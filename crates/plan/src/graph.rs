@@ -4,6 +4,8 @@ use std::{mem, time::Duration};
 
 use rankcast_topology::{LinkId, NodeId, Role, StreamId, Topology};
 
+use crate::{Loss, tariff::Carriage};
+
 /// The share of every link that plans leave to repair, audits and control traffic.
 pub const RESERVED: f64 = 0.1;
 
@@ -53,6 +55,17 @@ impl Graph {
             }
         }
         graph
+    }
+
+    /// How a way carries a feed, if its link is as the topology declares.
+    pub fn declared(&self, topology: &Topology, way: &Way, trail: usize) -> Carriage {
+        Carriage::preferred(
+            topology,
+            way.link,
+            self.nodes[way.tail],
+            Loss::declared(topology, way.link),
+            trail,
+        )
     }
 
     pub fn vertex(&self, node: NodeId) -> Option<Vertex> {

@@ -18,9 +18,11 @@ mod planner;
 pub mod report;
 mod rota;
 pub mod tariff;
+mod top_ups;
 
 pub use conditions::Conditions;
 pub use dealer::Dealer;
 pub use loss::Loss;
 pub use model::{BoundPlan, Feed, Plan, Sink, Stage, StageId, Turn};
 pub use planner::{Planner, Planning, Unserved, plan};
+pub use top_ups::TopUps;

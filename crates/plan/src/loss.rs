@@ -1,5 +1,6 @@
 //! How many spares a lossy link needs.
 
+use rankcast_topology::{LinkId, Topology};
 use serde::{Deserialize, Serialize};
 
 /// The share of generations, or of erasure-coded blocks, that a link may leave short.
@@ -12,7 +13,7 @@ const LEAST_SPARES: usize = 2;
 const MOST_FRAMES: usize = u8::MAX as usize;
 
 /// What one direction of a link loses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Loss {
     /// Datagrams lost in a thousand.
     pub permille: u16,
@@ -24,6 +25,20 @@ impl Loss {
     /// A share of datagrams, each lost independently.
     pub fn independent(share: f32) -> Self {
         Self { permille: (share * 1000.0).round() as u16, burst: 1 }
+    }
+
+    /// What the topology says of one of its links.
+    pub fn declared(topology: &Topology, link: LinkId) -> Self {
+        Self {
+            burst: topology.burst(link),
+            ..Self::independent(topology.links.get(&link).map_or(0.0, |link| link.loss))
+        }
+    }
+
+    /// The frames lost for each that arrives.
+    pub(crate) fn odds(self) -> f64 {
+        let permille = f64::from(self.permille.min(999));
+        permille / (1000.0 - permille)
     }
 
     /// The nearest loss to this one that `frames` meet with at most `most` spares, if any does.

@@ -8,7 +8,7 @@ use rankcast_topology::{
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
-    Loss,
+    Loss, TopUps,
     tariff::{LONGEST_CROSSING, Tariff},
 };
 
@@ -113,8 +113,19 @@ pub struct Feed {
     pub packets: Range<u8>,
     /// How many of them the plan counts on. The rest are spares.
     pub flow: u8,
-    /// The loss that the spares are for.
+    /// The loss that the spares or the top-ups are for.
     pub loss: Loss,
+}
+
+impl Feed {
+    /// Top-ups bring every packet, so one spare is enough, for random packets that lack a rank. Any other
+    /// feed has more, which tells the two apart.
+    pub const SPARES_WITH_TOP_UPS: usize = 1;
+
+    /// Whether [`TopUps`] cover its loss, in place of spares and parity.
+    pub fn has_top_ups(&self) -> bool {
+        self.packets.len() == usize::from(self.flow) + Self::SPARES_WITH_TOP_UPS
+    }
 }
 
 impl Plan {
@@ -160,6 +171,14 @@ pub struct BoundPlan {
     pub plan: Verified<Plan>,
     /// Its topology.
     pub mesh: Mesh,
+}
+
+impl BoundPlan {
+    /// The timing of a feed's top-ups, if it has them.
+    pub fn top_ups(&self, feed: &Feed) -> Option<TopUps> {
+        let parent = self.plan.stages.get(usize::from(feed.parent)).filter(|_| feed.has_top_ups())?;
+        TopUps::new(&self.mesh, feed.link?, parent.node, feed.loss)
+    }
 }
 
 #[cfg(test)]

@@ -9,8 +9,8 @@ use crate::{Conditions, Plan, division::Division, graph::RESERVED, layout::Layou
 pub struct Planning {
     /// One plan, or on a nearly full mesh several that take turns. The caller gives them all one number.
     pub plans: Vec<Plan>,
-    /// Receivers that get less than full rank, sorted. One that could not even decode has no sink in the
-    /// plan, so that its links are left to repair.
+    /// Receivers that get less than full rank, or too few spares, sorted. One that could not decode even
+    /// without spares has no sink in the plan, so that its links are left to repair.
     pub unserved: Vec<Unserved>,
 }
 

@@ -1,6 +1,9 @@
 //! A stream's layouts: one for all its flights where that serves everyone, or else one for each turn.
 
-use std::{cmp, collections::BTreeMap};
+use std::{
+    cmp::{self, Reverse},
+    collections::BTreeMap,
+};
 
 use rankcast_topology::PlanKind;
 
@@ -8,18 +11,21 @@ use crate::{
     Turn,
     division::Division,
     graph::{Vertex, WayId},
-    layout::{Ground, Layout, Lean},
+    layout::{Ground, Layout, Lean, relieve},
 };
 
 /// The steps of search after which a layout is no longer improved. One that has trees to fall back on gets
 /// a part of that. Only meshes of hundreds of receivers come near it.
 const PATIENCE: u64 = 300_000;
+/// How often spares are given up and the stream laid out again. A second time allows for the longer trails of the
+/// flows that the first made room for.
+const RELIEFS: usize = 2;
 
 /// Layouts that take turns, and what is expected of them together.
 #[derive(Debug, Default)]
 pub struct Rota {
     pub turns: Vec<(Turn, Layout)>,
-    /// The receivers that get less than rank n in some turn, and the ways to blame.
+    /// The receivers that get less than rank n in some turn, or too few spares, and the ways to blame.
     pub unserved: BTreeMap<Vertex, Vec<WayId>>,
     /// For each way, the bytes a second.
     pub loads: Vec<f64>,
@@ -30,25 +36,25 @@ pub struct Rota {
 }
 
 impl Rota {
-    /// A single layout goes before several: it sends a flight over all its links at once, and leaves one plan
-    /// to flood.
+    /// Spares are given up only where that serves more receivers.
     pub fn new(division: &Division, ground: &Ground, kind: PlanKind) -> Self {
-        let single = |patience| vec![(Turn::ONLY, Lean::settle(ground.clone(), patience))];
-        let best = match division.turns(ground) {
-            None => single(PATIENCE),
-            Some(turns) if turns.len() == 1 => settle(turns, PATIENCE),
-            Some(turns) => match single(PATIENCE / 8) {
-                single if faults(&single) == (0, 0) => single,
-                single => cmp::min_by_key(single, settle(turns, PATIENCE / 2), |turns| faults(turns)),
-            },
-        };
+        let (mut best, mut relieved) = (lay_out(division, ground), ground.clone());
+        let mut lacking = short(&best);
+        for _ in 0..RELIEFS {
+            if !relieve(&mut relieved, &lacking) {
+                break;
+            }
+            let next = lay_out(division, &relieved);
+            lacking = short(&next);
+            best = cmp::min_by_key(best, next, |turns| shortcomings(turns));
+        }
         let mut rota = Self { loads: vec![0.0; ground.footings.len()], ..Self::default() };
         let patience = PATIENCE / 3 / best.len() as u64;
         for (turn, lean) in best {
             let layout = lean.finish(kind, patience);
             rota.loads.iter_mut().zip(&layout.loads).for_each(|(sum, load)| *sum += turn.share() * load);
             rota.overloaded.extend(&layout.overloaded);
-            for (&receiver, cut) in &layout.unserved {
+            for (&receiver, cut) in layout.unserved.iter().chain(&layout.underprotected) {
                 rota.unserved.entry(receiver).or_default().extend(cut);
             }
             rota.turns.push((turn, layout));
@@ -62,6 +68,36 @@ impl Rota {
     pub fn is_sound(&self) -> bool {
         self.unserved.is_empty() && self.overloaded.is_empty()
     }
+}
+
+/// A single layout goes before several: it sends a flight over all its links at once, and leaves one plan
+/// to flood.
+fn lay_out<'a>(division: &Division, ground: &Ground<'a>) -> Vec<(Turn, Lean<'a>)> {
+    let single = |patience| vec![(Turn::ONLY, Lean::settle(ground.clone(), patience))];
+    match division.turns(ground) {
+        None => single(PATIENCE),
+        Some(turns) if turns.len() == 1 => settle(turns, PATIENCE),
+        Some(turns) => match single(PATIENCE / 8) {
+            single if faults(&single) == (0, 0) => single,
+            single => cmp::min_by_key(single, settle(turns, PATIENCE / 2), |turns| faults(turns)),
+        },
+    }
+}
+
+/// The receivers that get less than rank n in some turn, and the ways to blame.
+fn short(turns: &[(Turn, Lean)]) -> BTreeMap<Vertex, Vec<WayId>> {
+    let mut short = BTreeMap::<_, Vec<_>>::new();
+    for (&receiver, cut) in turns.iter().flat_map(|(_, lean)| &lean.layout().unserved) {
+        short.entry(receiver).or_default().extend(cut);
+    }
+    short
+}
+
+/// The [`faults`], with a receiver that has no feed at all counting as worse than any that are short.
+fn shortcomings(turns: &[(Turn, Lean)]) -> (usize, Reverse<usize>, usize) {
+    let fed = turns.iter().map(|(_, lean)| lean.layout().sinks.len()).min().unwrap_or(0);
+    let (overloaded, unserved) = faults(turns);
+    (overloaded, Reverse(fed), unserved)
 }
 
 fn settle(turns: Vec<(Turn, Ground)>, patience: u64) -> Vec<(Turn, Lean)> {

@@ -1,8 +1,8 @@
 //! What a feed costs on the wire, every overhead counted.
 
-use rankcast_topology::{Code, Link, Stream};
+use rankcast_topology::{Code, Link, LinkId, NodeId, Stream, Topology};
 
-use crate::Loss;
+use crate::{Feed, Loss, TopUps};
 
 /// The most packets in one feed's slice. A link that needs more is narrow, whatever its capacity.
 const MOST_SLICE: usize = 200;
@@ -20,6 +20,8 @@ const STATEMENT: (usize, usize) = (140, 46);
 const LEAF: usize = 32;
 /// Hashes that tie a slice's leaves to the root.
 const OPENING: usize = 8;
+/// The frames sent again for each that was lost: answers are padded, and one that is slow is asked for twice.
+const RESENT: f64 = 1.5;
 
 /// One stream's traffic.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +38,10 @@ pub struct Tariff {
 /// What the cost depends on in one direction of a link.
 #[derive(Clone, Copy, Debug)]
 pub struct Carriage {
-    /// What the spares are for.
+    /// What the spares or the top-ups are for.
     pub loss: Loss,
+    /// Whether top-ups cover it, in place of spares and parity.
+    pub top_ups: bool,
     /// The statements in its parent's trail.
     pub trail: usize,
     max_frame: usize,
@@ -46,14 +50,35 @@ pub struct Carriage {
 }
 
 impl Carriage {
-    /// For a link's MTU.
+    /// With spares for `loss`, at a link's MTU.
     pub fn new(link: &Link, loss: Loss, trail: usize) -> Self {
         let max_frame = link.max_frame();
-        Self { loss, trail, max_frame, envelope: usize::from(link.mtu) - max_frame }
+        Self { loss, top_ups: false, trail, max_frame, envelope: usize::from(link.mtu) - max_frame }
+    }
+
+    /// That of a plan's feed.
+    pub fn of(link: &Link, feed: &Feed, trail: usize) -> Self {
+        Self { top_ups: feed.has_top_ups(), ..Self::new(link, feed.loss, trail) }
+    }
+
+    /// What plans choose for the frames that `from` sends over a link, while it has room. Spares cost no time,
+    /// and are cheap while losses come one by one. For runs of losses they are not.
+    pub fn preferred(topology: &Topology, link: LinkId, from: NodeId, loss: Loss, trail: usize) -> Self {
+        let top_ups = loss.burst > 1 && TopUps::new(topology, link, from, loss).is_some();
+        Self { top_ups, ..Self::new(&topology.links[&link], loss, trail) }
+    }
+
+    /// The packets that a feed holds so that `flow` of them arrive.
+    pub fn slice(&self, flow: usize) -> usize {
+        if self.top_ups { flow + Feed::SPARES_WITH_TOP_UPS } else { slice(flow, self.loss) }
+    }
+
+    fn with_parity(&self, frames: usize) -> usize {
+        if self.top_ups { frames } else { slice(frames, self.loss) }
     }
 }
 
-/// The packets that a feed holds so that `flow` of them arrive.
+/// `flow` packets and their spares.
 pub fn slice(flow: usize, loss: Loss) -> usize {
     flow + loss.spares(flow)
 }
@@ -68,30 +93,31 @@ impl Tariff {
 
     /// The bytes a second of a feed, IP headers included.
     pub fn bytes(&self, flow: usize, carriage: &Carriage) -> f64 {
-        let Carriage { loss, trail, max_frame, envelope } = *carriage;
-        let packets = slice(flow, loss);
+        let Carriage { loss, top_ups, trail, max_frame, envelope } = *carriage;
+        let packets = carriage.slice(flow);
         let frames = packets.div_ceil((max_frame.saturating_sub(FRAME_HEAD) / self.packet_len).max(1));
         let frame_len = FRAME_HEAD + packets.div_ceil(frames) * self.packet_len;
         // A frame with several packets takes more than one spare with it, so such frames get parity.
-        let frames = if frames < packets { slice(frames, loss) } else { frames };
+        let frames = if frames < packets { carriage.with_parity(frames) } else { frames };
 
         let evidence = HEADER.0
             + trail * STATEMENT.0
             + self.flight * (HEADER.1 + trail * STATEMENT.1 + (packets + OPENING) * LEAF);
         let shard_len = frame_len.max(700);
-        let shards = slice(evidence.div_ceil(shard_len - SHARD_HEAD), loss);
+        let shards = carriage.with_parity(evidence.div_ceil(shard_len - SHARD_HEAD));
         let flight = self.flight * frames * (frame_len + envelope) + shards * (shard_len + envelope);
-        flight as f64 * self.rate / self.flight as f64
+        let resent = if top_ups { (RESENT * loss.odds()).min(1.0 / TopUps::QUOTA as f64) } else { 0.0 };
+        flight as f64 * self.rate / self.flight as f64 * (1.0 + resent)
     }
 
     /// Whether a slice can hold a feed of rank n with its spares.
-    pub(crate) fn is_wide(&self, loss: Loss) -> bool {
-        slice(self.n, loss) <= MOST_SLICE
+    pub(crate) fn is_wide(&self, carriage: &Carriage) -> bool {
+        carriage.slice(self.n) <= MOST_SLICE
     }
 
     /// The largest flow, up to n, of a feed that may use `budget` bytes a second.
     pub fn widest(&self, budget: f64, carriage: &Carriage) -> usize {
-        let fits = |flow| slice(flow, carriage.loss) <= MOST_SLICE && self.bytes(flow, carriage) <= budget;
+        let fits = |flow| carriage.slice(flow) <= MOST_SLICE && self.bytes(flow, carriage) <= budget;
         if fits(self.n) {
             return self.n;
         }

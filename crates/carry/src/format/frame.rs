@@ -16,6 +16,8 @@ pub enum Kind {
     Parity = 1,
     /// A shard of the manifest.
     Manifest = 2,
+    /// From a child: the frames that it has of a parcel whose others it wants again.
+    Request = 3,
 }
 
 /// Two bits of version, two of kind and four of generation, then the index, then the serial.
@@ -36,6 +38,7 @@ impl Head {
             (VERSION, 0) => Kind::Packets,
             (VERSION, 1) => Kind::Parity,
             (VERSION, 2) => Kind::Manifest,
+            (VERSION, 3) => Kind::Request,
             _ => return None,
         };
         Some(Self { kind, generation: first & 15, index, serial: u32::from_le_bytes([a, b, c, d]) })
@@ -47,7 +50,7 @@ impl Head {
     }
 }
 
-/// A frame whose head has been read.
+/// A parcel's frame whose head has been read.
 #[derive(Debug)]
 pub struct Frame {
     pub head: Head,
@@ -57,7 +60,7 @@ pub struct Frame {
 
 impl Frame {
     pub fn parse(mut bytes: Bytes) -> Option<Self> {
-        let head = Head::parse(&bytes)?;
+        let head = Head::parse(&bytes).filter(|head| head.kind != Kind::Request)?;
         bytes.advance(FRAME_HEAD_BYTES);
         Some(Self { head, body: bytes })
     }

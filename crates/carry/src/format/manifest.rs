@@ -34,6 +34,11 @@ pub fn frames(serial: u32, label: &Label, voucher: &[u8], frame_len: usize, fram
     super::pack::cut(buffer.into(), frame_len)
 }
 
+/// The block that a shard belongs to, from its frame's body.
+pub fn block_of(body: &[u8]) -> u8 {
+    body.get(SHARD_HEAD_BYTES - 1).copied().unwrap_or(0)
+}
+
 /// The chunks that have come of one erasure-coded block.
 #[derive(Clone, Debug)]
 pub struct Block {

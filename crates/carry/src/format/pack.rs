@@ -22,13 +22,14 @@ const SHARD_SPACING: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Framing {
     max_frame: u16,
-    loss: Loss,
+    /// What parity is for. Top-ups leave nothing.
+    loss: Option<Loss>,
 }
 
 impl Framing {
     /// The framing of a feed over its link.
     pub fn new(link: &Link, feed: &Feed) -> Self {
-        Self { max_frame: link.max_frame() as u16, loss: feed.loss }
+        Self { max_frame: link.max_frame() as u16, loss: (!feed.has_top_ups()).then_some(feed.loss) }
     }
 
     /// The longest frame.
@@ -38,8 +39,9 @@ impl Framing {
 
     /// Parity for chunks that lie back to back in `data`.
     pub(super) fn parity(self, data: &[u8], chunk_len: usize) -> Vec<u8> {
+        let Some(loss) = self.loss else { return Vec::new() };
         let chunks: Vec<_> = data.chunks(chunk_len).collect();
-        let mut parity = vec![0; self.loss.spares(chunks.len()).min(MAX_CHUNKS - chunks.len()) * chunk_len];
+        let mut parity = vec![0; loss.spares(chunks.len()).min(MAX_CHUNKS - chunks.len()) * chunk_len];
         erasure::encode(&chunks, &mut parity);
         parity
     }

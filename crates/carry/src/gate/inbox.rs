@@ -5,12 +5,13 @@ use std::{
     time::Duration,
 };
 
-use rankcast_wire::{Budget, Counter, Outbox, Time};
+use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
 use super::FlightId;
 use crate::{
     format::{Packet, Unpacker},
     generations::Generations,
+    top_up::Asking,
 };
 
 /// How long a parcel's frames may take to come, or wait for their plan.
@@ -25,6 +26,22 @@ pub struct Slot {
     pub serial: u32,
     pub unpacker: Unpacker,
     pub state: State,
+}
+
+impl Slot {
+    /// Whether a top-up could bring it anything of use.
+    pub fn is_lacking(&self) -> bool {
+        match &self.state {
+            State::Unlabelled | State::AwaitingPlan => true,
+            State::Placed(place) => !(place.awaited().is_empty() && self.unpacker.gave_evidence()),
+            State::Refused => false,
+        }
+    }
+
+    /// Whether its last packet has come.
+    pub fn is_over(&self) -> bool {
+        matches!(&self.state, State::Placed(place) if place.sent() == place.generations)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +61,8 @@ pub struct Place {
     pub generations: Generations,
     /// The generations that count toward the link's tally once enough of them has come.
     pub untallied: Generations,
+    /// Whether its feed has top-ups.
+    pub top_ups: bool,
     pub slice_len: usize,
     pub slice_end: usize,
     /// The generations below this one have been sent in full.
@@ -52,7 +71,7 @@ pub struct Place {
 }
 
 impl Place {
-    /// Counts packets. Returns the generations that have been sent in full, and how many more now
+    /// Counts packets. Returns the generations of which no more will come, and how many more now
     /// count as having come.
     pub fn count(&mut self, packets: &[Packet]) -> (Generations, u64) {
         for packet in packets {
@@ -65,7 +84,17 @@ impl Place {
             |&generation: &u8| 2 * usize::from(self.counts[usize::from(generation)]) >= self.slice_len;
         let came: Generations = self.untallied.iter().filter(enough).collect();
         self.untallied = self.untallied & !came;
-        (self.generations & Generations::below(self.passed), came.0.count_ones().into())
+        (self.sent() & !self.awaited(), came.0.count_ones().into())
+    }
+
+    fn sent(&self) -> Generations {
+        self.generations & Generations::below(self.passed)
+    }
+
+    /// The generations that top-ups are to complete.
+    fn awaited(&self) -> Generations {
+        let lacks = |&generation: &u8| usize::from(self.counts[usize::from(generation)]) < self.slice_len;
+        if self.top_ups { self.generations.iter().filter(lacks).collect() } else { Generations::NONE }
     }
 }
 
@@ -74,6 +103,7 @@ pub struct Inbox {
     slots: BTreeMap<u32, Box<Slot>>,
     arrivals: VecDeque<(Time, u32)>,
     held_bytes: usize,
+    pub asking: Asking,
     /// Headers that may still fail their check. It keeps forgeries from using up the core.
     pub forgeries: Budget,
     /// Times that the caller may be told of a missing plan.
@@ -86,6 +116,7 @@ impl Default for Inbox {
             slots: BTreeMap::new(),
             arrivals: VecDeque::new(),
             held_bytes: 0,
+            asking: Asking::default(),
             forgeries: Budget::new(100.0, 16),
             reminders: Budget::new(20.0, 2),
         }
@@ -105,6 +136,11 @@ impl Inbox {
 
     pub fn put_back(&mut self, slot: Box<Slot>, out: &mut Outbox) {
         self.held_bytes += slot.unpacker.held_bytes();
+        if !slot.is_lacking() {
+            self.asking.forget(slot.serial);
+        } else if slot.is_over() {
+            self.asking.end(slot.serial);
+        }
         self.slots.insert(slot.serial, slot);
         self.sweep(out);
     }
@@ -123,6 +159,7 @@ impl Inbox {
         } {
             let Some(slot) = self.slots.remove(&serial) else { continue };
             self.held_bytes -= slot.unpacker.held_bytes();
+            self.asking.forget(serial);
             if matches!(slot.state, State::Unlabelled | State::AwaitingPlan) {
                 out.count(Counter::ParcelsDropped, 1);
             }
@@ -133,8 +170,9 @@ impl Inbox {
         self.held_bytes
     }
 
-    /// When to let go of frames that will never be used.
+    /// When to ask for a top-up, or let go of frames that will never be used.
     pub fn deadline(&self) -> Option<Time> {
-        self.arrivals.back().filter(|_| self.held_bytes > 0).map(|&(came, _)| came + PATIENCE)
+        let stale = self.arrivals.back().filter(|_| self.held_bytes > 0).map(|&(came, _)| came + PATIENCE);
+        earliest([stale, self.asking.deadline()])
     }
 }

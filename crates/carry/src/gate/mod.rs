@@ -57,7 +57,7 @@ pub struct Arrival {
     pub parcel: ParcelId,
     /// The generations of the whole parcel.
     pub generations: Generations,
-    /// Those whose last packet has come, or been overtaken.
+    /// Those whose last packet has come, or been overtaken, and that await no top-up.
     pub finished: Generations,
     /// Present once, when all of it has come.
     pub evidence: Option<Evidence>,
@@ -132,10 +132,12 @@ impl Gate {
 
         let (mut passed, mut left) = (Passed::default(), frames.len());
         let mut frames = frames.into_iter().filter_map(Frame::parse).peekable();
-        let mut malformed = left;
+        let (mut malformed, top_ups) = (left, self.window.top_ups(link));
         while let Some(serial) = frames.peek().map(|frame| frame.head.serial) {
             let (mut slot, mut packets) = (inbox.take(serial, out.now), Vec::with_capacity(left.min(256)));
+            let top_ups = top_ups.filter(|_| slot.is_lacking());
             while let Some(frame) = frames.next_if(|frame| frame.head.serial == serial) {
+                top_ups.inspect(|&top_ups| inbox.asking.hear(&frame, top_ups, out.now));
                 let ignored = matches!(slot.state, State::Refused);
                 malformed -= usize::from(ignored || slot.unpacker.push(frame, &mut packets).is_some());
                 left -= 1;
@@ -238,7 +240,18 @@ impl Gate {
             unpacker.open(label, fresh.terms.header(), packets);
             let (slice_len, slice_end) = (label.packets.len(), label.packets.end.into());
             let (flight, counts) = (fresh.id, Default::default());
-            Some(Place { flight, feed, generations, untallied, slice_len, slice_end, passed: 0, counts })
+            let top_ups = fresh.route.feeds[feed].has_top_ups();
+            Some(Place {
+                flight,
+                feed,
+                generations,
+                untallied,
+                top_ups,
+                slice_len,
+                slice_end,
+                passed: 0,
+                counts,
+            })
         });
         place.map_or(State::Refused, State::Placed)
     }
@@ -275,7 +288,10 @@ impl Gate {
 
     pub fn tick(&mut self, out: &mut Outbox) {
         self.window.sweep(out.now);
-        self.inboxes.values_mut().for_each(|inbox| inbox.sweep(out));
+        for (&link, inbox) in &mut self.inboxes {
+            inbox.sweep(out);
+            inbox.asking.tick(link, out);
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {

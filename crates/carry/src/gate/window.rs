@@ -7,7 +7,8 @@ use std::{
 };
 
 use rankcast_evidence::Terms;
-use rankcast_topology::Hash;
+use rankcast_plan::TopUps;
+use rankcast_topology::{Hash, LinkId};
 use rankcast_wire::{FlightHeader, Seq, Time};
 
 use crate::{generations::Generations, route::Route};
@@ -97,6 +98,12 @@ impl Window {
     pub fn newest_routes(&self) -> impl Iterator<Item = &Route> {
         let newest = self.rotas.values().next_back().into_iter();
         newest.flat_map(|rota| rota.turns.values()).map(|plan| &*plan.route)
+    }
+
+    /// The timing of a link's top-ups, under the newest plan that gives it any.
+    pub fn top_ups(&self, link: LinkId) -> Option<TopUps> {
+        let mut plans = self.rotas.values().rev().flat_map(|rota| rota.turns.values());
+        plans.find_map(|plan| plan.route.top_ups.get(&link).copied())
     }
 
     pub fn get(&mut self, header: &Hash) -> Option<&mut Fresh> {

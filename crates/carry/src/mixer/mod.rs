@@ -65,7 +65,8 @@ impl Mixer {
     }
 
     /// Takes frames that passed a link's seal.
-    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) -> Noticed {
+    pub fn frames(&mut self, link: LinkId, mut frames: Vec<Bytes>, out: &mut Outbox) -> Noticed {
+        self.outlet.retained.answer(link, &mut frames, out);
         let passed = self.gate.frames(link, frames, out);
         self.accept(passed, out)
     }

@@ -6,3 +6,4 @@ mod liars;
 mod net;
 mod plans;
 mod timing;
+mod top_ups;

@@ -35,6 +35,10 @@ pub struct Sketch {
 pub const CHAIN: Sketch =
     Sketch { stages: &[("a", 44, &[(0, 0..50)]), ("b", 44, &[(1, 0..50)])], sinks: &[("x", &[(2, 0..50)])] };
 
+/// One spare marks a feed that has top-ups.
+pub const TOPPED_UP: Sketch =
+    Sketch { stages: &[("a", 44, &[(0, 0..45)]), ("b", 44, &[(1, 0..45)])], sinks: &[("x", &[(2, 0..45)])] };
+
 /// Either side is enough, for the relay `c` and for the receiver `y`.
 pub const DIAMOND: Sketch = Sketch {
     stages: &[("a", 44, &[(0, 0..50)]), ("b", 44, &[(0, 50..100)]), ("c", 44, &[(1, 0..50), (2, 0..50)])],
@@ -100,13 +104,16 @@ impl Sketch {
                     parent: *parent,
                     link: link.map(|far| far.link),
                     packets: packets.clone(),
-                    flow: 0,
+                    flow: if packets.len() == 45 { 44 } else { 0 },
                     loss,
                 }
             };
             feeds.iter().map(feed).collect()
         };
-        let wait_us = WAIT.as_micros() as u32;
+        // As the planner does, it allows for the rounds of top-ups.
+        let topped_up =
+            self.sinks.iter().flat_map(|&(name, inputs)| feeds(name, inputs)).any(|feed| feed.has_top_ups());
+        let wait_us = (WAIT + if topped_up { 30 * HOP } else { Duration::ZERO }).as_micros() as u32;
         let stage = |(at, &(name, need, inputs)): (u16, _)| {
             let slices = self.nodes().flat_map(|(_, feeds)| feeds).filter(|(parent, _)| *parent == at);
             let width = slices.map(|(_, slice)| slice.end).max().unwrap();
@@ -187,6 +194,9 @@ impl Node {
         let collected = match (&mut self.part, input) {
             (Part::Source(sender), Input::Message(link, bytes)) => return sender.message(link, &bytes, out),
             (Part::Relay(mixer), Input::Message(link, bytes)) => return mixer.message(link, &bytes, out),
+            (Part::Source(sender), Input::Frames(link, mut frames)) => {
+                return sender.frames(link, &mut frames, out);
+            }
             (Part::Source(_), _) | (Part::Receiver(_), Input::Message(..)) => return,
             (Part::Relay(mixer), input) => {
                 let noticed = match input {

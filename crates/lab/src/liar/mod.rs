@@ -6,6 +6,7 @@ mod confess;
 mod errors;
 mod parcels;
 mod repairs;
+mod top_ups;
 mod withhold;
 
 use std::{
@@ -18,7 +19,7 @@ use rankcast_protocol::{Input, Machine, Output, PlanMessage};
 use rankcast_topology::{LinkId, Signed, StreamId};
 use rankcast_wire::{Identity, Lane, Time, Topic, decode, earliest};
 
-use self::{choice::Choices, confess::Confessions, parcels::Parcels, withhold::Held};
+use self::{choice::Choices, confess::Confessions, parcels::Parcels, top_ups::TopUps, withhold::Held};
 use crate::scenario::{Liar, LiarLog};
 
 /// A relay keeps no more plans than this.
@@ -47,6 +48,7 @@ pub fn wrap(
         choices: Choices::default(),
         parcels: Parcels::default(),
         confessions: Confessions::default(),
+        top_ups: TopUps::default(),
         held: Held::default(),
     })
 }
@@ -113,13 +115,15 @@ struct Lying {
     choices: Choices,
     parcels: Parcels,
     confessions: Confessions,
+    top_ups: TopUps,
     held: Held,
 }
 
 impl Machine for Lying {
-    fn handle(&mut self, input: Input, out: &mut Output) {
+    fn handle(&mut self, mut input: Input, out: &mut Output) {
         let earlier = std::mem::take(&mut out.io.actions);
         self.relay.learn(&input);
+        let mut answers = self.top_ups.intercept(&mut input, &mut out.io);
         if let Some(input) = self.confessions.intercept(input, &self.relay, &mut out.io) {
             self.machine.handle(input, out);
         }
@@ -128,6 +132,8 @@ impl Machine for Lying {
             self.parcels.rewrite(&self.relay, &mut self.choices, &mut self.confessions, out);
             repairs::rewrite(&self.relay, &mut self.choices, &mut out.io.actions);
         }
+        self.top_ups.keep(&self.relay, &out.io);
+        out.io.actions.append(&mut answers);
         self.held.delay(&self.relay, &mut out.io);
         out.io.actions.splice(..0, earlier);
     }

@@ -12,9 +12,9 @@ use rankcast_topology::{StreamId, Topology};
 
 use super::trees;
 use crate::{
-    Loss, Turn,
+    Turn,
     graph::{Graph, Vertex, WayId},
-    tariff::{Carriage, LONGEST_CROSSING, Tariff},
+    tariff::{LONGEST_CROSSING, Tariff},
 };
 
 /// Links that are no fuller than this leave no reason for another turn.
@@ -81,13 +81,13 @@ impl Demand {
             (Tariff::new(topology.code, &topology.streams[&id], scale), BTreeMap::new());
         let prices = graph.ways.iter().map(|way| {
             let link = &topology.links[&way.link];
-            let loss = Loss::independent(link.loss);
-            let whole = |hops| tariff.bytes(tariff.n, &Carriage::new(link, loss, hops + 1));
+            let carriage = graph.declared(topology, way, 0);
+            let whole = |hops| tariff.bytes(tariff.n, &graph.declared(topology, way, hops + 1));
             let prices: &Rc<[f64]> = kinds
-                .entry((link.mtu, link.max_frame(), loss.permille))
+                .entry((link.mtu, link.max_frame(), carriage.loss, carriage.top_ups))
                 .or_insert_with(|| (0..DEEPEST).map(whole).collect());
             let crossing = prices[0] / tariff.rate * tariff.flight as f64 / way.capacity;
-            (crossing <= LONGEST_CROSSING && tariff.is_wide(loss)).then(|| Rc::clone(prices))
+            (crossing <= LONGEST_CROSSING && tariff.is_wide(&carriage)).then(|| Rc::clone(prices))
         });
         Self { prices: prices.collect(), receivers: graph.receivers(topology, id) }
     }

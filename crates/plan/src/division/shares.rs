@@ -11,10 +11,9 @@ use std::{collections::BTreeSet, mem};
 use rankcast_topology::{Role, StreamId, Topology};
 
 use crate::{
-    Loss,
     flow::{Edge, Flow, Network},
     graph::{Graph, Vertex, Way, WayId},
-    tariff::{Carriage, Tariff},
+    tariff::Tariff,
 };
 
 /// A cut's level is the flow that its stream's shares carry, over n. This one leaves room for long
@@ -222,9 +221,8 @@ impl Claim {
             .flat_map(|&source| graph.outward(source, |_| true))
             .for_each(|(at, depth)| hops[at] = depth);
         let price = |way: &Way| {
-            let link = &topology.links[&way.link];
             // On a crowded mesh, a trail is about twice as long as the shortest path.
-            let carriage = Carriage::new(link, Loss::independent(link.loss), 1 + 2 * hops[way.tail]);
+            let carriage = graph.declared(topology, way, 1 + 2 * hops[way.tail]);
             let [half, whole] = [tariff.n / 2, tariff.n].map(|flow| tariff.bytes(flow, &carriage));
             Price { whole, toll: (2.0 * half - whole).clamp(0.0, 0.5 * whole) }
         };

@@ -15,7 +15,7 @@ use super::{
     stages::Grouping,
 };
 use crate::{
-    Feed, Loss, Sink, Stage, StageId,
+    Feed, Loss, Sink, Stage, StageId, TopUps,
     graph::Vertex,
     tariff::{Carriage, slice},
 };
@@ -144,7 +144,7 @@ impl Assembly<'_> {
         (feeds.into_iter().map(|(feed, _)| feed).collect(), passage, wait_us)
     }
 
-    /// A feed, when it brings a flight, and how long that may take to cross a busy link.
+    /// A feed, when it brings a flight, and how long that may take to cross a busy link, top-ups included.
     fn feed(&mut self, id: LegId, parent: usize) -> (Feed, Passage, Duration) {
         let (leg, mut passage) = (&self.legs.all[id], self.passages[parent].clone());
         let flow = leg.flow as u8;
@@ -155,7 +155,7 @@ impl Assembly<'_> {
         }
         let (way, footing) = (&self.ground.graph.ways[leg.way], &self.ground.footings[leg.way]);
         let (tariff, loss) = (&self.ground.tariff, footing.carriage.loss);
-        let len = slice(leg.flow, loss);
+        let len = footing.carriage.slice(leg.flow);
         let packets = match leg.flow >= self.most_rank(parent) {
             true => self.slicers[parent].whole(len),
             false => self.slicers[parent].partial(leg, len),
@@ -169,7 +169,9 @@ impl Assembly<'_> {
 
         let flight = bytes / tariff.rate * tariff.flight as f64;
         let idle = seconds(flight / way.capacity);
-        let busy = seconds(2.0 * flight / footing.budget.min(way.capacity));
+        let topping_up =
+            footing.top_ups.filter(|_| carriage.top_ups).map_or(Duration::ZERO, TopUps::patience);
+        let busy = seconds(2.0 * flight / footing.budget.min(way.capacity)) + topping_up;
         passage.first += way.delay;
         passage.start = passage.ready + way.delay;
         passage.ready = passage.start + idle;

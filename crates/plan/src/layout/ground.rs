@@ -3,7 +3,7 @@
 use rankcast_topology::{StreamId, Topology};
 
 use crate::{
-    Conditions, Loss,
+    Conditions, Loss, TopUps,
     graph::{Graph, Vertex, WayId},
     tariff::{Carriage, Tariff},
 };
@@ -24,8 +24,14 @@ pub struct Footing {
     /// The stream's share, in bytes a second.
     pub budget: f64,
     pub carriage: Carriage,
-    /// The spares that its loss calls for, which may be more than it gets.
+    /// What it loses, which may be more than its spares are for.
+    pub loss: Loss,
+    /// The spares that this calls for.
     pub spares: usize,
+    /// The timing of top-ups, if it can have them.
+    pub top_ups: Option<TopUps>,
+    /// Whether it has given up spares for want of room, and has no top-ups in their place.
+    pub underprotected: bool,
     /// The largest flow of a single feed: n at most.
     pub widest: usize,
     /// Whether it lies off the tree that this turn is to follow while it can.
@@ -115,14 +121,28 @@ impl Footing {
         } else {
             Standing::Good
         };
-        let (n, declared) = (topology.code.n(), Loss::independent(link.loss));
-        let measured = conditions
-            .loss
-            .get(&direction)
-            .map(|&loss| Loss { permille: loss.permille.max(declared.permille), ..loss });
-        // Loss that nobody declared may be congestion, which more spares would only feed.
-        let met = measured.map_or(declared, |loss| loss.within(n, declared.spares(n).max(n / 2)));
-        let spares = measured.unwrap_or(declared).spares(n);
-        Self { standing, budget, carriage: Carriage::new(link, met, 0), spares, widest: 0, aside: false }
+        let (n, tail, declared) =
+            (topology.code.n(), graph.nodes[way.tail], Loss::declared(topology, way.link));
+        let measured = conditions.loss.get(&direction).map(|loss| Loss {
+            permille: loss.permille.max(declared.permille),
+            burst: loss.burst.max(declared.burst),
+        });
+        let loss = measured.unwrap_or(declared);
+        let mut carriage = Carriage::preferred(topology, way.link, tail, loss, 0);
+        if measured.is_some() && !carriage.top_ups {
+            // Loss that nobody declared may be congestion, which more spares would only feed.
+            carriage.loss = loss.within(n, declared.spares(n).max(n / 2));
+        }
+        Self {
+            standing,
+            budget,
+            carriage,
+            loss,
+            spares: loss.spares(n),
+            top_ups: TopUps::new(topology, way.link, tail, loss),
+            underprotected: false,
+            widest: 0,
+            aside: false,
+        }
     }
 }

@@ -13,11 +13,16 @@ const MOST_EXPOSURE: f64 = 50_000.0;
 const MARGIN_PERMILLE: u16 = 10;
 
 /// Adds the margin, if receivers lie up to `hops` away. On a capped way it would cost capacity, so those get none.
+/// One with top-ups needs none.
 pub fn widen(footings: &mut [Footing], graph: &Graph, rate: f64, hops: usize) {
     if rate * (hops * hops) as f64 <= MOST_EXPOSURE {
         return;
     }
-    for (footing, _) in footings.iter_mut().zip(&graph.ways).filter(|(_, way)| way.capacity.is_infinite()) {
+    for (footing, _) in footings
+        .iter_mut()
+        .zip(&graph.ways)
+        .filter(|(footing, way)| way.capacity.is_infinite() && !footing.carriage.top_ups)
+    {
         let loss = &mut footing.carriage.loss;
         loss.permille += loss.permille.min(MARGIN_PERMILLE);
     }

@@ -4,6 +4,7 @@ mod assemble;
 mod ground;
 mod legs;
 mod margin;
+mod relief;
 mod routes;
 mod search;
 mod slices;
@@ -15,6 +16,7 @@ use rankcast_topology::PlanKind;
 
 pub use self::{
     ground::Ground,
+    relief::relieve,
     search::{Ask, Search},
 };
 use self::{
@@ -37,6 +39,8 @@ pub struct Layout {
     pub sinks: Vec<Sink>,
     /// The receivers that get less than rank n, and the ways to blame.
     pub unserved: BTreeMap<Vertex, Vec<WayId>>,
+    /// The receivers whose flow crosses ways with too few spares, and those ways.
+    pub underprotected: BTreeMap<Vertex, Vec<WayId>>,
     pub forecasts: BTreeMap<Vertex, Forecast>,
     /// For each way, the bytes a second.
     pub loads: Vec<f64>,
@@ -75,6 +79,9 @@ impl Layout {
         layout
             .unserved
             .extend(served.iter().filter_map(|(&receiver, served)| Some((receiver, served.cut.clone()?))));
+        let thin = served.iter().filter(|(_, served)| !served.underprotected.is_empty());
+        layout.underprotected =
+            thin.map(|(&receiver, served)| (receiver, served.underprotected.clone())).collect();
         layout
     }
 

@@ -22,6 +22,8 @@ pub struct Served {
     pub jammed: bool,
     /// Whether it needs a way that is not in good standing.
     pub exposed: bool,
+    /// The ways of its flow that have too few spares.
+    pub underprotected: Vec<WayId>,
 }
 
 /// The last flow that was tried.
@@ -66,12 +68,14 @@ impl<'a> Router<'a> {
             self.search.close(self.ground.graph.ways[way].head);
         }
         let worst = found.ways.iter().map(|&(way, _)| footings[way].standing).max();
+        let ways = found.ways.iter().map(|&(way, _)| way);
+        let underprotected = ways.filter(|&way| footings[way].underprotected).collect();
         let short = !laid || found.value < tariff.n;
         let cut = match worst {
             Some(Standing::Down) => Some(self.search.find(receiver, ask.live(), &BTreeMap::new()).cut),
             _ => short.then_some(found.cut),
         };
-        Served { exposed: worst > Some(Standing::Good), jammed: short && jammed, cut }
+        Served { exposed: worst > Some(Standing::Good), jammed: short && jammed, cut, underprotected }
     }
 
     /// Lays a flow that leaves rank n, or else k, whichever one link or relay fails: two wide paths, or

@@ -26,7 +26,7 @@ struct Direction {
     to: NodeId,
     /// After the reserved tenth.
     capacity: f64,
-    /// What one stream pays for a feed of rank n.
+    /// What one stream pays for a feed of rank n, with top-ups in place of spares.
     whole: f64,
 }
 
@@ -43,8 +43,9 @@ fn directions(mesh: &Mesh, stream: &Stream) -> Vec<Direction> {
     let (hops, tariff) =
         (dijkstra(&graph, stream.sources[0], None, |_| 1), Tariff::new(mesh.code, stream, 1.0));
     live.map(|(link, from, to)| {
-        let carriage =
+        let mut carriage =
             Carriage::new(link, Loss::independent(link.loss), 1 + hops.get(&from.node).unwrap_or(&0));
+        carriage.top_ups = true;
         let whole = tariff.bytes(tariff.n, &carriage) * 8e-6;
         let capacity = 0.9e-6 * from.capacity.unwrap() as f64;
         Direction { from: from.node, to, capacity, whole }

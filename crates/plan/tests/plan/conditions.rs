@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_plan::{Conditions, Loss, Plan};
-use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
 
 use crate::{
     judge::feeds,
@@ -78,7 +78,7 @@ fn a_liar_is_better_than_a_dead_link_and_worse_than_a_drained_one() {
 fn no_stage_within_reach_waits_for_a_link_that_is_down() {
     let mut sample =
         Sample::new().stream("s", &["a", "b"]).link("a", "c").link("b", "c").receiver("x", &["c"]);
-    cap(&mut sample, 68.0, &[["a", "c"], ["b", "c"]]);
+    cap(&mut sample, 62.0, &[["a", "c"], ["b", "c"]]);
     let mesh = sample.mesh();
     let down = direction(&mesh, "s", "b");
     let planning = plan_under(&mesh, &Conditions { down: [down].into(), ..Conditions::default() });
@@ -88,7 +88,9 @@ fn no_stage_within_reach_waits_for_a_link_that_is_down() {
 
 #[test]
 fn spares_follow_measured_loss_up_to_half_of_n_and_a_bad_link_gives_way_to_a_good_one() {
-    let mesh = two_paths(PlanKind::Lean).mesh();
+    let mut sample = two_paths(PlanKind::Lean);
+    sample.draft.format = Some(Format::Two);
+    let mesh = sample.mesh();
     let mild = Loss { permille: 20, burst: 2 };
     for (loss, slice) in [(mild, 44 + mild.spares(44)), (Loss { permille: 800, burst: 9 }, 66)] {
         let lossy = ["x", "y"].map(|receiver| (direction(&mesh, "a", receiver), loss));

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Rank, mix};
 use rankcast_plan::{
-    Feed, Plan, Planning, Turn, Unserved,
+    Feed, Plan, Planning, TopUps, Turn, Unserved,
     tariff::{Carriage, Tariff},
 };
 use rankcast_topology::{LinkId, Mesh, NodeId, Role};
@@ -134,7 +134,11 @@ fn assert_well_formed(mesh: &Mesh, plan: &Plan) {
     for (node, feed) in feeds(plan) {
         let parent = &plan.stages[usize::from(feed.parent)];
         assert!(feed.flow > 0 && feed.packets.end <= parent.width);
-        assert_eq!(feed.packets.len(), usize::from(feed.flow) + feed.loss.spares(feed.flow.into()));
+        if feed.has_top_ups() {
+            assert!(TopUps::new(mesh, feed.link.unwrap(), parent.node, feed.loss).is_some());
+        } else {
+            assert_eq!(feed.packets.len(), usize::from(feed.flow) + feed.loss.spares(feed.flow.into()));
+        }
         match feed.link {
             Some(link) => {
                 assert_eq!(mesh.neighbour(node, link).map(|far| far.node), Some(parent.node));
@@ -159,7 +163,7 @@ pub fn fullest(mesh: &Mesh, plans: &[Plan]) -> f64 {
         for (to, feed) in feeds(plan) {
             let Some(id) = feed.link else { continue };
             let link = &mesh.links[&id];
-            let carriage = Carriage::new(link, feed.loss, trails[usize::from(feed.parent)].len());
+            let carriage = Carriage::of(link, feed, trails[usize::from(feed.parent)].len());
             let bits = 8.0 * tariff.bytes(feed.flow.into(), &carriage) * plan.turn.share();
             let capacity = link.seen_from(to).unwrap().1.capacity;
             *loads.entry((id, to)).or_insert(0.0) += capacity.map_or(0.0, |capacity| bits / capacity as f64);

@@ -1,5 +1,6 @@
 //! Plans, judged by an independent max-flow and by really mixing.
 
+mod bursts;
 mod capacity;
 mod conditions;
 mod grid;

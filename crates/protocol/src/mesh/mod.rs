@@ -25,6 +25,7 @@ use std::{
     time::Duration,
 };
 
+use rankcast_plan::Loss;
 use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role};
 use rankcast_wire::{
     Action, Budget, Event, Identity, Lane, Time,
@@ -259,7 +260,7 @@ impl Machine for MeshLane {
             }
             Input::Health { links, counters } => {
                 for (link, health) in links {
-                    let declared = self.me.mesh.links.get(&link).map_or(0.0, |link| link.loss);
+                    let declared = Loss::declared(&self.me.mesh, link);
                     self.watch.health(link, health, declared, now);
                 }
                 self.teller.counters = *counters;

@@ -18,7 +18,7 @@ const FIRST_HOLD: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 7;
 /// How long a fault is remembered after its last sign.
 const MEMORY: Duration = Duration::from_secs(60);
-/// Loss is judged over this many datagrams, or this many losses.
+/// Loss is judged over this many datagrams, or this many losses, times the declared length of a burst.
 const LOSS_SAMPLE: (u64, u64) = (20_000, 150);
 /// The first few failed seals may be strays from an earlier connection.
 const DAMAGE_SAMPLE: u64 = 5;
@@ -100,7 +100,7 @@ impl Watch {
         }
     }
 
-    pub fn health(&mut self, link: LinkId, health: LinkHealth, declared: f32, now: Time) {
+    pub fn health(&mut self, link: LinkId, health: LinkHealth, declared: Loss, now: Time) {
         let Some(seen) = self.links.get_mut(&link) else { return };
         if !seen.up || seen.is_down(now) {
             // What an outage loses says nothing about the link when it works.
@@ -111,8 +111,9 @@ impl Watch {
         let lost = health.lost.saturating_sub(seen.loss_from.lost);
         let sent = health.received.saturating_sub(seen.loss_from.received) + lost;
         let runs = health.loss_runs.saturating_sub(seen.loss_from.loss_runs);
+        let burst = u64::from(declared.burst.max(1));
         // A few long runs are a stall or a brief outage, which spares could not have covered.
-        if sent >= LOSS_SAMPLE.0 || (lost >= LOSS_SAMPLE.1 && runs >= 20) {
+        if sent >= LOSS_SAMPLE.0 * burst || (lost >= LOSS_SAMPLE.1 * burst && runs >= 20) {
             seen.loss_from = health;
             if runs >= 20 {
                 seen.judge_loss(lost as f32 / sent as f32, lost as f32 / runs as f32, declared, now);
@@ -204,8 +205,9 @@ impl Seen {
     }
 
     /// A figure rises at once, with headroom, and falls only when it has not been seen for a while.
-    fn judge_loss(&mut self, share: f32, burst: f32, declared: f32, now: Time) {
-        if share < 1.5 * declared + 0.002 && (burst < 2.0 || share < 0.3 * declared) {
+    fn judge_loss(&mut self, share: f32, burst: f32, declared: Loss, now: Time) {
+        let (usual, usual_burst) = (f32::from(declared.permille) / 1000.0, f32::from(declared.burst.max(1)));
+        if share < 1.5 * usual + 0.002 && (burst < 2.0 * usual_burst || share < 0.3 * usual) {
             return;
         }
         let measured = Loss { permille: (share * 1200.0).min(900.0) as u16 + 1, burst: burst.round() as u8 };
@@ -238,7 +240,7 @@ mod tests {
             watch.health(
                 link,
                 LinkHealth { received: second, damaged, ..LinkHealth::default() },
-                0.0,
+                Loss::default(),
                 at(second),
             );
             if second == lasts {

@@ -99,6 +99,7 @@ impl Machine for Source {
             Input::Frames { link, mut frames } => {
                 let flights = self.writer.frames(link, &mut frames, io);
                 self.committed(flights, io);
+                self.sender.frames(link, &mut frames, io);
                 self.order.frames(link, frames, io);
             }
             Input::Message { link, topic, bytes } => match topic {

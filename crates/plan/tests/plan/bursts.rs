@@ -1,0 +1,99 @@
+//! Links that lose datagrams in runs, and have little room for spares.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rankcast_plan::{Conditions, Loss, Plan, report::Report};
+use rankcast_topology::{Format, Mesh, Sample, draft::Capacity};
+
+use crate::{
+    judge::{feeds, fullest},
+    meshes::{only, plan, plan_under},
+};
+
+/// The Mbit/s of a sample's batches.
+const LOAD: f64 = 38.4;
+
+/// A chain of six relays with a receiver at its end, and one whose two uplinks carry half as much each. Every
+/// link but the keepers' carries `times` the load.
+fn chain(format: Format, mut times: impl FnMut() -> f64) -> Sample {
+    let hops = (1..6).map(|at| (format!("r{at}"), format!("r{}", at + 1)));
+    let sample = hops.fold(Sample::new().stream("s", &["r1"]), |sample, (a, b)| sample.link(&a, &b));
+    let mut sample = sample.receiver("end", &["r6"]).receiver("split", &["r2", "r3"]);
+    sample.draft.format = Some(format);
+    for link in sample.draft.links.iter_mut().filter(|link| !link.name.contains("s-k")) {
+        let part = if link.ends[1] == "split" { 0.5 } else { 1.0 };
+        link.capacity_mbit = Some(Capacity::Both(part * times() * LOAD));
+    }
+    sample
+}
+
+fn measured(mesh: &Mesh, mut loss: impl FnMut() -> Loss) -> Conditions {
+    let directions =
+        mesh.links.iter().flat_map(|(&id, link)| link.ends.iter().map(move |end| (id, end.node)));
+    Conditions { loss: directions.map(|direction| (direction, loss())).collect(), ..Conditions::default() }
+}
+
+fn flow(mesh: &Mesh, plan: &Plan, receiver: &str) -> usize {
+    let sink = plan.sink(mesh.node_named(receiver).unwrap());
+    sink.into_iter().flat_map(|sink| &sink.feeds).map(|feed| usize::from(feed.flow)).sum()
+}
+
+#[test]
+fn no_receiver_loses_its_feed_to_spares() {
+    for (seed, format) in (0..200).zip([Format::Two, Format::Three].into_iter().cycle()) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let most = if seed % 4 < 2 { 2.2 } else { 6.0 };
+        let mesh = chain(format, || rng.random_range(2.0..most)).mesh();
+        let loss = || Loss { permille: rng.random_range(5..40), burst: rng.random_range(1..=12) };
+        let planning = plan_under(&mesh, &measured(&mesh, loss));
+        for receiver in ["end", "split"] {
+            assert!(flow(&mesh, only(&planning), receiver) >= mesh.code.n(), "seed {seed}: {receiver}");
+        }
+        assert!(fullest(&mesh, &planning.plans) <= 0.9, "seed {seed}");
+        assert!(format == Format::Two || planning.unserved.is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_receiver_with_too_few_spares_and_no_top_ups_is_reported() {
+    let mesh = chain(Format::Two, || 2.1).mesh();
+    let planning = plan_under(&mesh, &measured(&mesh, || Loss { permille: 20, burst: 8 }));
+    assert_eq!((planning.unserved.len(), only(&planning).sinks.len()), (2, 2));
+    assert!(feeds(only(&planning)).all(|(_, feed)| !feed.has_top_ups()));
+}
+
+#[test]
+fn spares_stay_where_they_are_cheap_and_fit() {
+    let topped_up = |times, burst| {
+        let mut sample = chain(Format::Three, || times);
+        sample.draft.links.iter_mut().for_each(|link| link.burst = Some(burst));
+        let mesh = sample.mesh();
+        let planning = plan(&mesh);
+        assert_eq!(planning.unserved, []);
+        let trunk = feeds(&planning.plans[0]).filter(|(to, _)| mesh.node_name(*to) != "split");
+        trunk.filter(|(_, feed)| feed.has_top_ups()).count()
+    };
+    assert_eq!([topped_up(6.0, 1.0), topped_up(6.0, 8.0), topped_up(1.75, 1.0)], [0, 7, 7]);
+}
+
+#[test]
+fn the_report_charges_declared_bursts_as_plans_do() {
+    let mbit = |delay_ms, burst| {
+        let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+        let link = sample.draft.links.last_mut().unwrap();
+        (link.delay_ms, link.loss, link.burst) = (delay_ms, 0.02, Some(burst));
+        let loads = Report::new(&sample.mesh()).loads;
+        loads.iter().find(|load| load.to == "x").unwrap().mbit
+    };
+    assert!(mbit(1.0, 8.0) < 1.6 * LOAD, "a short link gets top-ups");
+    assert!(mbit(300.0, 1.0) < 2.0 * LOAD && mbit(300.0, 8.0) > 3.0 * LOAD, "a long one needs spares");
+}
+
+#[test]
+fn bursts_too_long_for_any_slice_still_leave_a_feed() {
+    let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+    let link = sample.draft.links.last_mut().unwrap();
+    (link.delay_ms, link.loss, link.burst) = (300.0, 0.05, Some(60.0));
+    let mesh = sample.mesh();
+    assert_eq!(flow(&mesh, only(&plan(&mesh)), "x"), mesh.code.n());
+}
