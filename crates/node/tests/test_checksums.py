@@ -121,7 +121,7 @@ def grid(host: None, tmp_path: Path) -> Iterator[Grid]:
 
 def test_flipped_bits_hide_no_loss_and_are_put_down_to_the_link(grid: Grid) -> None:
     grid.wire.loss, grid.wire.flips = 0.08, 0.005
-    eventually("the loss", lambda: any(0.06 < (bad["loss"] or 0) for bad in grid.status()["bad_links"]))
+    eventually("the loss", lambda: any((bad["loss"] or 0) > 0.06 for bad in grid.status()["bad_links"]))
     eventually("the damage", lambda: grid.blamed("corrupting"))
     assert grid.blamed("lossy", "corrupting") == {"receiver-1"}
     eventually("the count", lambda: grid.count("receiver-1", "bad_checksums"))
