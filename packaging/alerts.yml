@@ -1,39 +1,67 @@
 # Prometheus rules for a rankcast mesh. docs/alerts.md says what to do about each.
+#
+# A rule must fire when a series vanishes or has a hole in it, and nothing about one node may silence it for another.
 groups:
+  - name: rankcast-counters
+    interval: 5s
+    rules:
+      # Each node's counters, from its own page and from each monitor's. They stay apart, by `instance` and `monitor`,
+      # until a rate has been taken: one that lags behind another would look like a restart.
+      - record: rankcast:counter
+        expr: |
+          label_replace(
+            {__name__=~"rankcast_(refused|corrected|corrected_at_t|expired|repaired|timed|late|overflowed|frames_shed|flights_shed)_total"},
+            "counter", "$1", "__name__", "rankcast_(.*)_total")
+          or label_replace(
+            label_replace(rankcast_reported_total, "monitor", "$1", "node", "(.*)"), "node", "$1", "subject", "(.*)")
+
   - name: rankcast-exact
     rules:
       - alert: ReceptionsRefused
-        expr: increase(rankcast_refused_total[5m]) > 0
+        expr: |
+          max by (node) (
+            increase(rankcast:counter{counter="refused"}[5m]) > 0
+            or rankcast:counter{counter="refused"} > 0 != last_over_time(rankcast:counter{counter="refused"}[30m] offset 5m))
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} refused receptions whose errors were above t" }
       - alert: ErrorsAtTheBound
-        expr: increase(rankcast_corrected_at_t_total[5m]) > 0
+        expr: max by (node) (increase(rankcast:counter{counter="corrected_at_t"}[5m])) > 0
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} keeps correcting errors of rank t, with no margin left" }
 
   - name: rankcast-in-order
+    interval: 5s
     rules:
       - alert: BatchesExpired
-        expr: increase(rankcast_expired_total[10m]) > 0
+        expr: |
+          max by (node) (
+            label_replace(rankcast_gap > 0, "node", "$1", "subject", "(.*)")
+            or increase(rankcast:counter{counter="expired"}[10m]) > 0
+            or rankcast:counter{counter="expired"} > 0 != last_over_time(rankcast:counter{counter="expired"}[30m] offset 10m))
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.node }} missed batches for good" }
       - alert: ReceiverSilent
-        expr: max by (subject, stream) (rankcast_stream_state{role="receiver"}) == 3
+        expr: |
+          max by (subject, stream) (rankcast_stream_state{role="receiver"}) == 3
+          or max by (subject, stream) (rankcast_stream_taken) unless on (subject, stream) rankcast_stream_state
         for: 10s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.subject }} hears nothing recent of {{ $labels.stream }}" }
       - alert: ReceiverBehind
-        expr: max by (subject, stream) (rankcast_stream_state{role="receiver"}) == 2
+        # Spells of silence count too, or a receiver that is behind and silent by turns would raise neither.
+        expr: |
+          max by (subject, stream) (rankcast_stream_state{role="receiver"}) >= 2
+          unless on (subject, stream) min_over_time(rankcast_stream_state{role="receiver"}[15s]) == 3
         for: 15s
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.subject }} is behind on {{ $labels.stream }}" }
 
   - name: rankcast-recoverable
+    interval: 5s
     rules:
       - alert: NoWriter
-        expr: min by (stream) (rankcast_stream_state{role="source"}) > 0
-          or (count by (stream) (rankcast_stream_state) unless count by (stream) (rankcast_stream_state{role="source"}))
+        expr: max by (stream) (rankcast_stream_keepers) unless on (stream) rankcast_stream_state{role="source"} == 0
         for: 10s
         labels: { severity: critical }
         annotations: { summary: "No source is writing {{ $labels.stream }}" }
@@ -46,13 +74,16 @@ groups:
         annotations: { summary: "Not all keepers of {{ $labels.stream }} count toward its log" }
 
   - name: rankcast-liars
+    interval: 5s
     rules:
       - alert: RelayNamed
         expr: max by (relay, evidence) (rankcast_named) > 0
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.relay }} lied ({{ $labels.evidence }})" }
       - alert: ErrorsWithoutAName
-        expr: increase(rankcast_corrected_total[1m]) >= 20 unless on () rankcast_named
+        expr: |
+          max by (node) (increase(rankcast:counter{counter="corrected"}[1m])) >= 20
+          unless on (node) label_replace(rankcast_errors_explained, "node", "$1", "subject", "(.*)")
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.node }} corrects errors, and no relay has been named" }
@@ -65,12 +96,16 @@ groups:
   - name: rankcast-health
     rules:
       - alert: LivingOnRepair
-        expr: rate(rankcast_repaired_total[5m]) / rate(rankcast_timed_total[5m]) > 0.01
+        expr: |
+          max by (node) (
+            rate(rankcast:counter{counter="repaired"}[5m]) / ignoring (counter) rate(rankcast:counter{counter="timed"}[5m]) > 0.01)
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} gets {{ $value | humanizePercentage }} of its batches by repair" }
       - alert: DeliveriesLate
-        expr: rate(rankcast_late_total[5m]) / rate(rankcast_timed_total[5m]) > 0.01
+        expr: |
+          max by (node) (
+            rate(rankcast:counter{counter="late"}[5m]) / ignoring (counter) rate(rankcast:counter{counter="timed"}[5m]) > 0.01)
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $value | humanizePercentage }} of batches take over 50 ms to {{ $labels.node }}" }
@@ -84,17 +119,31 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.subject }} has gone quiet" }
+      - alert: NoMonitor
+        expr: absent(rankcast_unheard == 0)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No monitor is scraped and hears the mesh, so other alerts may be missing or false" }
       - alert: NodeOverloaded
-        expr: rate(rankcast_overflowed_total[5m]) + rate(rankcast_frames_shed_total[5m]) + rate(rankcast_flights_shed_total[5m]) > 0
+        expr: max by (node) (rate(rankcast:counter{counter=~"overflowed|frames_shed|flights_shed"}[5m])) > 0
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} keeps shedding traffic" }
       - alert: TopologyStale
-        expr: rankcast_topology_version < on () group_left max(rankcast_topology_version)
+        expr: |
+          max by (node) (
+            rankcast_topology_version or label_replace(rankcast_reported_topology_version, "node", "$1", "subject", "(.*)"))
+          < on () group_left max(rankcast_topology_version or rankcast_reported_topology_version)
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} is still on topology version {{ $value }}" }
       - alert: NodeAlarm
-        expr: time() - rankcast_last_alarm_timestamp_seconds{kind!="disk_torn"} < 600
+        # A time that has changed counts too, as the node's clock may be wrong, or its page may have been out of reach.
+        expr: |
+          max by (node, kind) (
+            label_replace(rankcast_reported_alarm{kind!="disk_torn"}, "node", "$1", "subject", "(.*)")
+            or abs(time() - rankcast_last_alarm_timestamp_seconds{kind!="disk_torn"}) < 600
+            or rankcast_last_alarm_timestamp_seconds{kind!="disk_torn"}
+              unless rankcast_last_alarm_timestamp_seconds == last_over_time(rankcast_last_alarm_timestamp_seconds[30m] offset 10m))
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} raised {{ $labels.kind }}; `rankcast events` has the detail" }

@@ -26,6 +26,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'rankcast_named{node="m", relay="r", evidence="proof"}', values: 1x15 }
+      - { series: 'rankcast_errors_explained{node="m", subject="x"}', values: 1x15 }
+      - { series: 'rankcast_unheard{node="m", subject="x"}', values: 0x15 }
       - { series: 'rankcast_unverifiable{node="m", relay="q"}', values: 1x15 }
       - { series: 'rankcast_corrected_total{node="x"}', values: 0+100x15 }
       - { series: 'rankcast_corrected_at_t_total{node="x"}', values: 0+100x15 }
@@ -48,6 +50,7 @@ tests:
       - { series: 'rankcast_stream_state{node="m", subject="a", role="source", stream="s"}', values: 1x15 }
       - { series: 'rankcast_stream_state{node="m", subject="x", role="receiver", stream="gone"}', values: 3x15 }
       - { series: 'rankcast_stream_state{node="m", subject="y", role="receiver", stream="s"}', values: 2x15 }
+      - { series: 'rankcast_unheard{node="m", subject="k1"}', values: 0x15 }
       - { series: 'rankcast_unheard{node="m", subject="k2"}', values: 1x15 }
       - { series: 'rankcast_bad_link{node="m", link="l", towards="x", kind="down"}', values: 1x15 }
       - { series: 'rankcast_topology_version{node="m"}', values: 2x15 }

@@ -3,7 +3,7 @@
 import { MeshMap } from "./map.js";
 
 const POLL_MS = 1000;
-const STATES = ["live", "behind", "silent", "unheard"];
+const STATES = ["live", "gap", "behind", "silent", "unheard"];
 const MOST_ROWS = 200;
 const SHORT_LIST = 8;
 const byId = (id) => document.getElementById(id);
@@ -36,10 +36,11 @@ function substation(node) {
   const rate = (counter) => rateOf(node, counter);
   const total = (counter) => node.counters[counter] ?? 0;
   const streams = Object.values(node.streams);
-  const worst = Math.max(0, ...streams.map((stream) => STATES.indexOf(stream.state)));
+  const worst = Math.max(node.gap ? STATES.indexOf("gap") : 0, ...streams.map((stream) => STATES.indexOf(stream.state)));
   return {
     name: node.name,
     state: node.unheard ? "unheard" : STATES[worst],
+    missed: node.missed,
     lag: sum(streams, (stream) => stream.lag),
     delay: rate("timed") ? rate("delay_microseconds") / rate("timed") / 1000 : null,
     rate,
@@ -112,17 +113,27 @@ function renderFaults() {
 
 function trouble(node) {
   if (node.unheard) return node.heard_ms_ago === null ? "never heard" : `not heard for ${number(node.heard_ms_ago / 1000)} s`;
+  if (node.gap) return `missed ${number(node.missed)} batches for good, the last ${number(node.missed_seconds_ago)} s ago`;
   if (node.version !== status.version) return `on topology version ${node.version}`;
-  return Object.values(node.streams).some((stream) => stream.state === "behind") && "catching up";
+  const is = (state) => Object.values(node.streams).some((stream) => stream.state === state);
+  return is("silent") ? "its stream's thread does not answer" : is("behind") && "catching up";
 }
 
-// Substations have the table to show theirs.
+// Substations have the table to show how they stand now.
 function renderTrouble() {
-  const troubled = status.nodes.filter((node) => node.role !== "receiver" && trouble(node));
+  const troubled = status.nodes.filter((node) => (node.role !== "receiver" || node.gap) && trouble(node));
   const item = (node) => element("li", "", element("span", "silent", node.name), ` (${node.role}): ${trouble(node)}`);
   update("troubled", troubled.slice(0, MOST_ROWS).map(item));
   byId("trouble").hidden = troubled.length === 0;
   byId("trouble-count").textContent = troubled.length;
+}
+
+function renderAlarms() {
+  const alarmed = status.nodes.filter((node) => node.alarms.length);
+  const item = (node) => element("li", "", element("span", "faulty", node.name), `: ${node.alarms.join(", ")}`);
+  update("alarmed", alarmed.slice(0, MOST_ROWS).map(item));
+  byId("alarms").hidden = alarmed.length === 0;
+  byId("alarm-count").textContent = alarmed.length;
 }
 
 function renderTable(substations) {
@@ -135,10 +146,11 @@ function renderTable(substations) {
       Math.round(b.delay) - Math.round(a.delay) ||
       a.name.localeCompare(b.name, "en", { numeric: true }),
   );
-  const row = ({ name, state, lag, delay, total }) => {
+  const row = ({ name, state, lag, delay, missed, total }) => {
     const shares = [percent(total("corrected"), total("receptions")), number(total("refused")), percent(total("repaired"), total("timed"))];
     const cells = [number(lag), delay === null ? "–" : `${number(delay, 1)} ms`, ...shares].map((text) => element("td", "", text));
     const made = element("tr", "", element("td", "", name), element("td", state, state), ...cells);
+    made.append(element("td", missed ? "gap" : "", number(missed)));
     made.onclick = () => {
       selected = name;
       render();
@@ -170,6 +182,7 @@ function render() {
   renderFigures(substations);
   renderFaults();
   renderTrouble();
+  renderAlarms();
   renderTable(substations);
   renderMap(substations);
 }

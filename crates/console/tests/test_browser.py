@@ -117,6 +117,21 @@ def test_a_dead_source_is_listed_and_its_last_rate_is_not_counted(page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_substation_that_missed_batches_is_not_shown_as_live(page):
+    def doctor(route):
+        status = route.fetch().json()
+        receiver = next(node for node in status["nodes"] if node["name"] == "receiver7")
+        receiver.update(missed=588, missed_seconds_ago=12, gap=True, alarms=["not_connected"])
+        route.fulfill(json=status)
+
+    page.route("**/status.json", doctor)
+    expect(page.locator("#figures")).to_contain_text("11 of 12")
+    expect(page.locator("#rows tr").first.locator(".gap")).to_have_text(["gap", "588"])
+    expect(page.locator("#troubled")).to_contain_text("missed 588 batches for good, the last 12 s ago")
+    expect(page.locator("#alarmed")).to_contain_text("receiver7: not_connected")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_it_says_when_the_monitor_stops_answering(page):
     expect(page.locator("#stale")).to_be_hidden()
     page.route("**/status.json", lambda route: route.abort())

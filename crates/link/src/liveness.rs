@@ -107,7 +107,7 @@ impl Liveness {
         liveness
     }
 
-    /// Takes a pulse. Returns true at the moment that the path proves narrower than its MTU.
+    /// Takes a pulse. Returns true each time that the path proves narrower than its MTU.
     pub(crate) fn pulse(&mut self, flags: u8) -> bool {
         if flags & ASK != 0 && self.due.len() < 8 {
             self.due.push_back(0);
@@ -118,7 +118,7 @@ impl Liveness {
             self.missing_twins = 0;
         }
         self.missing_twins = self.missing_twins.saturating_add((flags & TWIN != 0).into());
-        flags & TWIN != 0 && self.missing_twins == MISSING_TWINS
+        flags & TWIN != 0 && self.missing_twins >= MISSING_TWINS
     }
 
     /// Takes a knock. Anyone can forge one, so it only prompts a closer watch. A neighbour that

@@ -11,10 +11,16 @@ use std::{
     },
 };
 
+use rankcast_protocol::{Input, Note};
 use rankcast_topology::{LinkId, Mesh, NodeId};
-use rankcast_wire::{Counter, Counters, Lane, LinkHealth, Time};
+use rankcast_wire::{Counter, Counters, Event, Lane, LinkHealth, Time};
 
-use crate::{disk::DiskQueue, events::EventLog, mailbox::Mailbox, sizing::Placement};
+use crate::{
+    disk::DiskQueue,
+    events::EventLog,
+    mailbox::{Mail, Mailbox},
+    sizing::Placement,
+};
 
 /// What worker 0 last saw, for handles and metrics.
 #[derive(Clone)]
@@ -53,6 +59,13 @@ impl Shared {
         if by > 0 {
             lock(&self.counters).add(counter, by);
         }
+    }
+
+    /// Raises one of the runtime's own alarms, here and at the monitors.
+    pub(crate) fn alarm(&self, kind: &str, detail: String) {
+        let alarm = Event::Alarm { kind: kind.into(), detail };
+        self.events.event(alarm.clone());
+        self.mailbox(Lane::Mesh).post(Mail::Input(Lane::Mesh, Input::Note(Note::Told(alarm))));
     }
 
     pub(crate) fn totals(&self) -> Counters {

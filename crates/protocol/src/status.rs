@@ -19,6 +19,9 @@ pub struct Status {
     pub version: u64,
     /// Relays that lied.
     pub named: Vec<Named>,
+    /// Receivers whose present errors a named relay can explain.
+    #[serde(default)]
+    pub explained: Vec<String>,
     /// Relays that audits could lately neither clear nor convict.
     pub unverifiable: Vec<String>,
     /// Faulty links.
@@ -78,11 +81,23 @@ pub struct NodeStatus {
     pub rates: BTreeMap<String, f32>,
     /// How it stands with each stream.
     pub streams: BTreeMap<String, Standing>,
+    /// How many batches expired before a subscriber of this receiver had them, in all of its runs.
+    #[serde(default)]
+    pub missed: u64,
+    /// How long ago the last of those was noticed.
+    #[serde(default)]
+    pub missed_seconds_ago: Option<u64>,
+    /// Whether that was within the last hour.
+    #[serde(default)]
+    pub gap: bool,
+    /// The kinds of alarm that it raised in the last ten minutes.
+    #[serde(default)]
+    pub alarms: Vec<String>,
 }
 
 impl NodeStatus {
-    /// Whether it has said that its release knows `format`. The first release knows one, and does not say.
+    /// Whether it has said that its release knows `format`.
     pub fn knows(&self, format: Format) -> bool {
-        self.counters.get(NEWEST_FORMAT).copied().unwrap_or(1) >= u8::from(format).into()
+        self.counters.get(NEWEST_FORMAT).is_some_and(|&newest| newest >= u8::from(format).into())
     }
 }

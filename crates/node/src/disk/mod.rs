@@ -125,7 +125,7 @@ fn answer(shared: &Shared, lane: Lane, start: u64, done: Vec<Done>) {
 /// Saves a topology, and returns the node's key under it. A version that cannot be saved is still
 /// put in force, since staying behind would keep revoked neighbours in.
 fn save(shared: &Shared, mesh: &Mesh) -> Option<SecretKey> {
-    let alarm = |kind| move |error: Error| shared.events.alarm(kind, error.to_string());
+    let alarm = |kind| move |error: Error| shared.alarm(kind, error.to_string());
     let key = folder::listed_key(&shared.folder, mesh, shared.node).map_err(alarm("key_not_listed")).ok();
     folder::write_topology(&shared.folder.join(folder::TOPOLOGY), mesh)
         .and_then(|()| key.iter().try_for_each(|key| folder::promote(&shared.folder, key)))

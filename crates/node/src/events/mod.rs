@@ -75,10 +75,6 @@ impl EventLog {
         }
     }
 
-    pub(crate) fn alarm(&self, kind: &str, detail: String) {
-        self.event(Event::Alarm { kind: kind.into(), detail });
-    }
-
     /// A line for the tracing log alone.
     pub(crate) fn log(&self, kind: &'static str, text: String) {
         self.queue(Record::Log { kind, text }, QUEUED / 2);

@@ -1,13 +1,14 @@
 //! The metrics themselves. They are gathered afresh for each scrape.
 
-use std::sync::atomic::AtomicU64;
+use std::{collections::BTreeSet, sync::atomic::AtomicU64};
 
 use prometheus_client::{
     encoding::text::encode,
     metrics::{counter::Counter as Total, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use rankcast_protocol::status::{Standing, State, Status};
+use rankcast_protocol::status::{NodeStatus, Standing, State, Status};
+use rankcast_topology::{Mesh, Role};
 use rankcast_wire::{Counter, LinkHealth};
 
 use crate::shared::{Shared, lock};
@@ -22,9 +23,24 @@ const LINK_TOTALS: [LinkTotal; 4] = [
     ("link_damaged", "Datagrams that failed their seal or checksum", |health| health.damaged),
 ];
 
+/// The counters that alerts read, which a monitor repeats for each receiver. Other roles have only the first three.
+const REPORTED: [Counter; 10] = [
+    Counter::Overflowed,
+    Counter::FramesShed,
+    Counter::FlightsShed,
+    Counter::Refused,
+    Counter::Corrected,
+    Counter::CorrectedAtT,
+    Counter::Expired,
+    Counter::Repaired,
+    Counter::Timed,
+    Counter::Late,
+];
+
 /// Every metric, in the OpenMetrics text format. `status` is the mesh lane's, if it answered.
 pub(super) fn render(shared: &Shared, status: Option<&Status>) -> String {
-    let node = ("node".into(), lock(&shared.view).mesh.node_name(shared.node).into());
+    let mesh = lock(&shared.view).mesh.clone();
+    let node = ("node".into(), mesh.node_name(shared.node).into());
     let mut page = Page(Registry::with_prefix_and_labels("rankcast", [node].into_iter()));
     page.counters(shared);
     page.topology(shared);
@@ -36,10 +52,16 @@ pub(super) fn render(shared: &Shared, status: Option<&Status>) -> String {
     if let Some(status) = status {
         page.faults(status);
         page.standings(status);
+        page.taken(status, &mesh);
+        page.others(status);
     }
     let mut text = String::new();
     encode(&mut text, &page.0).expect("a string takes any text");
     text
+}
+
+fn subject(node: &NodeStatus) -> (&'static str, String) {
+    ("subject", node.name.clone())
 }
 
 fn flag(set: bool) -> f64 {
@@ -122,9 +144,54 @@ impl Page {
             )
         });
         self.gauges("bad_link", "Faults in one direction of a link", bad_links);
-        let unheard =
-            status.nodes.iter().map(|node| (vec![("subject", node.name.clone())], flag(node.unheard)));
-        self.gauges("unheard", "Whether a node has gone quiet", unheard);
+        let explained = status.explained.iter().map(|name| (vec![("subject", name.clone())], 1.0));
+        self.gauges(
+            "errors_explained",
+            "Receivers whose present errors a named relay can explain",
+            explained,
+        );
+        let receivers =
+            || status.nodes.iter().filter(|node| node.role == Role::Receiver && node.version.is_some());
+        let missed = receivers().map(|node| (vec![subject(node)], node.missed));
+        self.totals("missed", "Batches that a receiver missed for good, in all of its runs", missed);
+        let gaps = receivers().map(|node| (vec![subject(node)], flag(node.gap)));
+        self.gauges("gap", "Whether a receiver missed batches for good within the last hour", gaps);
+    }
+
+    /// What a monitor has heard of the other nodes. A node always hears itself, which must not vouch for it.
+    fn others(&mut self, status: &Status) {
+        let others = || status.nodes.iter().filter(|node| node.name != status.node);
+        let unheard = others().map(|node| (vec![subject(node)], flag(node.unheard)));
+        self.gauges("unheard", "Whether another node has gone quiet", unheard);
+        let totals = others().filter(|node| node.version.is_some()).flat_map(|node| {
+            let counters = if node.role == Role::Receiver { &REPORTED[..] } else { &REPORTED[..3] };
+            counters.iter().map(move |counter| {
+                let total = node.counters.get(counter.name()).copied().unwrap_or(0);
+                (vec![subject(node), ("counter", counter.name().into())], total)
+            })
+        });
+        self.totals("reported", "Another node's counter, as it last said", totals);
+        let heard = others().filter(|node| !node.unheard);
+        let versions = heard.filter_map(|node| Some((vec![subject(node)], node.version? as f64)));
+        self.gauges("reported_topology_version", "The topology in force at another node", versions);
+        let alarms = others().flat_map(|node| {
+            node.alarms.iter().map(move |kind| (vec![subject(node), ("kind", kind.clone())], 1.0))
+        });
+        self.gauges("reported_alarm", "Alarms that another node raised in the last ten minutes", alarms);
+    }
+
+    /// These come from the topology, so they stay when a node's own series go.
+    fn taken(&mut self, status: &Status, mesh: &Mesh) {
+        let known: BTreeSet<_> = status.nodes.iter().map(|node| &node.name).collect();
+        let nodes =
+            mesh.nodes.iter().filter(|(_, node)| node.role == Role::Receiver && known.contains(&node.name));
+        let taken = nodes.flat_map(|(&id, node)| {
+            let streams = mesh.streams.iter().filter(move |&(&stream, _)| mesh.carries(id, stream));
+            streams.map(|(_, stream)| {
+                (vec![("subject", node.name.clone()), ("stream", stream.name.clone())], 1.0)
+            })
+        });
+        self.gauges("stream_taken", "The streams that the topology lists for a receiver", taken);
     }
 
     /// A monitor speaks of every node, so `subject` says which is meant.
@@ -133,8 +200,10 @@ impl Page {
         let series = |read: fn(&Standing) -> f64| {
             heard().flat_map(move |node| {
                 node.streams.iter().map(move |(stream, standing)| {
-                    let (subject, role) = (("subject", node.name.clone()), ("role", word(node.role)));
-                    (vec![subject, role, ("stream", stream.clone())], read(standing))
+                    (
+                        vec![subject(node), ("role", word(node.role)), ("stream", stream.clone())],
+                        read(standing),
+                    )
                 })
             })
         };

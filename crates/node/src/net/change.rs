@@ -95,7 +95,8 @@ impl Net {
             .map_err(Error::listen(terms.near, purpose))?;
         let needed = sizing::socket_buffer(&self.mesh, self.shared.node);
         if let Some(advice) = advice::buffers(socket.buffer_bytes, needed) {
-            self.alarm("socket_buffer", None, advice);
+            self.upkeep.small_buffer = Some(advice);
+            self.report_small_buffer();
         }
         if sizing::needs_own_buffer(&self.mesh, self.shared.node, terms.link, socket.buffer_bytes) {
             self.branch(&socket, terms);

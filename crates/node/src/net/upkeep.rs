@@ -25,6 +25,8 @@ pub(super) struct Upkeep {
     pub(super) at: Time,
     alarmed: BTreeMap<(&'static str, Option<LinkId>), Time>,
     refusals: BTreeMap<LinkId, u32>,
+    /// What to do about a socket whose buffer is too small, which lasts until a restart.
+    pub(super) small_buffer: Option<String>,
 }
 
 impl Net {
@@ -40,6 +42,7 @@ impl Net {
             self.shared.count(Counter::SendErrors, count);
             self.alarm("send_error", Some(link), advice::send_error(error));
         }
+        self.report_small_buffer();
         self.publish(now);
         let links = lock(&self.shared.view).links.iter().map(|&(link, _, health)| (link, health)).collect();
         let health = Input::Health { links, counters: Box::new(self.shared.totals()) };
@@ -75,6 +78,12 @@ impl Net {
         }
     }
 
+    pub(super) fn report_small_buffer(&mut self) {
+        if let Some(advice) = self.upkeep.small_buffer.clone() {
+            self.alarm("socket_buffer", None, advice);
+        }
+    }
+
     pub(super) fn report_narrow(&mut self, link: LinkId) {
         if let Some(slot) = self.links.get(&link) {
             self.alarm("path_mtu", Some(link), advice::narrow(slot.link.terms().mtu));
@@ -87,7 +96,7 @@ impl Net {
         self.upkeep.alarmed.retain(|_, &mut at| now.since(at) < REMIND);
         self.upkeep.alarmed.entry((kind, link)).or_insert_with(|| {
             let place = link.map(|link| format!("link {}: ", self.mesh.link_name(link)));
-            self.shared.events.alarm(kind, place.unwrap_or_default() + &detail);
+            self.shared.alarm(kind, place.unwrap_or_default() + &detail);
             now
         });
     }

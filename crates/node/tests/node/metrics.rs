@@ -4,6 +4,7 @@ use std::{
 };
 
 use rankcast_node::{Hooks, start};
+use rankcast_topology::{Role, Sample};
 
 use crate::puppet::{Site, address, eventually};
 
@@ -17,7 +18,7 @@ fn get(address: SocketAddr, path: &str) -> String {
 }
 
 #[test]
-fn a_real_receiver_shows_its_health_and_everything_that_the_alert_rules_read() {
+fn a_real_receiver_shows_its_health() {
     let (site, metrics) = (Site::new(), address());
     let mut folder = site.folder("x");
     folder.config.metrics = Some(metrics);
@@ -33,10 +34,45 @@ fn a_real_receiver_shows_its_health_and_everything_that_the_alert_rules_read() {
     ] {
         eventually(line, || get(metrics, "/metrics").contains(line));
     }
+}
+
+#[test]
+fn a_monitor_alone_shows_everything_that_the_alert_rules_read() {
+    // The kernel refuses to send to loopback's broadcast address, which gives the relay an alarm.
+    let site = Site::with(|sample| {
+        *sample = std::mem::replace(sample, Sample::new()).attach("m", Role::Monitor, &["r"]);
+        for node in &mut sample.draft.nodes {
+            let refused = ([127, 255, 255, 255], address().port()).into();
+            node.address = Some(if node.name == "y" { refused } else { address() });
+        }
+    });
+    let metrics = address();
+    let _nodes = ["m", "r", "x"].map(|name| {
+        let mut folder = site.folder(name);
+        folder.config.metrics = (name == "m").then_some(metrics);
+        start(folder, Hooks::default()).unwrap()
+    });
+    for line in [
+        r#"rankcast_reported_alarm{node="m",subject="r",kind="send_error"} 1.0"#,
+        r#"rankcast_reported_total{node="m",subject="x",counter="expired"} 0"#,
+        r#"rankcast_stream_state{node="m",subject="x",role="receiver",stream="s"} 3.0"#,
+        r#"rankcast_gap{node="m",subject="x"} 0.0"#,
+        r#"rankcast_unheard{node="m",subject="y"} 1.0"#,
+        r#"rankcast_stream_taken{node="m",subject="y",stream="s"} 1.0"#,
+    ] {
+        eventually(line, || get(metrics, "/metrics").contains(line));
+    }
+    let page = get(metrics, "/metrics");
+    assert!(!page.contains(r#"subject="m""#), "a node must not vouch for itself");
     // A family shows only while it has a series, and these need a fault.
-    let page = get(metrics, "/metrics") + "\nrankcast_named{\nrankcast_unverifiable{\nrankcast_bad_link{";
+    let faults = ["named", "unverifiable", "bad_link", "errors_explained", "last_alarm_timestamp_seconds"];
     let words = RULES.split(|c: char| !c.is_alphanumeric() && c != '_');
-    for name in words.filter(|word| word.starts_with("rankcast_")) {
-        assert!(page.contains(&format!("\n{name}{{")), "no metric is called {name}");
+    let names = words.filter_map(|word| word.strip_prefix("rankcast_")).filter(|name| !name.is_empty());
+    for name in names.filter(|name| !faults.contains(name)) {
+        assert!(page.contains(&format!("\nrankcast_{name}{{")), "no metric is called {name}");
+    }
+    let (_, counters) = RULES.split_once("\"rankcast_(").unwrap();
+    for counter in counters.split(')').next().unwrap().split('|') {
+        assert!(page.contains(&format!(r#"subject="x",counter="{counter}""#)), "{counter} is not reported");
     }
 }

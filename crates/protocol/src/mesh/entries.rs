@@ -15,6 +15,8 @@ use super::progress::MAX_SIGHTINGS;
 const GATHER: Duration = Duration::from_secs(1);
 /// How long a sighting counts once newer ones come.
 const MEMORY: Duration = Duration::from_secs(600);
+/// How long a sighting speaks for a receiver's present errors: twice the minute over which alerts count those.
+const PRESENT: Duration = Duration::from_secs(120);
 /// One receiver can change the answer at will, so only this many links are logged, each second and at once.
 const LOGGED_LINKS: (f64, u64) = (2.0, 2_000);
 /// What an event costs besides its links.
@@ -78,6 +80,16 @@ impl Entries {
             }
         }
         (links.into_iter().collect(), receivers.into_iter().collect())
+    }
+
+    /// The receivers whose present errors may all have entered from these relays.
+    pub fn explained(&self, liars: &BTreeSet<NodeId>, now: Time) -> impl Iterator<Item = NodeId> {
+        self.sightings.iter().filter_map(move |(&receiver, sightings)| {
+            let present =
+                sightings.iter().filter(|(at, seen)| now.since(*at) < PRESENT && !seen.links.is_empty());
+            let explained = present.map(|(_, seen)| seen.links.iter().any(|(from, _)| liars.contains(from)));
+            explained.reduce(|all, next| all && next)?.then_some(receiver)
+        })
     }
 
     pub fn links(&self, mesh: &Mesh) -> Vec<String> {

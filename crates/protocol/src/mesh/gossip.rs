@@ -132,7 +132,7 @@ impl MeshLane {
     pub(super) fn tell_monitors(&mut self, progress: &Verified<Progress>, out: &mut Outbox) {
         self.routes.take_if(|(revision, _)| *revision != self.board.revision);
         for monitor in self.routes().monitors() {
-            self.pass_on(monitor, progress.number.1, progress.signed().clone(), out);
+            self.pass_on(monitor, self.teller.told, progress.signed().clone(), out);
         }
     }
 

@@ -7,7 +7,9 @@ mod docket;
 mod entries;
 mod forward;
 mod gossip;
+mod heard;
 pub mod message;
+mod missed;
 mod overview;
 pub mod progress;
 pub mod record;
@@ -28,7 +30,7 @@ use std::{
 use rankcast_plan::Loss;
 use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role};
 use rankcast_wire::{
-    Action, Budget, Event, Identity, Lane, Time,
+    Action, Budget, Counter, Event, Identity, Lane, Time,
     api::{Answer, Reply, Request},
     decode, earliest,
 };
@@ -103,7 +105,7 @@ impl MeshLane {
     fn start(&mut self, out: &mut Output) {
         self.watch.set_mesh(&self.me.mesh, self.me.node, out.io.now);
         self.teller.start(&mut out.io);
-        for prefix in [progress::RUN_FILE, versions::FILE_PREFIX, docket::FILE_PREFIX] {
+        for prefix in [progress::RUN_FILE, missed::FILE, versions::FILE_PREFIX, docket::FILE_PREFIX] {
             self.loader.load(prefix, &mut out.io);
         }
     }
@@ -111,6 +113,8 @@ impl MeshLane {
     fn loaded(&mut self, file: &str, bytes: &[u8], out: &mut Output) {
         let opened = if file == progress::RUN_FILE {
             self.teller.load(bytes)
+        } else if file == missed::FILE {
+            self.teller.missed.load(bytes, &out.io)
         } else if file.starts_with(versions::FILE_PREFIX) {
             self.versions.load(bytes)
         } else {
@@ -126,7 +130,7 @@ impl MeshLane {
         let now = out.io.now;
         match note {
             Note::Tallies(stream, tallies) => self.watch.tallies(stream, *tallies, now),
-            Note::Standing(stream, standing) => drop(self.teller.streams.insert(stream, standing)),
+            Note::Standing(stream, standing) => drop(self.teller.streams.insert(stream, (standing, now))),
             Note::Distrust(link, key) => {
                 self.watch.false_packets(link, key, now);
                 self.review_soon(now);
@@ -262,6 +266,9 @@ impl Machine for MeshLane {
                 for (link, health) in links {
                     let declared = Loss::declared(&self.me.mesh, link);
                     self.watch.health(link, health, declared, now);
+                }
+                if self.teller.missed.count(counters[Counter::Expired], &mut out.io) {
+                    self.teller.hurry(now);
                 }
                 self.teller.counters = *counters;
                 self.review_due = Some(now);

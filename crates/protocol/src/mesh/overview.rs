@@ -13,39 +13,16 @@ use super::{
     board::{Board, Direction},
     docket::Docket,
     entries::Entries,
-    progress::{PERIOD, Progress},
+    heard::{Heard, node_status},
+    progress::Progress,
     record::Recorder,
 };
-use crate::status::{BadLink, Named, NodeStatus, Status};
+use crate::status::{BadLink, Named, Status};
 
 /// One receiver's word could be a fault of its own.
 const WITNESSES: usize = 2;
 /// How long a relay stays listed as unverifiable.
 const DOUBT: Duration = Duration::from_secs(60);
-
-struct Heard {
-    progress: Verified<Progress>,
-    /// An earlier word from the same run, to take rates from.
-    before: Option<Verified<Progress>>,
-    at: Time,
-}
-
-impl Heard {
-    fn rates(&self) -> BTreeMap<String, f32> {
-        let Some(before) = &self.before else { return BTreeMap::new() };
-        let seconds = self.progress.clock.since(before.clock).as_secs_f32().max(1e-3);
-        let earlier: BTreeMap<_, _> = before.counters.iter().map(|(name, total)| (name, *total)).collect();
-        let rises = self
-            .progress
-            .counters
-            .iter()
-            .map(|(name, total)| (name, total.saturating_sub(earlier.get(name).copied().unwrap_or(0))));
-        rises
-            .filter(|&(_, rise)| rise > 0)
-            .map(|(name, rise)| (name.clone(), rise as f32 / seconds))
-            .collect()
-    }
-}
 
 #[derive(Default)]
 pub struct Overview {
@@ -91,16 +68,8 @@ impl Overview {
 
     pub fn keep(&mut self, progress: Verified<Progress>, at: Time) {
         self.entries.add(progress.node, &progress.sightings, at);
-        let last =
-            self.heard.remove(&progress.node).filter(|last| last.progress.number.0 == progress.number.0);
-        let before = last.and_then(|last| {
-            if progress.clock.since(last.progress.clock) < PERIOD / 2 {
-                last.before
-            } else {
-                Some(last.progress)
-            }
-        });
-        self.heard.insert(progress.node, Heard { progress, before, at });
+        let last = self.heard.remove(&progress.node);
+        self.heard.insert(progress.node, Heard::new(progress, last, at));
     }
 
     /// Remembers a relay that a receiver could not verify.
@@ -170,10 +139,13 @@ impl Overview {
             ..bad_link(mesh, direction, kind)
         };
         let nodes = mesh.nodes.keys().filter(|&&node| everyone || node == me.node);
+        let named = self.named(mesh, docket);
+        let liars = named.iter().filter_map(|named| mesh.node_named(&named.relay)).collect();
         Status {
             node: mesh.node_name(me.node),
             version: mesh.version,
-            named: self.named(mesh, docket),
+            named,
+            explained: self.entries.explained(&liars, now).map(|node| mesh.node_name(node)).collect(),
             bad_links: self.faults.iter().map(bad_link).collect(),
             entry_links: self.entries.links(mesh),
             unverifiable: self
@@ -182,7 +154,7 @@ impl Overview {
                 .filter(|&(_, &at)| now.since(at) < DOUBT)
                 .map(|(&relay, _)| mesh.node_name(relay))
                 .collect(),
-            nodes: nodes.map(|&node| self.node_status(mesh, node, now)).collect(),
+            nodes: nodes.map(|&node| node_status(mesh, node, self.heard.get(&node), now)).collect(),
         }
     }
 
@@ -203,24 +175,6 @@ impl Overview {
                 named(relay, None, "it sent receivers bytes that it had not signed".into())
             }))
             .collect()
-    }
-
-    fn node_status(&self, mesh: &Mesh, node: NodeId, now: Time) -> NodeStatus {
-        let heard = self.heard.get(&node);
-        let progress = heard.iter().map(|heard| &heard.progress);
-        NodeStatus {
-            name: mesh.node_name(node),
-            role: mesh.nodes[&node].role,
-            heard_ms_ago: heard.map(|heard| now.since(heard.at).as_millis() as u64),
-            unheard: heard.is_none_or(|heard| now.since(heard.at) > 4 * PERIOD),
-            rates: heard.map(Heard::rates).unwrap_or_default(),
-            version: heard.map(|heard| heard.progress.version),
-            counters: progress.clone().flat_map(|progress| progress.counters.clone()).collect(),
-            streams: progress
-                .flat_map(|p| &p.streams)
-                .map(|&(id, standing)| (mesh.stream_name(id), standing))
-                .collect(),
-        }
     }
 }
 

@@ -10,12 +10,14 @@ use rankcast_wire::{Counter, Counters, Event, Identity, Outbox, Time, decode, en
 pub use rankcast_wire::{Standing, State};
 use serde::{Deserialize, Serialize};
 
-use super::{allowance::kind, store};
+use super::{allowance::kind, missed::Missed, store};
 
 pub const RUN_FILE: &str = "run-number";
 /// It travels among the counters, where a monitor of any release passes it on.
 pub const NEWEST_FORMAT: &str = "newest_format";
 pub const PERIOD: Duration = Duration::from_secs(2);
+/// A node, or one of its streams, that has said nothing for four periods is not believed any longer.
+pub const QUIET: Duration = PERIOD.saturating_mul(4);
 const MAX_BYTES: usize = 32 << 10;
 pub const MAX_SIGHTINGS: usize = 8;
 /// How soon news goes out.
@@ -30,7 +32,7 @@ const REPEATS: u8 = 3;
 pub struct Progress {
     pub deployment: DeploymentId,
     pub node: NodeId,
-    /// The node's run, then a count. A replayed account cannot make a dead node look alive.
+    /// The node's run, then a number that rises within it. A replayed account cannot make a dead node look alive.
     pub number: (u64, u64),
     pub version: u64,
     /// Its monotonic clock.
@@ -61,12 +63,16 @@ impl Progress {
     }
 
     fn is_modest(&self, role: Role) -> bool {
-        let word = |name: &str| name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
-        self.counters.iter().all(|(name, _)| word(name))
+        self.counters.iter().all(|(name, _)| is_word(name))
             && self.sightings.len() <= if role == Role::Receiver { MAX_SIGHTINGS } else { 0 }
             && self.events.len() <= MAX_EVENTS
             && self.events.iter().all(|(_, json)| json.len() <= MAX_EVENT_BYTES)
     }
+}
+
+/// Whether another node's name for something is safe to show anywhere.
+pub fn is_word(name: &str) -> bool {
+    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
 }
 
 /// An event that has yet to go out.
@@ -80,7 +86,11 @@ struct Untold {
 #[derive(Default)]
 pub struct Teller {
     pub counters: Counters,
-    pub streams: BTreeMap<StreamId, Standing>,
+    pub missed: Missed,
+    /// With when each stream's lane last spoke.
+    pub streams: BTreeMap<StreamId, (Standing, Time)>,
+    /// How many accounts this run has given.
+    pub told: u64,
     number: (u64, u64),
     events: Vec<Untold>,
     last_event: u64,
@@ -145,12 +155,20 @@ impl Teller {
             return None;
         }
         self.due = out.now + PERIOD;
-        self.number.1 += 1;
-        if self.number.1 == 2 {
+        self.told += 1;
+        // A count alone would go back with a restored memory snapshot, and monitors would ignore the node.
+        self.number.1 = (self.number.1 + 1).max(out.wall.saturating_sub(self.number.0) / 1000);
+        if self.told == 2 {
             store::save(RUN_FILE.into(), encode(&self.number.0), out);
         }
         let counted = Counter::ALL.iter().filter(|&&counter| self.counters[counter] > 0);
         let totals = counted.map(|&counter| (counter.name().into(), self.counters[counter]));
+        let totals = totals.chain(self.missed.counters(out.now));
+        // A lane whose thread hangs cannot take back that it is live.
+        let believed = |(standing, at): (Standing, Time)| Standing {
+            state: if out.now.since(at) > QUIET { State::Silent } else { standing.state },
+            ..standing
+        };
         let progress = Progress {
             deployment: me.mesh.deployment,
             node: me.node,
@@ -158,7 +176,7 @@ impl Teller {
             clock: out.now,
             version: me.mesh.version,
             counters: totals.chain([(NEWEST_FORMAT.into(), u8::from(Format::NEWEST).into())]).collect(),
-            streams: self.streams.iter().map(|(&stream, &standing)| (stream, standing)).collect(),
+            streams: self.streams.iter().map(|(&stream, &said)| (stream, believed(said))).collect(),
             sightings: self.sightings.iter().map(|(sighting, _)| sighting.clone()).collect(),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),
         };

@@ -1,4 +1,4 @@
-//! The mesh lane's few small files. Neighbours hold the same, so losing them costs only time.
+//! The mesh lane's few small files. Losing them costs no batch and no proof, which neighbours hold too.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Keeps the mesh lane informed of a stream. It rides on other inputs, so an idle lane sleeps.
+//! Keeps the mesh lane informed of a stream. It rides on other inputs, so an idle lane mostly sleeps.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use rankcast_carry::Tallies;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Lane, Time};
 
-use crate::{Note, Output, status::Standing};
+use crate::{Note, Output, mesh::progress, status::Standing};
 
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -15,7 +15,8 @@ pub struct Bulletin {
     due: Time,
     /// An input came too soon after the last bulletin to be in it.
     owed: bool,
-    standing: Option<Standing>,
+    /// With when to say it again, which shows that the lane still runs and makes up for a dropped note.
+    standing: Option<(Standing, Time)>,
     tallies: Tallies,
 }
 
@@ -36,9 +37,10 @@ impl Bulletin {
             return;
         }
         let before = out.notes.len();
-        if let Some(standing) =
-            standing().filter(|&standing| self.standing.replace(standing) != Some(standing))
-        {
+        let now = out.io.now;
+        self.standing.take_if(|(_, again)| *again <= now);
+        if let Some(standing) = standing().filter(|&new| self.standing.is_none_or(|(old, _)| old != new)) {
+            self.standing = Some((standing, now + progress::PERIOD));
             out.notes.push((Lane::Mesh, Note::Standing(self.stream, standing)));
         }
         if let Some(tallies) = tallies.filter(|&tallies| *tallies != self.tallies) {
@@ -51,6 +53,6 @@ impl Bulletin {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.owed.then_some(self.due)
+        if self.owed { Some(self.due) } else { self.standing.map(|(_, again)| again.max(self.due)) }
     }
 }

@@ -37,6 +37,7 @@ pub fn run(args: Args) -> Result<()> {
     list("Errors enter on", status.entry_links.clone(), limit);
     list("Bad links", bad_links(&status), limit);
     list("Nodes in trouble", troubled(&status), limit);
+    list("Alarms in the last 10 minutes", alarms(&status), limit);
     list("Receivers, worst first", receivers(&status), limit);
     Ok(())
 }
@@ -76,11 +77,25 @@ fn troubled(status: &Status) -> Vec<String> {
     let trouble = |node: &NodeStatus| match node.heard_ms_ago {
         None => Some("never heard".into()),
         Some(ago) if node.unheard => Some(format!("not heard for {} s", ago / 1000)),
+        _ if node.gap => Some(format!(
+            "missed {} batches for good, the last {} s ago",
+            node.missed, node.missed_seconds_ago?
+        )),
         _ if node.version != Some(status.version) => Some(format!("on topology version {}", node.version?)),
-        _ if node.role == Role::Keeper && worst(node) != State::Live => Some("catching up".into()),
-        _ => None,
+        _ => match (node.role, worst(node)) {
+            (Role::Keeper, State::Behind) => Some("catching up".into()),
+            (Role::Keeper | Role::Source, State::Silent) => {
+                Some("its stream's thread does not answer".into())
+            }
+            _ => None,
+        },
     };
     status.nodes.iter().filter_map(|node| Some(format!("{}: {}", node.name, trouble(node)?))).collect()
+}
+
+fn alarms(status: &Status) -> Vec<String> {
+    let alarmed = status.nodes.iter().filter(|node| !node.alarms.is_empty());
+    alarmed.map(|node| format!("{}: {}", node.name, node.alarms.join(", "))).collect()
 }
 
 fn worst(node: &NodeStatus) -> State {
@@ -92,19 +107,24 @@ fn receivers(status: &Status) -> Vec<String> {
         node.streams.values().fold(0u64, |lag, standing| lag.saturating_add(standing.lag))
     };
     let mut receivers: Vec<_> = status.nodes.iter().filter(|node| node.role == Role::Receiver).collect();
-    receivers.sort_by_key(|node| Reverse((node.unheard, worst(node), lag(node))));
+    receivers.sort_by_key(|node| Reverse((node.unheard, node.gap, worst(node), lag(node))));
     let width = receivers.iter().map(|node| node.name.chars().count()).max().unwrap_or(0);
     let line = |node: &NodeStatus| {
         let count = |name: &str| node.counters.get(name).copied().unwrap_or(0);
         let share = |part, whole| 100.0 * count(part) as f64 / count(whole).max(1) as f64;
-        let state = if node.unheard { "unheard".into() } else { format!("{:?}", worst(node)).to_lowercase() };
+        let state = match worst(node) {
+            _ if node.unheard => "unheard".into(),
+            State::Live if node.gap => "gap".into(),
+            state => format!("{state:?}").to_lowercase(),
+        };
         format!(
-            "{:width$}  {state:7}  lag {:<6}  corrected {:5.1}%  repaired {:5.1}%  refused {}",
+            "{:width$}  {state:7}  lag {:<6}  corrected {:5.1}%  repaired {:5.1}%  refused {}  missed {}",
             node.name,
             lag(node),
             share("corrected", "receptions"),
             share("repaired", "timed"),
             count("refused"),
+            node.missed,
         )
     };
     receivers.into_iter().map(line).collect()

@@ -4,6 +4,7 @@ mod flood;
 mod hostile;
 mod reinstating;
 mod rig;
+mod standing;
 
 use std::time::Duration;
 

@@ -22,7 +22,7 @@ fn sample(liars_key: &str) -> Sample {
     sample
 }
 
-struct Always;
+pub struct Always;
 
 impl LiarLog for Always {
     fn now(&self) -> f64 {

@@ -1,0 +1,154 @@
+//! What a monitor says of a node stays true when the node misses batches, hangs or goes back in time.
+
+use std::sync::Arc;
+
+use rankcast_lab::{liar, scenario::Liar};
+use rankcast_protocol::{
+    Input, Machine, Output, machine,
+    status::{NodeStatus, State},
+};
+use rankcast_topology::{Role, Sample};
+use rankcast_wire::{Identity, Lane, Time};
+
+use crate::{
+    reinstating::Always,
+    rig::{Rig, two_paths},
+};
+
+fn status_of_x(rig: &mut Rig) -> NodeStatus {
+    rig.status("m").nodes.into_iter().find(|node| node.name == "x").unwrap()
+}
+
+#[test]
+fn missed_batches_show_for_an_hour_whatever_restarts() {
+    let mut rig =
+        Rig::new(&Sample::new().stream("s", &["a"]).receiver("x", &["a"]).attach("m", Role::Monitor, &["a"]));
+    let gap =
+        |rig: &mut Rig| Some(status_of_x(rig)).map(|x| (x.streams["s"].state, x.missed, x.gap)).unwrap();
+    rig.wait(2000);
+    assert_eq!(gap(&mut rig), (State::Live, 0, false));
+    rig.world.kill(rig.id("x"));
+    rig.load(1000);
+    rig.wait(50_000);
+    rig.start("x");
+    rig.wait(10_000);
+    assert_eq!(gap(&mut rig), (State::Live, 50, true));
+    for (minutes, shown) in [(1, true), (60, false)] {
+        ["x", "m"].iter().for_each(|name| rig.world.kill(rig.id(name)));
+        rig.world.start(rig.id("m"));
+        rig.wait(minutes * 60_000);
+        rig.world.start(rig.id("x"));
+        rig.wait(10_000);
+        assert_eq!(gap(&mut rig), (State::Live, 50, shown));
+    }
+}
+
+/// Two copies of a lane. The second is a snapshot: it stops at `taken`, and runs instead from `restored`.
+struct Restored {
+    copies: [Box<dyn Machine>; 2],
+    taken: u64,
+    restored: u64,
+    began: Option<Time>,
+    seconds: u64,
+}
+
+impl Machine for Restored {
+    fn handle(&mut self, input: Input, out: &mut Output) {
+        self.seconds = out.io.now.since(*self.began.get_or_insert(out.io.now)).as_secs();
+        if self.seconds < self.taken {
+            let mut unseen = Output::new(out.io.lane);
+            (unseen.io.now, unseen.io.wall) = (out.io.now, out.io.wall);
+            self.copies[1].handle(input.clone(), &mut unseen);
+        }
+        self.copies[usize::from(self.seconds >= self.restored)].handle(input, out);
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.copies[usize::from(self.seconds >= self.restored)].deadline()
+    }
+}
+
+#[test]
+fn a_node_that_is_restored_from_a_memory_snapshot_is_heard() {
+    let factory = |me: &Identity, lane| -> Box<dyn Machine> {
+        if me.mesh.node_name(me.node) != "x" || lane != Lane::Mesh {
+            return machine(me, lane);
+        }
+        let copies = [(); 2].map(|()| machine(me, lane));
+        Box::new(Restored { copies, taken: 3, restored: 60, began: None, seconds: 0 })
+    };
+    let mut rig = Rig::with(&two_paths(), Box::new(factory));
+    rig.wait(75_000);
+    assert!(!status_of_x(&mut rig).unheard);
+}
+
+/// A lane whose thread hangs once it is given frames.
+struct Hanging(Option<Box<dyn Machine>>);
+
+impl Machine for Hanging {
+    fn handle(&mut self, input: Input, out: &mut Output) {
+        self.0.take_if(|_| matches!(input, Input::Frames { .. }));
+        self.0.iter_mut().for_each(|lane| lane.handle(input.clone(), out));
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.0.as_ref()?.deadline()
+    }
+}
+
+#[test]
+fn a_stream_whose_thread_hangs_is_not_live() {
+    let factory = |me: &Identity, lane| -> Box<dyn Machine> {
+        let hangs = me.mesh.node_name(me.node) == "x" && matches!(lane, Lane::Stream(_));
+        if hangs { Box::new(Hanging(Some(machine(me, lane)))) } else { machine(me, lane) }
+    };
+    let mut rig = Rig::with(&two_paths(), Box::new(factory));
+    rig.wait(20_000);
+    let idle = rig.status("m").nodes.into_iter().flat_map(|node| node.streams.into_values());
+    assert_eq!(idle.map(|standing| standing.state).collect::<Vec<_>>(), [State::Live; 5]);
+    rig.load(12_000);
+    let x = status_of_x(&mut rig);
+    assert_eq!((x.unheard, x.streams["s"].state), (false, State::Silent));
+}
+
+/// A lane that keeps its proofs to itself.
+struct Unproven(Box<dyn Machine>);
+
+impl Machine for Unproven {
+    fn handle(&mut self, input: Input, out: &mut Output) {
+        self.0.handle(input, out);
+        out.notes.retain(|(_, note)| !matches!(note, rankcast_protocol::Note::Proof(_)));
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.0.deadline()
+    }
+}
+
+#[test]
+fn a_named_relay_explains_only_its_own_errors() {
+    let relays = Sample::new().stream("s", &["a", "b"]).link("a", "b");
+    let sample = relays.receiver("x", &["a"]).receiver("y", &["b"]).attach("m", Role::Monitor, &["a", "b"]);
+    let factory = |me: &Identity, lane| -> Box<dyn Machine> {
+        match me.mesh.node_name(me.node).as_str() {
+            name @ ("a" | "b") => liar::wrap(
+                machine(me, lane),
+                me,
+                lane,
+                1,
+                &[(Liar::errors(name.into(), 2), Arc::new(Always))],
+            ),
+            "y" => Box::new(Unproven(machine(me, lane))),
+            _ => machine(me, lane),
+        }
+    };
+    let mut rig = Rig::with(&sample, Box::new(factory));
+    rig.load(3000);
+    // Long after the naming, and after what was sighted before it has lapsed.
+    rig.wait(130_000);
+    rig.load(3000);
+    let status = rig.status("m");
+    assert!(status.nodes.iter().any(|node| node.name == "y" && node.counters["corrected"] > 20));
+    assert_eq!(status.named.into_iter().map(|named| named.relay).collect::<Vec<_>>(), ["a"]);
+    assert_eq!(status.explained, ["x"]);
+}
