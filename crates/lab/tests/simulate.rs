@@ -7,7 +7,7 @@ use std::{
 
 use rankcast_lab::{
     check::check,
-    scenario::{Flags, Recipe, Scenario},
+    scenario::{CampaignKind, Flags, Recipe, Scenario},
     sim::{campaign, simulate},
 };
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -68,6 +68,19 @@ fn scenarios_too_large_for_a_test_are_valid() {
 fn random_seeds_keep_the_promises() {
     let campaign = campaign(&random(), 1..61, |_| ()).unwrap();
     assert!(campaign.ok && campaign.delivered > 0, "{:#?}", campaign.failed);
+}
+
+#[test]
+fn a_campaigns_seed_is_the_scenario_that_its_file_states() {
+    for kind in [CampaignKind::Long, CampaignKind::LossyLiars] {
+        let mut flags = Flags::default();
+        flags.campaign = Some(kind);
+        let campaign = Recipe::new(flags).unwrap();
+        for seed in 1..300 {
+            let file = Recipe::from_text(Some(kind.draw(seed)), Flags::default()).unwrap();
+            assert_eq!(file.scenario(file.seed()).unwrap(), campaign.scenario(seed).unwrap());
+        }
+    }
 }
 
 #[test]

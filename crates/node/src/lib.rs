@@ -29,6 +29,18 @@ mod shared;
 mod sizing;
 mod worker;
 
+/// The parts of a worker's loop that do no I/O. The simulator runs them too, and so sheds what a real node would.
+pub mod scheduling {
+    pub use crate::{
+        net::{
+            BACKLOG_BYTES, ROUND_READS, ROUND_RUNS,
+            backlog::{Backlog, Run},
+            shelf::Read,
+        },
+        worker::{ROUND_MAIL, ticks::Ticks},
+    };
+}
+
 pub use api_config::*;
 pub use clock::{now, wall};
 pub use config::Config;

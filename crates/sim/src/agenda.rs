@@ -2,20 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_protocol::Input;
-use rankcast_topology::{LinkId, NodeId};
+use rankcast_topology::{Mesh, NodeId};
 use rankcast_wire::{Lane, Time, disk};
 
-/// Something to do later. `run` and `session` tell whether the process or the connection that it
-/// was meant for is still there.
+use crate::{Happening, process::Datagrams};
+
+/// Something to do later.
 pub enum Due {
-    Local { node: NodeId, run: u32, lane: Lane, input: Input },
-    Tick { node: NodeId, run: u32, lane: Lane },
-    Disk { node: NodeId, run: u32, lane: Lane, request: disk::Request },
-    Health { node: NodeId, run: u32 },
-    Arrival { link: LinkId, side: usize, session: u32, lane: Lane, input: Input },
-    Pump { link: LinkId, side: usize },
-    Settle { link: LinkId, change: u32 },
+    /// Datagrams reach a machine, whatever runs on it.
+    Arrival(NodeId, Datagrams),
+    /// For one run of a node's process. It lapses if that has ended.
+    Local { node: NodeId, run: u32, what: Local },
+}
+
+pub enum Local {
+    /// A timer that the process set.
+    Wake,
+    /// The disk gets to a request of the lane's start of this number.
+    Disk(Lane, u64, disk::Request),
+    /// A newer topology is on disk.
+    Saved(Mesh),
+    /// The processor gets to the moment at which the node told the outside something.
+    Tell(Box<Happening>),
 }
 
 /// Things due at the same time happen in the order that they were added.

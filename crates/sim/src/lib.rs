@@ -1,14 +1,13 @@
-//! A deterministic world for rankcast's state machines: clocks, disks and links, all from one seed.
+//! A deterministic world for rankcast's state machines: clocks, processors, disks and wires, all from one seed.
 //!
-//! It stands in for the runtime and the link layer, whose contract it keeps: frames may be lost,
-//! and messages arrive in order for as long as a link stays up. Work takes no time here.
+//! Nodes run the real lanes over the real link layer. In place of the runtime's threads, each has one loop with
+//! the runtime's own backlog, and its work takes the time that a table of costs gives it.
 
 mod agenda;
-mod host;
-mod network;
-mod pipe;
+mod process;
+mod processor;
 mod wire;
 mod world;
 
-pub use wire::{Conditions, Fate, Wire};
+pub use wire::{Conditions, Group, Wire};
 pub use world::{Factory, Happening, WALL_START, World};

@@ -1,6 +1,6 @@
 //! One direction of a physical link.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -8,6 +8,8 @@ use rankcast_wire::Time;
 
 /// How much traffic a capped link queues before it drops.
 const QUEUE_NS: u64 = 50_000_000;
+/// Datagrams that are due within this many microseconds stay one batch, which arrives with the last.
+const GRAIN: u64 = 200;
 
 /// What a direction does to datagrams.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -36,7 +38,7 @@ pub struct Conditions {
 
 /// What became of a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+enum Fate {
     /// It never arrives.
     Lost,
     /// It arrives.
@@ -48,6 +50,15 @@ pub enum Fate {
     },
 }
 
+/// Datagrams that arrive together.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// When.
+    pub at: Time,
+    /// Where they are in the batch that they were sent in.
+    pub span: Range<usize>,
+}
+
 /// Decides each datagram's fate.
 #[derive(Clone, Debug)]
 pub struct Wire {
@@ -56,16 +67,58 @@ pub struct Wire {
     rng: ChaCha8Rng,
     losing: bool,
     free_at_ns: u64,
+    sent_bytes: u64,
 }
 
 impl Wire {
     /// A wire whose chances follow from `seed`.
     pub fn new(conditions: Conditions, seed: u64) -> Self {
-        Self { conditions, rng: ChaCha8Rng::seed_from_u64(seed), losing: false, free_at_ns: 0 }
+        Self { conditions, rng: ChaCha8Rng::seed_from_u64(seed), losing: false, free_at_ns: 0, sent_bytes: 0 }
     }
 
-    /// Sends an IP packet of `len` bytes. Time must not go back between calls.
-    pub fn pass(&mut self, now: Time, len: usize) -> Fate {
+    /// The bytes put on it, IP headers included.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    /// Sends a batch of datagrams of `segment` bytes, to each of which IP and UDP add `headers`, and closes the
+    /// gaps that losses leave in it. A flipped bit is among its datagram's last `flippable` bytes.
+    pub fn send(
+        &mut self,
+        now: Time,
+        batch: &mut [u8],
+        segment: usize,
+        headers: usize,
+        flippable: usize,
+    ) -> Vec<Group> {
+        let (mut groups, mut copies, mut first, mut end) = (Vec::<Group>::new(), Vec::new(), now, 0);
+        for from in (0..batch.len()).step_by(segment) {
+            let len = segment.min(batch.len() - from);
+            self.sent_bytes += (len + headers) as u64;
+            let Fate::Arrives { at, flip } = self.pass(now, len + headers) else { continue };
+            if let Some(bit) = flip {
+                batch[from + len - 1 - bit as usize / 8 % len.min(flippable)] ^= 1 << (bit % 8);
+            }
+            if from != end {
+                batch.copy_within(from..from + len, end);
+            }
+            end += len;
+            let alone = Group { at, span: end - len..end };
+            copies.extend(self.chance(self.conditions.duplicates).then(|| alone.clone()));
+            match groups.last_mut().filter(|_| first.0.abs_diff(at.0) <= GRAIN) {
+                Some(open) => (open.at, open.span.end) = (open.at.max(at), end),
+                None => {
+                    first = at;
+                    groups.push(alone);
+                }
+            }
+        }
+        groups.extend(copies);
+        groups
+    }
+
+    /// Sends an IP packet of `len` bytes.
+    fn pass(&mut self, now: Time, len: usize) -> Fate {
         let Conditions { delay, jitter, late, capacity, mtu, corruption, blocked, .. } = self.conditions;
         if blocked || mtu.is_some_and(|mtu| len > mtu.into()) {
             return Fate::Lost;
@@ -90,11 +143,6 @@ impl Wire {
         }
     }
 
-    /// Whether a datagram that arrives does so twice. Only real links need ask, as none passes a copy on.
-    pub fn repeats(&mut self) -> bool {
-        self.chance(self.conditions.duplicates)
-    }
-
     /// Gilbert's two-state model, set so that the share and the mean run are as stated.
     fn loses(&mut self) -> bool {
         let Conditions { loss, burst, .. } = self.conditions;
@@ -113,7 +161,7 @@ impl Wire {
 }
 
 /// How long `len` bytes occupy a link.
-pub(crate) fn serialise_ns(len: usize, capacity: u64) -> u64 {
+fn serialise_ns(len: usize, capacity: u64) -> u64 {
     len as u64 * 8_000_000_000 / capacity.max(1)
 }
 

@@ -1,13 +1,10 @@
-//! The world: its controls, and the loop that runs whatever is due.
+//! The world: its machines and wires, its controls, and the loop that runs whatever is due.
 
-mod step;
-
-pub use step::WALL_START;
-
-use std::collections::{BTreeMap, VecDeque};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rankcast_link::Keyring;
 use rankcast_protocol::{Input, Machine};
 use rankcast_topology::{LinkId, Mesh, NodeId, SecretKey};
 use rankcast_wire::{
@@ -17,11 +14,14 @@ use rankcast_wire::{
 };
 
 use crate::{
-    Conditions,
-    agenda::{Agenda, Due},
-    host::{Host, Process},
-    network::Network,
+    Conditions, Wire,
+    agenda::{Agenda, Due, Local},
+    process::{Mail, Process},
+    processor::Processor,
 };
+
+/// Where the wall clock starts, in Unix microseconds.
+pub const WALL_START: u64 = 1_800_000_000_000_000;
 
 /// Makes a lane's state machine, each time that a node starts.
 pub type Factory = Box<dyn FnMut(&Identity, Lane) -> Box<dyn Machine>>;
@@ -35,137 +35,146 @@ pub enum Happening {
     Event(NodeId, Event),
 }
 
+/// All that a process acts on, beyond its own machine.
+pub(crate) struct Outside {
+    pub factory: Factory,
+    pub rng: ChaCha8Rng,
+    pub agenda: Agenda,
+    /// By link and sender, each with the node that it leads to.
+    pub wires: BTreeMap<(LinkId, NodeId), (Wire, NodeId)>,
+}
+
+/// One machine: what outlives a process.
+struct Host {
+    mesh: Mesh,
+    key: SecretKey,
+    /// The key that it moves to when a topology lists it.
+    next_key: Option<SecretKey>,
+    /// Neighbours that have not heard of its new key expect this one.
+    previous_key: Option<SecretKey>,
+    keyring: Keyring,
+    disk: MemoryDisk,
+    cpu_share: Option<f64>,
+    /// The totals of earlier runs.
+    counted: Counters,
+    cpu_time: Duration,
+    run: u32,
+    process: Option<Process>,
+}
+
+impl Host {
+    fn new(key: SecretKey, mesh: Mesh) -> Self {
+        let (next_key, previous_key, keyring, disk, cpu_share, counted, cpu_time, run, process) =
+            Default::default();
+        Self { mesh, key, next_key, previous_key, keyring, disk, cpu_share, counted, cpu_time, run, process }
+    }
+
+    fn load_keys(&self) {
+        self.keyring.set([&self.key].into_iter().chain(&self.next_key).chain(&self.previous_key));
+    }
+}
+
 /// A mesh of simulated machines. Methods that name a node panic if it was never added.
 pub struct World {
-    factory: Factory,
-    rng: ChaCha8Rng,
-    agenda: Agenda,
-    network: Network,
+    outside: Outside,
     hosts: BTreeMap<NodeId, Host>,
-    happened: VecDeque<Happening>,
 }
 
 impl World {
     /// An empty world.
     pub fn new(seed: u64, factory: Factory) -> Self {
-        Self {
-            factory,
-            rng: ChaCha8Rng::seed_from_u64(seed),
-            agenda: Agenda::default(),
-            network: Network::default(),
-            hosts: BTreeMap::new(),
-            happened: VecDeque::new(),
-        }
+        let (rng, agenda) = (ChaCha8Rng::seed_from_u64(seed), Agenda::default());
+        Self { outside: Outside { factory, rng, agenda, wires: BTreeMap::new() }, hosts: BTreeMap::new() }
     }
 
     /// The true time, which starts at zero.
     pub fn now(&self) -> Time {
-        self.agenda.now
+        self.outside.agenda.now
     }
 
     /// Runs until a node tells the outside something, or until `limit`.
     pub fn run_until(&mut self, limit: Time) -> Option<Happening> {
-        while self.happened.is_empty() {
-            let due = self.agenda.next(limit)?;
-            self.step(due);
+        loop {
+            match self.outside.agenda.next(limit)? {
+                Due::Arrival(node, datagrams) => {
+                    self.with_process(node, |process, outside| process.arrive(datagrams, outside))
+                }
+                Due::Local { node, run, .. } if self.hosts[&node].run != run => {}
+                Due::Local { node, what: Local::Wake, .. } => self.with_process(node, Process::wake),
+                Due::Local { node, what: Local::Disk(lane, start, request), .. } => {
+                    let done = self.host(node).disk.apply(request);
+                    self.post(node, Mail::Disk(lane, start, done));
+                }
+                Due::Local { node, what: Local::Saved(mesh), .. } => self.adopt(node, mesh),
+                Due::Local { what: Local::Tell(happening), .. } => return Some(*happening),
+            }
         }
-        self.happened.pop_front()
     }
 
     /// Sets up a machine with an empty disk and lays its links, or gives a stopped one another key
     /// and topology. It does not start the node.
     pub fn install(&mut self, node: NodeId, key: SecretKey, mesh: Mesh) {
         self.lay_links(node, &mesh);
-        match self.hosts.get_mut(&node) {
-            Some(host) => (host.key, host.mesh) = (key, mesh),
-            None => {
-                let (disk, counted) = (MemoryDisk::default(), Counters::default());
-                self.hosts.insert(
-                    node,
-                    Host {
-                        mesh,
-                        key,
-                        next_key: None,
-                        previous_key: None,
-                        disk,
-                        counted,
-                        run: 0,
-                        process: None,
-                    },
-                );
-            }
-        }
+        let host = self.hosts.entry(node).or_insert_with(|| Host::new(key.clone(), mesh.clone()));
+        (host.key, host.mesh) = (key, mesh);
+        host.load_keys();
     }
 
     /// Gives a node the key that a coming topology will list for it.
     pub fn prepare_key(&mut self, node: NodeId, key: SecretKey) {
-        self.host(node).next_key = Some(key);
-        self.review_links(node);
+        let host = self.host(node);
+        host.next_key = Some(key);
+        host.load_keys();
     }
 
     /// Starts a node, unless it is running.
     pub fn start(&mut self, node: NodeId) {
-        let (entropy, clock_offset) = (self.rng.random(), self.rng.random_range(0..1 << 40));
-        let health_before = self.inbound_health(node).into_iter().collect();
-        let host = self.host(node);
-        if host.process.is_some() {
-            return;
+        let host = self.hosts.get_mut(&node).expect("the node has been installed");
+        if host.process.is_none() {
+            let entropy = self.outside.rng.random();
+            let identity = Identity { node, key: host.key.clone(), mesh: host.mesh.clone(), entropy };
+            let processor = Processor::new(host.cpu_share, &host.mesh);
+            host.process =
+                Some(Process::start(identity, host.keyring.clone(), host.run, processor, &mut self.outside));
         }
-        host.run += 1;
-        let run = host.run;
-        let identity = Identity { node, key: host.key.clone(), mesh: host.mesh.clone(), entropy };
-        let (lanes, disk_free_at) = (BTreeMap::new(), Time(0));
-        host.process = Some(Process {
-            identity,
-            lanes,
-            clock_offset,
-            backlog: None,
-            paused_at: Time(0),
-            disk_free_at,
-            links_up: Default::default(),
-            health_before,
-        });
-        self.start_lanes(node);
-        self.agenda.add(self.now(), Due::Health { node, run });
-        self.review_links(node);
     }
 
     /// Cuts a node's power: it loses its memory and its unsynced writes.
     pub fn kill(&mut self, node: NodeId) {
-        let mut rng = ChaCha8Rng::from_rng(&mut self.rng);
-        self.stop(node);
-        self.host(node).disk.crash(|| rng.random());
+        let mut rng = ChaCha8Rng::from_rng(&mut self.outside.rng);
+        let (counted, cpu_time, host) = (self.counters(node), self.cpu_time(node), self.host(node));
+        (host.counted, host.cpu_time, host.process) = (counted, cpu_time, None);
+        host.run += 1;
+        host.disk.crash(|| rng.random());
     }
 
-    /// Freezes a node. Its clock keeps counting.
+    /// Freezes a node. Its clock keeps counting, and its socket fills.
     pub fn pause(&mut self, node: NodeId) {
-        let now = self.now();
-        if let Some(process) = &mut self.host(node).process {
-            process.paused_at = now;
-            process.backlog.get_or_insert_default();
-        }
-        self.review_links(node);
+        self.with_process(node, |process, outside| {
+            _ = process.paused_since.get_or_insert(outside.agenda.now)
+        });
     }
 
     /// When a node froze, if it is paused.
     pub fn paused_since(&self, node: NodeId) -> Option<Time> {
-        self.hosts[&node].process.as_ref().filter(|process| process.backlog.is_some()).map(|p| p.paused_at)
+        self.hosts[&node].process.as_ref()?.paused_since
     }
 
     /// Wakes a paused node.
     pub fn resume(&mut self, node: NodeId) {
-        let Some(process) = &mut self.host(node).process else { return };
-        let Some(backlog) = process.backlog.take() else { return };
-        let ticks: Vec<_> = process.lanes.keys().map(|&lane| (lane, Input::Tick)).collect();
-        for (lane, input) in backlog.into_iter().chain(ticks) {
-            self.deliver(node, lane, input);
-        }
-        self.review_links(node);
+        self.with_process(node, Process::resume);
+    }
+
+    /// Leaves a node this share of one core, or with none all that it needs for the declared load.
+    pub fn set_cpu_share(&mut self, node: NodeId, share: Option<f64>) {
+        let host = self.host(node);
+        host.cpu_share = share;
+        host.process.iter_mut().for_each(|process| process.processor.set_share(share, &host.mesh));
     }
 
     /// Hands a client's request to a lane. A stopped node ignores it.
     pub fn request(&mut self, node: NodeId, lane: Lane, request: Request) {
-        self.deliver(node, lane, Input::Request(request));
+        self.post(node, Mail::Input(lane, Input::Request(request)));
     }
 
     /// A node's disk, to copy or replace.
@@ -180,46 +189,63 @@ impl World {
 
     /// A node's totals over all its runs.
     pub fn counters(&self, node: NodeId) -> Counters {
-        let mut total = self.hosts[&node].counters();
-        total.merge(&self.hosts[&node].counted);
+        let host = &self.hosts[&node];
+        let mut total = host.process.as_ref().map(Process::counters).unwrap_or_default();
+        total.merge(&host.counted);
         total
+    }
+
+    /// What a node's work has cost over all its runs, on a whole core.
+    pub fn cpu_time(&self, node: NodeId) -> Duration {
+        let host = &self.hosts[&node];
+        host.cpu_time + host.process.as_ref().map(|process| process.processor.used()).unwrap_or_default()
     }
 
     /// Sets what a link does to what `from` sends. An installed node's topology must have the link.
     pub fn set_conditions(&mut self, link: LinkId, from: NodeId, conditions: Conditions) {
-        let connection = self.network.connections.get_mut(&link).expect("the link has been laid");
-        connection.pipes[connection.side(from)].wire.conditions = conditions;
-        self.review_link(link);
+        self.outside.wires.get_mut(&(link, from)).expect("the link has been laid").0.conditions = conditions;
     }
 
     /// The bytes that `from` has sent on a link, IP headers included.
     pub fn sent_bytes(&self, link: LinkId, from: NodeId) -> u64 {
-        self.network
-            .connections
-            .get(&link)
-            .map_or(0, |connection| connection.pipes[connection.side(from)].sent)
+        self.outside.wires.get(&(link, from)).map_or(0, |(wire, _)| wire.sent_bytes())
     }
 
     fn host(&mut self, node: NodeId) -> &mut Host {
         self.hosts.get_mut(&node).expect("the node has been installed")
     }
 
-    fn lay_links(&mut self, node: NodeId, mesh: &Mesh) {
-        for neighbour in mesh.neighbours(node) {
-            self.network.lay(neighbour.link, &mesh.links[&neighbour.link], &mut self.rng);
+    /// Does nothing unless the node is running.
+    fn with_process(&mut self, node: NodeId, act: impl FnOnce(&mut Process, &mut Outside)) {
+        if let Some(process) = self.hosts.get_mut(&node).and_then(|host| host.process.as_mut()) {
+            act(process, &mut self.outside);
         }
     }
 
-    fn stop(&mut self, node: NodeId) {
+    fn post(&mut self, node: NodeId, mail: Mail) {
+        self.with_process(node, |process, outside| process.post(mail, outside));
+    }
+
+    fn adopt(&mut self, node: NodeId, mesh: Mesh) {
+        self.lay_links(node, &mesh);
         let host = self.host(node);
-        host.counted.merge(&host.counters());
-        host.process = None;
-        for link in self.network.links_of.get(&node).into_iter().flatten() {
-            if let Some(connection) = self.network.connections.get_mut(link) {
-                connection.broken = connection.up;
-                connection.pipes[connection.side(node)].clear();
+        if let Some(key) = host.next_key.take_if(|key| mesh.key(node) == Some(key.public())) {
+            host.previous_key = Some(std::mem::replace(&mut host.key, key));
+            host.load_keys();
+        }
+        host.mesh = mesh.clone();
+        let key = Box::new(host.key.clone());
+        self.post(node, Mail::Saved(mesh, key));
+    }
+
+    /// Lays the node's missing wires, with the topology's delay and no faults.
+    fn lay_links(&mut self, node: NodeId, mesh: &Mesh) {
+        let Outside { wires, rng, .. } = &mut self.outside;
+        for far in mesh.neighbours(node) {
+            let conditions = Conditions { delay: mesh.links[&far.link].delay, ..Conditions::default() };
+            for (from, to) in [(node, far.node), (far.node, node)] {
+                wires.entry((far.link, from)).or_insert_with(|| (Wire::new(conditions, rng.random()), to));
             }
         }
-        self.review_links(node);
     }
 }

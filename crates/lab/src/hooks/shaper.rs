@@ -2,19 +2,16 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use rankcast_node::{Shaper, Wire as Socket};
-use rankcast_sim::{Fate, Wire};
+use rankcast_sim::{Group, Wire};
 use rankcast_wire::Time;
 
 use crate::scenario::{Conditions, LinkSpec};
 
-/// Datagrams that are due within this many microseconds stay one batch, which leaves with the last.
-const GRAIN: u64 = 200;
 /// The longest delay that frames spend before they are sealed. They wait there in order, so this bounds
 /// how long they can outlast a change of the link's conditions.
 const LONGEST_LEAD: Duration = Duration::from_millis(5);
@@ -39,29 +36,24 @@ pub fn wire_conditions(link: &LinkSpec, from: &str, conditions: Conditions) -> r
 
 /// One direction of a link. Clones share it.
 #[derive(Clone)]
-pub struct Line(Arc<Mutex<State>>);
-
-struct State {
-    wire: Wire,
-    sent_bytes: u64,
-}
+pub struct Line(Arc<Mutex<Wire>>);
 
 impl Line {
     pub fn new(conditions: rankcast_sim::Conditions, seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(State { wire: Wire::new(conditions, seed), sent_bytes: 0 })))
+        Self(Arc::new(Mutex::new(Wire::new(conditions, seed))))
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn wire(&self) -> MutexGuard<'_, Wire> {
         self.0.lock().expect("no holder panics")
     }
 
     pub fn set(&self, conditions: rankcast_sim::Conditions) {
-        self.state().wire.conditions = conditions;
+        self.wire().conditions = conditions;
     }
 
     /// The bytes put on it, IP headers included.
     pub fn sent_bytes(&self) -> u64 {
-        self.state().sent_bytes
+        self.wire().sent_bytes()
     }
 
     /// A shaper for datagrams that each carry `headers` bytes of IP and UDP.
@@ -76,13 +68,6 @@ impl Line {
     }
 }
 
-/// Datagrams that leave together, as a part of the batch that they came in.
-struct Group {
-    first: Time,
-    last: Time,
-    span: Range<usize>,
-}
-
 struct Delayed {
     line: Line,
     headers: usize,
@@ -92,40 +77,9 @@ struct Delayed {
     spares: Vec<Vec<u8>>,
 }
 
-impl Line {
-    /// Decides each datagram's fate, and closes the gaps that losses leave.
-    fn pass(&self, now: Time, batch: &mut [u8], segment: usize, headers: usize) -> Vec<Group> {
-        let (mut state, mut groups, mut end) = (self.state(), Vec::<Group>::new(), 0);
-        let mut copies = Vec::new();
-        for from in (0..batch.len()).step_by(segment) {
-            let len = segment.min(batch.len() - from);
-            state.sent_bytes += (len + headers) as u64;
-            let Fate::Arrives { at, flip } = state.wire.pass(now, len + headers) else { continue };
-            if let Some(bit) = flip {
-                batch[from + bit as usize / 8 % len] ^= 1 << (bit % 8);
-            }
-            if from != end {
-                batch.copy_within(from..from + len, end);
-            }
-            end += len;
-            match groups.last_mut().filter(|open| open.first.0.abs_diff(at.0) <= GRAIN) {
-                Some(open) => (open.last, open.span.end) = (open.last.max(at), end),
-                None => groups.push(Group { first: at, last: at, span: end - len..end }),
-            }
-            copies.extend(state.wire.repeats().then_some(Group {
-                first: at,
-                last: at,
-                span: end - len..end,
-            }));
-        }
-        groups.extend(copies);
-        groups
-    }
-}
-
 impl Shaper for Delayed {
     fn lead(&self) -> Duration {
-        let rankcast_sim::Conditions { delay, jitter, capacity, .. } = self.line.state().wire.conditions;
+        let rankcast_sim::Conditions { delay, jitter, capacity, .. } = self.line.wire().conditions;
         // Where datagrams get times of their own, they must be held one by one anyway.
         if delay <= LONGEST_LEAD && jitter.is_zero() && capacity.is_none() { delay } else { Duration::ZERO }
     }
@@ -139,8 +93,9 @@ impl Shaper for Delayed {
         socket: &mut Socket<'_>,
     ) {
         self.release(now, socket);
-        for Group { last, span, .. } in self.line.pass(now, batch, segment.max(1), self.headers) {
-            let last = Time(last.0.saturating_sub(waited.as_micros() as u64));
+        let groups = self.line.wire().send(now, batch, segment.max(1), self.headers, usize::MAX);
+        for Group { at, span } in groups {
+            let last = Time(at.0.saturating_sub(waited.as_micros() as u64));
             if last <= now {
                 socket(&batch[span], segment);
             } else {

@@ -6,6 +6,7 @@ mod seeds;
 use std::{
     collections::BTreeMap,
     sync::mpsc::{Receiver, channel},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -66,6 +67,8 @@ struct Simulation<'a> {
     posts: BTreeMap<NodeId, Post>,
     words: Receiver<(NodeId, Word)>,
     snapshots: Vec<(String, f64, MemoryDisk)>,
+    /// The CPU time that each node had used when the load began.
+    idle_cpu: BTreeMap<NodeId, Duration>,
 }
 
 /// Runs a scenario to its end.
@@ -116,12 +119,23 @@ impl<'a> Simulation<'a> {
                 world.set_conditions(id, end.node, wire_conditions(spec, name, spec.conditions));
             }
         }
-        mesh.nodes.keys().for_each(|&id| world.start(id));
+        for (spec, &id) in scenario.nodes.iter().zip(mesh.nodes.keys()) {
+            world.set_cpu_share(id, spec.cpu_share);
+            world.start(id);
+        }
         let manifest =
             Manifest { zero: 0, simulated: true, memory_backed: false, scenario: scenario.clone() };
         let (records, progress) = (Records::new(manifest), Progress::new(scenario));
         let stage = Stage { world, deployment, records, progress, triggers: Vec::new() };
-        Ok(Self { scenario, clients: Clients::new(&stage), stage, posts, words, snapshots: Vec::new() })
+        Ok(Self {
+            scenario,
+            clients: Clients::new(&stage),
+            stage,
+            posts,
+            words,
+            snapshots: Vec::new(),
+            idle_cpu: BTreeMap::new(),
+        })
     }
 
     fn begin(&mut self) -> Director<'a> {
@@ -131,6 +145,7 @@ impl<'a> Simulation<'a> {
         progress.begin(&records.manifest);
         self.clients.begin(&records.manifest);
         self.posts.values().for_each(|post| post.begin(zero));
+        self.idle_cpu = self.posts.keys().map(|&id| (id, self.stage.world.cpu_time(id))).collect();
         Director::new(self.scenario, zero)
     }
 
@@ -188,6 +203,7 @@ impl<'a> Simulation<'a> {
                 self.snapshots.push((node.clone(), *as_of, disk));
             }
             (Effect::Wire { link, from, conditions }, Some(id)) => self.rewire(link, from, id, *conditions),
+            (Effect::Processor { cpu_share, .. }, Some(id)) => stage.world.set_cpu_share(id, *cpu_share),
             (Effect::ClockStep { seconds, .. }, Some(id)) => self.posts[&id].step_clock(*seconds),
             (Effect::Takeover { .. }, Some(id)) => self.clients.take_over(stage, id),
             (Effect::RotateKey { node }, Some(id)) => {
@@ -230,7 +246,8 @@ impl<'a> Simulation<'a> {
         for (&id, node) in &mesh.nodes {
             let sent =
                 mesh.neighbours(id).iter().map(|to| (mesh.link_name(to.link), world.sent_bytes(to.link, id)));
-            let usage = Usage { sent_bytes: sent.collect(), ..Usage::of(&world.counters(id)) };
+            let cpu_us = (world.cpu_time(id) - self.idle_cpu[&id]).as_micros() as u64;
+            let usage = Usage { cpu_us, sent_bytes: sent.collect(), ..Usage::of(&world.counters(id)) };
             records.usage.insert(node.name.clone(), vec![usage]);
         }
         Records { end, ..records }

@@ -18,21 +18,27 @@ const JOINED_BYTES: usize = 200 << 10;
 const KEEPING_BYTES: usize = 256;
 
 /// Datagrams of `segment` bytes, from one or more reads.
-pub(crate) struct Run {
-    pub(crate) link: LinkId,
-    pub(crate) kind: Kind,
-    pub(crate) segment: usize,
-    pub(crate) reads: Vec<Read>,
+pub struct Run {
+    /// The link that brought them.
+    pub link: LinkId,
+    /// Who they are for.
+    pub kind: Kind,
+    /// The length of each, but for the last of a read.
+    pub segment: usize,
+    /// Their bytes.
+    pub reads: Vec<Read>,
     /// When the last of them reached the machine.
-    pub(crate) reached: Time,
+    pub reached: Time,
 }
 
 impl Run {
-    pub(crate) fn new(link: LinkId, kind: Kind, read: Read, segment: usize, reached: Time) -> Self {
+    /// The run of one read.
+    pub fn new(link: LinkId, kind: Kind, read: Read, segment: usize, reached: Time) -> Self {
         Self { link, kind, segment, reads: vec![read], reached }
     }
 
-    pub(crate) fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
+    /// Each datagram.
+    pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.reads.iter().flat_map(|read| read.bytes.chunks(self.segment))
     }
 
@@ -46,19 +52,21 @@ impl Run {
     }
 }
 
-pub(super) struct Backlog {
+/// Runs in their order of arrival, within a budget of bytes.
+pub struct Backlog {
     runs: VecDeque<Run>,
     weight: usize,
     budget: usize,
 }
 
 impl Backlog {
-    pub(super) fn new(budget: usize) -> Self {
+    /// An empty one.
+    pub fn new(budget: usize) -> Self {
         Self { runs: VecDeque::new(), weight: 0, budget }
     }
 
     /// Returns whether there was room.
-    pub(super) fn offer(&mut self, run: Run) -> bool {
+    pub fn offer(&mut self, run: Run) -> bool {
         if self.weight >= self.budget {
             return false;
         }
@@ -73,11 +81,14 @@ impl Backlog {
         true
     }
 
-    pub(super) fn next(&mut self) -> Option<Run> {
+    /// The run to work on next.
+    #[expect(clippy::should_implement_trait, reason = "more may come after it is empty")]
+    pub fn next(&mut self) -> Option<Run> {
         self.runs.pop_front().inspect(|run| self.weight -= run.weight())
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    /// Whether nothing waits.
+    pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }
 }

@@ -1,11 +1,11 @@
 //! The node's sockets and links, which worker 0 runs.
 
 pub(crate) mod advice;
-mod backlog;
+pub(crate) mod backlog;
 mod change;
 mod drops;
 mod outlet;
-mod shelf;
+pub(crate) mod shelf;
 mod socket;
 mod upkeep;
 
@@ -32,11 +32,11 @@ use crate::{
 };
 
 /// The most batches from one socket in a round, so that the others, mail and timers get their turn.
-const ROUND_READS: usize = 64;
+pub const ROUND_READS: usize = 64;
 /// What may wait for worker 0: 37 ms of the full load.
-const BACKLOG_BYTES: usize = 32 << 20;
+pub const BACKLOG_BYTES: usize = 32 << 20;
 /// The most runs of the backlog in a round: about a millisecond of work.
-const ROUND_RUNS: usize = 4;
+pub const ROUND_RUNS: usize = 4;
 
 pub(crate) struct Net {
     shared: Arc<Shared>,

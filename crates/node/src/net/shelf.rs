@@ -33,8 +33,9 @@ pub(super) struct Shelf {
 
 /// Datagrams end to end. The last may be shorter than the others.
 #[derive(Clone)]
-pub(crate) struct Read {
-    pub(crate) bytes: Bytes,
+pub struct Read {
+    /// The datagrams.
+    pub bytes: Bytes,
     /// The memory that they hold on to.
     pub(crate) held: usize,
 }
@@ -65,7 +66,8 @@ impl Shelf {
 }
 
 impl Read {
-    pub(super) fn copy(bytes: &[u8]) -> Self {
+    /// A copy, which holds on to nothing more.
+    pub fn copy(bytes: &[u8]) -> Self {
         Self { bytes: Bytes::copy_from_slice(bytes), held: bytes.len() }
     }
 }

@@ -2,7 +2,7 @@
 
 mod lane;
 mod ports;
-mod ticks;
+pub(crate) mod ticks;
 
 use std::{
     collections::BTreeMap,
@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// The most mail in one round, so that sockets and timers get their turn.
-const ROUND_MAIL: usize = 64;
+pub const ROUND_MAIL: usize = 64;
 /// Messages to send are cheap, and one that came in makes one for each link. If a round did not clear those
 /// that it made, a busy relay would read ever further ahead of what it says.
 const ROUND_SENDS: usize = 8192;

@@ -15,31 +15,34 @@ const HOLD: Duration = Duration::from_millis(2);
 const PATIENCE: Duration = Duration::from_millis(1);
 const PATIENCE_AFTER_PAUSE: Duration = Duration::from_millis(50);
 
-pub(super) struct Ticks {
+/// One worker's ticks.
+pub struct Ticks {
     not_before: Time,
     not_after: Option<Time>,
     woke: Time,
 }
 
 impl Ticks {
-    pub(super) fn new(now: Time) -> Self {
+    /// For a worker that starts now.
+    pub fn new(now: Time) -> Self {
         Self { not_before: now, not_after: None, woke: now }
     }
 
     /// When to wake for a lane's deadline.
-    pub(super) fn wake(&self, deadline: Option<Time>) -> Option<Time> {
+    pub fn wake(&self, deadline: Option<Time>) -> Option<Time> {
         deadline.map(|at| at.max(self.not_before))
     }
 
     /// Starts a round, which was due by `expected`.
-    pub(super) fn woke(&mut self, now: Time, expected: Time) {
+    pub fn woke(&mut self, now: Time, expected: Time) {
         if now.since(expected) > PAUSE && self.not_after.is_none() {
             (self.not_before, self.not_after) = (now + HOLD, Some(now + PATIENCE_AFTER_PAUSE));
         }
         self.woke = now;
     }
 
-    pub(super) fn allowed(&mut self, now: Time, drained: bool) -> bool {
+    /// Whether lanes may tick in this round, which has `drained` all that had arrived or has not.
+    pub fn allowed(&mut self, now: Time, drained: bool) -> bool {
         let not_after = *self.not_after.get_or_insert(self.woke + PATIENCE);
         let allowed = now >= self.not_before && (drained || now >= not_after);
         if allowed {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rankcast_protocol::status::State;
 use rankcast_sim::Conditions;
 use rankcast_topology::Sample;
-use rankcast_wire::{Event, LinkFault, api::Answer};
+use rankcast_wire::{Counter, Event, LinkFault, api::Answer};
 use rig::{Rig, two_paths};
 
 /// A second of the rig's load is at least this many bytes on a link that carries it.
@@ -34,7 +34,7 @@ fn a_healthy_mesh_reports_every_node_and_no_fault() {
         Event::Progress { by, streams, .. } if node == "m" && by == "x" => streams["s"].state,
         other => panic!("{node}: {other:?}"),
     });
-    assert_eq!(recorded.collect::<Vec<_>>(), [State::Silent, State::Live], "as it starts, and from then on");
+    assert_eq!(recorded.collect::<Vec<_>>(), [State::Live], "once, as it never changes");
 }
 
 #[test]
@@ -55,9 +55,13 @@ fn traffic_goes_around_a_dead_relay_and_comes_back() {
 #[test]
 fn a_flapping_link_is_left_alone_for_longer_each_time() {
     let mut rig = Rig::new(&two_paths());
-    for _ in 0..6 {
+    for flaps in 1..=6 {
+        // A link that has just been down waits ever longer before it gives its neighbour up.
         rig.set("a", "c", Conditions { blocked: true, ..Conditions::default() });
-        rig.load(1000);
+        while rig.world.counters(rig.id("c"))[Counter::LinkDowns] < flaps {
+            assert!(rig.world.now().0 < 30_000_000, "the cut was not noticed");
+            rig.load(1000);
+        }
         rig.set("a", "c", Conditions::default());
         rig.load(1000);
     }
@@ -66,6 +70,19 @@ fn a_flapping_link_is_left_alone_for_longer_each_time() {
     rig.load(12_000);
     assert!(rig.traffic("a", "c") > LOADED);
     rig.drain();
+}
+
+#[test]
+fn a_starved_relay_is_late_by_what_its_work_costs_and_catches_up() {
+    let mut rig = Rig::new(&Sample::new().stream("s", &["a"]).receiver("x", &["a"]));
+    let relay = rig.id("a");
+    rig.world.set_cpu_share(relay, Some(0.003));
+    let before = rig.world.cpu_time(relay);
+    rig.load(4000);
+    let used = (rig.world.cpu_time(relay) - before).as_secs_f64();
+    assert!((0.011..0.014).contains(&used), "it used {used} s in 4 s");
+    rig.world.set_cpu_share(relay, None);
+    assert!(rig.drain() > Duration::from_secs(1));
 }
 
 #[test]

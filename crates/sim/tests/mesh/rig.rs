@@ -141,7 +141,7 @@ impl Rig {
 
     fn ask(&mut self, node: &str, request: Request) -> Answer {
         self.world.request(self.id(node), Lane::Mesh, request);
-        self.wait(0);
+        self.wait(2);
         self.answer.take().unwrap()
     }
 

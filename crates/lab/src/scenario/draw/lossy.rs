@@ -3,17 +3,17 @@
 
 use super::{Draft, List, round};
 
-const DURATION: f64 = 3.0;
+const DURATION: f64 = 1.6;
 
 pub(super) fn fill(draft: &mut Draft) {
     let (quarantine, plan) = (draft.chance(0.3), draft.pick(&["lean", "lean", "n-1"]));
     draft.set(format!("duration = {DURATION}\nquarantine = {quarantine}\nplan = {plan:?}"));
     // Evidence goes missing by the flight, so what counts is many flights. Small ones are cheap.
-    let (rate, size) = (draft.pick(&[60, 150, 300, 300]), draft.pick(&[20, 200, 200, 2000]));
+    let (rate, size) = (draft.pick(&[150, 500, 1000, 1000]), draft.pick(&[20, 200, 200, 2000]));
     let arrivals = draft.pick(&["even", "poisson", "clumped"]);
     draft.set(format!("traffic = {{ rate = {rate}, size = {size}, arrivals = {arrivals:?} }}"));
     let far = mesh(draft);
-    let (from, lasts) = (draft.between(0.2, 1.0), draft.between(0.5, 1.5));
+    let (from, lasts) = (draft.between(0.1, 0.4), draft.between(0.4, 1.0));
     let kind = draft.pick(&["error", "error", "error", "coefficients", "flip-bit", "forge", "false-bytes"]);
     let (rank, share) = (draft.pick(&[1, 2, 2, 4, 12]), draft.pick(&[0.4, 1.0, 1.0]));
     let until = round(from + lasts);
@@ -22,7 +22,7 @@ pub(super) fn fill(draft: &mut Draft) {
         format!("relay = \"liar\", kind = {kind:?}, rank = {rank}, share = {share}, from = {from}, until = {until}"),
     );
     // The fade covers the lies, and outlasts them.
-    let (at, lasts) = (draft.between(0.0, from), draft.between(1.5, 2.5));
+    let (at, lasts) = (draft.between(0.0, from), draft.between(1.2, 2.2));
     let (loss, burst) = (draft.between(0.15, 0.45), draft.pick(&[1, 1, 1, 4, 12]));
     draft.add(
         List::Fault,

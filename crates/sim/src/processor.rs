@@ -1,0 +1,96 @@
+//! What work costs, and a node's processor, on which it takes that long.
+
+use std::time::Duration;
+
+use rankcast_topology::Mesh;
+use rankcast_wire::{Counter, Time};
+
+/// Nanoseconds on one Zen 5 core: for each of a thing, and for each thousand of its bytes.
+#[derive(Clone, Copy)]
+pub struct Cost(u64, u64);
+
+/// The table of costs. `docs/lab.md` says where each figure comes from.
+impl Cost {
+    /// Coming out of a sleep. A node that is always busy never pays it.
+    pub const WAKE: Self = Self(15_000, 0);
+    /// One round of the loop.
+    pub const ROUND: Self = Self(1_000, 0);
+    /// A system call that reads a batch of datagrams, and one that sends a batch.
+    pub const READ: Self = Self(1_500, 100);
+    pub const SEND: Self = Self(3_000, 200);
+    /// Sealing or opening a frame.
+    pub const SEAL: Self = Self(100, 130);
+    /// Making or taking one of QUIC's datagrams, or a pulse.
+    pub const LINK_DATAGRAM: Self = Self(1_700, 0);
+    /// An input to a lane: hashing, and decoding or mixing, the frames or the message that it brings.
+    pub const INPUT: Self = Self(500, 400);
+    /// Coding and hashing the frames or the message that a lane sends.
+    pub const OUTPUT: Self = Self(200, 280);
+    /// Checking a signature.
+    pub const VERIFY: Self = Self(27_000, 0);
+    /// Taking a batch from a client, with its hashing, and handing one to a client.
+    pub const PUBLISH: Self = Self(20_000, 2_500);
+    pub const DELIVER: Self = Self(10_000, 1_000);
+    /// A disk operation, with what it reads or writes.
+    pub const DISK: Self = Self(10_000, 1_000);
+}
+
+/// What a lane's work costs beyond its bytes, by the counter that shows it.
+pub const COUNTED: [(Counter, Cost); 6] = [
+    // Signing a flight's header, or a statement with the checks of those that it cites.
+    (Counter::Flights, Cost(18_000, 0)),
+    (Counter::Emissions, Cost(80_000, 0)),
+    // What an error adds to a decode, and a decode that fails.
+    (Counter::Corrected, Cost(22_000, 0)),
+    (Counter::Refused, Cost(22_000, 0)),
+    (Counter::Short, Cost(22_000, 0)),
+    // Replaying a trail of a few hops.
+    (Counter::Audits, Cost(200_000, 0)),
+];
+
+/// A node with no stated share has a core for so many declared batches a second, and at least one. That leaves
+/// the busiest role half idle, as the runtime's own choice of threads does.
+const BATCHES_A_CORE: f64 = 1_000.0;
+
+/// One queue of work, which all of a node's lanes share.
+pub struct Processor {
+    /// How many cores' work it does.
+    speed: f64,
+    /// When it will have done all that it has been given, by the world's clock.
+    free_at_ns: u64,
+    used_ns: u64,
+}
+
+impl Processor {
+    pub fn new(share: Option<f64>, mesh: &Mesh) -> Self {
+        let mut processor = Self { speed: 1.0, free_at_ns: 0, used_ns: 0 };
+        processor.set_share(share, mesh);
+        processor
+    }
+
+    pub fn set_share(&mut self, share: Option<f64>, mesh: &Mesh) {
+        let declared: f64 = mesh.streams.values().map(|stream| f64::from(stream.rate)).sum();
+        self.speed = share.unwrap_or((declared / BATCHES_A_CORE).max(1.0));
+    }
+
+    /// Lets it idle until `now`, if it has nothing left to do.
+    pub fn idle_until(&mut self, now: Time) {
+        self.free_at_ns = self.free_at_ns.max(now.0 * 1000);
+    }
+
+    /// Does `count` things, of so many `bytes` in all.
+    pub fn spend(&mut self, Cost(each, each_kb): Cost, count: usize, bytes: usize) {
+        let work = each * count as u64 + each_kb * bytes as u64 / 1000;
+        self.used_ns += work;
+        self.free_at_ns += (work as f64 / self.speed) as u64;
+    }
+
+    /// How far it has got, by the world's clock.
+    pub fn at(&self) -> Time {
+        Time(self.free_at_ns / 1000)
+    }
+
+    pub fn used(&self) -> Duration {
+        Duration::from_nanos(self.used_ns)
+    }
+}
