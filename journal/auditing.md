@@ -34,6 +34,8 @@ chosen victims would be cleared by them, so we left that out.
 
 ## No statement
 
+This is how releases up to 0.3.0 worked. [It named an honest relay, and is gone](naming-without-odds.md).
+
 Wrong packets with no voucher do not show that the uplink lied: an honest relay passes on a liar's errors, and its voucher can be
 lost. Counting alone is not safe either, since a path that drops only the larger frames loses every voucher. So the receiver asks
 for the voucher over the reliable channel, and only a run of eight failures names the uplink.

@@ -12,7 +12,7 @@ Kind: TypeAlias = Literal["intact", "old", "empty", "pause", "cut", "takeover"]
 """The first three are kills, named for the disk that the node comes back with."""
 KILLS: tuple[Kind, ...] = ("intact", "old", "empty")
 
-WITHIN_T = ["flip-bit", "error", "error", "coefficients", "false-bytes", "error", "no-statement"]
+WITHIN_T = ["flip-bit", "error", "error", "coefficients", "false-bytes", "error", "incomplete-trail"]
 
 CALM = 4
 """The first lies meet no fault, so that every run tests the naming deadline."""

@@ -77,7 +77,7 @@ impl<T: InFlight> Flights<T> {
 
     /// Drops the flights that have lapsed, and the oldest of any that are over the bounds. One that
     /// still has work to do never lapses, so a pause loses nothing.
-    pub fn sweep(&mut self, out: &mut Outbox) {
+    pub fn sweep(&mut self, out: &mut Outbox, mut dropped: impl FnMut(T)) {
         loop {
             let crowded = self.open.len() > MAX_FLIGHTS || self.held_bytes > self.max_bytes;
             let lapsed = |entry: &Entry<T>| entry.lapses <= out.now && entry.due.is_none();
@@ -88,6 +88,7 @@ impl<T: InFlight> Flights<T> {
                 self.timers.remove(&(due, id));
                 out.count(Counter::FlightsShed, 1);
             }
+            dropped(entry.state);
         }
     }
 

@@ -17,7 +17,6 @@ mod sender;
 mod switch;
 mod tally;
 mod top_up;
-mod vetting;
 
 pub use collector::{Collected, Collector};
 pub use format::{FRAME_HEAD_BYTES, Framing, Label, Packet, Parcel};

@@ -49,6 +49,8 @@ pub struct Rewrite {
     pub statement: Statement,
     /// The generations that have new packets.
     made: BTreeMap<u8, (Vec<Bytes>, Tree)>,
+    /// Those of the honest statement.
+    covered: Vec<u8>,
 }
 
 impl Rewrite {
@@ -56,7 +58,19 @@ impl Rewrite {
     pub fn new(voucher: &[u8]) -> Option<(Self, Hash)> {
         let mut ancestors: Vec<Signed<Statement>> = rankcast_wire::decode(voucher)?;
         let honest = ancestors.pop()?;
-        Some((Self { ancestors, statement: honest.peek().ok()?, made: BTreeMap::new() }, honest.hash()))
+        let statement = honest.peek().ok()?;
+        let covered = statement.generations.iter().map(|mixed| mixed.generation).collect();
+        Some((Self { ancestors, statement, made: BTreeMap::new(), covered }, honest.hash()))
+    }
+
+    /// Leaves the source's statement out of the trail.
+    pub fn omit_source(&mut self) {
+        self.ancestors.retain(|signed| signed.peek().is_ok_and(|statement| statement.stage > 0));
+    }
+
+    /// Leaves a generation out of the statement.
+    pub fn omit_generation(&mut self, generation: u8) {
+        self.statement.generations.retain(|mixed| mixed.generation != generation);
     }
 
     /// Vouches for other packets in one generation. There must be as many as the stage's width.
@@ -107,7 +121,7 @@ impl Rewrite {
     pub fn sign(self, key: &SecretKey) -> Lie {
         let statement = Verified::sign(self.statement, key);
         let trail: Vec<_> = self.ancestors.iter().chain([statement.signed()]).collect();
-        Lie { trail: rankcast_wire::encode(&trail), statement, made: self.made }
+        Lie { trail: rankcast_wire::encode(&trail), statement, made: self.made, covered: self.covered }
     }
 }
 
@@ -118,17 +132,16 @@ pub struct Lie {
     pub statement: Verified<Statement>,
     trail: Bytes,
     made: BTreeMap<u8, (Vec<Bytes>, Tree)>,
+    covered: Vec<u8>,
 }
 
 impl Lie {
     /// The voucher to send in place of the `honest` one for a slice of a stage `width` packets wide.
     pub fn voucher(&self, honest: &[u8], width: u8, slice: &Range<u8>) -> Bytes {
-        let (len, generations) = (Opening::len(width, slice), &self.statement.generations);
-        let mut bytes = self.trail.to_vec();
-        for (mixed, opening) in
-            generations.iter().zip(honest[honest.len() - len * generations.len()..].chunks(len))
-        {
-            match self.made.get(&mixed.generation) {
+        let (len, mut bytes) = (Opening::len(width, slice), self.trail.to_vec());
+        let openings = self.covered.iter().zip(honest[honest.len() - len * self.covered.len()..].chunks(len));
+        for (generation, opening) in openings.filter(|(at, _)| self.statement.mixed(**at).is_some()) {
+            match self.made.get(generation) {
                 Some((_, tree)) => tree.open(slice, &mut bytes),
                 None => bytes.extend_from_slice(opening),
             }

@@ -19,7 +19,7 @@ impl AuditLane {
         Self { me: me.clone(), auditor: Auditor::new(me), unverifiable: BTreeMap::new() }
     }
 
-    fn tell(&mut self, verdicts: Vec<Verdict>, out: &mut Output) {
+    fn tell(&mut self, verdicts: impl IntoIterator<Item = Verdict>, out: &mut Output) {
         for verdict in verdicts {
             match verdict {
                 Verdict::Proof { proof, terms, .. } => {
@@ -46,11 +46,10 @@ impl Machine for AuditLane {
         match input {
             Input::Note(Note::Audit(job)) => self.auditor.submit(*job, &mut out.io),
             Input::Note(Note::Convicted(key)) => self.auditor.convicted(key),
-            Input::Link { link, up } => self.auditor.link(link, up),
             Input::Topology(mesh) => self.me.mesh = mesh,
             Input::Message { link, bytes, .. } => {
-                let verdicts = self.auditor.message(link, &bytes, &mut out.io);
-                self.tell(verdicts, out);
+                let verdict = self.auditor.message(link, &bytes, &mut out.io);
+                self.tell(verdict, out);
             }
             Input::Tick => {
                 let verdicts = self.auditor.tick(&mut out.io);

@@ -9,7 +9,7 @@ use rankcast_evidence::{Finding, Job, Terms};
 use rankcast_topology::StreamId;
 use rankcast_wire::{Batch, Budget, Counter, Event, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq, Time};
 
-use super::{judge::Judge, rooms::Rooms};
+use super::{deferred::Deferred, judge::Judge, rooms::Rooms};
 
 /// The newest batches are kept, to check late packets and flights that the source sends again.
 const MAX_KNOWN: usize = 128;
@@ -31,6 +31,7 @@ pub struct Desk {
     known: BTreeMap<Seq, (Batch, Time)>,
     /// The caller needs nothing below this number.
     pub next: Seq,
+    pub deferred: Deferred,
     /// Each finding has its own, so that a constant liar does not hide another kind of error.
     audits: BTreeMap<Finding, Budget>,
     next_sample: Option<Time>,
@@ -51,6 +52,7 @@ impl Desk {
             judge: Judge::new(identity, rooms.unwrap_or_default()),
             known: BTreeMap::new(),
             next: 0,
+            deferred: Deferred::default(),
             audits: BTreeMap::new(),
             next_sample: None,
             secret: ChaCha8Rng::from_seed(identity.seed("audit samples")),
@@ -60,6 +62,7 @@ impl Desk {
     }
 
     pub fn learn(&mut self, batch: &Batch, now: Time) {
+        self.deferred.learn(batch);
         self.known.insert(batch.seq(), (batch.clone(), now));
         while let crowded = self.known.len() > MAX_KNOWN
             && let Some(oldest) = self.known.first_entry()

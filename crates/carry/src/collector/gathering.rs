@@ -36,15 +36,13 @@ pub enum Standing {
     Basis,
     /// It did not.
     Spare,
-    /// It is from a distrusted uplink, whose voucher has not come or could not be admitted.
-    Unvouched,
     /// It is from a distrusted uplink, and is not what that uplink signed.
     False,
 }
 
 impl Held {
     fn is_suspect(&self) -> bool {
-        matches!(self.standing, Standing::Unvouched | Standing::False)
+        self.standing == Standing::False
     }
 }
 
@@ -146,14 +144,18 @@ impl Gathering {
 
     /// Ends the gathering because the batch came another way. Returns what is already known to be amiss.
     pub fn overtaken(&mut self, receiver: &mut Receiver) -> Option<Finding> {
-        match self.failure {
-            Some(Failure::Refused) => Some(Finding::Dirty),
-            Some(Failure::Short) => Some(Finding::Short),
-            None => {
-                self.tally_enough(receiver);
-                None
-            }
+        if self.failure.is_none() {
+            self.tally_enough(receiver);
         }
+        self.amiss()
+    }
+
+    /// What a failed decode has shown, if there was one.
+    pub fn amiss(&self) -> Option<Finding> {
+        self.failure.map(|failure| match failure {
+            Failure::Refused => Finding::Dirty,
+            Failure::Short => Finding::Short,
+        })
     }
 
     /// Says whether this is the first time.

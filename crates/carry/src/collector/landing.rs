@@ -1,13 +1,14 @@
 //! One flight at a receiver.
 
-use std::{ops::Range, sync::Arc};
+use std::{mem, sync::Arc};
 
-use bytes::Bytes;
-use rankcast_evidence::{self as evidence, Flaw, Intake, Job, Terms};
+use rankcast_evidence::{self as evidence, Intake, Job, Terms, Trail, Voucher};
 use rankcast_wire::{Batch, Time};
 
 use super::{
     Receiver,
+    deferred::Audit,
+    desk::Desk,
     gathering::{Held, Standing},
     reception::{Case, Cue, Reception},
 };
@@ -18,45 +19,25 @@ use crate::{
     generations::Generations,
     progress::Progress,
     route::Route,
-    vetting::{Vetting, by_generation},
 };
 
-/// A parcel that has begun to come.
+/// A parcel whose manifest has come.
 #[derive(Debug)]
 struct Parcel {
     id: ParcelId,
-    /// Whether its packets are checked against its voucher before use.
-    distrusted: bool,
-    evidence: Option<Evidence>,
-    voucher: Option<Bytes>,
-    /// While the voucher is missing: which packets have come, in the order that they were sent.
-    came: Vec<bool>,
+    evidence: Evidence,
+    trust: Trust,
 }
 
-impl Parcel {
-    fn note(&mut self, generations: Generations, slice: &Range<u8>, packets: &[Packet]) {
-        if self.evidence.is_some() || self.voucher.is_some() {
-            return;
-        }
-        self.came.resize(generations.iter().count() * slice.len(), false);
-        for packet in packets {
-            let before = (generations & Generations::below(packet.generation.into())).iter().count();
-            let at = before * slice.len() + usize::from(packet.index.wrapping_sub(slice.start));
-            self.came.get_mut(at).into_iter().for_each(|came| *came = true);
-        }
-    }
-
-    /// Shards lie among the packets, so a burst of loss that takes a voucher takes a run of packets too.
-    fn is_unbroken(&self) -> bool {
-        !self.came.windows(3).any(|run| run == [false; 3])
-    }
-
-    fn voucher(&mut self) -> Option<Bytes> {
-        if let Some(evidence) = self.evidence.take() {
-            self.voucher = Some(evidence.voucher());
-        }
-        self.voucher.clone()
-    }
+/// What is known of a parcel's packets before they are used.
+#[derive(Debug)]
+enum Trust {
+    /// Nothing. An audit holds them against the voucher if they prove wrong.
+    Unchecked,
+    /// Its uplink is distrusted, so each is checked against this voucher.
+    Vouched(Voucher),
+    /// Its uplink is distrusted, and its voucher is not valid.
+    False,
 }
 
 #[derive(Debug)]
@@ -66,70 +47,60 @@ pub struct Landing {
     pub progress: Progress,
     parcels: Vec<Parcel>,
     receptions: Vec<Reception>,
-    /// Only for distrusted uplinks.
-    vetting: Option<Box<Vetting>>,
 }
 
 impl Landing {
     pub fn new(terms: Terms, route: Arc<Route>, progress: Progress) -> Self {
         let reception = |generation| Some(Reception::new(generation, terms.shape(generation)?));
         let receptions = (0..Generations::MOST).map_while(reception).collect();
-        Self { terms, route, progress, parcels: Vec::new(), receptions, vetting: None }
+        Self { terms, route, progress, parcels: Vec::new(), receptions }
     }
 
     /// Takes part of a parcel, and decodes what it completes.
     pub fn arrive(&mut self, arrival: Arrival, receiver: &mut Receiver) {
         let Arrival { parcel: id, generations, finished, evidence, packets, .. } = arrival;
-        let at = self.parcels.iter().position(|held| held.id == id).unwrap_or_else(|| {
-            let distrusted = self
-                .terms
-                .key(self.route.feeds[id.feed].parent)
-                .is_some_and(|key| receiver.distrusted.contains(&key));
-            self.parcels.push(Parcel { id, distrusted, evidence: None, voucher: None, came: Vec::new() });
-            self.parcels.len() - 1
-        });
-        if evidence.is_some() {
-            self.parcels[at].evidence = evidence;
+        if let Some(evidence) = evidence {
+            let trust = self.trust(id, &evidence, receiver);
+            self.parcels.push(Parcel { id, evidence, trust });
         }
-        self.parcels[at].note(generations, &self.route.feeds[id.feed].packets, &packets);
+        let Some(at) = self.parcels.iter().rposition(|parcel| parcel.id == id) else { return };
         self.progress.hear(receiver.out.now);
-        if self.parcels[at].distrusted {
-            self.vet(at, packets, receiver);
-        } else {
+        if let Trust::Unchecked = self.parcels[at].trust {
             self.hold(at, packets.into_iter().map(|packet| (packet, Standing::New)), receiver.out.now);
+        } else {
+            self.vet(at, packets, receiver);
         }
         let finished = self.progress.note(id.feed, generations, finished);
         self.advance(generations, finished, false, receiver);
     }
 
+    fn trust(&self, id: ParcelId, evidence: &Evidence, receiver: &mut Receiver) -> Trust {
+        let feed = &self.route.feeds[id.feed];
+        let distrusted = |key: &_| self.terms.key(feed.parent) == Some(*key);
+        if !receiver.distrusted.iter().any(distrusted) {
+            return Trust::Unchecked;
+        }
+        let mut trail = Trail::new(self.terms.clone());
+        let verdict = trail.admit(feed, &evidence.voucher());
+        receiver.collected.proofs.extend(trail.take_proof());
+        verdict.map_or(Trust::False, Trust::Vouched)
+    }
+
     /// Checks a distrusted uplink's packets against its voucher, as a relay would.
     fn vet(&mut self, at: usize, packets: Vec<Packet>, receiver: &mut Receiver) {
-        let parcel = &mut self.parcels[at];
-        if parcel.evidence.is_some() {
-            self.receptions.iter_mut().for_each(|reception| reception.drop_unvouched(at as u16));
-        }
-        let (feed, voucher) = (&self.route.feeds[parcel.id.feed], parcel.voucher());
-        let vetting = self.vetting.get_or_insert_with(|| Box::new(Vetting::new(self.terms.clone())));
-        let Some((verdict, packets)) = vetting.vet(parcel.id, feed, voucher, packets.clone()) else {
-            let unvouched = packets.into_iter().map(|packet| (packet, Standing::Unvouched));
-            return self.hold(at, unvouched, receiver.out.now);
-        };
-        receiver.collected.proofs.extend(vetting.take_proof());
-        let failing =
-            if matches!(verdict, Err(Flaw::Conflict)) { Standing::Unvouched } else { Standing::False };
-        let mut judged = Vec::new();
-        for (generation, packets) in by_generation(packets) {
-            let intake = verdict.as_ref().ok().and_then(|voucher| Intake::new(voucher, generation));
+        let (Parcel { id, trust, .. }, mut judged) = (&self.parcels[at], Vec::new());
+        for (generation, packets) in Packet::by_generation(packets) {
+            let intake =
+                if let Trust::Vouched(voucher) = trust { Intake::new(voucher, generation) } else { None };
             let verdicts =
                 intake.map_or_else(|| vec![false; packets.len()], |mut intake| intake.add(&packets));
+            let standings =
+                verdicts.into_iter().map(|is_true| if is_true { Standing::New } else { Standing::False });
             let packets = packets.into_iter().map(|(index, bytes)| Packet { generation, index, bytes });
-            judged.extend(
-                packets
-                    .zip(verdicts.into_iter().map(|is_true| if is_true { Standing::New } else { failing })),
-            );
+            judged.extend(packets.zip(standings));
         }
         let false_packets = judged.iter().filter(|(_, standing)| *standing == Standing::False).count();
-        receiver.tallies.add_false(&self.terms, feed, false_packets, receiver.out);
+        receiver.tallies.add_false(&self.terms, &self.route.feeds[id.feed], false_packets, receiver.out);
         self.hold(at, judged.into_iter(), receiver.out.now);
     }
 
@@ -177,19 +148,32 @@ impl Landing {
         Some(self.progress.give_up_at(since, self.route.wait, exhausted.has(generation)))
     }
 
-    fn job(&mut self, generation: u8, Case { batch, finding, mut packets }: Case) -> Job {
+    fn job(&self, generation: u8, Case { batch, finding, packets }: Case) -> Job {
+        Job { terms: self.terms.clone(), generation, batch, finding, arrivals: self.arrivals(packets) }
+    }
+
+    fn arrivals(&self, mut packets: Vec<Held>) -> Vec<evidence::Arrival> {
         packets.sort_by_key(|held| held.parcel);
         let arrival = |packets: &[Held]| {
-            let parcel = &mut self.parcels[usize::from(packets[0].parcel)];
+            let parcel = &self.parcels[usize::from(packets[0].parcel)];
             evidence::Arrival {
                 feed: self.route.feeds[parcel.id.feed].clone(),
-                voucher: parcel.voucher(),
-                unbroken: parcel.is_unbroken(),
+                voucher: parcel.evidence.voucher(),
                 packets: packets.iter().map(|held| (held.index, held.bytes.clone())).collect(),
             }
         };
-        let arrivals = packets.chunk_by(|a, b| a.parcel == b.parcel).map(arrival).collect();
-        Job { terms: self.terms.clone(), generation, batch, finding, arrivals }
+        packets.chunk_by(|a, b| a.parcel == b.parcel).map(arrival).collect()
+    }
+
+    /// Ends the flight. Audits that it is still owed stay with the desk.
+    pub fn end(mut self, desk: &mut Desk) {
+        for (generation, reception) in (0..).zip(mem::take(&mut self.receptions)) {
+            if let Some((finding, packets, batch)) = reception.into_unaudited() {
+                let batch = batch.or_else(|| desk.truth(&self.terms, generation).cloned());
+                let arrivals = self.arrivals(packets);
+                desk.deferred.add(Audit { terms: self.terms.clone(), generation, finding, arrivals }, batch);
+            }
+        }
     }
 
     /// The place in this flight of a batch.
@@ -214,12 +198,7 @@ impl InFlight for Landing {
     }
 
     fn held_bytes(&self) -> usize {
-        let vouchers = |parcel: &Parcel| {
-            parcel.evidence.as_ref().map_or(0, Evidence::held_bytes)
-                + parcel.voucher.as_ref().map_or(0, Bytes::len)
-        };
         self.receptions.iter().map(Reception::held_bytes).sum::<usize>()
-            + self.parcels.iter().map(vouchers).sum::<usize>()
-            + self.vetting.as_ref().map_or(0, |vetting| vetting.held_bytes())
+            + self.parcels.iter().map(|parcel| parcel.evidence.held_bytes()).sum::<usize>()
     }
 }

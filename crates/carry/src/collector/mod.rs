@@ -1,5 +1,6 @@
 //! A receiver's part: decode, verify, and notice what was wrong.
 
+mod deferred;
 mod desk;
 mod gathering;
 mod judge;
@@ -54,8 +55,8 @@ struct Receiver<'a> {
 /// One stream's live traffic into a receiver.
 ///
 /// It decodes a generation as soon as it holds rank n. One that stays short is tried when no uplink has
-/// more to send, or the plan's wait is over. It hashes no packet and reads no statement unless it
-/// distrusts an uplink, but it checks every packet against the true batch.
+/// more to send, or the plan's wait is over. It uses no packet whose voucher has not come. It reads no voucher
+/// and hashes no packet unless it distrusts an uplink, but it checks every packet against the true batch.
 #[derive(Debug)]
 pub struct Collector {
     gate: Gate,
@@ -110,7 +111,7 @@ impl Collector {
         let (Self { gate, flights, desk, distrusted, .. }, mut collected) = (self, Collected::default());
         let tallies = &mut gate.tallies;
         work(flights, &mut Receiver { desk, distrusted, tallies, collected: &mut collected, out });
-        flights.sweep(out);
+        flights.sweep(out, |landing| landing.end(desk));
         collected
     }
 
@@ -127,6 +128,7 @@ impl Collector {
     /// Notes that the caller needs no batch below `next`. Flights sent again are then not decoded.
     pub fn advance(&mut self, next: Seq) {
         self.desk.next = self.desk.next.max(next);
+        self.desk.deferred.advance(next);
     }
 
     /// From now on, checks the packets of the uplink with this key against their roots before it uses them.
@@ -166,14 +168,17 @@ impl Collector {
         if self.switch.deadline().is_some_and(|at| at <= out.now) {
             self.switch.set(false, &self.gate.mesh, self.gate.node, out);
         }
-        self.work(out, |flights, receiver| {
+        let mut collected = self.work(out, |flights, receiver| {
             flights.update_due(receiver.out.now, |landing| landing.tick(receiver))
-        })
+        });
+        collected.jobs.extend(self.desk.deferred.take_jobs());
+        collected
     }
 
     /// When it next needs [`Collector::tick`].
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.flights.deadline(), self.gate.deadline(), self.switch.deadline()])
+        let audits = self.desk.deferred.has_jobs().then_some(Time(0));
+        earliest([self.flights.deadline(), self.gate.deadline(), self.switch.deadline(), audits])
     }
 
     /// What came, beside what was planned.
@@ -181,7 +186,7 @@ impl Collector {
         &self.gate.tallies
     }
 
-    /// The bytes of packets and evidence that it holds.
+    /// The bytes of packets and evidence that it holds for open flights.
     pub fn held_bytes(&self) -> usize {
         self.gate.held_bytes() + self.flights.held_bytes()
     }

@@ -76,9 +76,16 @@ impl Reception {
         self.packets.len() * self.shape.packet_len()
     }
 
-    /// Drops a parcel's unvouched packets, which come again now that its voucher has been judged.
-    pub fn drop_unvouched(&mut self, parcel: u16) {
-        self.packets.retain(|held| (held.parcel, held.standing) != (parcel, Standing::Unvouched));
+    /// The audit that it is still owed, if any: the finding, the packets, and the batch if that is known.
+    pub fn into_unaudited(self) -> Option<(Finding, Vec<Held>, Option<Batch>)> {
+        match self.state {
+            // Fewer packets never went into the decoder.
+            State::Gathering(gathering) if self.packets.len() >= self.shape.k => {
+                Some((gathering.amiss()?, self.packets, None))
+            }
+            State::Auditing(batch, finding) => Some((finding, self.packets, Some(batch))),
+            _ => None,
+        }
     }
 
     /// Does whatever can be done now.

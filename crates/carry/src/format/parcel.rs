@@ -14,7 +14,7 @@ use super::{
     pack::with_manifest,
 };
 
-/// What a parcel holds. A receiver can decode with this and the packets alone.
+/// What a parcel holds. A receiver reads no more of the manifest until it audits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     /// The flight's header.
@@ -38,6 +38,22 @@ pub struct Packet {
     pub index: u8,
     /// Its coefficients, then its payload.
     pub bytes: Bytes,
+}
+
+impl Packet {
+    /// Each generation's packets, in the form that an intake takes.
+    pub(crate) fn by_generation(mut packets: Vec<Self>) -> Vec<(u8, Vec<(u8, Bytes)>)> {
+        packets.sort_by_key(|packet| packet.generation);
+        let counts: Vec<_> = packets
+            .chunk_by(|a, b| a.generation == b.generation)
+            .map(|run| (run[0].generation, run.len()))
+            .collect();
+        let mut packets = packets.into_iter().map(|Self { index, bytes, .. }| (index, bytes));
+        counts
+            .into_iter()
+            .map(|(generation, count)| (generation, packets.by_ref().take(count).collect()))
+            .collect()
+    }
 }
 
 /// The slice of one emission that goes down one link. A node sends each in one

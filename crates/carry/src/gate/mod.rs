@@ -2,6 +2,9 @@
 //!
 //! Packets pass only as part of a fresh flight whose header the source signed, and over a feed that the
 //! flight's plan gives this node. Nothing that one link sends can displace what another has sent.
+//!
+//! They also wait for the whole of their manifest. So the sender has sealed a voucher for every packet that
+//! passes, and one that sends no voucher has only withheld.
 
 mod inbox;
 mod window;
@@ -59,7 +62,7 @@ pub struct Arrival {
     pub generations: Generations,
     /// Those whose last packet has come, or been overtaken, and that await no top-up.
     pub finished: Generations,
-    /// Present once, when all of it has come.
+    /// Present in a parcel's first part.
     pub evidence: Option<Evidence>,
     /// None of them came before, and each has its generation's length.
     pub packets: Vec<Packet>,
@@ -160,14 +163,13 @@ impl Gate {
         passed: &mut Passed,
         out: &mut Outbox,
     ) {
-        if matches!(slot.state, State::Unlabelled) {
+        if matches!(slot.state, State::Unlabelled) && slot.unpacker.has_manifest() {
             slot.state = match slot.unpacker.label() {
                 Some(label) => match self.admit_header(link, inbox, &label, passed, out) {
                     Ok(header) => self.place(link, header, &label, &mut slot.unpacker, &mut packets),
                     Err(state) => state,
                 },
-                None if slot.unpacker.has_manifest() => State::Refused,
-                None => State::Unlabelled,
+                None => State::Refused,
             };
             if matches!(slot.state, State::Refused) {
                 slot.unpacker = Unpacker::default();

@@ -2,6 +2,7 @@
 
 mod pool;
 mod transit;
+mod vetting;
 
 use bytes::Bytes;
 use rankcast_evidence::{Proof, Sent};
@@ -90,7 +91,7 @@ impl Mixer {
     fn work(&mut self, out: &mut Outbox, work: impl FnOnce(&mut Flights<Transit>, &mut Relay)) -> Noticed {
         let (Self { gate, flights, outlet, .. }, mut noticed) = (self, Noticed::default());
         work(flights, &mut Relay { outlet, tallies: &mut gate.tallies, noticed: &mut noticed, out });
-        flights.sweep(out);
+        flights.sweep(out, drop);
         noticed
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_evidence::{Emitter, Flaw, Sent, Terms};
 use rankcast_wire::{Counter, Outbox, Time};
 
-use super::{Noticed, pool::Pool};
+use super::{Noticed, pool::Pool, vetting::Vetting};
 use crate::{
     Tallies,
     flights::InFlight,
@@ -16,7 +16,6 @@ use crate::{
     outlet::{Emitted, Outlet},
     progress::Progress,
     route::{OwnStage, Route},
-    vetting::{Vetting, by_generation},
 };
 
 /// What a flight needs of the relay around it.
@@ -78,24 +77,26 @@ impl Transit {
         packets: Vec<Packet>,
         relay: &mut Relay,
     ) {
-        let (feed, now, judging) = (&self.route.feeds[parcel.feed], relay.out.now, voucher.is_some());
+        let (feed, now) = (&self.route.feeds[parcel.feed], relay.out.now);
         let Some(vetting) = &mut self.vetting else { return };
         self.progress.hear(now);
-        let Some((verdict, packets)) = vetting.vet(parcel, feed, voucher, packets) else { return };
-        if judging {
-            relay.noticed.proofs.extend(vetting.take_proof());
+        if let Some(voucher) = voucher {
+            relay.noticed.proofs.extend(vetting.judge(parcel, feed, &voucher));
             self.pools.iter_mut().flatten().flatten().for_each(|pool| pool.drop_void(now));
         }
-        let false_packets = match verdict {
-            Ok(voucher) => {
+        let false_packets = match vetting.verdict(parcel) {
+            Some(Ok(voucher)) => {
                 let add = |(generation, packets): (u8, Vec<_>)| {
+                    if voucher.statement().mixed(generation).is_none() {
+                        return Some(packets.len());
+                    }
                     let pool = self.pools[stage][usize::from(generation)].as_mut()?;
-                    Some(pool.add(parcel, &voucher, generation, &packets, now))
+                    Some(pool.add(parcel, voucher, generation, &packets, now))
                 };
-                by_generation(packets).into_iter().filter_map(add).sum()
+                Packet::by_generation(packets).into_iter().filter_map(add).sum()
             }
-            Err(Flaw::False) => packets.len(),
-            Err(Flaw::Conflict) => 0,
+            Some(Err(Flaw::False)) => packets.len(),
+            Some(Err(Flaw::Conflict)) | None => 0,
         };
         relay.tallies.add_false(&self.terms, feed, false_packets, relay.out);
     }

@@ -1,5 +1,7 @@
 //! Errors, within the bound and above it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -8,7 +10,7 @@ use rankcast_codec::{
     Decoder, Shape, Truth,
     craft::{Forgery, RandomError},
 };
-use rankcast_evidence::{Emitter, Finding, Terms};
+use rankcast_evidence::{Emitter, Finding, Terms, craft::Rewrite};
 use rankcast_topology::Sample;
 use rankcast_wire::{Counter, Event, Flight};
 
@@ -80,7 +82,7 @@ fn errors_up_to_t_that_relays_spread_are_corrected_and_audited() {
             assert_eq!(counts(&net, name), [4, 1, 0, 0]);
             assert_eq!(findings(&net, name), [1, 2, 3, 4].map(Finding::Corrected));
             for job in &net.node(name).jobs {
-                assert!(job.arrivals.iter().all(|arrival| arrival.voucher.is_some()));
+                assert!(job.arrivals.iter().all(|arrival| !arrival.voucher.is_empty()));
                 assert!(
                     job.arrivals.iter().all(|arrival| arrival.packets.len() == arrival.feed.packets.len())
                 );
@@ -218,23 +220,129 @@ fn a_distrusted_uplink_is_checked_before_use() {
 
 #[test]
 fn a_distrusted_uplinks_errors_within_t_are_still_corrected_when_there_is_no_other() {
-    for withholds_voucher in [false, true] {
+    let mut net = Net::new(CHAIN);
+    net.rewrite(("b", "x"), HOP, random_error(4));
+    net.with_collector("x", |collector, _| collector.distrust(Sample::key("b").public()));
+    net.publish(2, &[48_000]);
+    net.assert_complete("x");
+    assert_eq!((counts(&net, "x"), net.node("x").failed.len()), ([2, 2, 0, 0], 0));
+}
+
+/// Sends the label and the packets at once, and the rest of the manifest after a while, or never.
+fn hold_back_vouchers(net: &mut Net, link: (&str, &str), rank: usize, delay: Option<Duration>) {
+    let (framing, mut lie) = (net.framing(link.0, link.1), random_error(rank));
+    net.tamper(link, move |frames| {
+        let mut parcel = Parcel::parse(&frames).unwrap();
+        lie(&mut parcel);
+        let (mut rest, mut packets): (Vec<_>, Vec<_>) =
+            parcel.frames(framing).into_iter().partition(Parcel::is_manifest);
+        packets.insert(0, rest.remove(0));
+        [(HOP, packets)].into_iter().chain(delay.map(|delay| (delay, rest))).collect()
+    });
+}
+
+#[test]
+fn packets_with_no_voucher_reach_no_decoder_and_count_as_withheld() {
+    let mut net = Net::new(DIAMOND);
+    hold_back_vouchers(&mut net, ("a", "y"), 2, None);
+    hold_back_vouchers(&mut net, ("a", "c"), 2, None);
+    net.delay(("b", "y"), 5 * HOP);
+    net.publish(3, &[48_000]);
+    net.settle();
+    net.assert_complete("y");
+    assert_eq!((counts(&net, "y"), findings(&net, "y")), ([0; 4], vec![]));
+    for node in ["y", "c"] {
+        let tally =
+            |from| net.node(node).tallies().links.get(&net.link(from, node)).copied().unwrap_or_default();
+        assert_eq!([tally("a"), tally("b")].map(|tally| (tally.came, tally.false_packets)), [(0, 0), (3, 0)]);
+    }
+}
+
+#[test]
+fn packets_wait_for_a_late_voucher_and_are_audited_with_it() {
+    let mut net = Net::new(CHAIN);
+    hold_back_vouchers(&mut net, ("b", "x"), 2, Some(10 * WAIT));
+    net.publish(1, &[48_000]);
+    net.run(9 * WAIT);
+    assert_eq!(net.decoded("x"), []);
+    net.settle();
+    net.assert_complete("x");
+    assert_eq!(findings(&net, "x"), [Finding::Corrected(2)]);
+    assert!(!net.node("x").jobs[0].arrivals[0].voucher.is_empty());
+}
+
+#[test]
+fn a_relay_takes_packets_that_their_statement_does_not_cover_for_false() {
+    let (mut net, key) = (Net::new(CHAIN), Sample::key("a"));
+    net.rewrite(("a", "b"), HOP, move |parcel| {
+        let (mut rewrite, _) = Rewrite::new(&parcel.voucher).unwrap();
+        rewrite.omit_generation(1);
+        parcel.voucher = rewrite.sign(&key).voucher(&parcel.voucher, 50, &parcel.label.packets);
+    });
+    net.publish(1, &[48_000; 2]);
+    net.settle();
+    assert_eq!(net.decoded("x"), [1]);
+    assert_eq!(net.node("b").tallies().links[&net.link("a", "b")].false_packets, 50);
+}
+
+#[test]
+fn errors_that_defeated_the_decoder_are_audited_however_slow_the_repair() {
+    // Above t, and within t but short of packets.
+    for (rank, frames, finding) in [(12, usize::MAX, Finding::Dirty), (2, 38, Finding::Short)] {
         let mut net = Net::new(CHAIN);
-        let (framing, mut lie) = (net.framing("b", "x"), random_error(4));
-        net.tamper(("b", "x"), move |frames| {
-            let mut parcel = Parcel::parse(&frames).unwrap();
+        let (framing, mut lie) = (net.framing("b", "x"), random_error(rank));
+        net.tamper(("b", "x"), move |honest| {
+            let mut parcel = Parcel::parse(&honest).unwrap();
             lie(&mut parcel);
-            let mut frames = parcel.frames(framing);
-            let is_packet =
-                |frame: &Bytes| parcel.packets.iter().any(|packet| frame.ends_with(&packet.bytes));
-            let label = frames[0].clone();
-            frames.retain(|frame| !withholds_voucher || *frame == label || is_packet(frame));
-            vec![(HOP, frames)]
+            let (manifest, packets): (Vec<_>, Vec<_>) =
+                parcel.frames(framing).into_iter().partition(Parcel::is_manifest);
+            vec![(HOP, manifest.into_iter().chain(packets.into_iter().take(frames)).collect())]
         });
-        net.with_collector("x", |collector, _| collector.distrust(Sample::key("b").public()));
-        net.publish(2, &[48_000]);
-        net.assert_complete("x");
-        assert_eq!((counts(&net, "x"), net.node("x").failed.len()), ([2, 2, 0, 0], 0));
+        let flight = net.flight(&[48_000]);
+        net.send(&flight);
+        net.settle();
+        assert_eq!((net.decoded("x"), findings(&net, "x")), (vec![], vec![]));
+        net.with_collector("x", |collector, out| collector.repaired(&flight.batches().next().unwrap(), out));
+        net.run(HOP);
+        assert_eq!(findings(&net, "x"), [finding]);
+    }
+}
+
+#[test]
+fn an_audit_survives_the_shedding_of_its_flight() {
+    let mut net = Net::new(DIAMOND);
+    let mut lie = random_error(1);
+    net.cut(("b", "y"));
+    net.rewrite(("a", "y"), HOP, move |parcel| match parcel.label.header.peek().unwrap().first {
+        1 => lie(parcel),
+        _ => parcel.voucher = vec![0; 3 << 20].into(),
+    });
+    for _ in 0..10 {
+        let flight = net.flight(&[48_000]);
+        net.send(&flight);
+    }
+    net.settle();
+    assert!(net.node("y").count(Counter::FlightsShed) > 0);
+    assert_eq!(findings(&net, "y"), [Finding::Corrected(1)]);
+}
+
+/// As from a relay that wakes from a pause.
+#[test]
+fn lies_about_batches_long_delivered_reach_no_decoder() {
+    for repaired in [false, true] {
+        let mut net = Net::new(DIAMOND);
+        net.rewrite(("a", "y"), Duration::from_secs(7), random_error(2));
+        if repaired {
+            net.cut(("b", "y"));
+        }
+        net.publish(21, &[48_000]);
+        net.run(WAIT);
+        net.with_collector("y", |collector, _| collector.advance(22));
+        let receptions = net.node("y").count(Counter::Receptions);
+        net.run(Duration::from_secs(7));
+        net.settle();
+        assert_eq!((net.node("y").count(Counter::Receptions), counts(&net, "y")), (receptions, [0; 4]));
+        assert_eq!(receptions, if repaired { 0 } else { 21 });
     }
 }
 

@@ -37,13 +37,8 @@ impl<T> Asks<T> {
         self.open.remove(&(id, link)).map(|(_, purpose)| purpose)
     }
 
-    pub fn expire(&mut self, now: Time) -> Vec<T> {
-        self.open.extract_if(.., |_, (until, _)| *until <= now).map(|(_, (_, purpose))| purpose).collect()
-    }
-
-    /// Forgets the requests that left by a link.
-    pub fn cancel(&mut self, link: LinkId) {
-        self.open.retain(|&(_, first), _| first != link);
+    pub fn expire(&mut self, now: Time) {
+        self.open.retain(|_, (until, _)| now < *until);
     }
 
     pub fn purposes(&self) -> impl Iterator<Item = &T> {

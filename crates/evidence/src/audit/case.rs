@@ -11,19 +11,17 @@ use super::{
     replay::{Place, Replay, place},
     work,
 };
-use crate::{Flaw, Intake, Proof, Trail, live::entry::claims};
+use crate::{Intake, Proof, Trail, live::entry::claims};
 
 /// What one [`Arrival`] shows about its uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Conduct {
-    /// Its packets are true, or nothing can be said.
+    /// Its packets are true.
     Blameless,
     /// It signed for packets that differ from the replay. It lied, or was lied to.
     Tainted,
     /// It sent bytes that it did not sign, or a voucher that no honest node makes.
     False,
-    /// Its packets are wrong, and no usable voucher came.
-    Unvouched,
 }
 
 /// An audit in progress.
@@ -53,18 +51,14 @@ impl Case {
         *work += work::packets(*shape, arrival.packets.len());
         let clean =
             truth.are_clean(&arrival.packets.iter().map(|(_, packet)| &packet[..]).collect::<Vec<_>>());
-        let unvouched = (if clean.contains(&false) { Conduct::Unvouched } else { Conduct::Blameless }, None);
-        let Some(bytes) = &arrival.voucher else { return unvouched };
 
         // Each uplink gets a trail of its own, so that none is blamed for what another sent.
-        *work += work::SIGNATURE + bytes.len() / 128;
+        *work += work::SIGNATURE + arrival.voucher.len() / 128;
         let mut trail = Trail::new(terms.clone());
-        let admitted = trail.admit(&arrival.feed, bytes).map(|voucher| Intake::new(&voucher, *generation));
+        let voucher = trail.admit(&arrival.feed, &arrival.voucher).ok();
         self.proofs.extend(trail.take_proof());
-        let mut intake = match admitted {
-            Ok(Some(intake)) => intake,
-            Ok(None) | Err(Flaw::Conflict) => return unvouched,
-            Err(Flaw::False) => return (Conduct::False, None),
+        let Some(mut intake) = voucher.and_then(|voucher| Intake::new(&voucher, *generation)) else {
+            return (Conduct::False, None);
         };
 
         let tip = &intake.voucher().0.tip;
@@ -109,6 +103,17 @@ impl Case {
                 self.proofs.extend(proof.if_sound(&self.replay.terms));
             }
         }
+    }
+
+    /// Whether a suspect cites a forged statement, for whose packets nobody would answer. That convicts it.
+    pub fn cites_forgery(&mut self, at: Place) -> bool {
+        let entry = &self.replay.steps[&at].entry;
+        self.replay.work += work::SIGNATURE * entry.parents.len();
+        let forged = entry.parents.iter().any(|parent| !parent.is_genuine());
+        if forged {
+            self.proofs.extend(Proof::of_statement(&self.replay.terms, entry, &claims(&entry.parents)));
+        }
+        forged
     }
 
     fn differing(&mut self) -> BTreeSet<Place> {

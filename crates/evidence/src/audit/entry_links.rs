@@ -13,11 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Job,
-    case::{Case, Conduct},
+    case::Case,
     replay::{Place, Replay},
     work,
 };
-use crate::Terms;
 
 /// Vectors over the received packets are projected onto this many dimensions. A projection keeps a vector
 /// inside a span, so it can only add suspects.
@@ -102,15 +101,9 @@ fn transfers(case: &Case, job: &Job, probes: &[Vector]) -> Transfers {
     let replay = &case.replay;
     let mut flow = Flow { replay, outputs: BTreeMap::new(), transfers: Transfers::new() };
     let mut probes = probes.iter();
-    for (arrival, &(conduct, at)) in job.arrivals.iter().zip(&case.arrivals) {
-        // With no statement, an uplink's own error looks like one that it only passed on.
-        let hidden =
-            if conduct == Conduct::Unvouched { behind(&replay.terms, &arrival.feed) } else { vec![] };
+    for (arrival, &(_, at)) in job.arrivals.iter().zip(&case.arrivals) {
         for ((index, _), probe) in arrival.packets.iter().zip(&mut probes) {
-            if at.is_some() || conduct != Conduct::Blameless {
-                flow.add(&arrival.feed, at, usize::from(*index), probe);
-            }
-            hidden.iter().for_each(|feed| flow.add(feed, None, 0, probe));
+            flow.add(&arrival.feed, at, usize::from(*index), probe);
         }
     }
     for (at, replayed) in replay.steps.iter().rev().filter(|(at, _)| at.0 > 0) {
@@ -127,17 +120,6 @@ fn transfers(case: &Case, job: &Job, probes: &[Vector]) -> Transfers {
         }
     }
     flow.transfers
-}
-
-/// The planned feeds that lead to this one.
-fn behind<'a>(terms: &'a Terms, last: &Feed) -> Vec<&'a Feed> {
-    let (mut feeds, mut next) = (Vec::new(), BTreeSet::from([last.parent]));
-    // Parents are numbered below their children, so none comes up twice.
-    while let Some(stage) = next.pop_last().and_then(|stage| terms.stage(stage)) {
-        next.extend(stage.feeds.iter().map(|feed| feed.parent));
-        feeds.extend(&stage.feeds);
-    }
-    feeds
 }
 
 struct Flow<'a> {

@@ -97,7 +97,7 @@ impl Inquiries {
         turns.sort();
         for (turn, suspect, at) in turns {
             let due = unexplained || (turn <= out.now && !self.open.contains_key(&suspect));
-            if due && self.open.len() < OPEN[usize::from(unexplained)] {
+            if due && self.open.len() < OPEN[usize::from(unexplained)] && !case.cites_forgery(at) {
                 self.inquire(suspect, at, &mut case.replay, liars, out);
             }
         }

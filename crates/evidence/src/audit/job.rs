@@ -43,12 +43,9 @@ pub enum Finding {
 pub struct Arrival {
     /// The receiver's feed, from the plan.
     pub feed: Feed,
-    /// The voucher's bytes, unchecked, if they all came.
-    pub voucher: Option<Bytes>,
-    /// For a missing voucher: whether the emission's packets came, in all generations, with no three in a
-    /// row lost. If not, a burst of loss may have taken the voucher, or it may still be on its way.
-    pub unbroken: bool,
-    /// The packets, each with its index in the emission.
+    /// What the uplink sealed as their voucher, unchecked.
+    pub voucher: Bytes,
+    /// The packets, each with its index in the emission. There is at least one.
     pub packets: Vec<(u8, Bytes)>,
 }
 

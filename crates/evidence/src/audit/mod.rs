@@ -7,7 +7,6 @@ mod inquiry;
 mod job;
 mod queue;
 mod replay;
-mod uplinks;
 mod work;
 
 use std::{
@@ -17,10 +16,15 @@ use std::{
 
 pub use entry_links::{MAX_SIGHTED_LINKS, Sighting, narrow};
 pub use job::{Arrival, Finding, Job};
+use rankcast_plan::Feed;
 use rankcast_topology::{LinkId, NodeId, PublicKey, StreamId};
 use rankcast_wire::{Counter, Event, Identity, Outbox, Time, decode, earliest};
 
-use self::{case::Case, inquiry::Inquiries, queue::Queue, uplinks::Uplinks};
+use self::{
+    case::{Case, Conduct},
+    inquiry::Inquiries,
+    queue::Queue,
+};
 use crate::{
     Conviction, Proof, Terms,
     fetch::{Found, Message},
@@ -28,6 +32,8 @@ use crate::{
 
 /// The least time between two sightings in one stream.
 const SIGHTING_GAP: Duration = Duration::from_secs(1);
+/// The least time between two verdicts that say the same of an uplink.
+const REMINDER: Duration = Duration::from_secs(1);
 
 /// What an [`Auditor`] has found, for the rest of the node to act on.
 #[derive(Clone, Debug)]
@@ -41,7 +47,7 @@ pub enum Verdict {
         /// The flight, with the plan that the proof is judged under.
         terms: Terms,
     },
-    /// An uplink sent wrong packets that it did not vouch for, and loss cannot explain it. Name it, and check
+    /// An uplink sealed packets that it had not signed, or a voucher that is not valid. Name it, and check
     /// its packets before use. This is repeated each second while it goes on.
     Distrust {
         /// The uplink.
@@ -65,9 +71,9 @@ pub enum Verdict {
 pub struct Auditor {
     liars: BTreeSet<PublicKey>,
     queue: Queue,
-    uplinks: Uplinks,
     inquiries: Inquiries,
     next_sighting: BTreeMap<StreamId, Time>,
+    next_reminder: BTreeMap<(LinkId, PublicKey), Time>,
 }
 
 impl Auditor {
@@ -76,9 +82,9 @@ impl Auditor {
         Self {
             liars: BTreeSet::new(),
             queue: Queue::new(),
-            uplinks: Uplinks::new(identity),
             inquiries: Inquiries::new(identity),
             next_sighting: BTreeMap::new(),
+            next_reminder: BTreeMap::new(),
         }
     }
 
@@ -93,47 +99,30 @@ impl Auditor {
         self.liars.insert(key);
     }
 
-    /// Tells it that a link went up or down.
-    pub fn link(&mut self, link: LinkId, up: bool) {
-        self.uplinks.link(link, up);
-    }
-
     /// Takes a message of [`rankcast_wire::Topic::Evidence`].
-    pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) -> Vec<Verdict> {
-        let mut verdicts = Vec::new();
-        match decode(bytes) {
-            Some(Message::Answer(route, Found::Packets(cited))) => {
-                if let Some((proof, terms)) = self.inquiries.answer(route.id, link, cited, out) {
-                    verdicts.extend(self.publish(proof, &terms));
-                }
-            }
-            Some(Message::Answer(route, Found::Vouchers(vouchers))) => {
-                if let Some(job) = self.uplinks.answer(route.id, link, vouchers, out.now) {
-                    self.submit(job, out);
-                }
-            }
-            _ => out.count(Counter::Malformed, 1),
-        }
-        verdicts.append(&mut self.uplinks.verdicts);
-        verdicts
+    pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) -> Option<Verdict> {
+        let Some(Message::Answer(route, Found::Packets(cited))) = decode(bytes) else {
+            out.count(Counter::Malformed, 1);
+            return None;
+        };
+        let (proof, terms) = self.inquiries.answer(route.id, link, cited, out)?;
+        self.publish(proof, &terms)
     }
 
     /// Does the audits that the budget allows, and gives up on requests that are overdue.
     pub fn tick(&mut self, out: &mut Outbox) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
-        self.uplinks.tick(&self.liars, out.now);
         self.inquiries.tick(&mut verdicts, out);
         while let Some((job, unexplained)) = self.queue.pop(out.now) {
             let news = self.audit(&job, unexplained, &mut verdicts, out);
             self.queue.audited((job.terms.header().stream, job.finding), news);
         }
-        verdicts.append(&mut self.uplinks.verdicts);
         verdicts
     }
 
     /// When it next needs a tick. That may be in the past.
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.queue.deadline(), self.uplinks.deadline(), self.inquiries.deadline()])
+        earliest([self.queue.deadline(), self.inquiries.deadline()])
     }
 
     /// Returns whether it found anything that known liars do not explain.
@@ -143,19 +132,30 @@ impl Auditor {
         if unexplained {
             verdicts.extend(self.sight(&mut case, job, out));
         }
-        let mut news = false;
         for (arrival, &(conduct, _)) in job.arrivals.iter().zip(&case.arrivals) {
-            news |= self.uplinks.note(job, arrival, conduct, out);
+            if conduct == Conduct::False {
+                verdicts.extend(self.distrust(&job.terms, &arrival.feed, out.now));
+            }
         }
+        let told = verdicts.len();
         case.convict(&self.liars);
-        for proof in std::mem::take(&mut case.proofs) {
-            let verdict = self.publish(proof, &job.terms);
-            news |= verdict.is_some();
-            verdicts.extend(verdict);
-        }
+        // Inquiries keep away from the liars just found, and may find others.
+        self.publish_all(&mut case, verdicts);
         self.inquiries.open(&mut case, job, unexplained, &self.liars, out);
+        self.publish_all(&mut case, verdicts);
         self.queue.budget.charge(out.now, case.replay.work as u64);
-        news
+        verdicts.len() > told
+    }
+
+    fn publish_all(&mut self, case: &mut Case, verdicts: &mut Vec<Verdict>) {
+        verdicts.extend(case.proofs.drain(..).filter_map(|proof| self.publish(proof, &case.replay.terms)));
+    }
+
+    fn distrust(&mut self, terms: &Terms, feed: &Feed, now: Time) -> Option<Verdict> {
+        let (link, key) = feed.link.zip(terms.key(feed.parent)).filter(|_| feed.parent > 0)?;
+        let next = Some(self.next_reminder.entry((link, key)).or_default()).filter(|next| **next <= now)?;
+        *next = now + REMINDER;
+        Some(Verdict::Distrust { link, key })
     }
 
     fn sight(&mut self, case: &mut Case, job: &Job, out: &mut Outbox) -> Option<Verdict> {

@@ -46,7 +46,8 @@ pub enum Want {
         /// As in [`crate::Input::used`].
         used: Vec<u8>,
     },
-    /// The vouchers that should have come with some packets.
+    /// The vouchers that should have come with some packets. Only receivers of release 0.3.0 ask, and they
+    /// name a relay that leaves this unanswered.
     Vouchers {
         /// The hash of the flight's header.
         header: Hash,

@@ -21,7 +21,8 @@ pub enum Flaw {
     /// No honest node sends these bytes.
     #[error("the voucher is malformed or falsely signed")]
     False,
-    /// It cannot stand beside what has come before. Its sender may well be honest.
+    /// It cannot stand beside what has come before. Its sender may well be honest. A trail that is
+    /// empty never says this.
     #[error("the voucher conflicts with another of the same flight")]
     Conflict,
 }
@@ -56,6 +57,16 @@ impl Trail {
     /// Checks what [`crate::Emission::voucher`] made for one of this node's feeds. It costs one signature
     /// check, unless statements conflict.
     pub fn admit(&mut self, feed: &Feed, bytes: &Bytes) -> Result<Voucher, Flaw> {
+        match self.add(feed, bytes) {
+            // An honest relay's trail is part of one that stood, so it stands alone.
+            Err(Flaw::Conflict) if Self::new(self.terms.clone()).add(feed, bytes).is_err() => {
+                Err(Flaw::False)
+            }
+            verdict => verdict,
+        }
+    }
+
+    fn add(&mut self, feed: &Feed, bytes: &Bytes) -> Result<Voucher, Flaw> {
         let (signed, leaves) =
             postcard::take_from_bytes::<Vec<Signed<Statement>>>(bytes).map_err(|_| Flaw::False)?;
         let Some(trail) = self.read(&signed) else {

@@ -28,7 +28,21 @@ pub enum Act {
     Equivocates,
     Malforms(Malformation),
     FalseBytes,
-    NoStatement,
+    /// Sends an error with a voucher that an auditor cannot replay.
+    Evades(Evasion),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evasion {
+    Empty,
+    Truncated,
+    IncompleteTrail,
+    /// Its statement covers the first generation alone.
+    OtherGenerations,
+}
+
+impl Evasion {
+    pub const ALL: [Self; 4] = [Self::Empty, Self::Truncated, Self::IncompleteTrail, Self::OtherGenerations];
 }
 
 impl Act {
@@ -43,7 +57,7 @@ pub struct Variant {
     pub sent: Sent,
     lie: Option<Lie>,
     pub packets: BTreeMap<u8, Vec<Bytes>>,
-    silent: bool,
+    evasion: Option<Evasion>,
 }
 
 impl Variant {
@@ -51,12 +65,16 @@ impl Variant {
         self.lie.as_ref().map_or(self.sent.emission.hash(), |lie| lie.statement.hash())
     }
 
-    pub fn voucher(&self, feed: &Feed) -> Option<Bytes> {
+    pub fn voucher(&self, feed: &Feed) -> Bytes {
         let honest = self.sent.emission.voucher(&feed.packets);
-        let width = self.sent.terms.stage(feed.parent)?.width;
+        let width = self.sent.terms.stage(feed.parent).unwrap().width;
         let voucher =
             self.lie.as_ref().map_or(honest.clone(), |lie| lie.voucher(&honest, width, &feed.packets));
-        (!self.silent).then_some(voucher)
+        match self.evasion {
+            Some(Evasion::Empty) => Bytes::new(),
+            Some(Evasion::Truncated) => voucher.slice(..voucher.len() - 1),
+            _ => voucher,
+        }
     }
 
     pub fn slice(&self, generation: u8, feed: &Feed) -> Vec<(u8, Bytes)> {
@@ -78,7 +96,12 @@ pub struct Flight {
 impl Flight {
     /// Sends three batches, numbered from `first`, which seeds all else. Links lose one packet in twenty.
     pub fn new(grid: &Grid, first: u64, acts: &[(&str, Act)]) -> Self {
-        let (terms, batches) = grid.flight(first, 3);
+        Self::of(3, grid, first, acts)
+    }
+
+    /// The same, with any number of batches.
+    pub fn of(count: usize, grid: &Grid, first: u64, acts: &[(&str, Act)]) -> Self {
+        let (terms, batches) = grid.flight(first, count as _);
         let rng = ChaCha8Rng::seed_from_u64(first);
         let mut flight = Self { terms, batches, variants: Vec::new(), proofs: Vec::new(), rng };
         for (stage, name) in (0..).zip(&grid.stages) {
@@ -103,9 +126,12 @@ impl Flight {
     fn emit(&mut self, stage: u16, key: &SecretKey) -> Option<Variant> {
         let terms = self.terms.clone();
         let (planned, mut trail, mut intakes) = (terms.stage(stage)?, Trail::new(terms.clone()), Vec::new());
-        for (feed, generation) in planned.feeds.iter().flat_map(|feed| (0..3).map(move |at| (feed, at))) {
+        let generations = 0..self.batches.len() as u8;
+        for (feed, generation) in
+            planned.feeds.iter().flat_map(|feed| generations.clone().map(move |at| (feed, at)))
+        {
             let Some(arrival) = self.arrive(feed, generation) else { continue };
-            let voucher = arrival.voucher.and_then(|bytes| trail.admit(feed, &bytes).ok());
+            let voucher = trail.admit(feed, &arrival.voucher).ok();
             self.proofs.extend(trail.take_proof());
             if let Some(mut intake) = voucher.and_then(|voucher| Intake::new(&voucher, generation)) {
                 intake.add(&arrival.packets);
@@ -128,11 +154,12 @@ impl Flight {
             buffers.push((out.into(), stride));
         }
         let sent = Sent { emission: emitter.sign()?, terms, packets: buffers };
-        Some(Variant { sent, lie: None, packets, silent: false })
+        Some(Variant { sent, lie: None, packets, evasion: None })
     }
 
-    fn spoil(&mut self, honest: &Variant, act: Act, key: &SecretKey) -> Variant {
-        let mut variant = Variant { silent: act == Act::NoStatement, ..honest.clone() };
+    pub fn spoil(&mut self, honest: &Variant, act: Act, key: &SecretKey) -> Variant {
+        let evasion = if let Act::Evades(how) = act { Some(how) } else { None };
+        let mut variant = Variant { evasion, ..honest.clone() };
         let (mut rewrite, _) = Rewrite::new(&honest.sent.emission.voucher(&(0..1))).unwrap();
         for (&generation, packets) in &mut variant.packets {
             let rank = if let Act::Lies(rank) = act { rank } else { 1 };
@@ -144,8 +171,11 @@ impl Flight {
             }
             rewrite.vouch_for(self.terms.format(), generation, packets.clone());
         }
-        if let Act::Malforms(how) = act {
-            rewrite.malform(how, key);
+        match act {
+            Act::Malforms(how) => rewrite.malform(how, key),
+            Act::Evades(Evasion::IncompleteTrail) => rewrite.omit_source(),
+            Act::Evades(Evasion::OtherGenerations) => (1..3).for_each(|at| rewrite.omit_generation(at)),
+            _ => {}
         }
         Variant { lie: (act != Act::FalseBytes).then(|| rewrite.sign(key)), ..variant }
     }
@@ -154,7 +184,7 @@ impl Flight {
         let variant = self.variants[usize::from(feed.parent)].choose(&mut self.rng)?;
         let mut packets = variant.slice(generation, feed);
         packets.retain(|_| self.rng.random_bool(0.95));
-        Some(Arrival { feed: feed.clone(), voucher: variant.voucher(feed), unbroken: true, packets })
+        (!packets.is_empty()).then(|| Arrival { feed: feed.clone(), voucher: variant.voucher(feed), packets })
     }
 
     /// One generation as the receiver got it.

@@ -25,7 +25,7 @@ fn faithful(flight: &Flight, variant: &Variant) -> Option<Proof> {
         let cited = statement.parents[usize::from(input.parent)];
         let sender =
             flight.variants[usize::from(feed.parent)].iter().find(|sender| sender.hash() == cited)?;
-        let (mut again, _) = Rewrite::new(&sender.voucher(feed)?)?;
+        let (mut again, _) = Rewrite::new(&sender.voucher(feed))?;
         again.vouch_for(flight.terms.format(), mixed.generation, sender.packets[&mixed.generation].clone());
         again.sign(&Sample::key("anyone")).cite(mixed.generation, &feed.packets, &input.used)
     };

@@ -5,11 +5,11 @@ use std::{collections::BTreeSet, time::Duration};
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use rankcast_evidence::{Job, Verdict, craft::Malformation};
+use rankcast_evidence::{Verdict, craft::Malformation};
 
 use crate::{
     desk::{Desk, convicted, names},
-    flight::{Act, Flight, is_spoiled},
+    flight::{Act, Evasion, Flight, is_spoiled},
     grid::{Grid, node},
 };
 
@@ -27,7 +27,8 @@ fn signed_lie(rng: &mut ChaCha8Rng) -> Act {
 }
 
 fn any_lie(rng: &mut ChaCha8Rng) -> Act {
-    *[signed_lie(rng), signed_lie(rng), Act::FalseBytes, Act::NoStatement].choose(rng).unwrap()
+    let evades = Act::Evades(*Evasion::ALL.choose(rng).unwrap());
+    *[signed_lie(rng), signed_lie(rng), Act::FalseBytes, evades].choose(rng).unwrap()
 }
 
 proptest! {
@@ -40,48 +41,18 @@ proptest! {
         let liars: Vec<_> = acts.iter().filter(|(_, act)| !act.is_honest()).map(|&(relay, _)| relay).collect();
 
         let (mut desk, mut named) = (Desk::new(&grid, &liars), BTreeSet::new());
-        let (mut spoiled, mut vouched) = (vec![0; grid.stages.len()], false);
+        let mut spoiled = false;
         for first in 0..8 {
             let mut flight = Flight::new(&grid, (seed >> 8) + 3 * first, &acts);
             named.extend(convicted(&grid, &flight.proofs));
             let job = flight.job(first as u8 % 3);
-            for arrival in &job.arrivals {
-                let alone = Job { arrivals: vec![arrival.clone()], ..job.clone() };
-                spoiled[usize::from(arrival.feed.parent)] += usize::from(is_spoiled(&alone));
-            }
-            let arrivals = job.arrivals.iter().filter(|arrival| arrival.voucher.is_some()).cloned().collect();
-            vouched |= is_spoiled(&Job { arrivals, ..job.clone() });
+            spoiled |= is_spoiled(&job);
             desk.audit(&flight, job);
         }
         desk.wait(Duration::from_secs(2));
         named.extend(desk.convicted().into_iter().chain(desk.witnessed()));
         prop_assert!(named.is_subset(&names(&liars)), "{named:?} named, with {acts:?}");
-        // One wrong packet with a voucher is enough. With none, it takes eight flights from one uplink.
-        prop_assert!(!(vouched || spoiled.contains(&8)) || !named.is_empty(), "nobody named, with {acts:?}");
-    }
-
-    #[test]
-    fn eight_flights_of_wrong_packets_with_no_statement_name_the_uplink(seed: u64) {
-        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let grid = Grid::random(rng);
-        let last = grid.stages.len() - 1;
-        let uplink = node(&grid.stages[last]);
-        let mut other = || if rng.random_bool(0.3) { any_lie(rng) } else { honest(rng) };
-        let act = |relay| (relay, if relay == uplink { Act::NoStatement } else { other() });
-        let acts: Vec<_> = relays(&grid).into_iter().map(act).collect();
-        let liars: Vec<_> = acts.iter().filter(|(_, act)| !act.is_honest()).map(|&(relay, _)| relay).collect();
-
-        let (mut desk, mut spoiled) = (Desk::new(&grid, &liars), 0);
-        for first in 0..8 {
-            let mut flight = Flight::new(&grid, (seed >> 8) + 3 * first, &acts);
-            let job = flight.job(first as u8 % 3);
-            let arrivals = job.arrivals.iter().filter(|arrival| usize::from(arrival.feed.parent) == last);
-            spoiled += usize::from(is_spoiled(&Job { arrivals: arrivals.cloned().collect(), ..job.clone() }));
-            desk.audit(&flight, job);
-        }
-        desk.wait(Duration::from_secs(2));
-        // Liars above it may leave it nothing to send.
-        prop_assert!(spoiled < 8 || desk.witnessed().contains(uplink), "{uplink} got away, with {acts:?}");
+        prop_assert!(!spoiled || !named.is_empty(), "nobody named, with {acts:?}");
     }
 
     #[test]
@@ -120,15 +91,12 @@ proptest! {
     }
 
     #[test]
-    fn the_entry_links_include_one_of_a_lone_liars(seed: u64, lossy: bool) {
+    fn the_entry_links_include_one_of_a_lone_liars(seed: u64) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let grid = Grid::random(rng);
         let liar = *relays(&grid).choose(rng).unwrap();
         let mut flight = Flight::new(&grid, seed >> 8, &[(liar, Act::Lies(rng.random_range(1..=2)))]);
-        let (mut job, mut desk) = (flight.job(0), Desk::new(&grid, &[]));
-        for arrival in &mut job.arrivals {
-            arrival.voucher.take_if(|_| lossy && rng.random());
-        }
+        let (job, mut desk) = (flight.job(0), Desk::new(&grid, &[]));
         desk.audit(&flight, job);
         let points = |verdict: &Verdict| {
             matches!(verdict, Verdict::Sighting(seen) if seen.links.iter().any(|link| link.0 == grid.identity(liar).node))

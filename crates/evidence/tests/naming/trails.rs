@@ -5,9 +5,10 @@ use proptest::prelude::*;
 use rankcast_evidence::{
     Emitter, Flaw, Intake, Statement, Trail, Witness,
     craft::{Malformation, Rewrite},
+    fetch::{Found, Message, Route, Want},
 };
 use rankcast_topology::{Sample, Signed, StreamId};
-use rankcast_wire::{Lane, Outbox, encode};
+use rankcast_wire::{Action, Lane, Outbox, decode, encode};
 
 use crate::{
     desk::{Desk, convicted, names},
@@ -20,7 +21,7 @@ fn a_packet_passes_only_at_its_own_index_and_length() {
     let grid = Grid::new("s>a s>b a>x b>x");
     let flight = Flight::new(&grid, 1, &[]);
     let (feed, source) = (&grid.plan.plan.stages[2].feeds[0], &flight.variants[0][0]);
-    let voucher = Trail::new(flight.terms.clone()).admit(feed, &source.voucher(feed).unwrap()).unwrap();
+    let voucher = Trail::new(flight.terms.clone()).admit(feed, &source.voucher(feed)).unwrap();
     let all = &source.packets[&0];
     let offered = [
         (12, all[12].clone()),
@@ -40,7 +41,7 @@ fn a_trail_must_be_whole_and_hold_nothing_else() {
     let grid = Grid::new("s>a s>b a>c b>x c>x");
     let flight = Flight::new(&grid, 1, &[]);
     let feed = &grid.plan.plan.sinks[0].feeds[1];
-    let voucher = flight.variants[3][0].voucher(feed).unwrap();
+    let voucher = flight.variants[3][0].voucher(feed);
     let (trail, leaves) = postcard::take_from_bytes::<Vec<Signed<Statement>>>(&voucher).unwrap();
     let stranger = Rewrite::new(&flight.variants[2][0].sent.emission.voucher(&(0..1))).unwrap().0;
     let stranger = stranger.sign(&Sample::key("b")).statement.signed().clone();
@@ -80,9 +81,42 @@ fn a_link_brings_two_statements_for_a_slot_at_most() {
     let grid = Grid::new("s>a a>b b>x");
     let flight = Flight::new(&grid, 1, &[("a", Act::Equivocates)]);
     let (feed, mut trail) = (&grid.plan.plan.stages[2].feeds[0], Trail::new(flight.terms.clone()));
-    let mut admit =
-        |variant: usize| trail.admit(feed, &flight.variants[1][variant].voucher(feed).unwrap()).err();
+    let mut admit = |variant: usize| trail.admit(feed, &flight.variants[1][variant].voucher(feed)).err();
     assert_eq!([0, 1, 2, 1].map(&mut admit), [None, None, Some(Flaw::Conflict), None]);
+}
+
+#[test]
+fn a_trail_with_more_variants_than_any_honest_one_is_false_and_no_conflict() {
+    let grid = Grid::new("s>first first>a a>b b>x");
+    let mut flight = Flight::of(5, &grid, 1, &[]);
+    let (terms, honest, key) = (flight.terms.clone(), flight.variants[2][0].clone(), Sample::key("b"));
+    let (feed, mut emitter) = (&grid.plan.plan.stages[3].feeds[0], Emitter::new(&terms, 3, &key).unwrap());
+    for generation in 0..5 {
+        let variant = flight.spoil(&honest, Act::Lies(1), &Sample::key("a"));
+        let voucher = Trail::new(terms.clone()).admit(feed, &variant.voucher(feed)).unwrap();
+        let mut intake = Intake::new(&voucher, generation).unwrap();
+        intake.add(&variant.slice(generation, feed));
+        let len = terms.shape(generation).unwrap().packet_len();
+        assert!(emitter.mix(generation, &[&intake], &mut vec![0; 255 * len], len));
+    }
+    let feed = &grid.plan.plan.sinks[0].feeds[0];
+    let voucher = emitter.sign().unwrap().voucher(&feed.packets);
+    assert_eq!(Trail::new(terms).admit(feed, &voucher).err(), Some(Flaw::False));
+}
+
+/// A receiver of release 0.3.0 names an uplink that does not.
+#[test]
+fn a_relay_gives_a_lost_voucher_on_request() {
+    let grid = Grid::new("s>a a>x");
+    let (flight, feed) = (Flight::new(&grid, 1, &[]), &grid.plan.plan.sinks[0].feeds[0]);
+    let (mut witness, mut out) = (Witness::new(&grid.identity("a")), Outbox::new(Lane::Stream(StreamId(0))));
+    witness.keep(flight.variants[1][0].sent.clone(), &mut out);
+    let (header, link) = (flight.terms.header().hash(), feed.link.unwrap());
+    let want = Want::Vouchers { header, stage: 1, generation: 0, slice: feed.packets.clone() };
+    witness.message(link, &encode(&Message::Ask(Route { id: 1, links: vec![link], hop: 0 }, want)), &mut out);
+    let [Action::Message { bytes, .. }] = &out.actions[..] else { panic!("{:?}", out.actions) };
+    let Some(Message::Answer(_, Found::Vouchers(vouchers))) = decode(bytes) else { panic!("no answer") };
+    assert_eq!(vouchers, [flight.variants[1][0].voucher(feed)]);
 }
 
 #[test]
@@ -98,7 +132,7 @@ proptest! {
         let grid = Grid::new("s>a a>b b>x");
         let flight = Flight::new(&grid, 1, &[]);
         let feed = &grid.plan.plan.sinks[0].feeds[0];
-        let mut bytes = flight.variants[2][0].voucher(feed).unwrap().to_vec();
+        let mut bytes = flight.variants[2][0].voucher(feed).to_vec();
         let at = at.index(bytes.len());
         if cut { bytes.truncate(at) } else { bytes[at] ^= flip }
         let mut trail = Trail::new(flight.terms);
@@ -113,7 +147,7 @@ proptest! {
         let (mut desk, mut out) = (Desk::new(&grid, &[]), Outbox::new(Lane::Stream(StreamId(0))));
         for neighbour in me.mesh.neighbours(me.node) {
             Witness::new(&me).message(neighbour.link, &junk, &mut out);
-            prop_assert!(desk.auditor.message(neighbour.link, &junk, &mut desk.out).is_empty());
+            prop_assert!(desk.auditor.message(neighbour.link, &junk, &mut desk.out).is_none());
         }
     }
 }

@@ -27,9 +27,9 @@ pub fn usable(conditions: &Conditions) -> bool {
 pub fn harm(liar: &Liar) -> u32 {
     const UNLIMITED: u32 = 256;
     match (liar.kind, liar.rank) {
-        (LieKind::Delay | LieKind::Drop, _) => 0,
+        (LieKind::Delay | LieKind::Drop | LieKind::NoStatement, _) => 0,
         (LieKind::FlipBit, _) => 1,
-        (LieKind::Forge | LieKind::Replay | LieKind::Malformed | LieKind::NoStatement, _) => UNLIMITED,
+        (LieKind::Forge | LieKind::Replay | LieKind::Malformed, _) => UNLIMITED,
         (_, Rank::Unlimited) => UNLIMITED,
         (_, Rank::Of(rank)) => rank.into(),
     }
@@ -133,7 +133,8 @@ impl<'a> Moment<'a> {
 
     /// The rank of the errors that `from` may add on this hop, if the hop works both ways and forwards.
     pub fn errors(&self, from: usize, hop: &Hop) -> Option<u32> {
-        let withholds = |liar: &&Liar| matches!(liar.kind, LieKind::Delay | LieKind::Drop);
+        let withholds =
+            |liar: &&Liar| matches!(liar.kind, LieKind::Delay | LieKind::Drop | LieKind::NoStatement);
         let open = self.conditions[hop.link].iter().all(usable);
         (open && !self.lies(from, hop.to).any(withholds))
             .then(|| self.lies(from, hop.to).map(|liar| harm(liar)).sum())

@@ -101,7 +101,9 @@ fn offences(judge: &Judge, lies: &[Told], relay: &str) -> Offences {
     for told in lies.iter().filter(|told| told.liar.relay == relay) {
         let generation = (&told.lie.stream, told.lie.seq);
         offences.began.get_or_insert(told.at);
-        let direct = fed_receivers(judge, told);
+        // Packets with no statement reach no decoder.
+        let direct =
+            if told.liar.kind == LieKind::NoStatement { Vec::new() } else { fed_receivers(judge, told) };
         // An error that went through other relays counts once a receiver meets one. Beside another
         // liar's, nobody outside can tell whose it was.
         let seen = sightings.get(told.lie.stream.as_str()).filter(|_| passes_relays(told.liar));

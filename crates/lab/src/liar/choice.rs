@@ -7,7 +7,10 @@ use rankcast_topology::StreamId;
 use rankcast_wire::Seq;
 
 use super::{Relay, Script};
-use crate::{scenario::Amount, seeded};
+use crate::{
+    scenario::{Amount, LieKind},
+    seeded,
+};
 
 /// More generations than a log holds at the full rate.
 const REMEMBERED: usize = 1 << 17;
@@ -28,7 +31,9 @@ impl Choices {
         able: impl Fn(&Script) -> bool,
     ) -> Option<usize> {
         if let Some(&chosen) = self.scripts.get(&seq) {
-            return Some(chosen);
+            // One that only withholds statements has no lie to tell again in a repair.
+            let script = &relay.scripts[chosen];
+            return (script.liar.kind != LieKind::NoStatement || able(script)).then_some(chosen);
         }
         let due = |(index, script): &(usize, &Script)| {
             able(script) && is_drawn(relay, *index, stream, seq) && script.log.claim()

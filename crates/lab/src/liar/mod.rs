@@ -7,6 +7,7 @@ mod errors;
 mod parcels;
 mod repairs;
 mod top_ups;
+mod vouchers;
 mod withhold;
 
 use std::{

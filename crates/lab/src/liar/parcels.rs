@@ -1,6 +1,9 @@
 //! Lies in live traffic.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::{Bytes, BytesMut};
 use rankcast_carry::{Framing, Parcel};
@@ -15,6 +18,7 @@ use super::{
     choice::Choices,
     confess::Confessions,
     errors::{Error, shape},
+    vouchers,
 };
 use crate::scenario::{Liar, Lie, LieKind};
 
@@ -40,6 +44,8 @@ type Lies = Vec<(u8, usize)>;
 pub struct Parcels {
     /// True packets of an earlier batch, to replay.
     old: Vec<Bytes>,
+    /// The true voucher that went with them.
+    old_voucher: Bytes,
     next_accusation: Time,
 }
 
@@ -58,13 +64,14 @@ impl Parcels {
             let Some(emission) = Emission::of(relay, &parcels[0].parcel) else { continue };
             let newest = parcels[0].parcel.packets.chunk_by(|a, b| a.generation == b.generation).next_back();
             let newest = newest.unwrap_or_default().iter().map(|packet| packet.bytes.clone()).collect();
+            let voucher = parcels[0].parcel.voucher.clone();
             for (lies, mut parcels) in self.decide(&emission, parcels, choices) {
                 self.tell(&emission, &lies, &mut parcels, confessions, out);
                 for outgoing in parcels {
                     emission.send(outgoing, &lies, &mut out.io.actions);
                 }
             }
-            self.old = newest;
+            (self.old, self.old_voucher) = (newest, voucher);
         }
     }
 
@@ -119,6 +126,7 @@ impl Parcels {
             if !matches!(liar.kind, LieKind::FalseBytes | LieKind::NoStatement) {
                 rewrite.vouch_for(relay.me.mesh.format, generation, packets);
             }
+            vouchers::before_signing(liar.kind, generation, &mut rewrite);
             hides |= !liar.colluders.is_empty();
             malformed = malformed.or((liar.kind == LieKind::Malformed).then_some(emission.seq(generation)));
             if let Some(accused) = liar.accuse.as_ref().filter(|_| self.next_accusation <= out.io.now) {
@@ -133,6 +141,10 @@ impl Parcels {
         let lie = rewrite.sign(&relay.me.key);
         for Outgoing { parcel, .. } in parcels {
             parcel.voucher = lie.voucher(&parcel.voucher, width, &parcel.label.packets);
+            let scripts: BTreeSet<_> = lies.iter().map(|&(_, script)| script).collect();
+            for script in scripts {
+                vouchers::after_signing(relay.scripts[script].liar.kind, parcel, &self.old_voucher);
+            }
         }
         if !hides {
             confessions.keep(lie, honest);
@@ -218,25 +230,12 @@ impl<'a> Emission<'a> {
             lies.iter().any(|&(_, script)| self.relay.scripts[script].liar.kind == LieKind::NoStatement);
         if let Action::Frames { frames, .. } = &mut actions[action] {
             *frames = if silent {
-                without_statement(parcel, framing)
+                vouchers::withheld(parcel, framing)
             } else {
                 parcel.reframe(framing, frames, altered)
             };
         }
     }
-}
-
-/// The frames with the label but no voucher, just as if the rest of the manifest had been lost.
-fn without_statement(mut parcel: Parcel, framing: Framing) -> Vec<Bytes> {
-    parcel.voucher = vec![0; 2 * usize::from(framing.max_frame())].into();
-    let label_frames = parcel.label.header.size() / 600 + 1;
-    let mut manifest_frames = 0;
-    let mut frames = parcel.frames(framing);
-    frames.retain(|frame| {
-        manifest_frames += usize::from(Parcel::is_manifest(frame));
-        !Parcel::is_manifest(frame) || manifest_frames <= label_frames
-    });
-    frames
 }
 
 fn alters_packets(script: &Script) -> bool {

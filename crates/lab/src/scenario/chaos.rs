@@ -165,6 +165,7 @@ fn random_liar(rng: &mut ChaCha8Rng) -> LiarTable {
         Repair,
         FalseBytes,
         NoStatement,
+        pick(rng, &LieKind::UNVOUCHED),
         Delay,
         Drop,
     ];

@@ -72,12 +72,35 @@ pub enum LieKind {
     Repair,
     /// Signs true roots, and sends other bytes.
     FalseBytes,
-    /// Sends altered packets with no statement.
+    /// Sends altered packets with no statement. They reach no decoder, so it only withholds.
     NoStatement,
+    /// Sends altered packets, with random bytes for their statement.
+    GarbageStatement,
+    /// Signs for altered packets, and sends half of the voucher.
+    TruncatedStatement,
+    /// Sends altered packets with the statement of its previous emission.
+    OtherStatement,
+    /// Signs for altered packets, and leaves the source's statement out of the trail.
+    IncompleteTrail,
+    /// Signs a statement that leaves out the generations that it altered.
+    OtherGenerations,
     /// Holds everything back, and alters nothing.
     Delay,
     /// Drops data while it answers liveness checks.
     Drop,
+}
+
+impl LieKind {
+    /// The lies that only the next node sees, because no valid statement vouches for their packets.
+    pub const UNVOUCHED: [Self; 7] = [
+        Self::FalseBytes,
+        Self::NoStatement,
+        Self::GarbageStatement,
+        Self::TruncatedStatement,
+        Self::OtherStatement,
+        Self::IncompleteTrail,
+        Self::OtherGenerations,
+    ];
 }
 
 /// The rank of a liar's errors.

@@ -129,8 +129,7 @@ impl Placer {
         let named = all.iter().filter_map(|table| scenario.find_node(table.relay.as_ref()?, None).ok());
         let taken = scenario.liars.iter().map(|liar| liar.relay.clone()).chain(named);
         let taken: BTreeSet<_> = taken.filter_map(|name| self.mesh.node_named(&name)).collect();
-        let needs_receiver =
-            !table.victims.is_empty() || matches!(table.kind, LieKind::FalseBytes | LieKind::NoStatement);
+        let needs_receiver = !table.victims.is_empty() || LieKind::UNVOUCHED.contains(&table.kind);
         let score = |&relay: &NodeId| {
             let harms: Vec<_> =
                 self.plans().iter().filter_map(|plan| exposure(plan, relay, wanted)).collect();
@@ -200,7 +199,9 @@ fn rank(table: &LiarTable, t: u8) -> Result<Rank, String> {
 }
 
 fn amount(table: &LiarTable) -> Result<Amount, String> {
-    let always = matches!(table.kind, LieKind::Delay | LieKind::Drop | LieKind::Repair) || table.every > 0.0;
+    let always =
+        matches!(table.kind, LieKind::Delay | LieKind::Drop | LieKind::NoStatement | LieKind::Repair)
+            || table.every > 0.0;
     match (table.share, table.count) {
         (Some(_), Some(_)) => Err("give `share` or `count`, not both".into()),
         (None, Some(count)) => Ok(Amount::Count(count)),

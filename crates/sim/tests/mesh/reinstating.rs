@@ -170,10 +170,11 @@ fn replaying(kind: LieKind) -> Rig {
         let replay = move |input: Input, out: &mut Output| {
             let mut heard = heard.lock().unwrap();
             match &input {
-                Input::Message { bytes, .. } => match decode(bytes) {
-                    Some(MeshMessage::Report(_) | MeshMessage::Proof { .. }) => heard.push(bytes.clone()),
-                    _ => {}
-                },
+                Input::Message { bytes, .. } => {
+                    if let Some(MeshMessage::Report(_) | MeshMessage::Proof { .. }) = decode(bytes) {
+                        heard.push(bytes.clone());
+                    }
+                }
                 &Input::Link { link, up: true } => {
                     let send = |bytes| Action::Message { link, lane, topic: Topic::Gossip, bytes };
                     out.io.actions.extend(heard.iter().cloned().map(send));

@@ -1,0 +1,64 @@
+//! Audits that have outlived their flight.
+//!
+//! An audit needs the true batch and waits for late packets. Without this, a liar could escape by slowing the
+//! repair of what it had spoiled, or by filling the receiver's memory until the flight was shed.
+
+use std::{collections::BTreeMap, mem};
+
+use rankcast_evidence::{Arrival, Finding, Job, Terms};
+use rankcast_wire::{Batch, Seq};
+
+/// More than the 20 generations within which a liar must be named, and about 2 MB of the usual batches.
+const MAX_WAITING: usize = 32;
+
+/// A [`Job`] without its batch.
+#[derive(Debug)]
+pub struct Audit {
+    pub terms: Terms,
+    pub generation: u8,
+    pub finding: Finding,
+    pub arrivals: Vec<Arrival>,
+}
+
+impl Audit {
+    fn with(self, batch: Batch) -> Job {
+        let Self { terms, generation, finding, arrivals } = self;
+        Job { terms, generation, batch, finding, arrivals }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Deferred {
+    waiting: BTreeMap<Seq, Audit>,
+    ready: Vec<Job>,
+}
+
+impl Deferred {
+    /// Of those that wait for their batch the oldest stay, since they are repaired first.
+    pub fn add(&mut self, audit: Audit, batch: Option<Batch>) {
+        if let Some(batch) = batch {
+            return self.ready.push(audit.with(batch));
+        }
+        self.waiting.insert(audit.terms.header().first + Seq::from(audit.generation), audit);
+        if self.waiting.len() > MAX_WAITING {
+            self.waiting.pop_last();
+        }
+    }
+
+    pub fn learn(&mut self, batch: &Batch) {
+        self.ready.extend(self.waiting.remove(&batch.seq()).map(|audit| audit.with(batch.clone())));
+    }
+
+    /// Gives up on the batches below `next`.
+    pub fn advance(&mut self, next: Seq) {
+        self.waiting.retain(|&seq, _| seq >= next);
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub fn take_jobs(&mut self) -> Vec<Job> {
+        mem::take(&mut self.ready)
+    }
+}
