@@ -6,7 +6,7 @@ use crate::{
     Additions, Code, Draft, End, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey, Stream,
     StreamId, Topology, Verified,
     draft::{self, Mistake},
-    validate,
+    era, handover, validate,
 };
 
 const MAX_NODES: usize = 30_000;
@@ -16,11 +16,14 @@ const MAX_STREAM_ID: u32 = 200;
 impl Draft {
     /// Checks the draft and signs it as the version after `previous`, whose ids it keeps.
     pub fn sign(&self, previous: Option<&Topology>, operator: &SecretKey) -> Result<Mesh, Mistake> {
-        let topology = self.compile(previous, operator.public())?;
+        let mut topology = self.compile(previous, operator.public())?;
         if !previous.unwrap_or(&topology).operators.contains(&topology.signer) {
             let cause =
                 format!("the signing key {} is not an operator of the version in force", topology.signer);
             return Err(Mistake::at("operators", None)(cause));
+        }
+        if let Some(previous) = previous {
+            handover::record(&mut topology, previous, operator);
         }
         Ok(Mesh::new(Verified::sign(topology, operator)))
     }
@@ -67,12 +70,19 @@ impl Draft {
             )?,
             unused: (NodeId(nodes.unused), LinkId(links.unused), StreamId(streams.unused as u8)),
             format: self.format.or(previous.map(|previous| previous.format)).unwrap_or(Format::NEWEST),
-            additions: Additions { bursts: bursts.into_iter().filter(|&(_, burst)| burst > 1).collect() },
+            additions: Additions {
+                bursts: bursts.into_iter().filter(|&(_, burst)| burst > 1).collect(),
+                ..Additions::default()
+            },
         };
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });
         if let Some(previous) = previous {
             keep_former_keys(&mut topology, previous, &revoked);
+            era::inherit(&mut topology, previous).map_err(Mistake::at("stream", None))?;
+            if topology.format >= Format::Three {
+                topology.additions.handovers.clone_from(&previous.additions.handovers);
+            }
         }
         validate::check(&topology, previous, &revoked).map_err(|(place, cause)| match place {
             validate::Place::Key(key) => Mistake::at(key, None)(cause),

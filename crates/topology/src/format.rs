@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::LinkId;
+use crate::{LinkId, Signed, StreamId, handover::Handover};
 
 /// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
 /// A node of an earlier release cannot read such a topology, so it never judges by the wrong rules.
@@ -40,6 +40,12 @@ impl Format {
 pub struct Additions {
     /// The links that lose datagrams in runs, each with a run's mean length.
     pub bursts: BTreeMap<LinkId, u8>,
+    /// The streams that began in an era other than 0, each with that era.
+    pub first_eras: BTreeMap<StreamId, u16>,
+    /// The first era that no deleted stream has reached.
+    pub fresh_era: u64,
+    /// Each change of the operators, oldest first.
+    pub handovers: Vec<Signed<Handover>>,
 }
 
 impl Additions {

@@ -2,9 +2,12 @@
 
 mod compile;
 pub mod draft;
+mod era;
 mod format;
+mod handover;
 mod ids;
 mod keys;
+mod lineage;
 mod model;
 #[cfg(feature = "sample")]
 mod sample;
@@ -17,7 +20,8 @@ pub use format::{Additions, Format};
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
 pub use model::{
-    Code, End, Link, MAX_BATCH_BYTES, Mesh, Neighbour, Node, PlanKind, Role, SEAL_BYTES, Stream, Topology,
+    Code, End, Link, MAX_BATCH_BYTES, MAX_PUBLISHERS, Mesh, Neighbour, Node, PlanKind, Role, SEAL_BYTES,
+    STORED_BATCH_BYTES, Stream, Topology,
 };
 #[cfg(feature = "sample")]
 pub use sample::Sample;

@@ -222,13 +222,6 @@ fn change(topology: &Topology, previous: &Topology) -> Checked {
     }
     for (id, stream) in &topology.streams {
         let (at, Some(before)) = (Place::Stream(*id), previous.streams.get(id)) else { continue };
-        require!(
-            stream.era >= before.era,
-            at,
-            "its era is {}, and must not go below {}",
-            stream.era,
-            before.era
-        );
         let stayed = stream.keepers.iter().filter(|keeper| before.keepers.contains(keeper)).count();
         let gentle = match stream.keepers.len() == before.keepers.len() {
             true => stayed + 1 >= before.keepers.len(),

@@ -1,7 +1,7 @@
 //! Topology files as operators write, save and change them.
 
 use rankcast_topology::{
-    Draft, Format, Mesh, PlanKind, Rejected, Role, Sample,
+    Draft, Format, Mesh, PlanKind, Rejected, Role, Sample, Topology, Verified,
     text::{self, FileError},
 };
 
@@ -126,4 +126,79 @@ fn keepers_change_one_at_a_time() {
     assert!(refusal(&edited, Some(&first)).contains("one keeper at a time"));
     edited.draft.streams[0].era = 1;
     assert_eq!(edited.after(&first).version, 2);
+}
+
+/// The sample, with more streams.
+fn with_streams(names: &[&str], format: Format) -> Sample {
+    let mut sample = names.iter().fold(sample(), |sample, name| sample.stream(name, &["r1"]));
+    sample.draft.format = Some(format);
+    sample
+}
+
+fn era_of(mesh: &Mesh, name: &str) -> u16 {
+    mesh.streams[&mesh.stream_named(name).unwrap()].era
+}
+
+#[test]
+fn a_name_that_is_given_again_gets_numbers_that_it_never_had() {
+    let formats = [Format::One, Format::Two, Format::Three];
+    for (before, after) in formats.into_iter().flat_map(|before| formats.map(|after| (before, after))) {
+        let mut mesh = with_streams(&[], before).mesh();
+        mesh = with_streams(&["south"], before).after(&mesh);
+        assert_eq!(era_of(&mesh, "south"), 0, "nothing has been deleted yet");
+        for round in 0..4 {
+            let mut restarted = with_streams(&["south"], before);
+            restarted.draft.streams[1].era = era_of(&mesh, "south") + round % 2;
+            let last = restarted.after(&mesh);
+            // It is deleted, or renamed.
+            let gone = with_streams(&["east"][..usize::from(round / 2)], before).after(&last);
+            let again = with_streams(&["SOUTH"], after);
+            mesh = again.after(&gone);
+            assert!(era_of(&mesh, "south") > era_of(&last, "south"));
+            assert_eq!((era_of(&mesh, "north"), mesh.descends_from(&last)), (0, Ok(())));
+            assert_eq!(again.after(&mesh).streams, mesh.streams, "the file's era of 0 lowers nothing");
+        }
+    }
+}
+
+#[test]
+fn a_version_that_was_signed_without_its_history_does_not_descend() {
+    let [one, both] = [&[][..], &["south"]].map(|names| with_streams(names, Format::Three));
+    let deleted = one.after(&both.mesh());
+    let again = both.after(&deleted);
+    assert_eq!(again.descends_from(&both.mesh()), Ok(()));
+    assert!(both.mesh().descends_from(&again).is_err());
+    assert!(both.mesh().descends_from(&deleted).is_err());
+    assert!(one.mesh().descends_from(&deleted).is_err());
+
+    let mut reordered = both.clone();
+    reordered.draft.streams.reverse();
+    assert!(reordered.mesh().descends_from(&both.mesh()).unwrap_err().contains("the id of another"));
+    let mut restarted = both.clone();
+    restarted.draft.streams[0].era = 1;
+    assert!(both.mesh().descends_from(&restarted.mesh()).unwrap_err().contains("its numbers again"));
+}
+
+#[test]
+fn a_version_convinces_a_node_that_missed_every_handover() {
+    let handed = |previous: &Mesh, from: &str, to: &str| {
+        let mut draft = sample().draft;
+        draft.operators = vec![Sample::key(to).public().to_string()];
+        draft.sign(Some(previous), &Sample::key(from)).unwrap()
+    };
+    let first = sample().mesh();
+    let second = handed(&first, "operator", "b");
+    let last = handed(&handed(&second, "b", "c"), "c", "c");
+    for known in [&first, &second] {
+        assert_eq!(known.vouch(last.signed().clone()).unwrap().version, 4);
+        // Neither a key that has handed over nor a stranger can use the record.
+        for key in ["operator", "b", "stranger"].map(Sample::key) {
+            let forged = Verified::sign(Topology { signer: key.public(), ..Topology::clone(&last) }, &key);
+            assert_eq!(known.vouch(forged.signed().clone()).unwrap_err(), Rejected::Signer);
+        }
+    }
+    let mut usurped = sample().draft;
+    usurped.operators = vec![Sample::key("usurper").public().to_string()];
+    let usurped = handed(&usurped.sign(None, &Sample::key("usurper")).unwrap(), "usurper", "c");
+    assert_eq!(first.vouch(handed(&usurped, "c", "c").signed().clone()).unwrap_err(), Rejected::Signer);
 }

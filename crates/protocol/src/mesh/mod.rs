@@ -80,7 +80,6 @@ pub struct MeshLane {
 impl MeshLane {
     pub fn new(me: &Identity) -> Self {
         let role = me.mesh.nodes.get(&me.node).map(|node| node.role);
-        let sends = me.mesh.streams.iter().find(|(_, stream)| stream.sources.contains(&me.node));
         Self {
             me: me.clone(),
             role,
@@ -92,7 +91,7 @@ impl MeshLane {
             overview: Overview::default(),
             teller: Teller::default(),
             routes: None,
-            steer: sends.map(|(&stream, _)| Steer::new(stream)),
+            steer: Steer::of(me),
             loader: Loader::default(),
             forwarder: Forwarder::default(),
             budgets: BTreeMap::new(),
@@ -183,6 +182,7 @@ impl MeshLane {
         self.board.set_mesh(&before, &mesh);
         self.forwarder.set_mesh(&before, &mesh);
         self.forks.clear();
+        self.steer.take_if(|steer| !mesh.carries(self.me.node, steer.stream));
         self.docket.set_mesh(&mesh);
         self.overview.set_mesh(&before, &mesh);
         self.teller.streams.retain(|&stream, _| mesh.carries(self.me.node, stream));
@@ -280,6 +280,15 @@ impl Machine for MeshLane {
             }
             Input::Request(request) => self.request(request, out),
             Input::Note(note) => self.note(note, out),
+            // A source has been moved to another stream, whose lane is there to take a plan only from now on.
+            Input::Topology(mesh)
+                if self.role == Some(Role::Source)
+                    && self.steer.is_none()
+                    && mesh.version == self.me.mesh.version =>
+            {
+                self.steer = Steer::of(&self.me);
+                self.review_soon(now);
+            }
             Input::Tick | Input::Frames { .. } | Input::Topology(_) => {}
         }
         self.run_due(out);

@@ -64,6 +64,12 @@ pub struct Steer {
 }
 
 impl Steer {
+    /// For the stream that this node is a source of, if any.
+    pub fn of(me: &Identity) -> Option<Self> {
+        let sends = me.mesh.streams.iter().find(|(_, stream)| stream.sources.contains(&me.node));
+        sends.map(|(&stream, _)| Self::new(stream))
+    }
+
     pub fn new(stream: StreamId) -> Self {
         Self {
             stream,

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anstream::{eprint, println};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
 use rankcast_protocol::status::{NodeStatus, Status};
@@ -90,6 +90,14 @@ impl<'a> Session<'a> {
             println!("Nothing changes.");
             return Ok(next);
         }
+        next.descends_from(&self.in_force).map_err(|cause| {
+            anyhow!(
+                "nothing was applied: version {} does not follow from version {}, which is in force, as {cause}. \
+                 Take topology.signed from any node, and apply again",
+                next.version,
+                self.in_force.version
+            )
+        })?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
         if !self.args.yes {

@@ -63,7 +63,23 @@ impl Desk {
         let folder = file.parent().unwrap_or(Path::new("")).to_owned();
         let signed = folder.join(folder::TOPOLOGY);
         let signed = signed.exists().then(|| folder::read_topology(&signed)).transpose()?;
-        Ok(Self { folder, file, text, signed })
+        let mut desk = Self { folder, file, text, signed };
+        if desk.signed.is_none() {
+            desk.signed = desk.last_in_history()?;
+        }
+        Ok(desk)
+    }
+
+    /// Signing a first version again would hand out ids and eras that have been used.
+    fn last_in_history(&self) -> Result<Option<Mesh>> {
+        let history = self.folder.join(HISTORY);
+        let version = |file: fs::DirEntry| -> Option<u64> {
+            file.file_name().to_str()?.strip_prefix("topology-")?.strip_suffix(".signed")?.parse().ok()
+        };
+        let last = fs::read_dir(&history).into_iter().flatten().flatten().filter_map(version).max();
+        let last = last.map(|version| folder::read_topology(&in_history(&history, version))).transpose()?;
+        let deployment = self.draft()?.deployment.parse().ok();
+        Ok(last.filter(|last| Some(last.deployment) == deployment))
     }
 
     pub fn draft(&self) -> Result<Draft> {

@@ -114,3 +114,19 @@ fn a_spare_from_the_shelf_gets_the_versions_that_it_missed() {
     assert!(mesh.apply(APPLY).contains("All 10 nodes have version 3"));
     mesh.delivered_all("receiver-2");
 }
+
+#[test]
+fn a_handover_that_only_a_wiped_monitor_got_holds_nothing_up() {
+    let mut grid = Grid::new();
+    grid.start("monitor");
+    let keys = [key(&grid, "operator.key"), grid.ok("keygen operator next.key")];
+    grid.edit("topology.toml", &keys[0], keys[1].trim());
+    grid.ok("topology apply --yes --wait 0s");
+    grid.edit("topology.toml", "\nt = 4", "\nt = 2");
+    grid.ok("topology apply --yes --key next.key --wait 0s");
+
+    grid.kill("monitor");
+    fs::remove_dir_all(grid.path("monitor/data")).unwrap();
+    grid.start_all();
+    assert!(grid.ok(APPLY).contains("All 10 nodes have version 3"));
+}
