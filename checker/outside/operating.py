@@ -16,6 +16,8 @@ from .timeline import Moment, Spans, covers
 ALARM_AFTER = 4
 KEPT = 2 * (RETENTION + 10)
 """The seconds of traffic that the manual tells an operator to make room for."""
+BESIDE_A_BATCH, PER_PUBLISHER, LEAST_ROOM = 700, 20, 200_000
+"""The other terms of the manual's formula."""
 MEMORY = (20 + 96 + 32 + 64 + 48 + 128 + 2 * 48) * 2**20
 """The manual's limits together: idle, batches, sockets, frames, messages, requests and evidence."""
 POSSIBLE_ALARMS = {
@@ -108,7 +110,8 @@ def progress_holds(run: Run) -> Iterator[str]:
 def disk_bounded(run: Run) -> Iterator[str]:
     """A keeper fits the room that the manual asks for, however often its sources restart."""
     for stream in run.mesh.streams:
-        room = stream.rate * MEAN_BYTES * KEPT
+        publishers = sum(name.startswith(f"{stream.name}.") for name in run.publishers)
+        room = (stream.rate * (MEAN_BYTES + BESIDE_A_BATCH) + publishers * PER_PUBLISHER) * KEPT + LEAST_ROOM
         for line in (line for line in only(run.log, "disk") if line["node"] in stream.keepers):
             if line["bytes"] > room:
                 yield f"{line['node']} held {line['bytes']} B at {run.when(line['at'])}, with room for {room}"

@@ -205,7 +205,7 @@ def stop_keepers(run: Run, count: int) -> None:
 
 def outgrow_disk(run: Run) -> None:
     stop(run, "north-a", "intact", at=58, back_at=59)
-    run.log.append(line(60, "disk", node="north-k1", bytes=3_240_001))
+    run.log.append(line(60, "disk", node="north-k1", bytes=3_504_801))
 
 
 def find_damage(run: Run, *outages: str) -> None:

@@ -3,13 +3,12 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+pub use rankcast_topology::MAX_PUBLISHERS;
 use rankcast_wire::{BatchInfo, Epoch, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::Position;
 
-/// The most publishers that a stream remembers. A new one displaces the longest idle.
-pub const MAX_PUBLISHERS: usize = 4096;
 /// The most restarts of the log that it remembers.
 const MAX_VOIDS: usize = 16;
 

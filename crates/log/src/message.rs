@@ -91,7 +91,7 @@ pub enum Message {
     Mark(Mark, Bequest),
     /// Keeper to source, after each sync and at each beat.
     Report(Report),
-    /// Keeper to keeper, at each beat.
+    /// Keeper to keeper, at each beat. A [`Bequest`] may follow.
     Gossip(State),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
     /// If the answer's parts may come as frames, `label` is the epoch to label them with. Their indices count from 1.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId};
-use rankcast_wire::{Budget, Epoch, Extent, Flight, Identity, Outbox, Time, Topic, earliest};
+use rankcast_wire::{Budget, Epoch, Extent, Flight, Identity, Outbox, Seq, Time, Topic, earliest};
 
 use crate::{
     heads::{HEARTBEAT, Heads, Heard, View, Witness},
@@ -130,16 +130,29 @@ impl Source {
         self.pulse.flight(out.now);
     }
 
-    /// Takes a message of [`Topic::Head`] or [`Topic::Repair`].
-    pub fn message(&mut self, link: LinkId, topic: Topic, bytes: &[u8], out: &mut Outbox) {
+    /// Takes a message of [`Topic::Head`] or [`Topic::Repair`]. If that is another writer's heartbeat, returns
+    /// its epoch and the number below which it had committed everything.
+    pub fn message(
+        &mut self,
+        link: LinkId,
+        topic: Topic,
+        bytes: &[u8],
+        out: &mut Outbox,
+    ) -> Option<(Epoch, Seq)> {
+        let mut reached = None;
         if topic != Topic::Head {
             self.depot.message(link, bytes, &self.routes, out);
-        } else if let Some(Heard::Polled(number, extent)) =
-            self.heads.message(link, bytes, &mut self.routes, out)
-        {
-            self.witness.polled(link, number, extent, &self.routes);
+        } else {
+            match self.heads.message(link, bytes, &mut self.routes, out) {
+                Some(Heard::Polled(number, extent)) => {
+                    self.witness.polled(link, number, extent, &self.routes)
+                }
+                Some(Heard::Beat(head)) => reached = head.clock.map(|clock| (clock.epoch, head.extent.next)),
+                _ => {}
+            }
         }
         self.tick(out);
+        reached
     }
 
     /// Takes [repairs' frames](crate::frames::sift).

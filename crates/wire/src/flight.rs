@@ -26,6 +26,11 @@ pub fn era_start(era: u16) -> Seq {
     (u64::from(era) << 44) + 1
 }
 
+/// The era that a number belongs to.
+pub fn era_of(seq: Seq) -> u16 {
+    (seq.saturating_sub(1) >> 44) as u16
+}
+
 /// The least gap between a busy stream's flights. Relays and receivers pay for the flights of every
 /// stream, so it grows with the batches a second that all streams declare, to 8 ms at 12,000.
 pub fn loaded_gap(topology: &Topology) -> Duration {

@@ -78,7 +78,7 @@ impl Origin {
                 for (_, answer) in sent(&mut answers) {
                     match answer {
                         Input::Message { topic, bytes, .. } => {
-                            self.source.message(link, topic, &bytes, &mut self.out)
+                            self.source.message(link, topic, &bytes, &mut self.out);
                         }
                         Input::Frames { frames, .. } => self.source.frames(link, frames, &mut self.out),
                         _ => {}

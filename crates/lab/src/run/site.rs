@@ -109,7 +109,9 @@ impl Site {
             let offered: f64 = seconds.take(scenario.duration.ceil() as usize).sum();
             let batches = offered.min(held * rates.iter().copied().fold(0.0, f64::max));
             let copies = stream.keepers.iter().filter(|keeper| self.nodes.contains(*keeper)).count();
-            copies as f64 * batches * (stream.traffic.mean_size() + 200.0)
+            copies as f64
+                * batches
+                * (stream.traffic.mean_size() + rankcast_topology::STORED_BATCH_BYTES as f64)
         });
         need.sum()
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, disk};
+use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, decode, disk};
 
 use super::{Served, catch_up::CatchUp, merge::Merge, reads::Reads};
 use crate::{
@@ -21,9 +21,6 @@ use crate::{
     store::{Label, Loaded, Sizing, Store, token},
 };
 
-/// Expired batches are served for this much longer, so that a receiver that is fetching the oldest
-/// does not race their removal for ever.
-const LINGER: Duration = Duration::from_secs(3);
 /// How many of the latest batches a new writer is told the numbers of.
 const PROMISED_RECEIPTS: usize = 4096;
 /// The largest segment. Beside this many bytes a second, padding takes little room.
@@ -74,6 +71,8 @@ pub struct Replica {
     holder_heard: Time,
     /// `oldest` at recent beats, and when what is below it goes.
     pub lingering: VecDeque<(Time, Seq)>,
+    /// The rank of its bequest at the last beat.
+    pub aged: Option<(Epoch, Time)>,
 }
 
 impl Replica {
@@ -107,6 +106,7 @@ impl Replica {
             holder_heard: now,
             // A keeper that keeps restarting would otherwise never see the end of a wait.
             lingering: [(now, oldest)].into(),
+            aged: None,
         }
     }
 
@@ -143,7 +143,10 @@ impl Replica {
                 self.append(from, rest, group, out);
             }
             Message::Mark(mark, bequest) => self.mark(from, mark, bequest, false, group, out),
-            Message::Gossip(state) => self.gossip(from, state, group, out.now),
+            Message::Gossip(state) => {
+                decode(&rest).into_iter().for_each(|bequest| self.store.bequeath(bequest));
+                self.gossip(from, state, group, out.now);
+            }
             Message::Fetch { shape, bytes, label } => {
                 self.answer_fetch(from, &shape, bytes, label, group, out)
             }
@@ -300,10 +303,7 @@ impl Replica {
 
     pub fn beat(&mut self, group: &mut Group, out: &mut Outbox) {
         self.next_beat = out.now + BEAT;
-        self.lingering.push_back((out.now + LINGER, self.oldest));
-        while let Some((_, oldest)) = self.lingering.pop_front_if(|(until, _)| *until <= out.now) {
-            self.store.expire(self.store.index().before(oldest).min(self.commit));
-        }
+        self.expire(group, out.now);
         self.give_up_damage(group, out);
         self.drop_damaged_end(group, out.now);
         self.explain_merge(group, out);
@@ -326,10 +326,12 @@ impl Replica {
             commit: self.committed(),
             oldest: self.oldest,
         };
-        let sizing = || {
-            let usual = group.declared_bytes(Duration::from_secs(1)).clamp(64 << 10, HEAVY_BYTES);
+        let sizing = |held: u64| {
+            let declared = group.declared_bytes(Duration::from_secs(1));
+            // A full disk cannot free its last segment, so that is never most of the log.
+            let usual = declared.min(held).clamp(64 << 10, HEAVY_BYTES);
             // Sizes vary, so that no two keepers pause to start a segment at the same entry.
-            Sizing { bytes: self.rng.random_range(usual / 2..usual), whole_blocks: usual == HEAVY_BYTES }
+            Sizing { bytes: self.rng.random_range(usual / 2..usual), whole_blocks: declared >= HEAVY_BYTES }
         };
         self.store.flush(state, sizing, out);
         self.fetch(group, out);
@@ -351,11 +353,15 @@ impl Replica {
         let receipts =
             index.receipts(upto).take(PROMISED_RECEIPTS).map(|(seq, receipt)| (seq, receipt.clone()));
         let promise = Promise { run, state, ledger: index.ledger(upto), receipts: receipts.collect() };
-        match self.store.bequest() {
-            Some(bequest) => group.send(source, &(Message::Promise(promise), bequest), out),
-            None => group.send(source, &Message::Promise(promise), out),
-        }
+        self.send_with_bequest(source, &Message::Promise(promise), group, out);
         self.promise_due = false;
+    }
+
+    fn send_with_bequest(&self, to: NodeId, message: &Message, group: &Group, out: &mut Outbox) {
+        match self.store.bequest() {
+            Some(bequest) => group.send(to, &(message, bequest), out),
+            None => group.send(to, message, out),
+        }
     }
 
     /// What others may be told.
@@ -383,7 +389,7 @@ impl Replica {
     pub fn announce(&mut self, group: &Group, out: &mut Outbox) {
         group.stream.sources.iter().for_each(|&source| self.report(source, false, group, out));
         if let Some(gossip) = self.told().map(Message::Gossip) {
-            group.peers().for_each(|peer| group.send(peer, &gossip, out));
+            group.peers().for_each(|peer| self.send_with_bequest(peer, &gossip, group, out));
         }
     }
 }

@@ -33,6 +33,8 @@ pub struct Loaded {
     pub segments: BTreeMap<u64, u64>,
     /// The last sound one.
     pub last: u64,
+    /// Where its complete groups end, unless damage has cut them short.
+    pub sound_len: Option<u64>,
     /// Its checkpoint and those before list the entries up to here as they now are.
     pub listed: u64,
     /// The entries whose segments are gone.
@@ -175,8 +177,9 @@ impl Loader {
             Loaded { segments: std::mem::take(&mut self.segments), harm: self.harm, ..Loaded::default() };
         if let Some(Tail { segment, checkpoint, records, bequest }) = self.tail.take() {
             (loaded.last, loaded.bequest) = (segment, bequest);
-            if let Some((Record::State(state), _)) = records.last() {
+            if let Some((Record::State(state), place)) = records.last() {
                 loaded.state = state.clone();
+                loaded.sound_len = Some(place.end()).filter(|_| self.harm != Some(Harm::Damaged));
             }
             match replay(checkpoint, records) {
                 Some((index, listed)) => (loaded.index, loaded.listed) = (index, listed),

@@ -12,7 +12,7 @@ use index::Slot;
 pub use index::{Index, Place};
 pub use load::{Harm, Loaded, Loader, Progress};
 use rankcast_wire::{
-    Epoch, Outbox, Time,
+    Epoch, Outbox, Seq, Time,
     disk::{BLOCK_BYTES, Op},
 };
 use seal::{Seal, Sealer};
@@ -124,7 +124,7 @@ impl Store {
             waiting_bytes: 0,
             writing: None,
             synced: None,
-            synced_end: (loaded.last, u64::MAX),
+            synced_end: (loaded.last, loaded.sound_len.unwrap_or(u64::MAX)),
             listed: loaded.listed,
             synced_listed: u64::MAX,
             bequest: loaded.bequest,
@@ -152,6 +152,13 @@ impl Store {
             self.first_clock.get_or_insert(bequest.ages.clock);
             self.bequest = self.bequest.take().into_iter().chain([bequest]).max_by_key(Bequest::rank);
         }
+    }
+
+    /// Runs the log's clock on, in place of a writer. Returns the number below which all has then expired.
+    pub fn age(&mut self, by: Duration, retention: Duration) -> Option<Seq> {
+        let ages = &mut self.bequest.as_mut()?.ages;
+        ages.clock = ages.clock + by;
+        ages.stamps.iter().filter(|&&(at, _)| ages.clock.since(at) >= retention).map(|&(_, next)| next).max()
     }
 
     /// Whether batches have aged much since the disk last heard of it.
@@ -253,8 +260,8 @@ impl Store {
         Some((Op::Read { file: self.label.file(first.segment), offset: first.offset, len }, span))
     }
 
-    /// Starts writing the next group, if the disk is free and anything is new.
-    pub fn flush(&mut self, state: State, sizing: impl FnOnce() -> Sizing, out: &mut Outbox) {
+    /// Starts writing the next group, if the disk is free and anything is new. `sizing` is given the bytes in the log.
+    pub fn flush(&mut self, state: State, sizing: impl FnOnce(u64) -> Sizing, out: &mut Outbox) {
         if self.is_writing() || self.retry.is_some_and(|retry| out.now < retry) {
             return;
         }
@@ -262,10 +269,10 @@ impl Store {
         if !self.waiting.is_empty() || (!begin && (self.synced.as_ref() != Some(&state) || self.has_aged())) {
             self.write(state, out);
             if begin {
-                self.begin_segment(sizing(), out);
+                self.begin_segment(sizing, out);
             }
         } else if begin {
-            self.begin_segment(sizing(), out);
+            self.begin_segment(sizing, out);
             self.write(state, out);
         }
     }
@@ -277,17 +284,13 @@ impl Store {
         active.len >= active.limit || tidies
     }
 
-    fn begin_segment(&mut self, Sizing { bytes, whole_blocks }: Sizing, out: &mut Outbox) {
+    fn begin_segment(&mut self, sizing: impl FnOnce(u64) -> Sizing, out: &mut Outbox) {
+        let Sizing { bytes, whole_blocks } =
+            sizing(self.index.after(0).map(|(_, slot)| u64::from(slot.place.len)).sum());
         let number = self.segments.last_key_value().map_or(1, |(last, _)| last + 1);
         let needs = self.index.after(0).map(|(_, slot)| slot.place.segment).min().unwrap_or(number);
         if self.is_failing() {
-            self.remove(|segment, last| segment > last, out);
-            // A full disk has no room for the checkpoint that lets expired segments go. Until that is synced,
-            // a start needs their checkpoints, so only their entries make way.
-            let expired = self.segments.range(..needs.min(self.synced_end.0).min(self.expired_in));
-            for (&segment, &len) in expired.filter(|&(_, &len)| len > 0) {
-                out.disk(token::REMOVE, Op::Truncate { file: self.label.file(segment), len });
-            }
+            self.make_room(needs, out);
         }
         let listed = self.listed.max(self.index.base().at.index);
         let frame = self.label.write(&Checkpoint {
@@ -310,6 +313,18 @@ impl Store {
             needs,
         });
         self.push(frame);
+    }
+
+    /// Frees what failed writes have left, and what has expired below segment `needs`.
+    fn make_room(&mut self, needs: u64, out: &mut Outbox) {
+        self.remove(|segment, last| segment > last, out);
+        // A full disk has no room for the checkpoint that lets expired segments go. Until that is synced,
+        // a start needs their checkpoints, so only their entries make way.
+        let expired = self.segments.range(..needs.min(self.synced_end.0).min(self.expired_in));
+        let expired = expired.map(|(&segment, &len)| (segment, len));
+        for (segment, len) in expired.chain([self.synced_end]).filter(|&(_, len)| len > 0) {
+            out.disk(token::REMOVE, Op::Truncate { file: self.label.file(segment), len });
+        }
     }
 
     fn write(&mut self, state: State, out: &mut Outbox) {

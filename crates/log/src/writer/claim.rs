@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::RngExt;
 use rankcast_topology::NodeId;
 use rankcast_wire::{
-    Epoch, Outbox, Time,
+    Epoch, Outbox, Seq, Time,
     api::{Answer, Reply},
-    era_start,
+    era_of, era_start,
 };
 
 use super::{Lead, Role, Writer, pipeline::Pipeline, register::Register, roll::counts};
@@ -45,30 +45,62 @@ pub struct Candidacy {
     failures: u32,
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
     pub has_led: bool,
-    /// The highest epoch that the mesh has shown another run to have opened, and when it did.
-    witnessed: (Epoch, Time),
+    witnessed: Witnessed,
     /// The era whose log has turned out to be lost. Going on in it would use numbers again.
     lost: Option<u16>,
 }
 
+/// How far other runs of the stream's sources are known to have taken the log.
+#[derive(Clone, Copy, Default)]
+struct Witnessed {
+    epoch: Epoch,
+    next: Seq,
+    /// When either last rose.
+    since: Time,
+}
+
 impl Writer {
-    /// Takes proof from the mesh that another run of a source opened this epoch. Keepers that have
-    /// all lost their disks take the deployment to be new, and only the mesh knows better.
-    pub fn witness(&mut self, epoch: Epoch, out: &mut Outbox) {
-        if epoch > self.candidacy.witnessed.0 {
-            self.candidacy.witnessed = (epoch, out.now);
+    /// Takes proof that another run of a source opened this epoch, and committed all below `next`. Keepers
+    /// whose disks have all been lost or put back notice nothing, and only others know better.
+    pub fn witness(&mut self, epoch: Epoch, next: Seq, out: &mut Outbox) {
+        let known = self.candidacy.witnessed;
+        if epoch > known.epoch || next > known.next {
+            self.candidacy.witnessed =
+                Witnessed { epoch: epoch.max(known.epoch), next: next.max(known.next), since: out.now };
             self.settle(out);
         }
     }
 
-    /// Whether the keepers have forgotten an epoch. Had they not, it would be in the log that this
-    /// one continues, or it would have fenced this one.
-    fn is_forgetful(&self) -> bool {
-        let (witnessed, since) = self.candidacy.witnessed;
+    /// Everything below this number is known to have been used.
+    pub(super) fn used(&self) -> Seq {
+        self.acknowledged.max(self.candidacy.witnessed.next)
+    }
+
+    /// Whether the log that it continues lacks something that was witnessed. Either a later epoch has fenced
+    /// this one, or the keepers have forgotten.
+    pub(super) fn lacks_witnessed(&self) -> bool {
+        let Witnessed { epoch, next, .. } = self.candidacy.witnessed;
         self.lead().is_some_and(|Lead { pipeline, .. }| {
-            era(witnessed) == era(pipeline.epoch)
-                && pipeline.adopted.epoch < witnessed
-                && (witnessed <= pipeline.epoch || pipeline.confirmed > Some(since))
+            pipeline.first < next || (era(epoch) == era(pipeline.epoch) && pipeline.adopted.epoch < epoch)
+        })
+    }
+
+    /// Whether the keepers have forgotten, as they have if no later epoch explains what is lacking.
+    fn is_forgetful(&self) -> bool {
+        let Witnessed { epoch, since, .. } = self.candidacy.witnessed;
+        let unfenced = |lead: &Lead| epoch <= lead.pipeline.epoch || lead.pipeline.confirmed > Some(since);
+        self.lacks_witnessed() && self.lead().is_some_and(unfenced)
+    }
+
+    /// Why it cannot write, if its topology has an earlier era than the log has reached.
+    pub(super) fn outdated(&self) -> Option<String> {
+        let (ours, reached) = (self.group.stream.era, era(self.roll.highest.epoch).max(era_of(self.used())));
+        (ours < reached).then(|| {
+            format!(
+                "the log has reached era {reached}, and this source's topology gives it era {ours}. If no node \
+                 has a newer topology, set `era = {}` and apply",
+                u32::from(reached) + 1
+            )
         })
     }
 
@@ -125,7 +157,8 @@ impl Writer {
         (ordered || self.active() == Some(self.group.me))
             && !self.has_lost_log()
             && (now >= until || !outbid)
-            && era(self.roll.highest.epoch) <= self.group.stream.era
+            && !self.high_water.is_awaited(now)
+            && self.outdated().is_none()
             && self.roll.present(&self.group, now, |report| report.quiet || !defers)
     }
 
@@ -166,6 +199,7 @@ impl Writer {
             return;
         }
         promises.values().for_each(|promise| self.expiry.inherit(promise.state.oldest));
+        self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
         let best = std::mem::take(promises).into_values().max_by_key(|promise| promise.ledger.at);
         let Some(Promise { mut ledger, receipts, .. }) = best else { return };
         let (epoch, adopted) = (*epoch, ledger.at);

@@ -1,4 +1,4 @@
-//! The writer: a source's side of the log. It keeps nothing on disk.
+//! The writer: a source's side of the log. It needs nothing from its own disk.
 
 mod admission;
 mod cadence;
@@ -6,6 +6,7 @@ mod claim;
 mod expiry;
 mod follower;
 mod held;
+mod high_water;
 mod intake;
 mod pipeline;
 mod register;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use cadence::{Cadence, FLIGHT_BATCHES};
 use claim::{Candidacy, Claim, LOST};
 use expiry::Expiry;
+use high_water::HighWater;
 use intake::{Ask, Intake, PATIENCE, Taken, not_sent};
 use pipeline::Pipeline;
 use rand::{RngExt, SeedableRng};
@@ -27,7 +29,7 @@ use rankcast_topology::{Code, LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
     Counter, Epoch, Extent, Flight, FlightHeader, Hashed, Identity, Outbox, Seq, Time,
     api::{Answer, Reply, Request, Ticket},
-    decode, earliest,
+    decode, disk, earliest,
 };
 use register::Register;
 use roll::Roll;
@@ -76,6 +78,7 @@ pub struct Writer {
     expiry: Expiry,
     /// This run has seen everything below this number committed.
     acknowledged: Seq,
+    high_water: HighWater,
     next_beat: Time,
     /// When this run first became the writer.
     first_opened: Option<Time>,
@@ -107,6 +110,7 @@ impl Writer {
             cadence,
             expiry: Expiry::default(),
             acknowledged: 0,
+            high_water: HighWater::new(),
             next_beat: Time(0),
             first_opened: None,
             stalled: None,
@@ -167,6 +171,14 @@ impl Writer {
                 out.reply(failed(ticket, "this is a source; subscribe at a receiver"))
             }
             _ => {}
+        }
+        self.settle(out);
+    }
+
+    /// Takes the result of a disk operation. It uses every disk token of its lane.
+    pub fn disk(&mut self, done: disk::Done, out: &mut Outbox) {
+        if let Some(noted) = self.high_water.done(done, &mut self.group, out) {
+            self.witness(0, noted, out);
         }
         self.settle(out);
     }
@@ -300,6 +312,7 @@ impl Writer {
 
     /// Does whatever the last input has made possible.
     fn settle(&mut self, out: &mut Outbox) {
+        self.high_water.follow(self.used(), &self.group, out);
         self.contend(out);
         self.admit(out);
         if let Role::Leading(lead) = &mut self.role {
@@ -319,7 +332,8 @@ impl Writer {
 
     /// Numbers the batches that may go now, and closes the flights that are due.
     fn admit(&mut self, out: &mut Outbox) {
-        let (open, mut asked) = (self.plan.is_some() && self.is_current(out.now), false);
+        let (open, mut asked) =
+            (self.plan.is_some() && self.is_current(out.now) && !self.lacks_witnessed(), false);
         self.admit_at = None;
         while let Role::Leading(lead) = &mut self.role
             && open
@@ -411,6 +425,9 @@ impl Writer {
 
     /// Why it cannot commit, if it should be able to.
     fn obstacle(&self, now: Time) -> Option<String> {
+        if let Some(reason) = self.outdated() {
+            return Some(reason);
+        }
         if self.has_lost_log() {
             return Some(LOST.into());
         }

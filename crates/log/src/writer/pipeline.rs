@@ -27,6 +27,8 @@ pub struct Pipeline {
     pub epoch: Epoch,
     /// The last entry of earlier epochs.
     pub adopted: Position,
+    /// The number of this epoch's first batch.
+    pub first: Seq,
     held: VecDeque<Held>,
     /// The index of the last entry that is no longer held.
     dropped: u64,
@@ -55,6 +57,7 @@ impl Pipeline {
         let mut pipeline = Self {
             epoch,
             adopted,
+            first: next,
             held: VecDeque::new(),
             dropped: adopted.index,
             bytes: 0,

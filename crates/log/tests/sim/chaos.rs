@@ -74,6 +74,17 @@ impl Chaos {
                 let span = self.world.rng.random_range(0..5000);
                 self.load.run(span, &mut self.world);
             }
+            20 => {
+                for host in self.world.keepers() {
+                    let disk = &mut self.world.hosts[host].disk;
+                    disk.capacity = Some(disk.used() + self.world.rng.random_range(0..20_000));
+                }
+                self.load.run(500, &mut self.world);
+                self.world.cut_power(host);
+                self.world.start(host);
+                let span = self.world.rng.random_range(0..9000);
+                self.load.run(span, &mut self.world);
+            }
             kind if self.bad_disk.is_none() => self.disk_fault(kind, keeper),
             _ => {}
         }
@@ -162,7 +173,7 @@ impl Chaos {
     fn show_epoch(&mut self) {
         let (from, to) = (self.any_host() % KEEPER, self.any_host() % KEEPER);
         if let Some(epoch) = self.world.writer(from).and_then(Writer::epoch).filter(|_| from != to) {
-            self.world.witness(to, epoch);
+            self.world.witness(to, epoch, self.world.extent(from).unwrap().next);
         }
     }
 
@@ -234,13 +245,12 @@ impl Chaos {
     }
 }
 
-fn run(seed: u64, failing: bool) {
+fn run(seed: u64, always: &[u32]) {
     let mut world = World::new(seed, if seed % 4 == 3 { 5 } else { 3 });
-    if failing && !seed.is_multiple_of(3) {
+    if always.len() > 1 && !seed.is_multiple_of(3) {
         world.declare_heavy();
     }
     let share = world.rng.random_range(0.2..1.0);
-    let always = if failing { &[2, 11, 18, 19][..] } else { &[2] };
     let kinds = (0..18).filter(|_| world.rng.random_bool(share)).chain(always.iter().copied()).collect();
     let unmerged = world.keepers();
     let mut chaos = Chaos {
@@ -261,20 +271,25 @@ fn run(seed: u64, failing: bool) {
     assert!(chaos.world.alarms.iter().all(|(_, kind, _)| kind != "log_diverged") || seed % 5 == 4);
 }
 
-fn run_seeds(usual: &str, failing: bool) {
+fn run_seeds(usual: &str, always: &[u32]) {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed, failing)).is_ok(), "seed {seed} failed");
+        assert!(std::panic::catch_unwind(|| run(seed, always)).is_ok(), "seed {seed} failed");
     }
 }
 
 #[test]
 fn random_faults_break_no_promise() {
-    run_seeds("0..40", false);
+    run_seeds("0..40", &[2]);
 }
 
 #[test]
 fn nor_do_they_with_failing_syncs_and_padded_groups() {
-    run_seeds("44..56", true);
+    run_seeds("44..56", &[2, 11, 18, 19]);
+}
+
+#[test]
+fn nor_with_disks_that_all_fill_up() {
+    run_seeds("60..68", &[2, 11, 20]);
 }

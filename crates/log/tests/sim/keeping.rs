@@ -7,7 +7,7 @@ use rankcast_topology::{DeploymentId, Mesh, Sample, Topology, Verified};
 use rankcast_wire::{
     Lane, Outbox, Time,
     api::{Publish, Request as Ask},
-    disk::{Op, Request},
+    disk::{MemoryDisk, Op, Outcome, Request},
     era_start,
 };
 
@@ -35,6 +35,17 @@ fn flows(world: &mut World, load: &mut Load) -> bool {
     let before = load.acknowledged();
     load.run(3000, world);
     load.acknowledged() > before
+}
+
+/// Every file's bytes, one file after another.
+fn contents(disk: &mut MemoryDisk) -> Vec<u8> {
+    let mut run = |op| disk.apply(Request { token: 0, op }).result.unwrap();
+    let Outcome::Listed(files) = run(Op::List { prefix: String::new() }) else { unreachable!() };
+    let read = |(file, len)| match run(Op::Read { file, offset: 0, len: len as usize }) {
+        Outcome::Read(bytes) => bytes,
+        _ => unreachable!(),
+    };
+    files.into_iter().flat_map(read).collect()
 }
 
 fn finish(world: &mut World, load: &mut Load) {
@@ -147,12 +158,13 @@ fn damage_to_the_only_copy_of_an_uncommitted_flight_halts_nothing() {
         publish: Publish { payload: vec![7; 4000].into(), ..publish("p", 1) },
     });
     world.run(ms(50));
-    let end = world.hosts[KEEPER].disk.used();
     world.kill(SOURCE);
     world.kill(KEEPER);
     world.start(KEEPER);
     world.run(ms(100));
-    world.hosts[KEEPER].disk.damage(8 * (end - 2000));
+    let disk = &mut world.hosts[KEEPER].disk;
+    let flight = contents(disk).windows(4000).position(|bytes| bytes == [7; 4000]).unwrap();
+    disk.damage(8 * (flight as u64 + 2000));
     [SOURCE, KEEPER + 1, KEEPER + 2].into_iter().for_each(|host| world.start(host));
     assert!(flows(world, load) && world.alarmed(KEEPER, "disk_damaged"));
     finish(world, load);
@@ -382,9 +394,61 @@ fn a_new_source_does_not_start_over_once_the_mesh_shows_an_earlier_epoch() {
         }
         [SOURCE].into_iter().chain(world.keepers()).for_each(|host| world.start(host));
         world.run(ms(told_after));
-        world.witness(SOURCE, epoch);
+        world.witness(SOURCE, epoch, 0);
         assert!(!flows(world, load) && world.alarmed(SOURCE, "log_diverged"));
         world.order(|stream| stream.era += 1);
+        assert!(flows(world, load));
+    }
+}
+
+/// Puts every keeper's disk back by a few seconds of one epoch, and stops every process.
+fn put_back(world: &mut World, load: &mut Load) {
+    let copies: Vec<_> =
+        world.keepers().into_iter().map(|host| (host, world.hosts[host].disk.clone())).collect();
+    load.run(2500, world);
+    load.finish(world);
+    let (epoch, next) = (world.writer(SOURCE).unwrap().epoch().unwrap(), world.extent(SOURCE).unwrap().next);
+    world.witness(STANDBY, epoch, next);
+    world.run(ms(100));
+    (0..world.hosts.len()).for_each(|host| world.cut_power(host));
+    copies.into_iter().for_each(|(host, disk)| world.hosts[host].disk = disk);
+    world.keepers().into_iter().for_each(|host| world.start(host));
+}
+
+#[test]
+fn no_source_that_has_its_own_disk_goes_on_from_keepers_that_were_put_back() {
+    for source in [SOURCE, STANDBY] {
+        let (world, load) = &mut busy(3);
+        put_back(world, load);
+        world.start(source);
+        world.ask(source, |ticket| Ask::Takeover { ticket });
+        assert!(!flows(world, load) && world.alarmed(source, "log_diverged"));
+        world.run(ms(5000));
+        world.order(|stream| stream.era += 1);
+        world.run(ms(500));
+        world.ask(source, |ticket| Ask::Takeover { ticket });
+        assert!(flows(world, load));
+    }
+}
+
+#[test]
+fn nor_does_a_new_one_that_the_mesh_shows_a_later_heartbeat() {
+    let (world, load) = &mut busy(3);
+    let epoch = world.writer(SOURCE).unwrap().epoch().unwrap();
+    put_back(world, load);
+    world.wipe(SOURCE);
+    world.start(SOURCE);
+    world.witness(SOURCE, epoch, *world.checker.released.last_key_value().unwrap().0 + 1);
+    assert!(!flows(world, load) && world.alarmed(SOURCE, "log_diverged"));
+}
+
+#[test]
+fn a_source_whose_own_disk_is_full_or_hangs_goes_on() {
+    for (capacity, delay) in [(Some(0), 1000), (None, 1 << 40)] {
+        let (world, load) = &mut busy(3);
+        world.kill(SOURCE);
+        (world.hosts[SOURCE].disk.capacity, world.hosts[SOURCE].disk_delay) = (capacity, delay);
+        world.start(SOURCE);
         assert!(flows(world, load));
     }
 }

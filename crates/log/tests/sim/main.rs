@@ -3,6 +3,7 @@
 mod chaos;
 mod checker;
 mod expiring;
+mod full;
 mod heavy;
 mod keeping;
 mod publisher;

@@ -62,7 +62,7 @@ enum Input {
     ReadDone(u64, disk::Done),
     Request(Request),
     Mesh(Mesh),
-    Witness(u64),
+    Witness(u64, u64),
     Read(std::ops::Range<u64>),
 }
 
@@ -201,10 +201,9 @@ impl World {
         let identity = self.identity(host);
         let process = if host < KEEPER {
             let mut writer = Writer::new(&identity, STREAM);
-            writer.set_plan(
-                Dealer::new([(Hash([1; 32]), Turn::ONLY)]).unwrap(),
-                &mut Outbox::new(Lane::Stream(STREAM)),
-            );
+            let mut out = Outbox::new(Lane::Stream(STREAM));
+            writer.set_plan(Dealer::new([(Hash([1; 32]), Turn::ONLY)]).unwrap(), &mut out);
+            out.actions.into_iter().for_each(|action| self.act(host, action));
             Process::Writer(Box::new(writer))
         } else {
             Process::Keeper(Box::new(Keeper::new(&identity, STREAM)))
@@ -236,9 +235,14 @@ impl World {
 
     /// Signs a new topology, which reaches each host in its own time.
     pub fn order(&mut self, change: impl FnOnce(&mut rankcast_topology::Stream)) {
+        self.amend(|topology| change(topology.streams.get_mut(&STREAM).unwrap()));
+    }
+
+    /// The same, for a change to anything.
+    pub fn amend(&mut self, change: impl FnOnce(&mut Topology)) {
         let mut topology = Topology::clone(&self.mesh);
         topology.version += 1;
-        change(topology.streams.get_mut(&STREAM).unwrap());
+        change(&mut topology);
         self.mesh = Mesh::new(Verified::sign(topology, &Sample::key("operator")));
         (0..self.hosts.len()).for_each(|host| self.spread_mesh(host));
     }
@@ -265,9 +269,9 @@ impl World {
         (0..15_000).find_map(answer).expect("every request is answered")
     }
 
-    /// Shows a source that an epoch was opened, as a relay would.
-    pub fn witness(&mut self, host: usize, epoch: u64) {
-        self.schedule(self.now, host, Input::Witness(epoch));
+    /// Shows a source that an epoch was opened and committed all below `next`, as a relay would.
+    pub fn witness(&mut self, host: usize, epoch: u64, next: u64) {
+        self.schedule(self.now, host, Input::Witness(epoch, next));
     }
 
     /// Reads from a keeper, and shows the checker what it serves.
@@ -319,7 +323,10 @@ impl World {
             }
             (Process::Writer(writer), Input::LinkUp(link)) => writer.link(link, true, out),
             (Process::Writer(writer), Input::Request(request)) => writer.request(request, out),
-            (Process::Writer(writer), Input::Witness(epoch)) => writer.witness(epoch, out),
+            (Process::Writer(writer), Input::Witness(epoch, next)) => writer.witness(epoch, next, out),
+            (Process::Writer(writer), Input::Disk(of, request)) if of == *run => {
+                writer.disk(disk.apply(request), out)
+            }
             (Process::Keeper(keeper), Input::Tick) => keeper.tick(out),
             (Process::Keeper(keeper), Input::Message(link, bytes)) => keeper.message(link, bytes, out),
             (Process::Keeper(keeper), Input::Frame(link, frame)) => keeper.frames(link, vec![frame], out),

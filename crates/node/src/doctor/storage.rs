@@ -6,13 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rankcast_topology::Role;
+use rankcast_topology::{MAX_PUBLISHERS, Role};
 
 use super::{Finding, Verdict, finding};
 use crate::{Folder, events, folder::DATA, sizing::load};
 
-/// Expiry removes whole files, and a restart puts it off.
-const ROOM_MARGIN: f64 = 1.5;
 /// A keeper that has been away must take the live rate and catch up as well.
 const SPEED_MARGIN: f64 = 2.0;
 /// The trial syncs this much of the stream at a time, as a keeper under load does.
@@ -31,9 +29,10 @@ pub(super) fn room(folder: &Folder) -> Finding {
     };
     let files = [folder.path.clone(), folder.path.join(DATA)].into_iter().flat_map(fs::read_dir).flatten();
     let held: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
-    let log = log_rate(folder).unwrap_or(0.0) * folder.mesh.retention.as_secs_f64() * ROOM_MARGIN;
+    let kept = folder.mesh.streams.iter().filter(|(_, stream)| stream.keepers.contains(&folder.node));
+    let log: u64 = kept.map(|(&stream, _)| folder.mesh.keeper_room(stream, MAX_PUBLISHERS as u64)).sum();
     let events = events::most_bytes(folder.mesh.nodes[&folder.node].role);
-    let needed = (log + events as f64 - held as f64).max(0.0);
+    let needed = (log + events).saturating_sub(held) as f64;
     let detail = format!("{:.1} GB free, and up to {:.1} GB more is needed", free / 1e9, needed / 1e9);
     if free >= needed {
         return finding(Verdict::Good, "disk room", detail);

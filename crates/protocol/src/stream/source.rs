@@ -107,15 +107,20 @@ impl Machine for Source {
                     let flights = self.writer.message(link, bytes, io);
                     self.committed(flights, io);
                 }
-                Topic::Head | Topic::Repair => self.order.message(link, topic, &bytes, io),
+                Topic::Head | Topic::Repair => {
+                    if let Some((epoch, next)) = self.order.message(link, topic, &bytes, io) {
+                        self.writer.witness(epoch, next, io);
+                    }
+                }
                 Topic::Feed => self.sender.message(link, &bytes, io),
                 Topic::Plan => {
                     if let Some(theirs) = self.plans.message(link, &bytes, io) {
-                        self.writer.witness(theirs.plan.number.0, io);
+                        self.writer.witness(theirs.plan.number.0, 0, io);
                     }
                 }
                 Topic::Gossip | Topic::Evidence => {}
             },
+            Input::Disk(done) => self.writer.disk(done, io),
             Input::Link { link, up } => {
                 self.plans.link(link, up, io);
                 self.writer.link(link, up, io);

@@ -6,6 +6,7 @@ mod grid;
 #[cfg(feature = "lab")]
 mod lab;
 mod leases;
+mod numbering;
 mod operating;
 mod pipes;
 mod ports;

@@ -1,24 +1,10 @@
 //! Today's build opens what released builds stored. See `tests/stored/README.md`.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{fs, path::Path};
 
-use crate::grid::{Grid, NODES, eventually};
+use crate::grid::{Grid, NODES, copy, eventually};
 
 const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
-
-fn copy(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        let to = to.join(entry.file_name());
-        if entry.path().is_dir() {
-            copy(&entry.path(), &to);
-        } else {
-            fs::copy(entry.path(), &to).unwrap();
-            // Git does not keep a key's mode.
-            fs::set_permissions(to, fs::Permissions::from_mode(0o600)).unwrap();
-        }
-    }
-}
 
 fn left_by(release: &str) -> Grid {
     let grid = Grid::empty();

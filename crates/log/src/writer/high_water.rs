@@ -1,0 +1,84 @@
+//! The highest number that a source knows to have been used, on its own disk. Keepers whose disks have all been
+//! lost or put back cannot tell, and would have those numbers used again.
+//!
+//! No commit waits for this file, and a source works without it.
+
+use rankcast_topology::DeploymentId;
+use rankcast_wire::{
+    Budget, Outbox, Seq, Time,
+    disk::{Done, Op, Outcome},
+};
+
+use crate::{
+    entry::{frame, open_frame},
+    group::{Group, SILENCE},
+};
+
+/// A busy stream is noted once a second, which spares a small disk. Shorter spells are noted at once.
+const SAVES_A_SECOND: f64 = 1.0;
+const SAVES_AT_ONCE: u64 = 64;
+/// More than the file holds.
+const MAX_BYTES: usize = 64;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Unread,
+    /// A disk that hangs is waited for until this time.
+    Reading(Time),
+    Idle,
+    Saving(Seq),
+}
+
+pub struct HighWater {
+    phase: Phase,
+    /// The file says that everything below this number has been used.
+    saved: Seq,
+    saves: Budget,
+}
+
+/// Positions name a stream, so the file does too: a topology that was signed anew may give it another id.
+fn file(group: &Group) -> String {
+    format!("high-water-{}", group.stream.name.to_lowercase())
+}
+
+impl HighWater {
+    pub fn new() -> Self {
+        Self { phase: Phase::Unread, saved: 1, saves: Budget::new(SAVES_A_SECOND, SAVES_AT_ONCE) }
+    }
+
+    /// Whether the file is still worth waiting for.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        matches!(self.phase, Phase::Reading(until) if now < until)
+    }
+
+    /// Reads the file at first, and from then on keeps it up with `next`.
+    pub fn follow(&mut self, next: Seq, group: &Group, out: &mut Outbox) {
+        if self.phase == Phase::Unread {
+            self.phase = Phase::Reading(out.now + SILENCE);
+            out.disk(0, Op::Read { file: file(group), offset: 0, len: MAX_BYTES });
+        } else if self.phase == Phase::Idle && next > self.saved && self.saves.take(out.now, 1) {
+            self.phase = Phase::Saving(next);
+            out.disk(0, Op::Replace { file: file(group), bytes: frame(&(group.mesh.deployment, next)) });
+        }
+    }
+
+    /// Takes the disk's answer. Returns what earlier runs noted, when that has been read.
+    pub fn done(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Seq> {
+        match (std::mem::replace(&mut self.phase, Phase::Idle), done.result) {
+            (Phase::Saving(next), Ok(_)) => self.saved = next,
+            (Phase::Saving(_), Err(cause)) => {
+                let detail = format!("data/{} cannot be saved: {cause}. Check the disk", file(group));
+                group.alarm("disk", detail, out);
+            }
+            (_, Ok(Outcome::Read(bytes))) => {
+                let noted = open_frame::<(DeploymentId, Seq)>(&bytes).map(|(noted, _)| noted);
+                self.saved =
+                    noted.filter(|noted| noted.0 == group.mesh.deployment).map_or(1, |noted| noted.1);
+                return Some(self.saved);
+            }
+            // A new source has no file.
+            _ => {}
+        }
+        None
+    }
+}

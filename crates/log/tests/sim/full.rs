@@ -1,0 +1,109 @@
+//! Keepers' disks that fill up, and the room that keeps them from it.
+
+use rankcast_wire::api::{Publish, Request};
+
+use crate::{
+    checker::check_converged,
+    publisher::{Load, publish},
+    world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, World, ms},
+};
+
+const KEEPERS: [usize; 3] = [KEEPER, KEEPER + 1, KEEPER + 2];
+
+/// A stream that has stopped, as each disk holds half of the retention time's batches.
+fn full(seed: u64) -> (World, Load) {
+    let (mut world, mut load) = (World::new(seed, 3), Load::new());
+    if seed % 2 == 1 {
+        world.declare_heavy();
+    }
+    load.run(3000, &mut world);
+    for host in KEEPERS {
+        let disk = &mut world.hosts[host].disk;
+        disk.capacity = Some(disk.used() + 7 * seed);
+    }
+    load.run(2500, &mut world);
+    assert!(KEEPERS.iter().all(|&host| world.alarmed(host, "disk_failed")));
+    (world, load)
+}
+
+/// Checks that a second's worth more is acknowledged, though no disk grows, and then that nothing was lost.
+fn recovers(world: &mut World, load: &mut Load, mut each_second: impl FnMut(&mut World)) {
+    let goal = load.acknowledged() + 150;
+    for _ in 0..4 * RETENTION.as_secs() {
+        each_second(world);
+        load.run(1000, world);
+    }
+    assert!(load.acknowledged() > goal, "{} of {goal}", load.acknowledged());
+    KEEPERS.into_iter().for_each(|host| world.hosts[host].disk.capacity = None);
+    load.finish(world);
+    check_converged(world, if world.extent(SOURCE).is_some() { SOURCE } else { STANDBY });
+}
+
+fn restart(world: &mut World, hosts: &[usize]) {
+    hosts.iter().for_each(|&host| world.cut_power(host));
+    hosts.iter().for_each(|&host| world.start(host));
+}
+
+#[test]
+fn expiry_makes_room_whoever_restarts() {
+    let everyone = [SOURCE, KEEPER, KEEPER + 1, KEEPER + 2];
+    for seed in 0..16 {
+        let (world, load) = &mut full(seed);
+        restart(world, &everyone[..1 + seed as usize / 2 % 4]);
+        recovers(world, load, |_| {});
+    }
+}
+
+#[test]
+fn and_however_often_the_source_does() {
+    for seed in 0..2 {
+        let (world, load) = &mut full(seed);
+        recovers(world, load, |world| restart(world, &[SOURCE]));
+    }
+}
+
+#[test]
+fn and_for_a_standby() {
+    let (world, load) = &mut full(0);
+    world.kill(SOURCE);
+    recovers(world, load, |world| _ = world.ask(STANDBY, |ticket| Request::Takeover { ticket }));
+}
+
+#[test]
+fn with_no_source_nothing_expires_that_stands_in_no_writers_way() {
+    let (world, load) = &mut (World::new(1, 3), Load::new());
+    load.run(1000, world);
+    world.hosts[KEEPER].disk.capacity = Some(world.hosts[KEEPER].disk.used());
+    load.run(500, world);
+    world.kill(SOURCE);
+    world.run(3 * RETENTION);
+    assert!(KEEPERS.iter().all(|&host| world.extent(host).unwrap().oldest == 1));
+}
+
+#[test]
+fn the_room_that_the_manual_asks_for_is_enough_for_any_batches() {
+    // Lone batches cost the most, and more so with five keepers and the longest ids.
+    for (rate, bytes, publishers) in
+        [(1, 1, 1), (20, 32, 1), (100, 1, 1), (100, 1, 4096), (1000, 32, 3), (50, 9000, 1)]
+    {
+        let world = &mut World::new(1, 5);
+        world.amend(|topology| {
+            topology.retention = ms(45_000);
+            let stream = topology.streams.get_mut(&STREAM).unwrap();
+            (stream.rate, stream.batch_bytes) = (rate, bytes);
+        });
+        world.run(ms(1000));
+        let mut peak = 0;
+        for made in 0..u64::from(rate) * if rate < 1000 { 130 } else { 60 } {
+            let (id, request) = (format!("{:064}", made % publishers), 1 + made / publishers);
+            let payload = vec![7; bytes as usize].into();
+            let publish = Publish { payload, valid_for_ms: Some(u32::MAX), ..publish(&id, request) };
+            world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+            world.run(ms(1000) / rate);
+            peak = peak.max(world.hosts[KEEPER].disk.used());
+        }
+        assert!(world.checker.released.len() as u32 > 59 * rate);
+        let room = world.mesh.keeper_room(STREAM, publishers);
+        assert!((room / 8..room).contains(&peak), "{rate} batches of {bytes} B take {peak} of {room}");
+    }
+}
