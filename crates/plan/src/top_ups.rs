@@ -11,8 +11,10 @@ use crate::Loss;
 
 /// On an uncapped link, a parcel's frames come closer together than this.
 const QUIET: Duration = Duration::from_millis(2);
-/// All rounds must end within the second for which a node keeps a parcel's state.
-const LONGEST_ROUND: Duration = Duration::from_millis(150);
+/// With fewer rounds than this in a parcel's lifetime, too many would end in a repair.
+const LEAST_ROUNDS: u32 = 3;
+/// Only one run of losses in twenty is longer than this many mean ones.
+const LONG_RUN: f64 = 3.0;
 /// Two usual batches on the wire, which is what an answer may find queued before it.
 const QUEUED_BYTES: f64 = 160_000.0;
 /// A request with more copies would no longer be small beside its answer.
@@ -21,8 +23,10 @@ const MOST_COPIES: usize = 64;
 /// How top-ups are timed in one direction of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TopUps {
-    /// A parcel that has been silent this long is over.
+    /// The longest gap between a parcel's frames, if none is lost.
     pub pause: Duration,
+    /// How long a run of losses may silence the link, while the rest of a parcel is still on its way.
+    pub run: Duration,
     /// How long an answer takes over an idle link.
     pub round: Duration,
     /// How much longer it may take over a busy one.
@@ -31,6 +35,8 @@ pub struct TopUps {
 }
 
 impl TopUps {
+    /// How long a node keeps a parcel's state, from its first frame.
+    pub const LIFETIME: Duration = Duration::from_secs(1);
     /// How often a child asks for one parcel. [`TopUps::copies`] then add up to over ten mean bursts.
     pub const ROUNDS: u8 = 5;
     /// A child gets one frame again for every so many that it was sent. That covers the loss of a third.
@@ -47,13 +53,15 @@ impl TopUps {
         let pause = QUIET + crossing(2.0 * f64::from(link.mtu) * topology.streams.len() as f64);
         let round = 2 * link.delay + pause;
         let affordable = usize::from(loss.permille) * (Self::QUOTA + 1) <= 1000;
-        let top_ups = Self { pause, round, queue: crossing(QUEUED_BYTES), burst: loss.burst };
-        (affordable && round <= LONGEST_ROUND).then_some(top_ups)
+        let run = crossing(LONG_RUN * f64::from(loss.burst) * f64::from(link.mtu));
+        let top_ups = Self { pause, run, round, queue: crossing(QUEUED_BYTES), burst: loss.burst };
+        (affordable && round * LEAST_ROUNDS <= Self::LIFETIME).then_some(top_ups)
     }
 
     /// How long after a parcel's last frame it may still be completed.
     pub fn patience(self) -> Duration {
-        self.pause + Self::STALL + self.queue + self.round * Self::ROUNDS.into()
+        let rounds = (self.round + self.run) * Self::ROUNDS.into();
+        Self::LIFETIME.min(self.pause + Self::STALL + self.queue + rounds)
     }
 
     /// The frames that a round's request, and its answer, fill at least. On a quiet link one run of losses could

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use rankcast_plan::TopUps;
 use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
 use super::FlightId;
@@ -15,7 +16,7 @@ use crate::{
 };
 
 /// How long a parcel's frames may take to come, or wait for their plan.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = TopUps::LIFETIME;
 const MAX_PARCELS: usize = 2048;
 /// For frames that cannot be used yet: those that lack their label, plan or parity.
 const MAX_HELD_BYTES: usize = 8 << 20;

@@ -88,12 +88,13 @@ impl Asking {
 
 impl Partial {
     fn due(&self, link_heard: Time) -> Time {
-        let TopUps { pause, round, queue, .. } = self.top_ups;
+        let TopUps { pause, run, round, queue, .. } = self.top_ups;
         match self.asked {
-            None if self.over => self.heard + pause,
-            None => self.heard + pause + TopUps::STALL,
+            None if !self.over => self.heard + pause + run + TopUps::STALL,
+            None if self.rounds == 0 => self.heard + pause,
+            None => self.heard + pause + run,
             // While other frames keep coming, the answer may be queued behind them.
-            Some(asked) => link_heard.clamp(asked, asked + queue) + round,
+            Some(asked) => link_heard.clamp(asked, asked + queue) + round + run,
         }
     }
 }
