@@ -105,7 +105,7 @@ function renderFaults() {
   update("named", [...status.named.map(liarCard), none("p", status.named.length), doubted]);
   const item = ({ link, ends, kind, loss }) => {
     const fault = element("span", kind === "down" ? "down" : "faulty", kind.replace("_", " "));
-    return element("li", "", fault, ` ${link}, toward ${ends[1]}`, loss ? `, losing ${percent(loss, 1)}` : "");
+    return element("li", "", fault, ` ${link}, toward ${ends[1]}`, loss ? `, losing up to ${percent(loss, 1)}` : "");
   };
   update("bad-links", [...status.bad_links.slice(0, MOST_ROWS).map(item), none("li", status.bad_links.length)]);
   byId("bad-count").textContent = status.bad_links.length || "";

@@ -131,8 +131,12 @@ impl MeshLane {
 
     pub(super) fn tell_monitors(&mut self, progress: &Verified<Progress>, out: &mut Outbox) {
         self.routes.take_if(|(revision, _)| *revision != self.board.revision);
-        for monitor in self.routes().monitors() {
+        let (monitors, before) = (self.routes().monitors(), out.actions.len());
+        for &monitor in &monitors {
             self.pass_on(monitor, self.teller.told, progress.signed().clone(), out);
+        }
+        if monitors.is_empty() || out.actions.len() > before {
+            self.teller.sent();
         }
     }
 

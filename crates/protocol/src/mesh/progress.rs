@@ -180,12 +180,16 @@ impl Teller {
             sightings: self.sightings.iter().map(|(sighting, _)| sighting.clone()).collect(),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),
         };
+        Some(Verified::sign(progress, &me.key))
+    }
+
+    /// The last account has left the node. Until then its events wait, as a node that is cut off has the most to tell.
+    pub fn sent(&mut self) {
         let again = |repeats: &mut u8| {
             *repeats -= 1;
             *repeats > 0
         };
         self.events.retain_mut(|event| again(&mut event.repeats));
         self.sightings.retain_mut(|(_, repeats)| again(repeats));
-        Some(Verified::sign(progress, &me.key))
     }
 }

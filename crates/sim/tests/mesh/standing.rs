@@ -7,6 +7,7 @@ use rankcast_protocol::{
     Input, Machine, Output, machine,
     status::{NodeStatus, State},
 };
+use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample};
 use rankcast_wire::{Identity, Lane, Time};
 
@@ -41,6 +42,20 @@ fn missed_batches_show_for_an_hour_whatever_restarts() {
         rig.wait(10_000);
         assert_eq!(gap(&mut rig), (State::Live, 50, shown));
     }
+}
+
+#[test]
+fn an_alarm_that_is_raised_while_cut_off_reaches_the_monitor_afterwards() {
+    let mut rig = Rig::new(&two_paths());
+    for blocked in [true, false] {
+        for (from, to) in [("x", "c"), ("c", "x"), ("x", "e"), ("e", "x")] {
+            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+        }
+        rig.wait(30_000);
+    }
+    assert_eq!(status_of_x(&mut rig).alarms, ["not_connected"]);
+    rig.wait(600_000);
+    assert_eq!(status_of_x(&mut rig).alarms, [""; 0]);
 }
 
 /// Two copies of a lane. The second is a snapshot: it stops at `taken`, and runs instead from `restored`.
