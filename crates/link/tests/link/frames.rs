@@ -61,6 +61,9 @@ fn a_path_narrower_than_its_mtu_is_reported() {
             assert_eq!((end.link.is_up(), end.too_narrow), (true, narrow));
             assert_eq!((full.inbound, full.outbound), (!narrow, !narrow));
         }
+        pair.ends[0].too_narrow = false;
+        pair.run(ms(20_000));
+        assert_eq!(pair.ends[0].too_narrow, narrow, "for as long as it lasts");
     }
 }
 
