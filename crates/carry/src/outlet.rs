@@ -6,7 +6,7 @@ use rankcast_topology::{NodeId, SecretKey};
 use rankcast_wire::{Counter, Identity, Outbox};
 
 use crate::{
-    format::{Framing, Label, Packed, Sheet, pack},
+    format::{Framing, Label, Packed, Serials, Sheet, pack},
     generations::Generations,
     switch::Muted,
     top_up::Retained,
@@ -33,25 +33,20 @@ pub struct Outlet {
     pub key: SecretKey,
     pub muted: Muted,
     pub retained: Retained,
-    serial: u32,
+    pub serials: Serials,
 }
 
 impl Outlet {
     pub fn new(identity: &Identity) -> Self {
         let [a, b, c, d, ..] = identity.seed("emission serials");
-        let serial = u32::from_le_bytes([a, b, c, d]);
+        let serials = Serials::new(u32::from_le_bytes([a, b, c, d]));
         Self {
             node: identity.node,
             key: identity.key.clone(),
             muted: Muted::default(),
             retained: Retained::default(),
-            serial,
+            serials,
         }
-    }
-
-    pub fn next_serial(&mut self) -> u32 {
-        self.serial = self.serial.wrapping_add(1);
-        self.serial
     }
 
     /// Sends to those of `children` that lie across a link. Children with one slice share its frames.

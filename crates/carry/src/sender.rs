@@ -66,7 +66,7 @@ impl Sender {
         let route = self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node));
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
 
-        let serial = self.outlet.next_serial();
+        let serial = self.outlet.serials.next(place, 0);
         let mut emitter = Emitter::new(&terms, 0, &self.outlet.key)?;
         let mut sheets = Vec::new();
         for (generation, payload) in (0..).zip(flight.payloads()) {

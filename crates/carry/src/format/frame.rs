@@ -26,7 +26,7 @@ pub struct Head {
     pub kind: Kind,
     pub generation: u8,
     pub index: u8,
-    /// The sender's count of its emissions. It starts at random, so a restart does not repeat it.
+    /// See [`super::Serials`].
     pub serial: u32,
 }
 

@@ -9,6 +9,7 @@ mod manifest;
 mod pack;
 mod parcel;
 mod request;
+mod serial;
 mod unpack;
 
 pub use frame::FRAME_HEAD_BYTES;
@@ -18,6 +19,7 @@ pub use pack::Framing;
 pub(crate) use pack::{Packed, Sheet, pack};
 pub use parcel::{Label, Packet, Parcel};
 pub(crate) use request::FrameSet;
+pub(crate) use serial::{Newest, Serials};
 pub(crate) use unpack::Unpacker;
 
 /// What keeping a frame costs beyond its bytes, so that a flood of tiny ones fills a quota too.

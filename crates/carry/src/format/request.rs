@@ -34,6 +34,7 @@ impl FrameSet {
     /// The frame that asks for all of a parcel's other frames. Its index is the round.
     pub fn request(&self, serial: u32, round: u8) -> Bytes {
         let mut frame = Head { kind: Kind::Request, generation: 0, index: round, serial }.bytes().to_vec();
+        frame.push(self.0.len() as u8);
         for (&(kind, number), bits) in &self.0 {
             let len = bits.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
             frame.put_slice(&[kind, number, len as u8]);
@@ -45,7 +46,7 @@ impl FrameSet {
     /// Reads a request's body.
     pub fn parse(mut body: &[u8]) -> Option<Self> {
         let mut set = Self::default();
-        while body.has_remaining() && set.0.len() < MAX_GROUPS {
+        for _ in 0..body.try_get_u8().ok()? {
             let (&[kind, number, len], rest) = body.split_first_chunk()?;
             let bits;
             (bits, body) = rest.split_at_checked(len.into())?;

@@ -88,10 +88,6 @@ impl Unpacker {
         (self.contents, self.early_bytes) = (Some(contents), 0);
     }
 
-    pub fn gave_evidence(&self) -> bool {
-        self.evidence_taken
-    }
-
     /// The evidence, once, when all of it has come.
     pub fn take_evidence(&mut self) -> Option<Evidence> {
         self.evidence_taken |= self.shards.is_whole();

@@ -34,7 +34,7 @@ impl Slot {
     pub fn is_lacking(&self) -> bool {
         match &self.state {
             State::Unlabelled | State::AwaitingPlan => true,
-            State::Placed(place) => !(place.awaited().is_empty() && self.unpacker.gave_evidence()),
+            State::Placed(place) => !place.awaited().is_empty(),
             State::Refused => false,
         }
     }

@@ -171,7 +171,8 @@ impl Transit {
     }
 
     fn mix(&self, stage: usize, generations: Generations, outlet: &mut Outlet) -> Option<Emitted> {
-        let (plan, serial) = (&self.route.stages[stage], outlet.next_serial());
+        let (plan, serial) =
+            (&self.route.stages[stage], outlet.serials.next(self.route.plan.plan.turn.place, stage));
         let mut emitter = Emitter::new(&self.terms, plan.id, &outlet.key)?;
         let mut sheets = Vec::new();
         for (generation, pool) in self.open_pools(stage).filter(|(at, _)| generations.has(*at)) {

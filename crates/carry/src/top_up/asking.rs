@@ -6,17 +6,23 @@ use rankcast_plan::TopUps;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Time};
 
-use crate::format::{Frame, FrameSet};
+use crate::format::{Frame, FrameSet, Newest};
 
 /// Enough for every round of two parcels. Beyond that, no parent can make a child send more frames than it did.
 const MOST_OWED: usize = 640;
 
-/// The parcels from one link that are not whole. Its inbox bounds how many they are.
+/// More parcels than this in a row were not taken by a burst, but by an outage or an overload. Repair is for those.
+const MOST_SKIPPED: usize = 8;
+/// Only so many parcels can be asked for within [`MOST_OWED`].
+const MAX_PARTIAL: usize = MOST_OWED;
+
+/// The parcels from one link that are not whole.
 #[derive(Debug, Default)]
 pub struct Asking {
     parcels: BTreeMap<u32, Partial>,
     /// When the last frame of any parcel came, and its serial.
     heard: (Time, u32),
+    newest: Newest,
     /// The copies of requests that frames from the parent have not yet paid for, one for one.
     owed: usize,
 }
@@ -36,22 +42,35 @@ struct Partial {
 impl Asking {
     /// Notes a frame that has come.
     pub fn hear(&mut self, Frame { head, body }: &Frame, top_ups: TopUps, now: Time) {
+        self.owed = self.owed.saturating_sub(1);
         let (_, before) = std::mem::replace(&mut self.heard, (now, head.serial));
         if before != head.serial {
             self.end(before);
+            let skipped = Some(self.newest.pass(head.serial)).filter(|skipped| skipped.len() <= MOST_SKIPPED);
+            for serial in skipped.into_iter().flatten() {
+                self.partial(serial, top_ups, now);
+                self.end(serial);
+            }
         }
-        self.owed = self.owed.saturating_sub(1);
-        let new = || Partial {
-            top_ups,
-            came: FrameSet::default(),
-            heard: now,
-            over: false,
-            asked: None,
-            rounds: 0,
-        };
-        let partial = self.parcels.entry(head.serial).or_insert_with(new);
-        partial.came.insert(*head, body);
-        (partial.heard, partial.asked) = (now, None);
+        if let Some(partial) = self.partial(head.serial, top_ups, now) {
+            partial.came.insert(*head, body);
+            (partial.heard, partial.asked) = (now, None);
+        }
+    }
+
+    fn partial(&mut self, serial: u32, top_ups: TopUps, heard: Time) -> Option<&mut Partial> {
+        if self.parcels.len() < MAX_PARTIAL {
+            let came = FrameSet::default();
+            self.parcels.entry(serial).or_insert(Partial {
+                top_ups,
+                came,
+                heard,
+                over: false,
+                asked: None,
+                rounds: 0,
+            });
+        }
+        self.parcels.get_mut(&serial)
     }
 
     /// Notes that a parcel has been sent to its end.

@@ -54,6 +54,14 @@ fn a_run_of_losses_anywhere_in_a_parcel_is_made_up() {
 }
 
 #[test]
+fn small_parcels_that_are_lost_whole_are_made_up() {
+    let mut net = Net::new(TOPPED_UP);
+    HOPS.into_iter().for_each(|link| drop(lose(&mut net, link, 10..30)));
+    net.publish(10, &[100]);
+    assert_seamless(&mut net, 10);
+}
+
+#[test]
 fn lost_requests_are_made_again() {
     let mut net = Net::new(TOPPED_UP);
     lose(&mut net, ("b", "x"), 10..30);
@@ -95,7 +103,7 @@ fn a_child_that_asks_for_everything_gets_half_as_much_again() {
             let request = |body: &[u8]| {
                 Bytes::from([&[REQUEST, round], &serial.get().to_le_bytes()[..], body].concat())
             };
-            let requests = vec![request(&[0, 0, 0]), request(&garbage)];
+            let requests = vec![request(&[0]), request(&garbage)];
             net.hand("b", Input::Frames(net.link("b", "x"), requests));
             net.run(Duration::from_millis(2));
         }
