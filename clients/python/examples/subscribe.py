@@ -14,8 +14,9 @@ create table if not exists breakers (name text primary key, state text not null,
 """
 
 
-def carry_out(database: sqlite3.Connection, batch: Batch) -> str:
-    if batch.stale:
+def carry_out(database: sqlite3.Connection, batch: Batch, max_age: float) -> str:
+    # A publisher need not set `valid_for`, so the substation has a limit of its own.
+    if not batch.is_fresh(max_age):
         return "refused as stale"
     match batch.payload.decode(errors="replace").split():
         case [breaker, "open" | "closed" as state]:
@@ -34,6 +35,7 @@ def main() -> None:
     parser.add_argument("database")
     parser.add_argument("stream")
     parser.add_argument("receivers", nargs="+", help="the folders of receivers")
+    parser.add_argument("--max-age", type=float, default=10, help="seconds until any command is stale")
     args = parser.parse_args()
 
     database = sqlite3.connect(args.database)
@@ -53,7 +55,7 @@ def main() -> None:
                     case Begin():
                         report = f"begins at {event.position.next}"
                     case Batch():
-                        report = f"command {event.seq}: {carry_out(database, event)}"
+                        report = f"command {event.seq}: {carry_out(database, event, args.max_age)}"
                     case Gap():
                         report = f"commands {event.seqs[0]} to {event.seqs[-1]} will never come"
                 database.execute("replace into positions values (?, ?)", (event.stream, str(event.position)))

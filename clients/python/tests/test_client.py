@@ -34,6 +34,20 @@ def test_batches_arrive_exactly_and_in_order(mesh: Mesh) -> None:
             source.outcome("test", 101)
 
 
+def test_age_runs_from_the_call_through_a_takeover(mesh: Mesh) -> None:
+    with Publisher("test", [mesh / "source-1", mesh / "standby-1"]) as publisher:
+        mesh.kill("source-1")
+        publisher.send(b"late", valid_for=1)
+        time.sleep(1.5)
+        with Client(mesh / "standby-1") as standby:
+            standby.takeover()
+        publisher.send(b"prompt", valid_for=60)
+    with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+        late, prompt = batches(subscriber, 2)
+    assert late.stale and late.age and late.age >= 1.5
+    assert not prompt.stale and prompt.age and prompt.age < late.age
+
+
 def test_a_publisher_fails_over_and_sends_nothing_twice(mesh: Mesh) -> None:
     sent = [b"%d" % number for number in range(200)]
     with Publisher("test", [mesh / "source-1", mesh / "standby-1"]) as publisher:

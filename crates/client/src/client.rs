@@ -1,7 +1,9 @@
 //! Single calls to one node.
 
 use bytes::Bytes;
-use tonic::transport::Channel;
+use tokio::sync::mpsc;
+use tokio_stream::{Stream, StreamExt, wrappers::ReceiverStream};
+use tonic::{Code, transport::Channel};
 
 use crate::{
     Endpoint, Error,
@@ -10,6 +12,9 @@ use crate::{
 
 /// The status of a mesh of many thousands of nodes fits in this.
 const MAX_REPLY_BYTES: usize = 64 << 20;
+
+/// So many of the largest batches fit in a request.
+const REQUEST_BATCHES: usize = 20;
 
 /// A connection to one node. Where a call takes a stream, `""` stands for a source's only one.
 #[derive(Clone, Debug)]
@@ -78,6 +83,33 @@ impl Client {
     pub async fn last_request(&mut self, stream: &str, publisher: &str) -> Result<u64, Error> {
         let publisher = proto::Publisher { stream: stream.into(), id: publisher.into() };
         Ok(self.0.get_last_request(publisher).await?.into_inner().request)
+    }
+
+    /// Checks that these are all the batches that a publisher has committed.
+    pub(crate) async fn check_sent(
+        &mut self,
+        publisher: proto::Publisher,
+        batches: impl Stream<Item = Bytes>,
+    ) -> Result<(), Error> {
+        let (requests, outgoing) = mpsc::channel(1);
+        let give = async move {
+            let (mut batches, mut publisher, mut more) = (std::pin::pin!(batches), Some(publisher), true);
+            while more {
+                let payloads: Vec<_> = batches.as_mut().take(REQUEST_BATCHES).collect().await;
+                more = payloads.len() == REQUEST_BATCHES;
+                // A broken call shows in its reply.
+                more &= requests
+                    .send(proto::CheckSentRequest { publisher: publisher.take(), payloads })
+                    .await
+                    .is_ok();
+            }
+        };
+        match tokio::join!(give, self.0.check_sent(ReceiverStream::new(outgoing))).1 {
+            Err(status) if status.code() == Code::Unimplemented => {
+                Err(Error::Refused("this source cannot check what was sent before; upgrade it".into()))
+            }
+            reply => Ok(reply.map(drop)?),
+        }
     }
 
     /// Makes this source the stream's only writer, and returns its epoch.

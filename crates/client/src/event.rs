@@ -104,6 +104,12 @@ impl Event {
 }
 
 impl Batch {
+    /// Whether it is not stale, and is known to be no older than `max_age`. A publisher need not set
+    /// `valid_for`, so whoever acts on batches needs a limit of its own.
+    pub fn is_fresh(&self, max_age: Duration) -> bool {
+        !self.stale && self.age.is_some_and(|age| age <= max_age)
+    }
+
     fn read(batch: proto::Batch, clock: Duration) -> Self {
         let proto::Batch { seq, payload, publisher, request, valid_for_ms, age, stale, header } = batch;
         let valid_for = valid_for_ms.map(|ms| Duration::from_millis(ms.into()));

@@ -1,17 +1,21 @@
 //! The Rust client of a rankcast node. It runs on tokio.
 //!
 //! ```no_run
+//! use std::time::Duration;
+//!
 //! use rankcast_client::{Endpoint, Kind, Publisher, Start, Subscriber};
 //!
 //! # async fn example() -> Result<(), rankcast_client::Error> {
 //! let mut publisher = Publisher::builder("dispatch", [Endpoint::local("grid/source-1")]).open().await?;
-//! let receipt = publisher.send("open breaker 7".into(), None).await?;
+//! let receipt = publisher.send("open breaker 7".into(), Some(Duration::from_secs(2))).await?;
 //! println!("committed as {:?}", receipt.await?.seq);
 //!
 //! let start = Start::Oldest("north".into());
 //! let mut subscriber = Subscriber::new([Endpoint::local("grid/receiver-1")], [start]);
 //! loop {
-//!     if let Kind::Batch(batch) = subscriber.next().await?.kind {
+//!     if let Kind::Batch(batch) = subscriber.next().await?.kind
+//!         && batch.is_fresh(Duration::from_secs(10))
+//!     {
 //!         println!("{}: {:?}", batch.seq, batch.payload);
 //!     }
 //! }
@@ -19,6 +23,7 @@
 //! ```
 
 mod client;
+pub mod clock;
 mod endpoint;
 mod error;
 mod event;

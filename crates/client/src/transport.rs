@@ -17,6 +17,8 @@ pub const CONNECTION_WINDOW: u32 = 8 * CALL_WINDOW;
 pub const EVENT_BYTES: usize = 256;
 /// This many offers fill a flight, which then leaves at once.
 pub const FLIGHT_BATCHES: usize = 16;
+/// How the id starts that a publisher makes up for one run of a program.
+pub const TEMPORARY_PUBLISHER: &str = "tmp~";
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
 

@@ -2,7 +2,12 @@
 //!
 //!     cargo run -p rankcast-embed --example substation -- grid/receiver-1 north
 
+use std::time::Duration;
+
 use rankcast_embed::{Delivery, Error, Receiver, Start, StreamState};
+
+/// A publisher need not set `valid_for`, so the substation has a limit of its own.
+const MAX_AGE: Duration = Duration::from_secs(10);
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
@@ -31,7 +36,8 @@ fn act(delivery: Delivery) -> Option<u64> {
     match delivery {
         Delivery::Begin(next) => return Some(next),
         Delivery::Batch { batch, stale, age } => {
-            let verdict = if stale { "refused as stale" } else { "carried out" };
+            let fresh = !stale && age.is_some_and(|age| age <= MAX_AGE);
+            let verdict = if fresh { "carried out" } else { "refused as stale" };
             println!("command {} ({} bytes, age {age:?}) {verdict}", batch.seq(), batch.payload().len());
             return Some(batch.seq() + 1);
         }

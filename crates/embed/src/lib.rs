@@ -2,12 +2,16 @@
 //! no socket and no copy between. It needs no async runtime, and works with any.
 //!
 //! ```no_run
+//! use std::time::Duration;
+//!
 //! use rankcast_embed::{Delivery, Receiver, Start};
 //!
 //! let receiver = Receiver::start("grid/receiver-1")?;
 //! let mut feed = receiver.feed([("north", Start::Now)])?;
 //! loop {
-//!     if let Delivery::Batch { batch, stale: false, .. } = feed.recv()?.delivery {
+//!     if let Delivery::Batch { batch, stale: false, age: Some(age) } = feed.recv()?.delivery
+//!         && age <= Duration::from_secs(10)
+//!     {
 //!         println!("{}: {} bytes", batch.seq(), batch.payload().len());
 //!     }
 //! }

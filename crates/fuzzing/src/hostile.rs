@@ -186,7 +186,14 @@ impl Siege {
         self.sizes.push(size);
         let request = self.sizes.len() as u64;
         let payload = payload(self.sizes.len(), size);
-        let publish = Publish { publisher: "p".into(), request, resumes: false, valid_for_ms: None, payload };
+        let publish = Publish {
+            publisher: "p".into(),
+            request,
+            resumes: false,
+            made: None,
+            valid_for_ms: None,
+            payload,
+        };
         self.world.request(self.node("s"), STREAM, Request::Publish { ticket: request, publish });
     }
 

@@ -132,8 +132,13 @@ async fn call(source: &mut Source, requests: Vec<PublishRequest>, committed: &mu
 pub fn seeds() -> Vec<Vec<u8>> {
     let request = |id: Option<&str>, numbers: &[u64], size| {
         let publisher = |id: &str| Some(proto::Publisher { stream: "s".into(), id: id.into() });
-        let offer = |&request| Offer { request, payload: vec![0xee; size].into(), valid_for_ms: Some(5) };
-        let open = id.map(|id| proto::Open { publisher: publisher(id), instance: 1 });
+        let offer = |&request| Offer {
+            request,
+            payload: vec![0xee; size].into(),
+            valid_for_ms: Some(5),
+            made_us: Some(request),
+        };
+        let open = id.map(|id| proto::Open { publisher: publisher(id), instance: 1, clock: false });
         PublishRequest { open, offers: numbers.iter().map(offer).collect() }.encode_length_delimited_to_vec()
     };
     let many: Vec<_> = (1..=300).collect();

@@ -4,11 +4,16 @@
 use std::{collections::BTreeMap, ops::Range};
 
 pub use rankcast_topology::MAX_PUBLISHERS;
-use rankcast_wire::{BatchInfo, Epoch, Seq};
+use rankcast_wire::{
+    BatchInfo, Epoch, Seq, TEMPORARY_PUBLISHER,
+    api::{Digest, Fingerprint, fingerprint},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::epoch::Position;
+use crate::{bloom::Bloom, epoch::Position};
 
+/// The most temporary ids that it remembers beside the lasting ones, which need outlast only a failover. Every checkpoint holds them all.
+const MAX_TEMPORARY: usize = 1024;
 /// The most restarts of the log that it remembers.
 const MAX_VOIDS: usize = 16;
 
@@ -17,13 +22,12 @@ const MAX_VOIDS: usize = 16;
 pub struct Receipt {
     pub publisher: String,
     pub request: u64,
-    /// The start of the batch's hash: enough to notice a publisher's mistake.
-    pub fingerprint: [u8; 8],
+    pub fingerprint: Fingerprint,
 }
 
 impl Receipt {
     pub fn of(batch: &BatchInfo) -> Self {
-        let fingerprint = std::array::from_fn(|at| batch.hash.0[at]);
+        let fingerprint = fingerprint(&batch.hash);
         Self { publisher: batch.publisher.clone(), request: batch.request, fingerprint }
     }
 }
@@ -63,7 +67,10 @@ pub struct Publisher {
     /// The last request's number in the stream.
     pub seq: Seq,
     /// The last request's fingerprint.
-    pub fingerprint: [u8; 8],
+    pub fingerprint: Fingerprint,
+    /// Of all its requests, unless some are unknown. It travels in the [`Annex`].
+    #[serde(skip)]
+    pub digest: Option<Digest>,
 }
 
 /// The sum of all entries up to one.
@@ -73,15 +80,43 @@ pub struct Ledger {
     pub next: Seq,
     pub voids: Vec<Range<Seq>>,
     pub publishers: BTreeMap<String, Publisher>,
+    /// The lasting ids that have been displaced. They travel in the [`Annex`].
+    #[serde(skip)]
+    displaced: Bloom,
+}
+
+/// The part of a ledger that comes last in whatever holds one, where releases up to 0.3.0 neither look nor write.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Annex {
+    /// In the order of the publishers.
+    digests: Vec<Option<Digest>>,
+    displaced: Bloom,
+}
+
+pub fn is_temporary(publisher: &str) -> bool {
+    publisher.starts_with(TEMPORARY_PUBLISHER)
 }
 
 impl Default for Ledger {
     fn default() -> Self {
-        Self { at: Position::default(), next: 1, voids: Vec::new(), publishers: BTreeMap::new() }
+        let (at, voids, publishers, displaced) = Default::default();
+        Self { at, next: 1, voids, publishers, displaced }
     }
 }
 
 impl Ledger {
+    pub fn annex(&self) -> Annex {
+        let digests = self.publishers.values().map(|known| known.digest).collect();
+        Annex { digests, displaced: self.displaced.clone() }
+    }
+
+    /// Takes the annex that came after it, if one did.
+    pub fn attach(&mut self, annex: Option<Annex>) {
+        let Annex { digests, displaced } = annex.unwrap_or_default();
+        self.publishers.values_mut().zip(digests).for_each(|(known, digest)| known.digest = digest);
+        self.displaced = displaced;
+    }
+
     /// Adds the next entry.
     pub fn apply(&mut self, step: &Step) {
         step.note_void(self.next, &mut self.voids);
@@ -97,35 +132,47 @@ impl Ledger {
             last: receipt.request,
             seq,
             fingerprint: receipt.fingerprint,
+            digest: (receipt.request == 1).then(|| Digest::default().then(receipt.fingerprint)),
         };
         self.next = seq + 1;
         if let Some(known) = self.publishers.get_mut(&receipt.publisher) {
             if known.last.checked_add(1) == Some(receipt.request) {
                 latest.first = known.first;
+                latest.digest = known.digest.map(|digest| digest.then(receipt.fingerprint));
             }
             *known = latest;
             return;
         }
-        if let Some(displaced) = self.displaced().map(|(name, _)| name.clone()) {
+        if let Some(displaced) = self.displaced_by(&receipt.publisher).map(|(name, _)| name.clone()) {
             self.publishers.remove(&displaced);
+            if !is_temporary(&displaced) {
+                self.displaced.insert(&displaced);
+            }
         }
         self.publishers.insert(receipt.publisher.clone(), latest);
     }
 
-    /// Whom a new publisher would displace.
-    pub fn displaced(&self) -> Option<(&String, &Publisher)> {
-        let full = self.publishers.len() >= MAX_PUBLISHERS;
-        full.then(|| self.publishers.iter().min_by_key(|(_, publisher)| publisher.seq)).flatten()
+    /// Whom a publisher's next batch would displace. Any of its kind that is gone was idle for longer still.
+    pub fn displaced_by(&self, publisher: &str) -> Option<(&String, &Publisher)> {
+        if self.publishers.contains_key(publisher) {
+            return None;
+        }
+        let temporary = is_temporary(publisher);
+        let kind = self.publishers.iter().filter(|(name, _)| is_temporary(name) == temporary);
+        let full = kind.clone().count() >= if temporary { MAX_TEMPORARY } else { MAX_PUBLISHERS };
+        kind.filter(|_| full).min_by_key(|(_, known)| known.seq)
+    }
+
+    /// Whether this lasting id has been displaced. A few others seem so too.
+    pub fn has_displaced(&self, publisher: &str) -> bool {
+        !is_temporary(publisher)
+            && !self.publishers.contains_key(publisher)
+            && self.displaced.may_hold(publisher)
     }
 
     /// Whether a restart of the log may have lost this publisher's latest requests.
     pub fn may_have_lost(&self, publisher: &str) -> bool {
         let seq = self.publishers.get(publisher).map_or(0, |known| known.seq);
         self.voids.last().is_some_and(|void| seq < void.start)
-    }
-
-    /// Whether this publisher may have been displaced.
-    pub fn may_have_displaced(&self, publisher: &str) -> bool {
-        self.publishers.len() >= MAX_PUBLISHERS && !self.publishers.contains_key(publisher)
     }
 }

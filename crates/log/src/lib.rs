@@ -10,6 +10,7 @@
 //! 4. A keeper that starts counts only after it has registered a new incarnation with its peers and
 //!    merged what they hold. Writers disregard what its earlier incarnations said.
 
+mod bloom;
 mod entry;
 mod epoch;
 mod group;

@@ -51,7 +51,7 @@ pub struct Serial {
 pub const MAX_STAMPS: usize = 24;
 
 /// How long ago, at least, the unexpired batches were acknowledged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ages {
     /// The log's clock: the time for which it has had a writer.
     pub clock: Time,
@@ -61,7 +61,7 @@ pub struct Ages {
 
 /// What a writer leaves with the keepers, so that a restart neither starts the retention time afresh nor
 /// earns a new burst. A mark holds it, and a promise hands it on. Any one, however old, is safe to go on from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bequest {
     pub epoch: Epoch,
     pub ages: Ages,
@@ -83,7 +83,7 @@ impl Bequest {
 pub enum Message {
     /// Source to keeper: asks for an epoch. `run` tells two copies of one source apart.
     Claim { epoch: Epoch, run: u64 },
-    /// Keeper to source: grants it. A [`Bequest`] may follow.
+    /// Keeper to source: grants it. A [`Bequest`], of epoch 0 if there is none, and the ledger's annex may follow.
     Promise(Promise),
     /// Source to keeper: one entry follows.
     Append,
@@ -98,7 +98,7 @@ pub enum Message {
     Fetch { shape: Shape, bytes: u64, label: Option<Epoch> },
     /// Answers a fetch: entries follow, maybe none, from a log with this tip.
     Entries { tip: Position, fence: Fence, commit: Position },
-    /// Answers a fetch from `asked` when they share nothing that is still held.
+    /// Answers a fetch from `asked` when they share nothing that is still held. The ledger's annex may follow.
     Base { asked: Position, tip: Position, fence: Fence, oldest: Seq, base: Ledger },
     /// Like [`Message::Entries`], but more of the answer follows.
     Part { tip: Position, fence: Fence, commit: Position },

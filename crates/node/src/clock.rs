@@ -2,11 +2,14 @@
 
 use std::{
     sync::atomic::{AtomicI64, Ordering::Relaxed},
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rankcast_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
+
+/// A batch may have been published before its source's machine started. This is longer than any `valid_for`.
+const HEAD_START: Duration = Duration::from_millis(1 << 32);
 
 /// The time that lanes and shapers see: `CLOCK_MONOTONIC_RAW`, plus the time spent suspended. Time daemons slew
 /// every other clock, by as much as 8%.
@@ -21,7 +24,7 @@ pub fn now() -> Time {
     if suspended > SUSPENDED.load(Relaxed) {
         SUSPENDED.fetch_max(suspended, Relaxed);
     }
-    Time((SUSPENDED.load(Relaxed) + nanos(ClockId::MonotonicRaw)) as u64 / 1_000)
+    Time((SUSPENDED.load(Relaxed) + nanos(ClockId::MonotonicRaw)) as u64 / 1_000) + HEAD_START
 }
 
 /// The wall clock in Unix microseconds.

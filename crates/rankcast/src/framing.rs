@@ -34,6 +34,10 @@ impl<R: BufRead> Batches<R> {
         Self { input, framing, chunk, count: 0 }
     }
 
+    pub fn input(&self) -> &R {
+        &self.input
+    }
+
     fn read(&mut self) -> Result<Option<Vec<u8>>> {
         loop {
             if self.input.fill_buf()?.is_empty() {

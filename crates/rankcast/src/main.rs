@@ -3,6 +3,8 @@
 mod commands;
 mod connect;
 mod framing;
+mod gitignore;
+mod input;
 mod logging;
 mod operator;
 

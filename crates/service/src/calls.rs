@@ -13,7 +13,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::{
     access::{Grant, require},
     lanes::{ask, failure, own_stream},
-    publish::{Publisher, Sessions},
+    publish::{Publisher, Sessions, check_sent},
     subscribe,
 };
 
@@ -68,6 +68,15 @@ impl Rankcast for Calls {
     async fn get_last_request(&self, request: Request<proto::Publisher>) -> Reply<proto::LastRequest> {
         require(&request, Grant::Publish)?;
         Publisher::new(&self.node, request.into_inner())?.last_request().await.map(Response::new)
+    }
+
+    async fn check_sent(
+        &self,
+        request: Request<Streaming<proto::CheckSentRequest>>,
+    ) -> Reply<proto::CheckSentReply> {
+        require(&request, Grant::Publish)?;
+        check_sent(&self.node, request.into_inner()).await?;
+        Ok(Response::new(proto::CheckSentReply {}))
     }
 
     async fn subscribe(

@@ -9,13 +9,17 @@ use futures_util::{
     StreamExt, TryStreamExt,
     stream::{self, AbortHandle, BoxStream},
 };
-use rankcast_client::proto::{self, outcome};
-use rankcast_node::Handle;
-use rankcast_wire::{
-    Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES,
-    api::{Answer, Outcome, Publish, Request},
-    loaded_gap,
+use rankcast_client::{
+    clock,
+    proto::{self, outcome},
 };
+use rankcast_node::{Handle, now};
+use rankcast_wire::{
+    Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
+    api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
+    batch_hash, loaded_gap,
+};
+use tokio::time::timeout;
 use tonic::{Status, Streaming};
 
 use crate::{
@@ -26,11 +30,15 @@ use crate::{
 // The client stands alone, so it has copies of these.
 const _: () = assert!(rankcast_client::transport::FLIGHT_BATCHES == MAX_FLIGHT_BATCHES);
 const _: () = assert!(rankcast_client::MAX_BATCH_BYTES == MAX_BATCH_BYTES);
+const _: () =
+    assert!(rankcast_client::transport::TEMPORARY_PUBLISHER.eq_ignore_ascii_case(TEMPORARY_PUBLISHER));
 
 /// How many of a call's offers may await their outcome. Past that the call is not read.
 const MAX_OUTSTANDING: usize = 256;
 /// How many times a publisher should send its offers while a flight gathers.
 const BUNDLES_A_FLIGHT: u32 = 4;
+
+type Replies = BoxStream<'static, Result<proto::PublishReply, Status>>;
 
 /// The open call of each publisher.
 ///
@@ -50,7 +58,7 @@ impl Sessions {
         &self,
         node: &Handle,
         mut requests: Streaming<proto::PublishRequest>,
-    ) -> Result<BoxStream<'static, Result<proto::PublishReply, Status>>, Status> {
+    ) -> Result<Replies, Status> {
         let proto::PublishRequest { open, offers } = requests.message().await?.unwrap_or_default();
         let open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
         let publisher = Publisher::new(node, open.publisher.unwrap_or_default())?;
@@ -61,8 +69,8 @@ impl Sessions {
         self.replace(&publisher.id, &session);
         let opened = proto::PublishReply {
             opened: Some(publisher.last_request().await?),
-            outcomes: Vec::new(),
             bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
+            ..Default::default()
         };
 
         let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
@@ -73,7 +81,8 @@ impl Sessions {
             .map_ok(|outcomes| proto::PublishReply { outcomes, ..Default::default() });
         let end = stream::iter([session])
             .filter_map(|session| async move { session.superseded.get().cloned().map(Err) });
-        Ok(stream::iter([Ok(opened)]).chain(replies).chain(end).boxed())
+        let replies = stream::iter([Ok(opened)]).chain(replies).chain(end).boxed();
+        Ok(if open.clock { with_clock(replies) } else { replies })
     }
 
     fn replace(&self, publisher: &str, session: &Arc<Session>) {
@@ -90,6 +99,42 @@ impl Sessions {
         });
         earlier.reading.abort();
     }
+}
+
+/// Adds the source's clock to each reply, and fills pauses with empty ones.
+fn with_clock(replies: Replies) -> Replies {
+    let next = |mut replies: Replies| async {
+        let reply = timeout(clock::INTERVAL, replies.next()).await.unwrap_or(Some(Ok(Default::default())))?;
+        Some((reply.map(|reply| proto::PublishReply { clock_us: Some(now().0), ..reply }), replies))
+    };
+    stream::unfold(replies, next).boxed()
+}
+
+/// Checks that the payloads are all that their publisher has committed.
+pub async fn check_sent(
+    node: &Handle,
+    mut requests: Streaming<proto::CheckSentRequest>,
+) -> Result<(), Status> {
+    let mut request = requests.message().await?;
+    let publisher =
+        Publisher::new(node, request.as_mut().and_then(|it| it.publisher.take()).unwrap_or_default())?;
+    let (mut count, mut digest) = (0, Digest::default());
+    while let Some(proto::CheckSentRequest { payloads, .. }) = request {
+        count += payloads.len() as u64;
+        digest = payloads.iter().map(|payload| fingerprint(&batch_hash(payload))).fold(digest, Digest::then);
+        request = requests.message().await?;
+    }
+    let Numbering { last, digest: committed, .. } = publisher.numbering().await?;
+    let problem = match committed {
+        _ if count != last => format!("and {count} were given as those"),
+        None => "and the log does not know them all, as it was restarted or began before this release".into(),
+        Some(committed) if committed != digest => "which differ from those given".into(),
+        Some(_) => return Ok(()),
+    };
+    Err(Status::failed_precondition(format!(
+        "{:?} has committed {last} batches, {problem}; give other commands a new id",
+        publisher.id
+    )))
 }
 
 /// One publisher at its stream's source.
@@ -110,9 +155,15 @@ impl Publisher {
     }
 
     pub async fn last_request(&self) -> Result<proto::LastRequest, Status> {
+        let Numbering { last, next, forgotten_below, .. } = self.numbering().await?;
+        Ok(proto::LastRequest { request: last, next, forgotten_below })
+    }
+
+    async fn numbering(&self) -> Result<Numbering, Status> {
         let publisher = self.id.clone();
         match ask(&self.node, self.lane, |ticket| Request::LastRequest { ticket, publisher }).await? {
-            Answer::LastRequest(request) => Ok(proto::LastRequest { request }),
+            Answer::LastRequest(numbering) => Ok(numbering),
+            Answer::Forgotten(reason) => Err(Status::failed_precondition(reason)),
             other => Err(failure(other)),
         }
     }
@@ -128,9 +179,11 @@ impl Publisher {
     /// Hands a batch to the source at once, and resolves to its outcome. A call's first offer
     /// `resumes`: it is the oldest that the publisher has left.
     fn offer(&self, offer: proto::Offer, resumes: bool) -> impl Future<Output = proto::Outcome> + use<> {
-        let proto::Offer { request, payload, valid_for_ms } = offer;
+        let proto::Offer { request, payload, valid_for_ms, made_us } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
-            let publish = Publish { publisher: self.id.clone(), request, resumes, valid_for_ms, payload };
+            let made = Some(made_us.map_or_else(now, Time));
+            let publish =
+                Publish { publisher: self.id.clone(), request, resumes, valid_for_ms, made, payload };
             submit(&self.node, self.lane, |ticket| Request::Publish { ticket, publish })
                 .map_err(|cause| Outcome::NotSent { reason: cause.to_string(), retry: true })
         });

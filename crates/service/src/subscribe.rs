@@ -12,12 +12,13 @@ use futures_util::{
 };
 use prost::Message;
 use rankcast_client::{
+    clock::PeerClock,
     proto::{self, event, gap},
     transport::EVENT_BYTES,
 };
 use rankcast_embed::{Delivery, DeploymentId, Event, Feed, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
-use rankcast_wire::{Time, encode};
+use rankcast_wire::encode;
 use tonic::{Status, Streaming};
 
 use crate::bundle::BUNDLE_BYTES;
@@ -29,7 +30,7 @@ pub async fn open(
     mut requests: Streaming<proto::SubscribeRequest>,
 ) -> Result<BoxStream<'static, Result<proto::SubscribeReply, Status>>, Status> {
     let first = requests.message().await?.unwrap_or_default();
-    let clock = ClientClock { reading: first.clock_us, heard: now() };
+    let clock = PeerClock::new(first.clock_us, now().into());
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
     let feed = Feed::new(node, starts.iter().map(|(name, start)| (name.as_str(), *start))).map_err(status)?;
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
@@ -43,7 +44,7 @@ pub async fn open(
 struct Call {
     feed: Feed,
     requests: Fuse<Streaming<proto::SubscribeRequest>>,
-    clock: ClientClock,
+    clock: PeerClock,
     window: Option<Window>,
     /// The end of each stream's lease as it was last sent, if the client takes leases.
     leases: Vec<Option<u64>>,
@@ -57,14 +58,14 @@ impl Call {
     fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<proto::SubscribeReply, Status>> {
         while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
             let request = request?;
-            self.clock.hear(request.clock_us, now());
+            self.clock.hear(request.clock_us, now().into());
             if let Some(window) = &mut self.window {
                 self.feed.confirm(window.advance(request.read));
                 self.owed = true;
             }
         }
         // Read before the feed works out ages and states, so that they still hold at this reading.
-        let as_of_us = self.clock.at_least(now());
+        let as_of_us = self.clock.at_least(now().into());
         let (mut events, mut bytes) = (Vec::new(), 0);
         while bytes < BUNDLE_BYTES {
             let event = match self.poll_event(context) {
@@ -91,7 +92,7 @@ impl Call {
     /// Each names a moment on the client's clock, so no delay on its way can lengthen it.
     fn changed_leases(&mut self) -> Vec<proto::Lease> {
         let changed = self.leases.iter_mut().zip(self.feed.leases()).filter_map(|(sent, (stream, until))| {
-            let until_us = self.clock.at_least(until);
+            let until_us = self.clock.at_least(until.into());
             (sent.replace(until_us) != Some(until_us))
                 .then(|| proto::Lease { stream: stream.into(), until_us })
         });
@@ -139,28 +140,6 @@ impl Window {
         self.used -= self.costs.drain(..more as usize).sum::<usize>();
         self.read += more;
         more as usize
-    }
-}
-
-/// What is known of the client's clock: it showed `reading` some time before `heard`.
-struct ClientClock {
-    reading: u64,
-    heard: Time,
-}
-
-impl ClientClock {
-    /// Two machines' clocks are taken to drift apart by at most one part in this many.
-    const DRIFT: u64 = 5_000;
-
-    /// A time before `heard` gives the reading itself, which is past for the client too.
-    fn at_least(&self, now: Time) -> u64 {
-        let passed = now.since(self.heard).as_micros() as u64;
-        self.reading.saturating_add(passed - passed / Self::DRIFT)
-    }
-
-    /// A reading that was held up on its way says less than the last one, and changes nothing.
-    fn hear(&mut self, reading: u64, now: Time) {
-        *self = Self { reading: reading.max(self.at_least(now)), heard: now };
     }
 }
 
@@ -218,19 +197,4 @@ fn to_proto(event: Event, deployment: DeploymentId, as_of_us: u64, headers: bool
         }),
     };
     proto::Event { stream, kind: Some(kind) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_clients_clock_is_never_overestimated() {
-        let mut clock = ClientClock { reading: 500, heard: Time(0) };
-        assert_eq!(clock.at_least(Time(5_000_000)), 500 + 5_000_000 - 1_000);
-        clock.hear(5_000_400, Time(5_000_000));
-        assert_eq!(clock.at_least(Time(5_000_000)), 5_000_400);
-        clock.hear(5_000_450, Time(10_000_000));
-        assert_eq!(clock.at_least(Time(10_000_000)), 9_999_400);
-    }
 }

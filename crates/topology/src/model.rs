@@ -11,7 +11,7 @@ use crate::{
 
 /// The largest batch.
 pub const MAX_BATCH_BYTES: usize = 49_152;
-/// The most publishers that a stream remembers. A new one displaces the longest idle.
+/// The most lasting publisher ids that a stream remembers. A new one displaces the longest idle.
 pub const MAX_PUBLISHERS: usize = 4096;
 /// What a keeper stores beside a batch that has a flight to itself: the signed header, its place in a checkpoint,
 /// and the keeper's state at each sync.

@@ -3,6 +3,8 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
+use rankcast_topology::Hash;
+use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Epoch, Seq, Time};
 
@@ -44,8 +46,44 @@ pub struct Publish {
     pub resumes: bool,
     /// The age in milliseconds past which the batch is stale.
     pub valid_for_ms: Option<u32>,
+    /// When the application handed the batch over, or earlier, on the source's clock. Its age runs from
+    /// then, or else from when the lane takes this.
+    pub made: Option<Time>,
     /// The batch.
     pub payload: Bytes,
+}
+
+/// Where a publisher's numbering stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Numbering {
+    /// Its highest committed request, or 0.
+    pub last: u64,
+    /// Of all its requests, if the log knows them all.
+    pub digest: Option<Digest>,
+    /// No batch that is offered from now on gets a lower number in the stream.
+    pub next: Seq,
+    /// `last` may leave out requests that got a lower number in the stream than this.
+    pub forgotten_below: Seq,
+}
+
+/// The start of a batch's hash: enough to notice a publisher's mistake.
+pub type Fingerprint = [u8; 8];
+
+/// The fingerprint of the batch with this hash.
+pub fn fingerprint(hash: &Hash) -> Fingerprint {
+    std::array::from_fn(|at| hash.0[at])
+}
+
+/// Stands for a publisher's batches and their order. The default stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest([u8; 8]);
+
+impl Digest {
+    /// With one more batch.
+    #[must_use]
+    pub fn then(self, batch: Fingerprint) -> Self {
+        Self(fingerprint(&blake3::hash([self.0, batch].as_flattened()).into()))
+    }
 }
 
 /// Where a subscription starts.
@@ -71,8 +109,10 @@ pub struct Reply {
 pub enum Answer {
     /// Answers [`Request::Publish`] and [`Request::Outcome`].
     Outcome(Outcome),
-    /// Answers [`Request::LastRequest`]. It is 0 for a new publisher.
-    LastRequest(u64),
+    /// Answers [`Request::LastRequest`].
+    LastRequest(Numbering),
+    /// Answers [`Request::LastRequest`] for an id that the log can no longer vouch for, with what to do.
+    Forgotten(String),
     /// Answers [`Request::Takeover`].
     TookOver(Epoch),
     /// A subscription's next event.

@@ -16,6 +16,9 @@ pub const MAX_FLIGHT_BATCHES: usize = 16;
 /// The longest publisher id.
 pub const MAX_PUBLISHER_BYTES: usize = 64;
 
+/// How the ids start that are made up for one run of a program. The log keeps those apart from lasting ones.
+pub const TEMPORARY_PUBLISHER: &str = "tmp~";
+
 /// A batch's number in its stream. The first is 1.
 pub type Seq = u64;
 /// One run of one source as the stream's only writer. A later run has a higher epoch.
@@ -76,7 +79,7 @@ pub struct FlightHeader {
     pub plan: Hash,
     /// The outer code.
     pub code: Code,
-    /// When the source took the earliest of these batches, on that epoch's monotonic clock.
+    /// When the earliest of these batches was published, on that epoch's monotonic clock.
     pub accepted: Time,
     /// The source's wall clock in Unix microseconds, for people. No promise rests on it.
     pub wall: u64,

@@ -17,7 +17,7 @@ pub use counter::{Counter, Counters};
 pub use event::{Event, LinkFault, Standing, State};
 pub use flight::{
     Batch, BatchInfo, Epoch, Extent, Flight, FlightHeader, Hashed, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES,
-    Seq, batch_hash, era_of, era_start, loaded_gap,
+    Seq, TEMPORARY_PUBLISHER, batch_hash, era_of, era_start, loaded_gap,
 };
 pub use identity::Identity;
 pub use message::{Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair};

@@ -26,6 +26,12 @@ impl Time {
     }
 }
 
+impl From<Time> for Duration {
+    fn from(time: Time) -> Self {
+        Self::from_micros(time.0)
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Time;
 

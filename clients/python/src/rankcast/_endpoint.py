@@ -90,6 +90,13 @@ class Connection:
         except grpc.RpcError as error:
             raise self._translate(error) from None
 
+    def upload(self, method: str, requests: Iterator[Message], reply: type[_Reply]) -> _Reply:
+        stub = self._channel.stream_unary(_SERVICE + method, _encode, reply.FromString)
+        try:
+            return stub(requests)
+        except grpc.RpcError as error:
+            raise self._translate(error) from None
+
     def stream(self, method: str, requests: Iterator[Message], reply: type[_Reply]) -> Iterator[_Reply]:
         """The replies of a call that has no end but an error."""
         stub = self._channel.stream_stream(_SERVICE + method, _encode, reply.FromString)
@@ -103,6 +110,8 @@ class Connection:
         raise Unavailable(f"the node at {self._endpoint} stopped")
 
     def _translate(self, error: grpc.RpcError) -> Error:
+        if error.code().name == "UNIMPLEMENTED":
+            return Refused(f"{self._endpoint} is older than this client, and cannot do that; upgrade it")
         kind = Unavailable if error.code().name in _WORTH_RETRYING else Refused
         return kind(f"{self._endpoint}: {error.details()}")
 

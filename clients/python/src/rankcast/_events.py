@@ -70,6 +70,11 @@ class Batch:
     header: bytes
     """The source's signed header, or nothing unless headers were asked for."""
 
+    def is_fresh(self, max_age: float) -> bool:
+        """Whether it is not stale, and is known to be no older than `max_age`. A publisher need not set
+        `valid_for`, so whoever acts on batches needs a limit of its own."""
+        return not self.stale and self.age is not None and self.age <= max_age
+
 
 class GapCause(enum.Enum):
     """Why numbers are skipped."""

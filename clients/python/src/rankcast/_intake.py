@@ -1,28 +1,19 @@
 """One `Subscribe` call, read ahead so that states come first."""
 
-import sys
 import threading
-import time
 from collections import deque
 from collections.abc import Callable, Iterator
 
 from . import rankcast_pb2 as pb
+from ._clock import INTERVAL_US, clock_us
 from ._endpoint import Connection
 from ._standings import Standings
 
-_CLOCK_INTERVAL = 5
 _WINDOW_BYTES = 4 << 20
 _EVENT_BYTES = 256
 # Nothing is handed out while the states are older than this, beyond the time that a reply takes.
 _FRESH_US = 250_000
 _LONGEST_TRIP_US = 1_000_000
-
-
-def clock_us() -> int:
-    """The clock of ages and leases. It counts through a suspend, as a node's does."""
-    if sys.platform == "linux":
-        return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
-    return time.monotonic_ns() // 1000
 
 
 class Intake:
@@ -93,7 +84,7 @@ class Intake:
         while not self._closed:
             request.clock_us, request.read = clock_us(), self._read
             yield request
-            self._cue.wait(_CLOCK_INTERVAL)
+            self._cue.wait(INTERVAL_US / 1e6)
             self._cue.clear()
             request = pb.SubscribeRequest()
 

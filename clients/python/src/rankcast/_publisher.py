@@ -11,13 +11,14 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Self
 
 from . import rankcast_pb2 as pb
 from ._client import read_outcome
+from ._clock import PeerClock, clock_us
 from ._endpoint import Connection, Endpoint, Rotation
 from ._errors import NotSent, Refused, Unavailable, Unknown, unexpected
 
@@ -27,6 +28,8 @@ MAX_BATCH_BYTES = 49_152
 # so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
 _PATIENCE = 30
 _BUNDLE_BYTES = 512 << 10
+# So many of the largest batches fit in a request.
+_REQUEST_BATCHES = 20
 
 _log = logging.getLogger("rankcast")
 
@@ -47,6 +50,8 @@ class Receipt(Future[int | None]):
 class _Pending:
     offer: pb.Offer
     receipt: Receipt
+    made_us: int
+    """When the application handed it over."""
     in_doubt: int = 0
     """How many times it was offered with no word that it was not sent."""
 
@@ -60,10 +65,16 @@ class _Call:
         self._replies = connection.stream("Publish", self._requests(opening), pb.PublishReply)
         self._sent, self._answered = 1, 0
         self._overdue = False
+        # A source of release 0.3.0 does not show its clock.
+        self._source_clock: PeerClock | None = None
         self._closed = threading.Event()
         threading.Thread(target=self._watch, name="rankcast-watch", daemon=True).start()
 
-    def send(self, offer: pb.Offer) -> None:
+    def send(self, pending: _Pending) -> None:
+        offer = pb.Offer()
+        offer.CopyFrom(pending.offer)
+        if self._source_clock:
+            offer.made_us = self._source_clock.at_least(pending.made_us)
         self._sent += 1
         self._offers.put(offer)
 
@@ -87,6 +98,10 @@ class _Call:
                 raise Unavailable(f"the source gave no answer for {_PATIENCE} s; {advice}") from None
             raise
         self._answered += len(reply.outcomes) + reply.HasField("opened")
+        if self._source_clock:
+            self._source_clock.hear(reply.clock_us, clock_us())
+        elif reply.HasField("clock_us"):
+            self._source_clock = PeerClock(reply.clock_us, clock_us())
         return reply
 
     def close(self) -> None:
@@ -113,7 +128,7 @@ class Publisher:
     def __init__(
         self, id: str, sources: Iterable[Endpoint], *, window: int = 256, give_up_after: float = 30
     ) -> None:
-        self._opening = pb.Open(publisher=pb.Publisher(id=id), instance=secrets.randbits(64))
+        self._opening = pb.Open(publisher=pb.Publisher(id=id), instance=secrets.randbits(64), clock=True)
         self._sources = Rotation(sources)
         self._window = max(1, window)
         self._give_up_after = give_up_after
@@ -132,12 +147,30 @@ class Publisher:
 
     @property
     def last_request(self) -> int:
-        """The number of the latest request. At first it is the highest that this id ever committed,
-        which tells a restarted program where to go on."""
+        """The number of the latest request. At first it is the highest that this id ever committed."""
         return self._last_request
 
+    def skip_sent(self, batches: Sequence[bytes]) -> Sequence[bytes]:
+        """The batches after those that this id has committed, which a restarted program has yet to send.
+
+        It raises `Refused` unless `batches` start with exactly those. Call it before any `send`.
+        """
+        sent = batches[: self._last_request]
+        requests = (
+            pb.CheckSentRequest(publisher=self._opening.publisher, payloads=sent[at : at + _REQUEST_BATCHES])
+            for at in range(0, len(sent) + 1, _REQUEST_BATCHES)
+        )
+        if self._last_request:
+            with contextlib.closing(self._sources.connect()) as connection:
+                connection.upload("CheckSent", requests, pb.CheckSentReply)
+        return batches[self._last_request :]
+
     def send(self, payload: bytes, *, valid_for: float | None = None) -> Receipt:
-        """Queues a batch, waiting while the window is full. Past the age `valid_for`, it is stale."""
+        """Queues a batch, waiting while the window is full.
+
+        Its age runs from now, and past `valid_for` subscribers see it as stale.
+        """
+        made_us = clock_us()
         if not 1 <= len(payload) <= MAX_BATCH_BYTES:
             raise NotSent(f"the batch has {len(payload)} bytes, and one holds 1 to {MAX_BATCH_BYTES}")
         valid_for_ms = None if valid_for is None else int(min(valid_for * 1e3, 2**32 - 1))
@@ -146,7 +179,7 @@ class Publisher:
             if self._ended is not None:
                 raise NotSent(self._ended)
             offer = pb.Offer(request=self._last_request + 1, payload=payload, valid_for_ms=valid_for_ms)
-            pending = _Pending(offer, Receipt(offer.request))
+            pending = _Pending(offer, Receipt(offer.request), made_us)
             self._last_request = offer.request
             self._pending.append(pending)
             if self._call:
@@ -172,7 +205,7 @@ class Publisher:
     def _offer(self, call: _Call, pending: _Pending) -> None:
         pending.in_doubt += 1
         self._highest_offered = max(self._highest_offered, pending.receipt.request)
-        call.send(pending.offer)
+        call.send(pending)
 
     def _open(self) -> tuple[_Call, int]:
         """Tries the sources in turn until one is the writer, and learns where the numbering stands."""

@@ -6,10 +6,11 @@ from collections.abc import Iterable, Iterator
 from typing import Self
 
 from . import rankcast_pb2 as pb
+from ._clock import clock_us
 from ._endpoint import Connection, Endpoint, Rotation
 from ._errors import Unavailable, unexpected
 from ._events import Batch, Begin, Event, Gap, GapCause, Now, Oldest, Position, Start, State, StateChange
-from ._intake import Intake, clock_us
+from ._intake import Intake
 
 _STATES = {pb.STATE_LIVE: State.LIVE, pb.STATE_BEHIND: State.BEHIND}
 _CAUSES = {pb.Gap.CAUSE_EXPIRED: GapCause.EXPIRED, pb.Gap.CAUSE_LOG_RESTARTED: GapCause.LOG_RESTARTED}

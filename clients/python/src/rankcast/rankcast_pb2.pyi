@@ -52,38 +52,60 @@ class PublishRequest(_message.Message):
     def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., offers: _Optional[_Iterable[_Union[Offer, _Mapping]]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ("publisher", "instance")
+    __slots__ = ("publisher", "instance", "clock")
     PUBLISHER_FIELD_NUMBER: _ClassVar[int]
     INSTANCE_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_FIELD_NUMBER: _ClassVar[int]
     publisher: Publisher
     instance: int
-    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., instance: _Optional[int] = ...) -> None: ...
+    clock: bool
+    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., instance: _Optional[int] = ..., clock: bool = ...) -> None: ...
 
 class Offer(_message.Message):
-    __slots__ = ("request", "payload", "valid_for_ms")
+    __slots__ = ("request", "payload", "valid_for_ms", "made_us")
     REQUEST_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     VALID_FOR_MS_FIELD_NUMBER: _ClassVar[int]
+    MADE_US_FIELD_NUMBER: _ClassVar[int]
     request: int
     payload: bytes
     valid_for_ms: int
-    def __init__(self, request: _Optional[int] = ..., payload: _Optional[bytes] = ..., valid_for_ms: _Optional[int] = ...) -> None: ...
+    made_us: int
+    def __init__(self, request: _Optional[int] = ..., payload: _Optional[bytes] = ..., valid_for_ms: _Optional[int] = ..., made_us: _Optional[int] = ...) -> None: ...
 
 class PublishReply(_message.Message):
-    __slots__ = ("opened", "outcomes", "bundle_us")
+    __slots__ = ("opened", "outcomes", "bundle_us", "clock_us")
     OPENED_FIELD_NUMBER: _ClassVar[int]
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     BUNDLE_US_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     opened: LastRequest
     outcomes: _containers.RepeatedCompositeFieldContainer[Outcome]
     bundle_us: int
-    def __init__(self, opened: _Optional[_Union[LastRequest, _Mapping]] = ..., outcomes: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ..., bundle_us: _Optional[int] = ...) -> None: ...
+    clock_us: int
+    def __init__(self, opened: _Optional[_Union[LastRequest, _Mapping]] = ..., outcomes: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ..., bundle_us: _Optional[int] = ..., clock_us: _Optional[int] = ...) -> None: ...
 
 class LastRequest(_message.Message):
-    __slots__ = ("request",)
+    __slots__ = ("request", "next", "forgotten_below")
     REQUEST_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    FORGOTTEN_BELOW_FIELD_NUMBER: _ClassVar[int]
     request: int
-    def __init__(self, request: _Optional[int] = ...) -> None: ...
+    next: int
+    forgotten_below: int
+    def __init__(self, request: _Optional[int] = ..., next: _Optional[int] = ..., forgotten_below: _Optional[int] = ...) -> None: ...
+
+class CheckSentRequest(_message.Message):
+    __slots__ = ("publisher", "payloads")
+    PUBLISHER_FIELD_NUMBER: _ClassVar[int]
+    PAYLOADS_FIELD_NUMBER: _ClassVar[int]
+    publisher: Publisher
+    payloads: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., payloads: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class CheckSentReply(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class OutcomeRequest(_message.Message):
     __slots__ = ("publisher", "request")

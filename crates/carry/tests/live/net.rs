@@ -372,6 +372,7 @@ impl Net {
                 publisher: "test".into(),
                 request,
                 resumes: false,
+                made: None,
                 valid_for_ms: None,
                 payload,
             })

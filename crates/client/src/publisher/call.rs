@@ -4,22 +4,31 @@ use std::time::Duration;
 
 use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::Streaming;
 
 use super::Pending;
-use crate::{Client, Error, proto, replies::Replies, transport::FLIGHT_BATCHES};
+use crate::{
+    Client, Error,
+    clock::{self, PeerClock},
+    proto, replies,
+    transport::FLIGHT_BATCHES,
+};
 
 /// A bundle leaves once it holds this much. With one more batch it still fits in a socket's usual buffer.
 const BUNDLE_BYTES: usize = 150_000;
 /// What an offer takes beyond its batch, at most.
-const OFFER_BYTES: usize = 32;
+const OFFER_BYTES: usize = 48;
 /// Timers count milliseconds, so a shorter wait is not worth one. A longer is not worth the delay.
 const LEAST_GAP: Duration = Duration::from_millis(1);
 const MOST_GAP: Duration = Duration::from_millis(2);
 
 pub(super) struct Call {
-    pub(super) last_request: u64,
+    pub(super) opened: proto::LastRequest,
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
-    replies: Replies<proto::PublishReply, proto::Outcome>,
+    replies: Streaming<proto::PublishReply>,
+    outcomes: std::vec::IntoIter<proto::Outcome>,
+    /// A source of release 0.3.0 does not show its clock.
+    source_clock: Option<PeerClock>,
     bundle: Vec<proto::Offer>,
     bundle_bytes: usize,
     /// The time between bundles that the source asks for, and when the next may leave.
@@ -32,15 +41,17 @@ impl Call {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let _ = requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() });
         let call = client.0.publish(UnboundedReceiverStream::new(outgoing)).await?;
-        let mut replies = Replies::new(call.into_inner(), |reply| reply.outcomes);
-        let first = replies.reply().await?;
-        let last_request = first.opened.ok_or_else(|| Error::unexpected("no answer to `open`"))?.request;
+        let mut replies = call.into_inner();
+        let first = replies::next(&mut replies).await?;
+        let opened = first.opened.ok_or_else(|| Error::unexpected("no answer to `open`"))?;
         let gap = Duration::from_micros(first.bundle_us.into());
         let gap = if gap < LEAST_GAP { Duration::ZERO } else { gap.min(MOST_GAP) };
         Ok(Self {
-            last_request,
+            opened,
             requests,
             replies,
+            outcomes: Vec::new().into_iter(),
+            source_clock: first.clock_us.map(|shown| PeerClock::new(shown, clock::now())),
             bundle: Vec::new(),
             bundle_bytes: 0,
             gap,
@@ -51,7 +62,8 @@ impl Call {
     /// Adds a batch to the bundle.
     pub(super) fn offer(&mut self, pending: &mut Pending) {
         pending.in_doubt += 1;
-        self.bundle.push(pending.offer.clone());
+        let made_us = self.source_clock.map(|source| source.at_least(pending.made));
+        self.bundle.push(proto::Offer { made_us, ..pending.offer.clone() });
         self.bundle_bytes += pending.offer.payload.len() + OFFER_BYTES;
         if self.bundle_bytes >= BUNDLE_BYTES {
             self.send();
@@ -76,6 +88,15 @@ impl Call {
 
     /// The outcome of the oldest offer. This is cancel safe.
     pub(super) async fn outcome(&mut self) -> Result<proto::Outcome, Error> {
-        self.replies.item().await
+        loop {
+            if let Some(outcome) = self.outcomes.next() {
+                return Ok(outcome);
+            }
+            let reply = replies::next(&mut self.replies).await?;
+            if let Some((source, shown)) = self.source_clock.as_mut().zip(reply.clock_us) {
+                source.hear(shown, clock::now());
+            }
+            self.outcomes = reply.outcomes.into_iter();
+        }
     }
 }

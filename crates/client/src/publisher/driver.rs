@@ -3,7 +3,6 @@
 
 use std::{
     collections::VecDeque,
-    hash::{BuildHasher, RandomState},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -13,7 +12,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Committed, Pending, call::Call};
+use super::{Committed, Pending, call::Call, random};
 use crate::{Client, Error, Outcome, endpoint::Rotation, proto};
 
 /// How long a source may owe an answer before the next one is tried. A busy source is slow to answer,
@@ -21,7 +20,7 @@ use crate::{Client, Error, Outcome, endpoint::Rotation, proto};
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) struct Driver {
-    sources: Rotation,
+    pub(super) sources: Rotation,
     publisher: proto::Publisher,
     instance: u64,
     give_up_after: Duration,
@@ -29,6 +28,8 @@ pub(super) struct Driver {
     offered: VecDeque<Pending>,
     /// The highest request that this publisher has offered, or found committed when it first opened.
     highest: Option<u64>,
+    /// Nothing that is on offer has a lower number in the stream.
+    least_seq: u64,
     failing_since: Option<Instant>,
 }
 
@@ -39,7 +40,7 @@ impl Driver {
         give_up_after: Duration,
         queue: mpsc::UnboundedReceiver<Pending>,
     ) -> Self {
-        let (instance, offered) = (RandomState::new().hash_one(std::process::id()), VecDeque::new());
+        let (instance, offered) = (random(), VecDeque::new());
         Self {
             sources,
             publisher,
@@ -48,6 +49,7 @@ impl Driver {
             queue,
             offered,
             highest: None,
+            least_seq: 0,
             failing_since: None,
         }
     }
@@ -56,15 +58,23 @@ impl Driver {
     pub(super) async fn open(&mut self) -> Result<Call, Error> {
         let call = loop {
             let source = self.sources.current()?;
-            let open = proto::Open { publisher: Some(self.publisher.clone()), instance: self.instance };
+            let open =
+                proto::Open { publisher: Some(self.publisher.clone()), instance: self.instance, clock: true };
             let open = async { Call::open(Client::connect(source).await?, open).await };
             match timeout(PATIENCE, open).await.unwrap_or_else(|_| Err(no_answer())) {
                 Ok(call) => break call,
                 Err(error) => self.back_off(error).await?,
             }
         };
-        if call.last_request > *self.highest.get_or_insert(call.last_request) {
-            let id = &self.publisher.id;
+        let (proto::LastRequest { request, next, forgotten_below }, id) = (call.opened, &self.publisher.id);
+        if self.offered.front().is_none_or(|oldest| oldest.in_doubt == 0) {
+            self.least_seq = next;
+        } else if self.least_seq < forgotten_below {
+            return Err(Error::Refused(format!(
+                "the log has forgotten {id:?}, so a retry might be sent twice"
+            )));
+        }
+        if request > *self.highest.get_or_insert(request) {
             return Err(Error::Refused(format!("another program publishes as {id:?}; give each its own id")));
         }
         if self.offered.is_empty() {
@@ -160,6 +170,7 @@ impl Driver {
                 if let Some(pending) = self.offered.pop_front() {
                     let _ = pending.outcome.send(Ok(Committed { seq }));
                 }
+                self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
                 self.failing_since = None;
                 self.sources.served();
                 Ok(())

@@ -4,6 +4,7 @@ mod call;
 mod driver;
 
 use std::{
+    hash::{BuildHasher, RandomState},
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
@@ -12,9 +13,10 @@ use std::{
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio_stream::{Stream, StreamExt};
 
 use self::driver::Driver;
-use crate::{Endpoint, Error, endpoint::Rotation, proto};
+use crate::{Client, Endpoint, Error, clock, endpoint::Rotation, proto, transport::TEMPORARY_PUBLISHER};
 
 /// The largest batch.
 pub const MAX_BATCH_BYTES: usize = 49_152;
@@ -53,11 +55,12 @@ impl PublisherBuilder {
     pub async fn open(self) -> Result<Publisher, Error> {
         let (queue, offers) = mpsc::unbounded_channel();
         let ended = Arc::new(OnceLock::new());
-        let mut driver = Driver::new(self.sources, self.publisher, self.give_up_after, offers);
+        let mut driver = Driver::new(self.sources, self.publisher.clone(), self.give_up_after, offers);
         let call = driver.open().await?;
-        let last_request = call.last_request;
+        let (last_request, source) = (call.opened.request, driver.sources.current()?.clone());
         tokio::spawn(driver.run(call, Arc::clone(&ended)));
-        Ok(Publisher { queue, window: Arc::new(Semaphore::new(self.window)), last_request, ended })
+        let window = Arc::new(Semaphore::new(self.window));
+        Ok(Publisher { queue, window, last_request, ended, source, name: self.publisher })
     }
 }
 
@@ -72,12 +75,17 @@ pub struct Publisher {
     last_request: u64,
     /// Why the driver stopped.
     ended: Arc<OnceLock<String>>,
+    /// Where it opened, and as whom.
+    source: Endpoint,
+    name: proto::Publisher,
 }
 
 /// A batch that awaits its outcome.
 #[derive(Debug)]
 struct Pending {
     offer: proto::Offer,
+    /// When the application handed it over.
+    made: Duration,
     outcome: oneshot::Sender<Result<Committed, Error>>,
     /// How many times it was offered with no word that it was not sent.
     in_doubt: u32,
@@ -95,15 +103,43 @@ impl Publisher {
         }
     }
 
-    /// The number of the latest request. Just after opening, it is the highest that this id ever
-    /// committed, which tells a restarted program where to go on.
+    /// Like [`builder`](Self::builder), with an id of its own that no later run can resume.
+    pub fn temporary(sources: impl IntoIterator<Item = Endpoint>) -> PublisherBuilder {
+        Self::builder(format!("{TEMPORARY_PUBLISHER}{:016x}", random()), sources)
+    }
+
+    /// Takes from the start of `batches` those that this id has committed, so that a restarted program
+    /// can send the rest. It fails unless they are exactly those. Call it before any `send`.
+    pub async fn skip_sent(&self, batches: impl Stream<Item = Bytes>) -> Result<(), Error> {
+        if self.last_request == 0 {
+            return Ok(());
+        }
+        let sent = batches.take(self.last_request as usize);
+        Client::connect(&self.source).await?.check_sent(self.name.clone(), sent).await
+    }
+
+    /// The number of the latest request. Just after opening, it is the highest that this id ever committed.
     pub fn last_request(&self) -> u64 {
         self.last_request
     }
 
     /// Queues a batch, waiting while the window is full. An error means that it was not sent.
-    /// Past the age `valid_for`, subscribers see it as stale. This is cancel safe.
-    pub async fn send(&mut self, payload: Bytes, valid_for: Option<Duration>) -> Result<Receipt, Error> {
+    /// Its age runs from now, and past `valid_for` subscribers see it as stale. This is cancel safe.
+    pub fn send(
+        &mut self,
+        payload: Bytes,
+        valid_for: Option<Duration>,
+    ) -> impl Future<Output = Result<Receipt, Error>> {
+        self.send_made(payload, valid_for, clock::now())
+    }
+
+    /// Like [`send`](Self::send), for a batch that has waited since it was `made`, on [`clock::now`].
+    pub async fn send_made(
+        &mut self,
+        payload: Bytes,
+        valid_for: Option<Duration>,
+        made: Duration,
+    ) -> Result<Receipt, Error> {
         if !(1..=MAX_BATCH_BYTES).contains(&payload.len()) {
             let size = payload.len();
             return Err(Error::NotSent(format!(
@@ -114,13 +150,17 @@ impl Publisher {
         let request = self.last_request + 1;
         let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();
-        let offer = proto::Offer { request, payload, valid_for_ms };
-        if self.queue.send(Pending { offer, outcome, in_doubt: 0, _slot: slot }).is_err() {
+        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None };
+        if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, _slot: slot }).is_err() {
             return Err(Error::NotSent(self.ended.get().map_or(RUNTIME_STOPPED, String::as_str).into()));
         }
         self.last_request = request;
         Ok(Receipt { request, outcome: receipt })
     }
+}
+
+fn random() -> u64 {
+    RandomState::new().hash_one(std::process::id())
 }
 
 const RUNTIME_STOPPED: &str = "the publisher's runtime stopped";

@@ -10,23 +10,22 @@ use tokio_stream::{
     StreamExt,
     wrappers::{IntervalStream, WatchStream},
 };
+use tonic::Streaming;
 
-use super::{clock, standings::Standings};
+use super::standings::Standings;
 use crate::{
-    Client, Endpoint, Error,
+    Client, Endpoint, Error, clock,
     proto::{self, event::Kind},
-    replies::Replies,
+    replies,
     transport::{CALL_WINDOW, EVENT_BYTES},
 };
 
-/// How often the node is told the subscriber's clock, at least.
-const CLOCK_INTERVAL: Duration = Duration::from_secs(5);
 /// Nothing is handed out while the states are older than this, beyond the time that a reply takes.
 const FRESH: Duration = Duration::from_millis(250);
 const LONGEST_TRIP: Duration = Duration::from_secs(1);
 
 pub(super) struct Intake {
-    replies: Replies<proto::SubscribeReply, proto::Event>,
+    replies: Streaming<proto::SubscribeReply>,
     beginnings: VecDeque<proto::Event>,
     standings: Standings,
     /// Batches and gaps.
@@ -46,19 +45,19 @@ pub(super) struct Intake {
 impl Intake {
     pub async fn open(receiver: &Endpoint, first: proto::SubscribeRequest) -> Result<Self, Error> {
         let (count, read) = watch::channel(0);
-        let mut ticks = tokio::time::interval(CLOCK_INTERVAL);
+        let mut ticks = tokio::time::interval(clock::INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let cues =
             IntervalStream::new(ticks).map(drop).merge(WatchStream::from_changes(read.clone()).map(drop));
         let mut first = proto::SubscribeRequest { window_bytes: CALL_WINDOW, leases: true, ..first };
         let requests = cues.map(move |()| proto::SubscribeRequest {
-            clock_us: clock().as_micros() as u64,
+            clock_us: clock::now().as_micros() as u64,
             read: *read.borrow(),
             ..std::mem::take(&mut first)
         });
         let call = Client::connect(receiver).await?.0.subscribe(requests).await?;
         Ok(Self {
-            replies: Replies::new(call.into_inner(), |reply| reply.events),
+            replies: call.into_inner(),
             beginnings: VecDeque::new(),
             standings: Standings::default(),
             unread: VecDeque::new(),
@@ -74,7 +73,7 @@ impl Intake {
     /// This is cancel safe.
     pub async fn next(&mut self, batches: bool, live: bool) -> Result<proto::Event, Error> {
         loop {
-            let now = clock();
+            let now = clock::now();
             if self.standings.doubt(now) {
                 // A newer reading of the clock may be all that the lease lacks.
                 self.tell();
@@ -101,7 +100,7 @@ impl Intake {
                 self.tell();
             }
             let patience = self.standings.deadline().map_or(Duration::MAX, |due| due.saturating_sub(now));
-            if let Ok(reply) = timeout(patience, self.replies.reply()).await {
+            if let Ok(reply) = timeout(patience, replies::next(&mut self.replies)).await {
                 self.sort(reply?);
             }
         }
@@ -141,7 +140,7 @@ impl Intake {
     fn sort(&mut self, reply: proto::SubscribeReply) {
         let as_of = reply.as_of_us.map(Duration::from_micros);
         if let Some(as_of) = as_of {
-            self.trip = self.trip.min(clock().saturating_sub(as_of));
+            self.trip = self.trip.min(clock::now().saturating_sub(as_of));
         }
         // A reply that nobody asked for does not know how long the unread have waited.
         if self.unread.is_empty() || self.asked.is_some() {

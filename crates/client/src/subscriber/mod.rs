@@ -5,20 +5,10 @@ mod standings;
 
 use std::{collections::VecDeque, pin::Pin, time::Duration};
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
 use self::intake::Intake;
-use crate::{Endpoint, Error, Event, Kind, Position, Start, State, endpoint::Rotation, proto};
-
-/// The clock of ages and leases. Unlike `Instant`, it counts through a suspend, as a node's does.
-fn clock() -> Duration {
-    #[cfg(target_os = "linux")]
-    let time = clock_gettime(ClockId::Boottime);
-    #[cfg(not(target_os = "linux"))]
-    let time = clock_gettime(ClockId::Monotonic);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
+use crate::{Endpoint, Error, Event, Kind, Position, Start, State, clock, endpoint::Rotation, proto};
 
 /// Reads streams in order, with no repeat and no silent skip.
 ///
@@ -61,7 +51,7 @@ impl Subscriber {
             receivers: Rotation::new(receivers),
             cursors: starts.into_iter().map(|start| Cursor { start, begun: false, state: None }).collect(),
             headers: false,
-            as_of: clock(),
+            as_of: clock::boot_time(),
             call: Call::Due(Instant::now()),
             notices: VecDeque::new(),
         }
@@ -135,11 +125,10 @@ impl Subscriber {
         let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
         let event = intake.next(batches, live).await?;
         self.receivers.served();
-        let now = clock();
         if matches!(event.kind, Some(proto::event::Kind::Batch(_))) {
-            self.as_of = now;
+            self.as_of = clock::boot_time();
         }
-        Event::read(event, now)
+        Event::read(event, clock::now())
     }
 
     /// Moves past an event, and says whether it is news.

@@ -91,6 +91,7 @@ impl Author {
                 publisher: PUBLISHER.into(),
                 request,
                 resumes: false,
+                made: None,
                 valid_for_ms,
                 payload,
             })

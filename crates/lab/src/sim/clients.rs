@@ -155,6 +155,7 @@ impl Clients {
                 publisher: PUBLISHER.into(),
                 request: due.request,
                 resumes: false,
+                made: None,
                 valid_for_ms,
                 payload,
             });

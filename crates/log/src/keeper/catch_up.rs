@@ -179,7 +179,7 @@ impl Replica {
         let Some(shared) = index.shared(shape) else {
             let asked = shape.ends.first().copied().unwrap_or_default();
             let base = Message::Base { asked, tip, fence, oldest: self.oldest, base: index.base().clone() };
-            return group.send(peer, &base, out);
+            return group.send(peer, &(base, index.base().annex()), out);
         };
         let (mut spans, mut last, mut left) = (Vec::new(), shared, bytes.min(MAX_CHUNK));
         while left > 0

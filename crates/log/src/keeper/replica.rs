@@ -160,7 +160,8 @@ impl Replica {
                 self.learn_commit(commit);
                 self.fetched(from, tip, fruitful, out.now);
             }
-            Message::Base { asked, tip, fence, oldest, base } => {
+            Message::Base { asked, tip, fence, oldest, mut base } => {
+                base.attach(decode(&rest));
                 let fruitful = self.take_base(asked, tip, fence, base);
                 self.oldest = self.oldest.max(oldest);
                 self.fetched(from, tip, fruitful, out.now);
@@ -353,7 +354,12 @@ impl Replica {
         let receipts =
             index.receipts(upto).take(PROMISED_RECEIPTS).map(|(seq, receipt)| (seq, receipt.clone()));
         let promise = Promise { run, state, ledger: index.ledger(upto), receipts: receipts.collect() };
-        self.send_with_bequest(source, &Message::Promise(promise), group, out);
+        let (annex, nothing) = (promise.ledger.annex(), Bequest::default());
+        group.send(
+            source,
+            &(Message::Promise(promise), self.store.bequest().unwrap_or(&nothing), annex),
+            out,
+        );
         self.promise_due = false;
     }
 

@@ -220,10 +220,13 @@ fn scan(
         if number == 0 {
             continue;
         }
-        let Some((record, rest)) = open_frame::<Record>(&frame) else {
+        let Some((mut record, rest)) = open_frame::<Record>(&frame) else {
             sound = false;
             continue;
         };
+        if let Record::Reset(base) = &mut record {
+            base.attach(decode(&rest));
+        }
         if matches!(record, Record::State(_)) {
             let seal = decode::<Option<Seal>>(&rest).flatten();
             // One run writes a whole segment, so either all its groups are sealed or none is.

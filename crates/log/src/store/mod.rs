@@ -228,7 +228,7 @@ impl Store {
 
     /// Drops every entry, and goes on from `base`.
     pub fn reset(&mut self, base: Ledger) {
-        if self.push(frame(&Record::Reset(base.clone()))).is_some() {
+        if self.push(frame(&(Record::Reset(base.clone()), base.annex()))).is_some() {
             self.cut(0);
             self.index = Index::new(base);
         }

@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use rankcast_topology::{DeploymentId, StreamId};
+use rankcast_wire::decode;
 use serde::{Deserialize, Serialize};
 
 use super::index::Slot;
@@ -56,7 +57,7 @@ impl Label {
 
     /// A segment's first frame.
     pub fn write(&self, checkpoint: &Checkpoint) -> Bytes {
-        frame(&(self, checkpoint))
+        frame(&(self, checkpoint, checkpoint.base.annex()))
     }
 
     /// The checkpoint in a first frame, unless it is torn or damaged. A sound one that this keeper
@@ -68,7 +69,10 @@ impl Label {
         } else if label != *self {
             Err(format!("it is from another deployment or stream ({}); move it away", label.deployment))
         } else {
-            Ok(postcard::from_bytes(&rest).ok())
+            Ok(postcard::take_from_bytes::<Checkpoint>(&rest).ok().map(|(mut checkpoint, rest)| {
+                checkpoint.base.attach(decode(rest));
+                checkpoint
+            }))
         }
     }
 }

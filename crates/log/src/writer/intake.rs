@@ -5,11 +5,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use rankcast_wire::{
     Counter, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, Time,
-    api::{Answer, Outcome, Publish, Reply, Ticket},
+    api::{Answer, Numbering, Outcome, Publish, Reply, Ticket},
 };
 
-use super::register::{Register, Standing};
-use crate::ledger::{MAX_PUBLISHERS, Receipt};
+use super::{
+    boarding::Numbered,
+    register::{Register, Standing},
+};
+use crate::ledger::{MAX_PUBLISHERS, Receipt, is_temporary};
 
 /// The most requests that are held, and the most bytes among those not yet admitted.
 const MAX_HELD: usize = 8192;
@@ -19,7 +22,7 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a client asked.
 pub enum Ask {
-    Publish { batch: Hashed, resumes: bool },
+    Publish { batch: Hashed, resumes: bool, made: Option<Time> },
     Outcome { publisher: String, request: u64 },
     LastRequest(String),
 }
@@ -35,7 +38,7 @@ impl Ask {
         } else if publish.request == 0 {
             Err("the request number is 0; a publisher numbers its requests from 1".into())
         } else {
-            Ok(Self::Publish { resumes: publish.resumes, batch: Hashed::new(publish) })
+            Ok(Self::Publish { resumes: publish.resumes, made: publish.made, batch: Hashed::new(publish) })
         }
     }
 
@@ -88,7 +91,7 @@ struct Pending {
 /// What came of taking up a request.
 pub enum Taken {
     /// A batch has been numbered. It arrived at this time.
-    Batch(Hashed, Time),
+    Batch(Numbered, Time),
     /// An answer waits for the keepers' confirmation.
     Question,
     /// A publish was a repeat, or was refused.
@@ -130,21 +133,20 @@ impl Intake {
         self.queued_bytes -= ask.bytes();
         let all = register.ledger.next;
         let (answer, next, taken) = match ask {
-            Ask::Publish { batch, resumes } => {
+            Ask::Publish { batch, resumes, made } => {
                 let receipt = Receipt::of(batch.info());
                 match objection(register, &receipt, resumes, oldest) {
                     Some((answer, next)) => (answer, next, Taken::Nothing),
                     None => {
-                        (committed(Some(register.number(receipt))), all + 1, Taken::Batch(batch, arrived))
+                        let (seq, made) = (register.number(receipt), made.unwrap_or(arrived).min(arrived));
+                        (committed(Some(seq)), all + 1, Taken::Batch(Numbered { batch, seq, made }, arrived))
                     }
                 }
             }
             Ask::Outcome { publisher, request } => {
                 (outcome(register, &publisher, request), all, Taken::Question)
             }
-            Ask::LastRequest(publisher) => {
-                (Answer::LastRequest(register.last(&publisher)), all, Taken::Question)
-            }
+            Ask::LastRequest(publisher) => (numbering(register, &publisher), all, Taken::Question),
         };
         let confirm = matches!(taken, Taken::Question);
         self.pending.push(Pending { reply: Reply { ticket, answer }, next, confirm, since: now });
@@ -189,7 +191,9 @@ impl Intake {
 /// The answer to a publish that gets no new number, and the number that the log must reach first.
 fn objection(register: &Register, receipt: &Receipt, resumes: bool, oldest: Seq) -> Option<(Answer, Seq)> {
     let (ledger, publisher, request) = (&register.ledger, &receipt.publisher, receipt.request);
-    let displaces = ledger.may_have_displaced(publisher);
+    let displaces = ledger.displaced_by(publisher).map(|(_, idlest)| idlest.seq);
+    // A temporary id's client can tell from `forgotten_below` whether it is safe to go on.
+    let goes_on = (displaces.is_some() && is_temporary(publisher)) || !ledger.voids.is_empty();
     let (reason, retry) = match register.standing(publisher, request) {
         Standing::Logged(Some((_, fingerprint))) if fingerprint != receipt.fingerprint => (
             format!("request {request} was already sent with other bytes; go on from the last request"),
@@ -198,10 +202,11 @@ fn objection(register: &Register, receipt: &Receipt, resumes: bool, oldest: Seq)
         Standing::Logged(Some((seq, _))) => return Some((committed(Some(seq)), seq + 1)),
         Standing::Logged(None) => return Some((committed(None), ledger.next)),
         Standing::Forgotten => (forgotten(request), false),
-        Standing::Early(first) if !(resumes && (displaces || !ledger.voids.is_empty())) => {
+        _ if ledger.has_displaced(publisher) => (displaced(publisher), false),
+        Standing::Early(first) if !(resumes && goes_on) => {
             (format!("request {first} of this publisher has to come first"), true)
         }
-        _ if displaces && ledger.displaced().is_some_and(|(_, idlest)| idlest.seq >= oldest) => {
+        _ if !is_temporary(publisher) && displaces.is_some_and(|idlest| idlest >= oldest) => {
             (format!("{MAX_PUBLISHERS} other publishers have unexpired batches; reuse publisher ids"), true)
         }
         Standing::Next | Standing::Early(_) => return None,
@@ -213,6 +218,26 @@ fn forgotten(request: u64) -> String {
     format!("the log has forgotten request {request}, and later ones have been sent since")
 }
 
+fn displaced(publisher: &str) -> String {
+    format!(
+        "the log remembers only the latest {MAX_PUBLISHERS} publishers, and no longer knows what {publisher:?} \
+         has sent; check that, and go on under a new id"
+    )
+}
+
+fn numbering(register: &Register, publisher: &str) -> Answer {
+    let ledger = &register.ledger;
+    if ledger.has_displaced(publisher) {
+        return Answer::Forgotten(displaced(publisher));
+    }
+    Answer::LastRequest(Numbering {
+        last: register.last(publisher),
+        digest: ledger.publishers.get(publisher).map_or(Some(Default::default()), |known| known.digest),
+        next: ledger.next,
+        forgotten_below: ledger.displaced_by(publisher).map_or(0, |(_, idlest)| idlest.seq),
+    })
+}
+
 fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
     match register.standing(publisher, request) {
         Standing::Logged(known) => committed(known.map(|(seq, _)| seq)),
@@ -220,9 +245,9 @@ fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
         _ if register.ledger.may_have_lost(publisher) => {
             unknown("it is not in the log, but a restart of the log may have lost it".into())
         }
-        _ if register.ledger.may_have_displaced(publisher) => unknown(format!(
-            "the log remembers only the latest {MAX_PUBLISHERS} publishers, and this is not one"
-        )),
+        _ if register.ledger.displaced_by(publisher).is_some() => {
+            unknown("the log remembers only the latest publishers, and this is not one".into())
+        }
         Standing::Next | Standing::Early(_) => not_sent("it is not in the log".into(), true),
     }
 }

@@ -1,6 +1,7 @@
 //! The writer: a source's side of the log. It needs nothing from its own disk.
 
 mod admission;
+mod boarding;
 mod cadence;
 mod claim;
 mod expiry;
@@ -15,6 +16,7 @@ mod roll;
 use std::time::Duration;
 
 use admission::Admission;
+use boarding::{Boarding, Numbered};
 use bytes::Bytes;
 use cadence::{Cadence, FLIGHT_BATCHES};
 use claim::{Candidacy, Claim, LOST};
@@ -27,7 +29,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_plan::Dealer;
 use rankcast_topology::{Code, LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
-    Counter, Epoch, Extent, Flight, FlightHeader, Hashed, Identity, Outbox, Seq, Time,
+    Counter, Epoch, Extent, Flight, FlightHeader, Identity, Outbox, Seq, Time,
     api::{Answer, Reply, Request, Ticket},
     decode, disk, earliest,
 };
@@ -53,8 +55,7 @@ enum Role {
 struct Lead {
     pipeline: Pipeline,
     register: Register,
-    /// The flight that is not closed yet, and when its earliest batch arrived.
-    boarding: Option<(Vec<Hashed>, Time)>,
+    boarding: Option<Boarding>,
 }
 
 /// The source's side of the log.
@@ -129,7 +130,8 @@ impl Writer {
                 }
                 self.roll.hear(keeper, report, out.now);
             }
-            Some((keeper, Message::Promise(promise), rest)) => {
+            Some((keeper, Message::Promise(mut promise), rest)) => {
+                promise.ledger.attach(decode::<(Bequest, _)>(&rest).map(|(_, annex)| annex));
                 self.promised(keeper, promise, decode(&rest), out)
             }
             Some(_) => out.count(Counter::Malformed, 1),
@@ -260,7 +262,7 @@ impl Writer {
 
     /// When the flight that is boarding closes, unless more batches come.
     fn close_at(&self) -> Option<Time> {
-        Some(self.cadence.close_at(self.lead()?.boarding.as_ref()?.0.len()))
+        Some(self.cadence.close_at(self.lead()?.boarding.as_ref()?.batches.len()))
     }
 
     /// When to ask the keepers whether they have lost frames that a commit waits for.
@@ -345,14 +347,9 @@ impl Writer {
                 break;
             }
             match self.intake.take(&mut lead.register, self.expiry.oldest(), out.now) {
-                Some(Taken::Batch(batch, arrived)) => {
-                    self.admission.charge(batch.info().len, arrived, out.now);
-                    let (batches, accepted) = lead.boarding.get_or_insert((Vec::new(), arrived));
-                    *accepted = arrived.min(*accepted);
-                    batches.push(batch);
-                    if batches.len() >= self.largest_flight {
-                        self.close(out);
-                    }
+                Some(Taken::Batch(numbered, arrived)) => {
+                    self.admission.charge(numbered.batch.info().len, arrived, out.now);
+                    self.board(numbered, out);
                 }
                 Some(Taken::Question) => asked = true,
                 Some(Taken::Nothing) | None => {}
@@ -366,9 +363,23 @@ impl Writer {
         }
     }
 
+    /// Adds a batch to the open flight, or else to a new one.
+    fn board(&mut self, batch: Numbered, out: &mut Outbox) {
+        if self.lead().and_then(|lead| lead.boarding.as_ref()).is_some_and(|open| !open.suits(&batch)) {
+            self.close(out);
+        }
+        let Role::Leading(lead) = &mut self.role else { return };
+        let open = lead.boarding.get_or_insert_with(|| Boarding::new(&batch));
+        open.push(batch);
+        if open.batches.len() >= self.largest_flight {
+            self.close(out);
+        }
+    }
+
     fn close(&mut self, out: &mut Outbox) {
         let (Role::Leading(lead), Some((plans, code))) = (&mut self.role, &mut self.plan) else { return };
-        let Some((batches, accepted)) = lead.boarding.take() else { return };
+        let Some(Boarding { first, batches, earliest: accepted, .. }) = lead.boarding.take() else { return };
+        let next = first + batches.len() as u64;
         let header = FlightHeader {
             deployment: self.group.mesh.deployment,
             stream: self.group.id,
@@ -378,12 +389,12 @@ impl Writer {
             code: *code,
             accepted,
             wall: out.wall,
-            first: lead.register.ledger.next - batches.len() as u64,
+            first,
             batches: Vec::new(),
         };
         lead.pipeline.append(Flight::sign(header, batches, &self.key));
         out.count(Counter::Flights, 1);
-        self.cadence.closed(lead.register.ledger.next, out.now);
+        self.cadence.closed(next, out.now);
     }
 
     /// Beats start close together, so that even a short run leaves most of its time with the keepers.

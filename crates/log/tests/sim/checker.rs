@@ -22,6 +22,8 @@ pub struct Checker {
     pub requests: BTreeMap<(u64, String, u64), Seq>,
     /// When each batch was acknowledged.
     pub released: BTreeMap<Seq, Time>,
+    /// When its header says that it was published.
+    pub accepted: BTreeMap<Seq, Time>,
     pub flights: usize,
 }
 
@@ -54,6 +56,7 @@ impl Checker {
         self.flights += 1;
         for seq in flight.header().seqs() {
             assert!(self.released.insert(seq, now).is_none(), "{seq} was released twice");
+            self.accepted.insert(seq, flight.header().accepted);
         }
     }
 

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use rankcast_wire::{
-    MAX_BATCH_BYTES,
-    api::{Answer, Outcome, Publish, Request},
+    MAX_BATCH_BYTES, TEMPORARY_PUBLISHER, Time,
+    api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
+    batch_hash,
 };
 
 use crate::{
@@ -48,7 +49,7 @@ fn a_retry_is_never_sent_again_even_after_expiry_and_a_power_cut() {
     assert_not_sent(enquire(world, "p", 3), "not in the log", true);
     assert_not_sent(offer(world, SOURCE, Publish { request: 2, ..publish("p", 9) }), "other bytes", false);
     let last = world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: "p".into() });
-    assert!(matches!(last, Answer::LastRequest(2)), "{last:?}");
+    assert!(matches!(last, Answer::LastRequest(Numbering { last: 2, .. })), "{last:?}");
     assert_eq!(world.extent(SOURCE).map(|extent| (extent.oldest, extent.next)), Some((3, 3)));
 }
 
@@ -145,10 +146,81 @@ fn the_table_of_publishers_is_bounded_and_displaces_only_expired_ones() {
     assert_eq!(offer(world, SOURCE, publish("new", 1)), Outcome::Committed(Some(4097)));
     assert!(matches!(enquire(world, "0", 1), Outcome::Unknown { .. }));
     assert_eq!(enquire(world, "1", 1), Outcome::Committed(Some(2)));
-    assert_eq!(
-        offer(world, SOURCE, Publish { resumes: true, ..publish("0", 2) }),
-        Outcome::Committed(Some(4098))
-    );
+    // Neither a retry nor a job that starts again may be sent twice, whoever has restarted since.
+    for _ in 0..2 {
+        for request in [1, 2] {
+            let again = Publish { resumes: true, ..publish("0", request) };
+            assert_not_sent(offer(world, SOURCE, again), "no longer knows", false);
+        }
+        assert!(matches!(numbering(world, "0"), Answer::Forgotten(_)));
+        expire_and_restart_all(world);
+    }
+    assert_eq!(offer(world, SOURCE, publish("newer", 1)), Outcome::Committed(Some(4098)));
+}
+
+fn numbering(world: &mut World, publisher: &str) -> Answer {
+    world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: publisher.into() })
+}
+
+/// Leaves only what has passed through checkpoints, and from one keeper's to another's.
+fn expire_and_restart_all(world: &mut World) {
+    world.run(RETENTION + ms(10_000));
+    for keeper in world.keepers() {
+        world.wipe(keeper);
+        world.start(keeper);
+        world.run(ms(3000));
+    }
+    // The first start reads the record that reset the log, and the second a checkpoint.
+    for _ in 0..2 {
+        for host in [SOURCE].into_iter().chain(world.keepers()) {
+            world.cut_power(host);
+            world.start(host);
+        }
+        world.run(ms(3000));
+    }
+}
+
+#[test]
+fn the_digest_of_a_publishers_batches_outlives_them() {
+    let world = &mut World::new(1, 3);
+    let mut sent = Digest::default();
+    for request in 1..=3 {
+        sent = sent.then(fingerprint(&batch_hash(&publish("p", request).payload)));
+        offer(world, SOURCE, publish("p", request));
+        expire_and_restart_all(world);
+        let answer = numbering(world, "p");
+        assert!(matches!(answer, Answer::LastRequest(known) if known.digest == Some(sent)), "{answer:?}");
+    }
+}
+
+#[test]
+fn temporary_ids_wait_for_no_expiry_and_displace_only_each_other() {
+    let world = &mut World::new(1, 3);
+    world.order(|stream| stream.rate = 100_000);
+    offer(world, SOURCE, publish("lasting", 1));
+    let temporary = |id| format!("{TEMPORARY_PUBLISHER}{id}");
+    for id in 0..5000 {
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: publish(&temporary(id), 1) });
+    }
+    assert_eq!(offer(world, SOURCE, publish("lasting", 2)), Outcome::Committed(Some(5002)));
+    let answer = numbering(world, &temporary(0));
+    assert!(matches!(answer, Answer::LastRequest(known) if known.forgotten_below > 2), "{answer:?}");
+}
+
+#[test]
+fn a_flight_is_as_old_as_its_batches_and_a_late_one_ages_no_other() {
+    let world = &mut World::new(1, 3);
+    world.order(|stream| stream.rate = 2000);
+    world.run(ms(30_000));
+    for (request, made) in (1..).zip([None, Some(Time(7)), Some(Time(9)), None]) {
+        world.ask(SOURCE, |ticket| Request::Publish {
+            ticket,
+            publish: Publish { made, ..publish("p", request) },
+        });
+    }
+    world.run(ms(1000));
+    let late: Vec<_> = world.checker.accepted.values().map(|&accepted| accepted < Time(10)).collect();
+    assert_eq!(late, [false, true, true, false]);
 }
 
 #[test]

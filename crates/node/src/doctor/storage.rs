@@ -30,7 +30,9 @@ pub(super) fn room(folder: &Folder) -> Finding {
     let files = [folder.path.clone(), folder.path.join(DATA)].into_iter().flat_map(fs::read_dir).flatten();
     let held: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
     let kept = folder.mesh.streams.iter().filter(|(_, stream)| stream.keepers.contains(&folder.node));
-    let log: u64 = kept.map(|(&stream, _)| folder.mesh.keeper_room(stream, MAX_PUBLISHERS as u64)).sum();
+    // Half as many again leave room for temporary ids, and for the filter of those displaced.
+    let publishers = MAX_PUBLISHERS as u64 * 3 / 2;
+    let log: u64 = kept.map(|(&stream, _)| folder.mesh.keeper_room(stream, publishers)).sum();
     let events = events::most_bytes(folder.mesh.nodes[&folder.node].role);
     let needed = (log + events).saturating_sub(held) as f64;
     let detail = format!("{:.1} GB free, and up to {:.1} GB more is needed", free / 1e9, needed / 1e9);

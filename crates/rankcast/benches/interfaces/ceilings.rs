@@ -96,7 +96,8 @@ async fn read_client(grid: &Path, payload: &Bytes) {
 }
 
 fn read_command(grid: &Path, payload: &Bytes) {
-    let mut command = rankcast(grid, &format!("subscribe receiver-1 --from now --count {COUNT}"));
+    let mut command =
+        rankcast(grid, &format!("subscribe receiver-1 --from now --format raw --count {COUNT}"));
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let (mut output, mut batch) = (BufReader::new(child.stdout.take().unwrap()), vec![0; payload.len()]);
     for _ in 0..COUNT {

@@ -64,7 +64,7 @@ pub fn run(runtime: &Runtime) {
 fn between_commands(grid: &Path) {
     let mut publish =
         rankcast(grid, "publish source-1 --quiet --format framed").stdin(Stdio::piped()).spawn().unwrap();
-    let mut subscribe = rankcast(grid, "subscribe receiver-1 --from now");
+    let mut subscribe = rankcast(grid, "subscribe receiver-1 --from now --format raw");
     let mut subscribe = subscribe.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     thread::sleep(SETTLE);
     percentiles("command to command", |payload| {

@@ -68,7 +68,7 @@ impl Machine for StandIn {
         match request {
             Request::LastRequest { ticket, .. } => {
                 self.expected = fs::read(&self.file).unwrap().into();
-                out.io.reply(Reply { ticket, answer: Answer::LastRequest(0) })
+                out.io.reply(Reply { ticket, answer: Answer::LastRequest(Default::default()) })
             }
             Request::Publish { ticket, publish } => {
                 assert!(publish.payload == self.expected);
@@ -79,7 +79,14 @@ impl Machine for StandIn {
             }
             Request::Subscribe { ticket, credit, .. } => {
                 let (publisher, payload) = ("bench".into(), fs::read(&self.file).unwrap().into());
-                let batch = Publish { publisher, request: 1, resumes: false, valid_for_ms: None, payload };
+                let batch = Publish {
+                    publisher,
+                    request: 1,
+                    resumes: false,
+                    made: None,
+                    valid_for_ms: None,
+                    payload,
+                };
                 self.readers.insert(ticket, (1, Hashed::new(batch)));
                 out.io.reply(Reply { ticket, answer: Answer::Delivery(Delivery::Begin(1)) });
                 self.deliver(ticket, credit, out);

@@ -12,7 +12,10 @@ use clap::value_parser;
 use rankcast_node::{Config, ConsoleConfig, Folder, folder};
 use rankcast_topology::{Draft, Role, SecretKey, draft};
 
-use crate::operator::{self, Desk};
+use crate::{
+    gitignore,
+    operator::{self, Desk},
+};
 
 const STREAMS: [&str; 6] = ["north", "south", "east", "west", "central", "coast"];
 const PREAMBLE: &str = "\
@@ -54,12 +57,14 @@ pub fn run(args: Args) -> Result<()> {
     let mesh = layout.draft.sign(None, &key)?;
 
     fs::create_dir_all(root).with_context(|| format!("cannot make {}", root.display()))?;
+    gitignore::add_key(&root.join(operator::KEY))?;
     folder::write_key(&root.join(operator::KEY), &key)?;
     fs::write(root.join(operator::DRAFT), PREAMBLE.to_owned() + &layout.draft.to_toml())?;
     Desk::open(root)?.save(&mesh)?;
     for (node, key) in layout.draft.nodes.iter().zip(&layout.keys) {
         let console = (node.role == Role::Monitor).then(|| console(args.address)).transpose()?;
         Folder::create(root.join(&node.name), &Config { console, ..Config::new(&node.name) }, key, &mesh)?;
+        gitignore::add_key(&root.join(&node.name).join(folder::KEY))?;
     }
     let root = root.display();
     println!("Wrote {} nodes and {} links to {root}. Run them with:", mesh.nodes.len(), mesh.links.len());

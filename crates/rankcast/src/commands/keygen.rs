@@ -10,7 +10,7 @@ use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use rankcast_node::{Config, folder};
 
-use crate::operator;
+use crate::{gitignore, operator};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -88,6 +88,12 @@ fn new_key(file: &Path) -> Result<()> {
         "{0} exists, and a key is never overwritten. `rankcast keygen show {0}` prints its public half",
         file.display()
     );
+    // A next key is renamed when the node takes it up.
+    gitignore::add_key(&if file.ends_with(folder::NEXT_KEY) {
+        file.with_file_name(folder::KEY)
+    } else {
+        file.into()
+    })?;
     let key = folder::new_key()?;
     folder::write_key(file, &key)?;
     println!("{}", key.public());

@@ -2,23 +2,26 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, BufWriter, Read, Write},
+    io::{self, BufReader, BufWriter, Write},
+    os::fd::AsFd,
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
+use anstream::eprintln;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use clap::value_parser;
-use futures_util::FutureExt;
-use rankcast_client::{Error, MAX_BATCH_BYTES, Publisher, Receipt};
+use futures_util::{FutureExt, stream};
+use rankcast_client::{Error, MAX_BATCH_BYTES, Publisher, Receipt, clock};
 use tokio::sync::mpsc;
 
 use crate::{
     block_on,
     connect::TlsArgs,
     framing::{Batches, Framing},
+    input::Input,
 };
 
 const READ_BYTES: usize = 64 << 10;
@@ -45,10 +48,10 @@ pub struct Args {
     /// The age past which subscribers see a batch as stale, as in 500ms or 2s
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
-    /// The publisher's lasting id. One program at a time may use it [default: cli]
+    /// The publisher's lasting id. One program at a time may use it [default: a new one for this run]
     #[arg(long)]
     id: Option<String>,
-    /// Skip as many batches as this id has ever committed, to finish an interrupted run
+    /// Finish an interrupted run. The input must start with all that this id has committed, which is skipped
     #[arg(long, requires = "id")]
     resume: bool,
     /// Give up after this long without a source that serves
@@ -61,12 +64,21 @@ pub struct Args {
     tls: TlsArgs,
 }
 
+struct Batch {
+    payload: Bytes,
+    /// When it was given to this command.
+    made: Duration,
+}
+
 pub fn run(args: Args) -> Result<()> {
     let sources = args.tls.endpoints(&args.source, &args.standby)?;
     let input = read_ahead(&args)?;
     block_on(async {
-        let id = args.id.as_deref().unwrap_or("cli");
-        let publisher = Publisher::builder(id, sources).give_up_after(args.timeout).open().await?;
+        let publisher = match &args.id {
+            Some(id) => Publisher::builder(id, sources),
+            None => Publisher::temporary(sources),
+        };
+        let publisher = publisher.give_up_after(args.timeout).open().await?;
         let (receipts, sent) = mpsc::channel(1024);
         // Batches before a bad one have been sent, so they are still waited for.
         let sending = async { Ok(send(publisher, input, receipts, &args).await) };
@@ -76,27 +88,30 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Reads the inputs on a thread of their own. A bad file stops the command before anything is sent,
 /// where that can be known without reading far.
-fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Bytes>>> {
+fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
     let (format, size) = (args.format, args.size as usize);
+    let began = clock::now();
     let open = move |file: &Path| -> Result<_> {
-        let (name, input): (_, Box<dyn Read + Send>) = match file.to_str() {
-            Some("-") => ("standard input".into(), Box::new(io::stdin())),
-            _ => {
-                let name = file.display().to_string();
-                let input = File::open(file).with_context(|| format!("cannot read {name}"))?;
-                (name, Box::new(input))
-            }
+        let (name, input) = match file.to_str() {
+            Some("-") => ("standard input".into(), io::stdin().as_fd().try_clone_to_owned().map(File::from)),
+            _ => (file.display().to_string(), File::open(file)),
         };
+        // Opening a named pipe waits for its writer.
+        let began = if file == Path::new("-") || file.is_file() { began } else { clock::now() };
+        let input = input.and_then(|input| Input::new(input, began));
+        let input = input.with_context(|| format!("cannot read {name}"))?;
+        let mut batches = Batches::new(BufReader::with_capacity(READ_BYTES, input), format, size);
         let mut narrow = file == Path::new("-");
-        let batches =
-            Batches::new(BufReader::with_capacity(READ_BYTES, input), format, size).inspect(move |batch| {
-                if narrow && batch.as_ref().is_ok_and(|batch| batch.len() >= LARGE_BYTES) {
-                    narrow = false;
-                    // It may be no pipe, or the kernel may refuse, which only costs speed.
-                    _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), PIPE_BYTES);
-                }
-            });
-        Ok(batches.map(move |batch| batch.with_context(|| format!("cannot send {name}"))))
+        Ok(std::iter::from_fn(move || {
+            let batch = batches.next()?.with_context(|| format!("cannot send {name}"));
+            if narrow && batch.as_ref().is_ok_and(|batch| batch.len() >= LARGE_BYTES) {
+                narrow = false;
+                // It may be no pipe, or the kernel may refuse, which only costs speed.
+                _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), PIPE_BYTES);
+            }
+            let made = batches.input().get_ref().written(batches.input().buffer().len());
+            Some(batch.map(|payload| Batch { payload, made }))
+        }))
     };
     let files = if args.files.is_empty() { vec!["-".into()] } else { args.files.clone() };
     // A pipe can be read only once.
@@ -117,16 +132,28 @@ fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Bytes>>> {
 
 async fn send(
     mut publisher: Publisher,
-    mut input: mpsc::Receiver<Result<Bytes>>,
+    mut input: mpsc::Receiver<Result<Batch>>,
     receipts: mpsc::Sender<Receipt>,
     args: &Args,
 ) -> Result<()> {
-    let mut done_before = if args.resume { publisher.last_request() } else { 0 };
-    while let Some(batch) = input.recv().await.transpose()? {
-        match done_before {
-            0 => receipts.send(publisher.send(batch, args.valid_for).await?).await?,
-            _ => done_before -= 1,
-        }
+    if args.resume {
+        skip_sent(&publisher, &mut input).await?;
+    }
+    while let Some(Batch { payload, made }) = input.recv().await.transpose()? {
+        receipts.send(publisher.send_made(payload, args.valid_for, made).await?).await?;
+    }
+    Ok(())
+}
+
+async fn skip_sent(publisher: &Publisher, input: &mut mpsc::Receiver<Result<Batch>>) -> Result<()> {
+    let mut read = Ok(());
+    let payloads = stream::poll_fn(|context| {
+        input.poll_recv(context).map(|batch| Some(batch?.map_err(|error| read = Err(error)).ok()?.payload))
+    });
+    let checked = publisher.skip_sent(payloads).await;
+    read.and(checked.map_err(Into::into)).context("cannot resume, and nothing was sent")?;
+    if publisher.last_request() > 0 {
+        eprintln!("The first {} batches were committed before.", publisher.last_request());
     }
     Ok(())
 }

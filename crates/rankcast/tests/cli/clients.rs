@@ -1,6 +1,6 @@
 //! The Rust client and the embedded receiver.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rankcast_client::{Batch, Client, Error, Kind, Outcome, Publisher, Start, State, Subscriber};
@@ -78,6 +78,31 @@ async fn a_publisher_rides_out_a_restart_and_a_takeover() {
     assert_eq!(standby.outcome("", "test", 600).await, Ok(Outcome::Committed(Some(600))));
     assert!(matches!(standby.outcome("", "test", 601).await, Ok(Outcome::NotSent { .. })));
     assert!(matches!(standby.last_request("south", "test").await, Err(Error::Refused(_))));
+}
+
+#[tokio::test]
+async fn age_runs_from_the_call_through_a_pause_and_a_takeover() {
+    const WAIT: Duration = Duration::from_millis(1200);
+    let mut grid = Grid::running();
+    let (mut publisher, mut subscriber) = (open(&grid).await, from_oldest(&grid, ["receiver-1"]));
+    // Too short a pause for the call to break, so the offer waits in the socket.
+    grid.node("source-1").signal(Signal::STOP);
+    publisher.send("paused".into(), Some(Duration::from_secs(1))).await.unwrap();
+    sleep(WAIT).await;
+    grid.node("source-1").signal(Signal::CONT);
+    let paused = next_batch(&mut subscriber).await;
+
+    grid.kill("source-1");
+    publisher.send("taken over".into(), Some(Duration::from_secs(1))).await.unwrap();
+    sleep(WAIT).await;
+    grid.ok("takeover standby-1");
+    for batch in [paused, next_batch(&mut subscriber).await] {
+        assert!(batch.stale && batch.age.is_none_or(|age| age >= WAIT), "{batch:?}");
+    }
+    let called = Instant::now();
+    publisher.send("prompt".into(), Some(PATIENCE)).await.unwrap();
+    let prompt = next_batch(&mut subscriber).await;
+    assert!(prompt.is_fresh(called.elapsed() + WAIT), "{prompt:?}");
 }
 
 #[tokio::test]

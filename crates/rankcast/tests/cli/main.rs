@@ -2,6 +2,7 @@
 
 mod access;
 mod clients;
+mod defaults;
 mod grid;
 #[cfg(feature = "lab")]
 mod lab;

@@ -13,12 +13,14 @@ fn bytes_cross_the_mesh_exactly() {
     let acknowledged = grid.pipe("publish source-1 --format chunks --timeout 50s", &sent);
     assert!(acknowledged.ends_with(b"committed 100\ncommitted 101\n"));
     for receiver in ["receiver-1", "receiver-2"] {
-        assert!(grid.pipe(&format!("subscribe {receiver} --from oldest --count 101"), b"") == sent);
+        assert!(
+            grid.pipe(&format!("subscribe {receiver} --from oldest --count 101 --format raw"), b"") == sent
+        );
     }
 
     let framed = grid.pipe("subscribe receiver-1 --from oldest --count 101 --format framed", b"");
     grid.pipe("publish source-1 --format framed", &framed);
-    assert!(grid.pipe("subscribe receiver-2 --from oldest --count 202", b"") == sent.repeat(2));
+    assert!(grid.pipe("subscribe receiver-2 --from oldest --count 202 --format raw", b"") == sent.repeat(2));
 }
 
 #[test]
@@ -51,8 +53,8 @@ fn stale_batches_are_marked_or_left_out() {
     grid.pipe("publish source-1 --valid-for 0ms --timeout 50s", b"late");
     grid.pipe("publish source-1 --valid-for 1h", b"fresh");
     let subscribe = "subscribe receiver-1 --from oldest --count 2";
-    assert_eq!(grid.ok(subscribe), "fresh");
-    assert_eq!(grid.ok(&format!("{subscribe} --stale")), "latefresh");
+    assert_eq!(grid.ok(subscribe), "fresh\n");
+    assert_eq!(grid.ok(&format!("{subscribe} --stale")), "late\nfresh\n");
     let json = grid.ok(&format!("{subscribe} --format json"));
     let events = json.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     let marks: Vec<_> = events.filter_map(|event| event["stale"].as_bool()).collect();

@@ -67,7 +67,7 @@ fn a_mesh_goes_on_from_its_folders() {
 
         // The keepers remember the takeover, and that this publisher has committed two batches.
         grid.pipe("publish standby-1 --format lines --id job --resume --timeout 50s", b"d\ne\nh\n");
-        let all = grid.ok("subscribe receiver-2 --from oldest --stale --count 8");
+        let all = grid.ok("subscribe receiver-2 --from oldest --stale --count 8 --format raw");
         assert_eq!(all, "abcdefgh");
         assert_eq!(grid.ok("subscribe receiver-1 --position position --count 1"), "c");
 

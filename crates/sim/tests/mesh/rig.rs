@@ -121,6 +121,7 @@ impl Rig {
                 publisher: "p".into(),
                 request,
                 resumes: false,
+                made: None,
                 valid_for_ms: None,
                 payload: payload(self.offered.len()),
             };

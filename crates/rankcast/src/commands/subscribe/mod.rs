@@ -91,7 +91,7 @@ async fn follow(
     let mut stop = std::pin::pin!(rankcast_service::stop_signal()?);
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
     saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut save_due = false;
+    let (mut save_due, only) = (false, left == 1);
     // A failed write returns at once: the position must not pass what was not written.
     let end = loop {
         if left <= LAST_BATCHES {
@@ -108,7 +108,7 @@ async fn follow(
             _ = saves.tick(), if saved.is_some() => save_due = true,
             event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
                 let Ok(event) = event else { break event.map(drop) };
-                output.write(&event, subscriber.as_of())?;
+                output.write(&event, subscriber.as_of(), only)?;
                 left -= u64::from(matches!(event.kind, Kind::Batch(_)));
                 if left == 0 {
                     break Ok(());

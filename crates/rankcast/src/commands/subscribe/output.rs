@@ -18,7 +18,7 @@ use super::spout::Spout;
 #[derive(clap::Args)]
 pub struct OutputArgs {
     /// How to write batches to standard output
-    #[arg(long, value_enum, default_value_t = Format::Raw, ignore_case = true, conflicts_with = "out")]
+    #[arg(long, value_enum, default_value_t = Format::Text, ignore_case = true, conflicts_with = "out")]
     format: Format,
     /// Write each batch to FOLDER/STREAM-NUMBER.batch instead
     #[arg(long, value_name = "FOLDER")]
@@ -33,7 +33,9 @@ pub struct OutputArgs {
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {
-    /// The bytes alone
+    /// Each batch as whole lines of text. It stops at a batch that is not that. With --count 1, the bytes alone
+    Text,
+    /// The bytes alone, with nothing between batches
     Raw,
     /// Each batch, then a line feed
     Lines,
@@ -58,8 +60,8 @@ impl<'a> Output<'a> {
         Ok(Self { args, stdout: Spout::new()? })
     }
 
-    /// A batch's age held at `as_of`.
-    pub fn write(&mut self, event: &Event, as_of: Duration) -> Result<()> {
+    /// A batch's age held at `as_of`. If it is the `only` one, it cannot be confused with another.
+    pub fn write(&mut self, event: &Event, as_of: Duration, only: bool) -> Result<()> {
         let stream = &event.stream;
         match &event.kind {
             _ if self.args.format == Format::Json => writeln!(self.stdout, "{}", to_json(event, as_of))?,
@@ -68,6 +70,17 @@ impl<'a> Output<'a> {
             }
             Kind::Batch(batch) => match &self.args.out {
                 Some(folder) => write_files(folder, stream, batch)?,
+                None if self.args.format == Format::Text && !only => {
+                    let ending = text_ending(&batch.payload).with_context(|| {
+                        format!(
+                            "batch {} of stream {stream} is not whole lines of text; give --format raw to join \
+                             batches, or framed or json to keep them apart",
+                            batch.seq
+                        )
+                    })?;
+                    self.stdout.write_all(&batch.payload)?;
+                    self.stdout.write_all(ending.as_bytes())?;
+                }
                 None => self.write_bytes(&batch.payload)?,
             },
             Kind::Begin(position) => eprintln!("{stream}: begins at {position}"),
@@ -99,6 +112,12 @@ impl<'a> Output<'a> {
         }
         Ok(())
     }
+}
+
+/// What makes whole lines of a batch, unless it is binary, or looks cut out of a longer text.
+fn text_ending(payload: &[u8]) -> Option<&'static str> {
+    let text = str::from_utf8(payload).ok()?;
+    if text.ends_with('\n') { Some("") } else { (!text.contains('\n')).then_some("\n") }
 }
 
 /// A file appears whole or not at all, and a batch after its header.

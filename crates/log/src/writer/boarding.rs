@@ -1,0 +1,41 @@
+//! The flight that is not closed yet.
+
+use std::time::Duration;
+
+use rankcast_wire::{Hashed, Seq, Time};
+
+/// A flight's batches all get the age of its earliest, so they were published within this long. That is several
+/// times the gap between a busy stream's flights, and a quarter of what ages may be off by.
+const SPREAD: Duration = Duration::from_millis(25);
+
+/// A batch with its number in the stream, and when it was published.
+pub struct Numbered {
+    pub batch: Hashed,
+    pub seq: Seq,
+    pub made: Time,
+}
+
+/// Consecutive batches of about one age.
+pub struct Boarding {
+    pub first: Seq,
+    pub batches: Vec<Hashed>,
+    pub earliest: Time,
+    latest: Time,
+}
+
+impl Boarding {
+    /// An empty flight that will start with `first`.
+    pub fn new(first: &Numbered) -> Self {
+        Self { first: first.seq, batches: Vec::new(), earliest: first.made, latest: first.made }
+    }
+
+    pub fn suits(&self, next: &Numbered) -> bool {
+        self.latest.max(next.made).since(self.earliest.min(next.made)) <= SPREAD
+    }
+
+    pub fn push(&mut self, Numbered { batch, seq, made }: Numbered) {
+        debug_assert_eq!(seq, self.first + self.batches.len() as u64);
+        (self.earliest, self.latest) = (self.earliest.min(made), self.latest.max(made));
+        self.batches.push(batch);
+    }
+}

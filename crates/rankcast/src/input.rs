@@ -1,0 +1,111 @@
+//! An input that knows how long its bytes have waited.
+//!
+//! What lies in a pipe ages while the publisher is pushed back or fails over, and a pipe keeps no times. So a
+//! thread looks at how much has been written, and a byte counts as written at the last look that did not find it.
+
+use std::{
+    collections::VecDeque,
+    fs::File,
+    io::{self, Read},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread,
+    time::Duration,
+};
+
+use rankcast_client::clock;
+use rustix::event::{PollFd, PollFlags, poll};
+
+/// The time between looks, which is the most that they add to an age.
+const LOOK: Duration = Duration::from_millis(10);
+
+/// A file, a pipe or a terminal.
+pub struct Input {
+    shared: Arc<Shared>,
+    /// A regular file was all there from the start, and is not looked at.
+    is_watched: bool,
+}
+
+struct Shared {
+    file: File,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    read: u64,
+    /// No more than so many bytes had been written by each of these times. It is never empty.
+    looks: VecDeque<(u64, Duration)>,
+}
+
+impl Input {
+    /// What `file` already holds counts as written at `began`.
+    pub fn new(file: File, began: Duration) -> io::Result<Self> {
+        let is_watched = !file.metadata()?.is_file();
+        let progress = Mutex::new(Progress { read: 0, looks: [(0, began)].into() });
+        let shared = Arc::new(Shared { file, progress });
+        if is_watched {
+            let shared = Arc::downgrade(&shared);
+            thread::spawn(move || {
+                while shared.upgrade().map(|shared| shared.look()).is_some() {
+                    thread::sleep(LOOK);
+                }
+            });
+        }
+        Ok(Self { shared, is_watched })
+    }
+
+    /// The earliest that the last byte to be used was written, if `unused` more have been read since.
+    pub fn written(&self, unused: usize) -> Duration {
+        let mut progress = self.shared.lock();
+        let used = progress.read - unused as u64;
+        while progress.looks.get(1).is_some_and(|&(written, _)| written < used) {
+            progress.looks.pop_front();
+        }
+        progress.looks[0].1
+    }
+}
+
+impl Shared {
+    fn look(&self) {
+        let (now, mut progress) = (clock::now(), self.lock());
+        // A device that cannot say makes its bytes as they are read.
+        let written = progress.read + rustix::io::ioctl_fionread(&self.file).unwrap_or(0);
+        progress.looks.pop_back_if(|&mut (before, _)| before == written);
+        progress.looks.push_back((written, now));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Read for Input {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        // A look must not miss bytes that have left the pipe and are not yet counted, nor wait for a read.
+        if self.is_watched {
+            poll(&mut [PollFd::new(&self.shared.file, PollFlags::IN)], None)?;
+        }
+        let mut progress = self.shared.lock();
+        let len = (&self.shared.file).read(buffer)?;
+        progress.read += len as u64;
+        Ok(len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, os::fd::OwnedFd};
+
+    use super::*;
+
+    #[test]
+    fn bytes_age_in_a_pipe_and_those_behind_them_do_not() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        let mut input = Input::new(OwnedFd::from(reader).into(), clock::now()).unwrap();
+        writer.write_all(b"old").unwrap();
+        let between = clock::now();
+        input.shared.look();
+        writer.write_all(b"new").unwrap();
+        input.read_exact(&mut [0; 6]).unwrap();
+        assert!(input.written(3) <= between && between <= input.written(0));
+    }
+}
