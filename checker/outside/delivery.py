@@ -5,14 +5,12 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from .mesh import RETENTION, UPLINKS, Stream
+from .mesh import RETENTION, Stream
 from .records import only
 from .run import Run
-from .timeline import Moment, Spans, Timeline, covers
+from .timeline import Spans, Timeline, covers
 
 PROMISED = 30
-RECOVERY = 5
-"""A receiver must stay connected this long to count as connected: a link takes time to come up."""
 SLACK = 0.5
 """Between an event and a recorder's note of its time, clocks of different hosts included."""
 STALL = 8
@@ -107,29 +105,6 @@ def early_expiry(run: Run) -> Iterator[str]:
             offered = run.offered_at.get((gap["stream"], gap["next"] - 1))
             if gap["cause"] != "EXPIRED" or (offered and gap["at"] - offered < RETENTION):
                 yield f"{name} was told at {run.when(gap['at'])} of {gap}"
-
-
-def _connected(run: Run, receiver: str, stream: Stream) -> Spans:
-    def holds(moment: Moment) -> bool:
-        return len(moment.reach(receiver).intersection(stream.keepers)) > stream.keeper_count // 2
-
-    return run.timeline.spans(holds)
-
-
-def recoverable(run: Run) -> Iterator[str]:
-    """Only an outage that lasts through a batch's 30 s excuses a receiver, and then it needs a notice."""
-    for receiver, stream in itertools.product(UPLINKS, run.mesh.streams):
-        lines = [line for line in run.subscribers[receiver] if line.get("stream") == stream.name]
-        got = {batch["seq"] for batch in only(lines, "batch")}
-        gaps = [range(gap["first"], gap["next"]) for gap in only(lines, "gap")]
-        spans = _connected(run, receiver, stream)
-        for (name, seq), acked in sorted(run.acked_at.items()):
-            if name != stream.name or seq in got:
-                continue
-            # Being connected while the batch is stuck behind a backlog is no excuse for the system.
-            had_time = any(a <= acked + PROMISED and max(a, acked) + RECOVERY <= b for a, b in spans)
-            if had_time or not any(seq in gap for gap in gaps):
-                yield f"{receiver} never got {name} {seq}, acknowledged at {run.when(acked)}"
 
 
 def starts(run: Run) -> Iterator[str]:

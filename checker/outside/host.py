@@ -87,6 +87,7 @@ class Host:
         for name, node in self._nodes.items():
             node.copy_events()
             node.note_memory()
+            node.note_processor()
             if self.mesh.roles[name] == "keeper":
                 self._log.add("disk", node=name, bytes=node.disk_use())
 

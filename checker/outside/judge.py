@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from . import delivery, links, naming, operating, states
+from . import delivery, links, naming, operating, recovery, states
 from .conditions import Conditions
 from .mesh import UPLINKS
 from .records import Line, only
@@ -35,7 +35,7 @@ RULES: list[Callable[[Run], Iterator[str]]] = [
     delivery.needs_majority,
     delivery.headers_hold,
     delivery.early_expiry,
-    delivery.recoverable,
+    recovery.recoverable,
     delivery.starts,
     delivery.true_age,
     delivery.goes_on,

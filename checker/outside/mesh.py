@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import shutil
 import subprocess
 from dataclasses import asdict, dataclass, field
@@ -108,18 +109,19 @@ class Mesh:
             address = f"{self.hosts[self.host(name)]}:{self.port(name)}"
             tables.append("[[node]]\n" + _keys(name=name, role=role, key=keys[name], address=address))
         for a, b in self.links:
-            tables.append("[[link]]\n" + _keys(name=f"{a}--{b}", ends=[a, b], **self._cap(a, b)))
+            cap = {"capacity_mbit": mbit} if (mbit := self.capacity_mbit(a, b)) < math.inf else {}
+            tables.append("[[link]]\n" + _keys(name=f"{a}--{b}", ends=[a, b], **cap))
         return "\n".join(tables)
 
-    def _cap(self, a: str, b: str) -> dict[str, float]:
+    def capacity_mbit(self, a: str, b: str) -> float:
         payloads = [stream.rate * MEAN_BYTES * 8 / 10**6 for stream in self.streams]
         if b in UPLINKS:
             # Catching up has to compete for it.
-            return {"capacity_mbit": max(int(3 * sum(payloads)), 30)}
+            return max(int(3 * sum(payloads)), 30)
         if self.turns and a in self.streams[0].sources and b in CORES:
             # The three together carry whole flights, but not a flow that pays for spares on each.
-            return {"capacity_mbit": 0.75 * payloads[0]}
-        return {}
+            return 0.75 * payloads[0]
+        return math.inf
 
     def deploy(self, binary: Path, folder: Path) -> None:
         """Writes the operator's files, and a folder for each node."""

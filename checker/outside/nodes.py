@@ -30,12 +30,25 @@ def _replace(folder: Path, original: Path) -> None:
     shutil.rmtree(discarded, ignore_errors=True)
 
 
-def _status(pid: int) -> str:
+def _proc(pid: int) -> Path:
     """A run numbers its processes afresh, and /proc goes by the machine's numbers."""
     handle = os.pidfd_open(pid)
     (outer,) = re.findall(r"^Pid:\s*(\d+)", Path(f"/proc/self/fdinfo/{handle}").read_text(), re.MULTILINE)
     os.close(handle)
-    return Path("/proc", outer, "status").read_text()
+    return Path("/proc", outer)
+
+
+def _processor(pid: int) -> tuple[float, float, float]:
+    """The seconds that its threads have run and waited to run, and that the cores it may use have idled."""
+    ran = waited = 0
+    for path in _proc(pid).glob("task/*/schedstat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread ended meanwhile.
+            times = path.read_text().split()
+            ran, waited = ran + int(times[0]), waited + int(times[1])
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(pid)}
+    lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    idle = sum(int(line[4]) + int(line[5]) for line in lines if line[0] in cores)
+    return ran / 1e9, waited / 1e9, idle / os.sysconf("SC_CLK_TCK")
 
 
 class Node:
@@ -48,6 +61,7 @@ class Node:
         self._events, self._events_read = Journal(records / "events" / f"{name}.jsonl"), 0
         self._process: subprocess.Popen[bytes] | None = None
         self._paused, self._most_memory = False, 0
+        self._sample: tuple[float, tuple[float, float, float]] | None = None
         if not self.folder.exists():
             _replace(self.folder, self._new)
 
@@ -63,7 +77,7 @@ class Node:
         if self._process:
             self._process.send_signal(signal.SIGCONT)
         else:
-            self._process = self._spawn(lies, seed, zero)
+            self._process, self._sample = self._spawn(lies, seed, zero), None
         self._paused = False
         self._log.add("up", node=self.name, since=since)
 
@@ -103,10 +117,24 @@ class Node:
 
     def note_memory(self) -> None:
         """Records each new peak of what it has had resident."""
-        status = _status(self._process.pid) if self._process else ""
+        status = (_proc(self._process.pid) / "status").read_text() if self._process else ""
         if (peak := re.search(r"VmHWM:\s*(\d+) kB", status)) and int(peak[1]) * 1024 > self._most_memory:
             self._most_memory = int(peak[1]) * 1024
             self._log.add("memory", node=self.name, bytes=self._most_memory)
+
+    def note_processor(self) -> None:
+        """Records about once a second how much it ran, and how much it waited to."""
+        now, before = time.time(), self._sample
+        if not self._process or (before and now < before[0] + 1):
+            return
+        self._sample = now, _processor(self._process.pid)
+        if before:
+            ran, waited, idle = (
+                max(new - old, 0) for new, old in zip(self._sample[1], before[1], strict=True)
+            )
+            self._log.add(
+                "processor", node=self.name, since=before[0], at=now, ran=ran, waited=waited, idle=idle
+            )
 
     def copy_events(self) -> None:
         """Takes its new events to where no fault reaches."""

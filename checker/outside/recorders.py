@@ -58,7 +58,8 @@ class _Offers:
         attempt = self._tries.setdefault(request, 0)
         payload, valid_for = _batch(f"{self._name} {request} {attempt}")
         self.highest = max(self.highest, request)
-        self.log.add("offer", request=request, attempt=attempt, hash=_hash(payload), valid_for=valid_for)
+        batch = {"hash": _hash(payload), "size": len(payload), "valid_for": valid_for}
+        self.log.add("offer", request=request, attempt=attempt, **batch)
         receipt = publisher.send(payload, valid_for=valid_for)
         receipt.add_done_callback(partial(self._settle, receipt, _hash(payload)))
         return receipt

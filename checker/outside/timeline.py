@@ -62,6 +62,10 @@ class Timeline:
             for sound, forwarding in (False, relays), (True, relays - lying):
                 self._moments[sound].append(Moment(change["at"], frozenset(up), links, forwarding, wires))
 
+    @property
+    def moments(self) -> list[Moment]:
+        return self._moments[True]
+
     def spans(self, holds: Callable[[Moment], object], *, sound: bool = True) -> Spans:
         """The longest stretches of time in which something holds. The last may never end."""
         spans: Spans = []

@@ -32,7 +32,7 @@ def clean() -> Run:
     log = [line(-5, "begin", zero=0), *(line(-5, "up", node=node) for node in MESH.roles), line(140, "end")]
     publishers, streams = {}, [stream.name for stream in MESH.streams]
     for name in streams:
-        offers = [line(seq, "offer", request=seq, hash=f"{name}{seq}", valid_for=2) for seq in SEQS]
+        offers = [line(seq, "offer", request=seq, hash=f"{name}{seq}", size=9, valid_for=2) for seq in SEQS]
         acks = [line(seq + 0.01, "ack", request=seq, seq=seq, hash=f"{name}{seq}") for seq in SEQS]
         publishers[f"{name}.bulk"] = [*offers, *acks, line(100, "done")]
     subscribers = {
