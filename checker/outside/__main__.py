@@ -1,6 +1,7 @@
 """Checks rankcast's promises from outside. The exit status is 1 if one broke."""
 
 import argparse
+import contextlib
 import dataclasses
 import json
 import logging
@@ -9,16 +10,15 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from . import judge, wires
 from .conditions import Conditions
 from .host import Host
-from .mesh import Mesh
+from .mesh import ADDRESS, Mesh
 from .run import Run
 
-ADDRESS = "198.51.100.1"
-"""Reserved for examples, and seen only inside a run's own network namespace."""
 WARM_UP = 5
 
 
@@ -28,13 +28,28 @@ def _judge(folders: list[Path]) -> bool:
     return bool(summary["ok"])
 
 
+def _conditions(args: argparse.Namespace) -> Conditions:
+    return Conditions(**{each.name: getattr(args, each.name) for each in dataclasses.fields(Conditions)})
+
+
+@contextlib.contextmanager
+def _busy(count: int) -> Iterator[None]:
+    """They compete with the nodes. Linux can share processors out by session, so each has its own."""
+    command = ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]
+    processes = [subprocess.Popen(command, start_new_session=True) for _ in range(count)]
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
 def _run(args: argparse.Namespace) -> bool:
     """Runs the seeds side by side, each in a network namespace of its own."""
     out = args.out or Path(tempfile.mkdtemp(prefix="rankcast-records-"))
-    conditions = Conditions(
-        **{each.name: getattr(args, each.name) for each in dataclasses.fields(Conditions)}
-    )
-    with tempfile.TemporaryDirectory(prefix="rankcast-") as scratch:
+    conditions = _conditions(args)
+    with tempfile.TemporaryDirectory(prefix="rankcast-") as scratch, _busy(args.busy):
         hosts = []
         for seed in args.seeds:
             folder = Path(scratch, str(seed))
@@ -64,7 +79,7 @@ def _run(args: argparse.Namespace) -> bool:
 
 
 def _host(args: argparse.Namespace) -> bool:
-    if Mesh.load(args.deployment).hosts == [ADDRESS]:
+    if Mesh.load(args.deployment).isolated:
         wires.own_address(ADDRESS)
     logging.getLogger("rankcast").setLevel(logging.ERROR)  # Clients warn of every retry.
     host = Host(args.binary, args.deployment, args.index, args.work, args.out, args.node_cores)
@@ -73,7 +88,7 @@ def _host(args: argparse.Namespace) -> bool:
 
 
 def _deploy(args: argparse.Namespace) -> bool:
-    mesh = Mesh(args.seed, args.duration, args.rate, args.hosts, args.offered, turns=args.turns)
+    mesh = Mesh(args.seed, args.duration, args.rate, args.hosts, args.offered, _conditions(args), args.turns)
     mesh.deploy(args.binary, args.deployment)
     return True
 
@@ -89,16 +104,20 @@ def main() -> None:
     run = commands.add_parser("run", help="set up, run and judge on this machine")
     run.add_argument("--seeds", type=int, nargs="+", default=[1])
     run.add_argument("--out", type=_path, help="a new folder, to keep the records even if all holds")
-    links = run.add_argument_group("what every link does to packets, which needs /dev/net/tun")
-    for each in dataclasses.fields(Conditions):
-        links.add_argument("--" + each.name.replace("_", "-"), type=float, default=0, **each.metadata)
+    run.add_argument("--busy", type=int, default=0, help="how many busy processes to run beside the nodes")
     run.set_defaults(act=_run)
     deploy = commands.add_parser("deploy", help="write a deployment, to copy to several hosts")
     deploy.add_argument("deployment", type=_path)
     deploy.add_argument("--hosts", nargs="+", required=True, help="their IPv4 addresses")
     deploy.add_argument("--seed", type=int, default=1)
     deploy.set_defaults(act=_deploy)
-    for command in run, deploy:
+    for command, title in [
+        (run, "what every link does to packets, which needs /dev/net/tun"),
+        (deploy, "what the network between the hosts does to packets"),
+    ]:
+        links = command.add_argument_group(title)
+        for each in dataclasses.fields(Conditions):
+            links.add_argument("--" + each.name.replace("_", "-"), type=float, default=0, **each.metadata)
         command.add_argument("--duration", type=float, default=90, help="seconds of load and faults")
         command.add_argument("--rate", type=int, default=100, help="the busier stream's declared rate")
         command.add_argument("--offered", type=float, default=1, help="scales the load, but not the topology")

@@ -33,15 +33,27 @@ class Conditions:
     loss: float = field(default=0, metadata={"help": "the share of packets lost"})
     late: float = field(default=0, metadata={"help": f"the share held {LATE_MS} ms longer"})
     repeated: float = field(default=0, metadata={"help": "the share that arrive twice"})
-    damaged: float = field(default=0, metadata={"help": "the share that have a bit flipped"})
+    flipped: float = field(
+        default=0, metadata={"help": "the share with a bit flipped, which UDP's checksum finds"}
+    )
+    damaged: float = field(
+        default=0, metadata={"help": "the share with a bit flipped, and no checksum to find it"}
+    )
+
+    @property
+    def ruined(self) -> float:
+        """The share of packets that are of no use."""
+        return 1 - (1 - self.loss) * (1 - self.flipped) * (1 - self.damaged)
 
     def fate(self, packet: bytes, rng: random.Random) -> list[tuple[float, bytes]]:
         """The copies that arrive, each with its delay in seconds."""
         if rng.random() < self.loss:
             return []
-        if rng.random() < self.damaged and len(packet) > _HEADERS:
+        unchecked = rng.random() < self.damaged
+        if (unchecked or rng.random() < self.flipped) and len(packet) > _HEADERS:
             spoiled = bytearray(packet)
-            spoiled[_HEADERS - 2 : _HEADERS] = bytes(2)
+            if unchecked:
+                spoiled[_HEADERS - 2 : _HEADERS] = bytes(2)
             spoiled[rng.randrange(_HEADERS, len(packet))] ^= 1 << rng.randrange(8)
             packet = bytes(spoiled)
         copies = [(self._delay(rng), packet)]

@@ -136,10 +136,10 @@ class History:
 
 def of(run: Run) -> History:
     mesh, wires = run.mesh, run.mesh.conditions
-    loss = 1 - (1 - wires.loss) * (1 - wires.damaged)
     round_trip = 2 * (wires.delay_ms + wires.jitter_ms + LATE_MS * (wires.late > 0)) / 1000
     links = {
-        frozenset(ends): Link(mesh.capacity_mbit(*ends) * 1e6 / 8, loss, round_trip) for ends in mesh.links
+        frozenset(ends): Link(mesh.capacity_mbit(*ends) * 1e6 / 8, wires.ruined, round_trip)
+        for ends in mesh.links
     }
     # A request that was certainly not sent is offered again with other bytes.
     sizes = {request: line["size"] for request, line in run.published("offer")}

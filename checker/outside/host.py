@@ -45,7 +45,7 @@ class Host:
         program = [*(["taskset", "-c", node_cores] if node_cores else []), str(binary)]
         self._nodes = {name: Node(name, program, deployment, work, records, self._log) for name in names}
         self._wires = wires.Wires(mesh)
-        if mesh.conditions != conditions.Conditions():
+        if mesh.emulated:
             conditions.start(mesh.conditions, self._log)
             wires.divert(conditions.DEVICE)
         self._log.add("cuts", wires=[], host=index, since=time.time())

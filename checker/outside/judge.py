@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from . import delivery, links, naming, operating, recovery, states
-from .conditions import Conditions
 from .mesh import UPLINKS
 from .records import Line, only
 from .run import Run
@@ -17,7 +16,7 @@ def exercised(run: Run) -> Iterator[str]:
     for stream in run.mesh.streams:
         if not any(name == stream.name for name, _ in run.acked_at):
             yield f"{stream.name} acknowledged nothing"
-    if run.mesh.conditions != Conditions() and not any(line["packets"] for line in only(run.log, "carried")):
+    if run.mesh.emulated and not any(line["packets"] for line in only(run.log, "carried")):
         yield "no packet met the link conditions"
     if run.mesh.turns and not any(line["turns"] > 1 for line in only(run.log, "planned")):
         yield "no stream needed a rota"

@@ -18,6 +18,10 @@ def _at_monitors(run: Run, what: str) -> list[Line]:
     return [line for monitor in MONITORS for line in only(run.events[monitor], what)]
 
 
+def _corrupts(run: Run) -> bool:
+    return bool(run.mesh.conditions.flipped or run.mesh.conditions.damaged)
+
+
 def cuts_reported(run: Run) -> Iterator[str]:
     """A monitor hears of each link that stays dead, while one of its ends can tell it."""
     reports = [line for line in _at_monitors(run, "bad_link") if line["event"]["kind"] == "down"]
@@ -37,7 +41,7 @@ def cuts_reported(run: Run) -> Iterator[str]:
 def conditions_reported(run: Run) -> Iterator[str]:
     """A monitor hears of loss and damage on each link that surely carries traffic: a receiver's only one."""
     reported = {(line["event"]["link"], line["event"]["kind"]) for line in _at_monitors(run, "bad_link")}
-    owed = {"lossy": run.mesh.conditions.loss >= 2 * DECLARED_LOSS, "corrupting": run.mesh.conditions.damaged}
+    owed = {"lossy": run.mesh.conditions.loss >= 2 * DECLARED_LOSS, "corrupting": _corrupts(run)}
     links = [f"{uplinks[0]}--{receiver}" for receiver, uplinks in UPLINKS.items() if len(uplinks) == 1]
     for link, kind in itertools.product(links, filter(owed.get, owed)):
         if (link, kind) not in reported:
@@ -51,7 +55,7 @@ def links_blamed_truly(run: Run) -> Iterator[str]:
         for line in only(lines, "bad_link"):
             (sender, hearer), kind = line["event"]["ends"], line["event"]["kind"]
             honest = line["at"] < began.get(sender, math.inf)
-            if {"false_packets": honest, "corrupting": not run.mesh.conditions.damaged}.get(kind):
+            if {"false_packets": honest, "corrupting": not _corrupts(run)}.get(kind):
                 yield f"{node} reported {kind} from {sender} to {hearer} at {run.when(line['at'])}"
 
 

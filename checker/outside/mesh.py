@@ -18,6 +18,8 @@ MEAN_BYTES = 36_000
 DECLARED_LOSS = 0.01
 """A link's default."""
 FIRST_PORT = 9100
+ADDRESS = "198.51.100.1"
+"""Reserved for examples, and seen only inside a run's own network namespace."""
 
 CORES = ["core-1", "core-2", "core-3"]
 EDGES = ["edge-1", "edge-2", "edge-3", "edge-4"]
@@ -61,6 +63,16 @@ class Mesh:
     conditions: Conditions = field(default_factory=Conditions)
     turns: bool = False
     """Narrows the busier stream's ways into the mesh, until its flights must take turns among them."""
+
+    @property
+    def isolated(self) -> bool:
+        """Whether it runs in a network namespace of its own."""
+        return self.hosts == [ADDRESS]
+
+    @property
+    def emulated(self) -> bool:
+        """Whether the checker imposes the link conditions. Between hosts, they describe the network."""
+        return self.isolated and self.conditions != Conditions()
 
     @cached_property
     def streams(self) -> list[Stream]:

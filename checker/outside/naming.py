@@ -1,5 +1,6 @@
 """The rules on what becomes of lies. Each yields its breaches."""
 
+import itertools
 import math
 from collections.abc import Iterator
 
@@ -10,6 +11,8 @@ from .timeline import Moment, covers
 
 GENERATIONS = 20
 DEADLINE = 5
+KNOWN_FOR = 1
+"""How long a relay knows a flight. It drops what comes later, so an error in that reaches no receiver."""
 
 
 def _namings(run: Run) -> Iterator[tuple[str, Line]]:
@@ -30,7 +33,8 @@ def honest_never_named(run: Run) -> Iterator[str]:
 
 
 def _twentieth_lie(run: Run, relay: str) -> float | None:
-    """Counts lies to a receiver or its uplink, if it had a path to a monitor for the next second."""
+    """Counts lies to a receiver, or to an uplink that still had that batch to pass on to it, if the receiver
+    had a path to a monitor for the next second."""
 
     def heard(neighbour: str, receiver: str, now: Moment) -> bool:
         reach = now.reach(receiver)
@@ -38,16 +42,19 @@ def _twentieth_lie(run: Run, relay: str) -> float | None:
         return fed and not reach.isdisjoint(MONITORS)
 
     spans = {
-        neighbour: [
-            span
-            for receiver in UPLINKS
-            for span in run.timeline.spans(lambda now: heard(neighbour, receiver, now))  # noqa: B023
-        ]
-        for neighbour in run.mesh.neighbours(relay)
+        (neighbour, receiver): run.timeline.spans(lambda now: heard(neighbour, receiver, now))  # noqa: B023
+        for neighbour, receiver in itertools.product(run.mesh.neighbours(relay), UPLINKS)
     }
+    delivered = {(name, line["stream"], line["seq"]): line["at"] for name, _, line in run.batches}
+
+    def reaches(lie: Line, neighbour: str, receiver: str) -> bool:
+        over = delivered.get((receiver, lie["stream"], lie["seq"]), math.inf) + KNOWN_FOR + run.skew
+        onward = neighbour == receiver or lie["at"] < over
+        return onward and covers(spans[neighbour, receiver], lie["at"], lie["at"] + 1)
+
     generations = set()
     for lie in run.confessions.get(relay, []):
-        if any(covers(spans[neighbour], lie["at"], lie["at"] + 1) for neighbour in lie["to"]):
+        if any(reaches(lie, *pair) for pair in itertools.product(lie["to"], UPLINKS)):
             generations.add((lie["stream"], lie["seq"]))
             if len(generations) == GENERATIONS:
                 return float(lie["at"])

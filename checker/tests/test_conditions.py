@@ -30,3 +30,9 @@ def test_damage_is_one_bit_that_no_checksum_catches() -> None:
     for _, packet in arrivals(Conditions(damaged=1)):
         assert packet[:28] == PACKET[:26] + bytes(2)
         assert (int.from_bytes(packet[28:]) ^ int.from_bytes(PACKET[28:])).bit_count() == 1
+
+
+def test_a_flipped_bit_leaves_the_checksum_to_catch_it() -> None:
+    for _, packet in arrivals(Conditions(flipped=1)):
+        assert packet[:28] == PACKET[:28]
+        assert (int.from_bytes(packet[28:]) ^ int.from_bytes(PACKET[28:])).bit_count() == 1

@@ -1,5 +1,6 @@
 """Each rule passes a clean record, and catches one that was doctored to break it."""
 
+import itertools
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
@@ -184,6 +185,16 @@ def name_late(run: Run) -> None:
         run.events[monitor][0]["at"] = 27.1
 
 
+def lie_late(run: Run, relay: str, to: str, after: float) -> None:
+    """It lies in batches 61 to 85, this long after each was sent, and nobody names it."""
+    lies = [
+        {"at": seq + after, "stream": "north", "seq": seq, "to": [to], "links": []} for seq in range(61, 86)
+    ]
+    run.confessions[relay] = lies
+    for monitor in MONITORS:
+        run.events[monitor] = [each for each in run.events[monitor] if each["event"].get("relay") != relay]
+
+
 def name(run: Run, relay: str, at: float) -> None:
     run.events["sub-4"].append(line(at, "named", event={"relay": relay}))
 
@@ -269,6 +280,8 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("honest_never_named", lambda run: name(run, "edge-1", 0.5)),
     ("honest_never_named", lambda run: next(only(run.log, "status"))["named"].append({"relay": "core-2"})),
     ("named_in_time", name_late),
+    ("named_in_time", lambda run: lie_late(run, "edge-1", "sub-1", after=7)),
+    ("named_in_time", lambda run: lie_late(run, "core-1", "edge-3", after=1)),
     ("named_in_time", lambda run: run.events.update({monitor: [] for monitor in MONITORS})),
     ("proofs_hold", lambda run: next(only(run.log, "proof")).update(holds=False)),
     ("proofs_hold", lambda run: run.log.remove(next(only(run.log, "proof")))),
@@ -288,6 +301,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ),
     ("conditions_reported", lambda run: impose(run, Conditions(loss=0.02))),
     ("conditions_reported", lambda run: impose(run, Conditions(damaged=0.01))),
+    ("conditions_reported", lambda run: impose(run, Conditions(flipped=0.005))),
     (
         "links_blamed_truly",
         lambda run: report(run, "bad_link", ends=["edge-4", "sub-4"], kind="false_packets"),
@@ -330,6 +344,34 @@ def test_an_outage_through_all_30_seconds_excuses_a_notice() -> None:
     run = clean()
     expire_in_an_outage(run, back_at=40.1)
     assert "recoverable" not in judge.breaches(run)
+
+
+def test_a_lie_to_a_relay_that_is_done_with_the_batch_spoils_nothing() -> None:
+    run = clean()
+    lie_late(run, "core-1", "edge-3", after=1.1)
+    assert "named_in_time" not in judge.breaches(run)
+
+
+def test_a_lie_to_a_relay_counts_while_one_of_its_receivers_lacks_the_batch() -> None:
+    run = clean()
+    lie_late(run, "core-1", "edge-3", after=7)
+    for each in only(run.subscribers["sub-5"], "batch"):
+        each["at"] += 8
+    assert "named_in_time" in judge.breaches(run)
+
+
+def starve_uplinks(run: Run, ran: float, idle: float) -> None:
+    times = {"ran": ran, "waited": 0.9, "idle": idle}
+    for second, node in itertools.product(range(100), UPLINKS["sub-5"]):
+        run.log.append(line(second + 1, "processor", node=node, since=second, **times))
+
+
+@pytest.mark.parametrize(("ran", "idle", "breaks"), [(0.01, 0, False), (0.05, 0, True), (0.01, 0.1, True)])
+def test_only_a_measured_lack_of_processors_excuses_a_loss(ran: float, idle: float, breaks: bool) -> None:
+    run = clean()
+    expire(run, 10, at=50)
+    starve_uplinks(run, ran, idle)
+    assert ("recoverable" in judge.breaches(run)) == breaks
 
 
 def test_a_majority_of_keepers_is_enough() -> None:
