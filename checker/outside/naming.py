@@ -11,6 +11,8 @@ from .timeline import Moment, covers
 
 GENERATIONS = 20
 DEADLINE = 5
+HANDSHAKE = 0.1
+"""A node with no session knocks this often."""
 KNOWN_FOR = 1
 """How long a relay knows a flight. It drops what comes later, so an error in that reaches no receiver."""
 
@@ -32,6 +34,15 @@ def honest_never_named(run: Run) -> Iterator[str]:
             yield f"the status of {status['node']} names {relay}"
 
 
+def _gave_up(run: Run, relay: str, neighbour: str, at: float) -> bool:
+    """Whether the liar had just woken, and the neighbour had meanwhile ended their session. Nobody can open
+    what it sends until it has another."""
+    stops = run.timeline.spans(lambda now: relay not in now.up)
+    downs = (line for line in only(run.events[neighbour], "bad_link") if line["event"]["kind"] == "down")
+    ended = [line["at"] for line in downs if relay in line["event"]["ends"]]
+    return any(abs(at - woke) < HANDSHAKE and start <= end <= at for start, woke in stops for end in ended)
+
+
 def _twentieth_lie(run: Run, relay: str) -> float | None:
     """Counts lies to a receiver, or to an uplink that still had that batch to pass on to it, if the receiver
     had a path to a monitor for the next second."""
@@ -50,7 +61,8 @@ def _twentieth_lie(run: Run, relay: str) -> float | None:
     def reaches(lie: Line, neighbour: str, receiver: str) -> bool:
         over = delivered.get((receiver, lie["stream"], lie["seq"]), math.inf) + KNOWN_FOR + run.skew
         onward = neighbour == receiver or lie["at"] < over
-        return onward and covers(spans[neighbour, receiver], lie["at"], lie["at"] + 1)
+        path = covers(spans[neighbour, receiver], lie["at"], lie["at"] + 1)
+        return onward and path and not _gave_up(run, relay, neighbour, lie["at"])
 
     generations = set()
     for lie in run.confessions.get(relay, []):

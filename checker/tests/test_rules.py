@@ -360,6 +360,20 @@ def test_a_lie_to_a_relay_counts_while_one_of_its_receivers_lacks_the_batch() ->
     assert "named_in_time" in judge.breaches(run)
 
 
+@pytest.mark.parametrize(
+    ("at", "ended", "breaks"), [(90.01, True, False), (90.01, False, True), (90.11, True, True)]
+)
+def test_lies_on_a_session_that_has_ended_spoil_nothing(at: float, ended: bool, breaks: bool) -> None:
+    run = clean()
+    lie_late(run, "edge-1", "sub-1", after=0)
+    for lie in run.confessions["edge-1"]:
+        lie["at"] = at
+    stop(run, "edge-1", "pause", at=89, back_at=90)
+    event = {"link": "edge-1--sub-1", "ends": ["edge-1", "sub-1"], "kind": "down"}
+    run.events["sub-1"] += [line(89.3, "bad_link", event=event)] * ended
+    assert ("named_in_time" in judge.breaches(run)) == breaks
+
+
 def starve_uplinks(run: Run, ran: float, idle: float) -> None:
     times = {"ran": ran, "waited": 0.9, "idle": idle}
     for second, node in itertools.product(range(100), UPLINKS["sub-5"]):

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::Role;
-use rankcast_wire::Event;
+use rankcast_wire::{Event, LinkFault};
 
 use super::{Judge, Named, Rule};
 use crate::{
@@ -17,6 +17,8 @@ const GENERATIONS: usize = 20;
 const DEADLINE: Micros = 5 * SECOND;
 /// How long an error may take to cross the mesh.
 const CROSSING: Micros = SECOND / 2;
+/// A node with no session knocks this often.
+const HANDSHAKE: Micros = SECOND / 10;
 
 /// Who lied, and who was named.
 pub struct Verdicts {
@@ -162,8 +164,22 @@ fn fed_receivers<'a>(judge: &Judge<'a>, told: &Told) -> Vec<&'a str> {
     let working = links.filter(|link| timeline.working[&link.name].covers(told.at, told.at));
     let ends = working.flat_map(|link| &link.ends).map(String::as_str);
     ends.filter(|&end| judge.roles.get(end) == Some(&Role::Receiver))
-        .filter(|&end| timeline.running[end].covers(told.at, told.at))
+        .filter(|&end| timeline.running[end].covers(told.at, told.at) && !gave_up(judge, told, end))
         .collect()
+}
+
+/// Whether the liar had just woken, and the receiver had meanwhile ended their session. Nobody can open
+/// what it sends until it has another.
+fn gave_up(judge: &Judge, told: &Told, receiver: &str) -> bool {
+    let mut stops = judge.timeline.running[&told.liar.relay].holes(Micros::MIN, told.at);
+    stops.any(|(from, woke)| {
+        let mut events = judge.records.events.get(receiver).into_iter().flatten();
+        told.at - woke < HANDSHAKE
+            && events.any(|line| {
+                matches!(&line.what, Event::BadLink { link, kind: LinkFault::Down, .. } if told.lie.links.contains(link))
+                    && (from..=told.at).contains(&line.at)
+            })
+    })
 }
 
 /// An audit needs a receiver that stays up, and the true batch: by decoding, or by another path.

@@ -3,7 +3,7 @@
 mod recovery;
 
 use rankcast_topology::text::Text;
-use rankcast_wire::Event;
+use rankcast_wire::{Event, LinkFault};
 
 use super::{Rule, Summary, check};
 use crate::{
@@ -268,6 +268,26 @@ fn a_liar_must_be_named_within_five_seconds() {
     name(&mut records, "near", "a", 24.0);
     let named = &breaks(&records, &[]).named[0];
     assert_eq!((named.after_s, named.after_first_s), (4.5, 23.5));
+}
+
+#[test]
+fn lies_on_a_session_that_the_receiver_has_ended_spoil_nothing() {
+    let woken = |lies_at: f64, gave_up: bool| {
+        let mut records = lying("near");
+        records.seen.get_mut("a").unwrap().iter_mut().for_each(|lie| lie.at = micros(lies_at));
+        records.faults.push(at(30.6, Effect::Pause { node: "a".into() }));
+        records.faults.push(at(31.0, Effect::Resume { node: "a".into() }));
+        let down = Event::BadLink {
+            link: "a--near".into(),
+            ends: ["a".into(), "near".into()],
+            kind: LinkFault::Down,
+        };
+        records.events.insert("near".into(), gave_up.then(|| at(30.9, down)).into_iter().collect());
+        records
+    };
+    breaks(&woken(31.01, true), &[]);
+    breaks(&woken(31.01, false), &[Rule::LateNaming]);
+    breaks(&woken(31.1, true), &[Rule::LateNaming]);
 }
 
 #[test]
