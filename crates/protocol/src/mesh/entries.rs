@@ -45,6 +45,13 @@ impl Entries {
         }
     }
 
+    /// Forgets the errors that may have come from relays that have since been `reinstated`.
+    pub fn forget(&mut self, reinstated: impl Fn(NodeId) -> bool) {
+        let is_past = |seen: &Sighting| seen.links.iter().any(|&(from, _)| reinstated(from));
+        self.sightings.values_mut().for_each(|held| held.retain(|(_, seen)| !is_past(seen)));
+        self.due.get_or_insert(Time(0));
+    }
+
     /// Narrows the suspects if there is news, and may tell operators of a change.
     pub fn review(&mut self, mesh: &Mesh, tell: bool, out: &mut Outbox) {
         if self.due.take_if(|due| *due <= out.now).is_none() {

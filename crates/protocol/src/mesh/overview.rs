@@ -88,6 +88,7 @@ impl Overview {
         self.witnesses.retain(|node, _| same(node));
         self.witnesses.values_mut().for_each(|witnesses| witnesses.retain(same));
         self.unverifiable.retain(|node, _| same(node));
+        self.entries.forget(|relay| !same(&relay));
         self.faults.retain(|&((link, node), kind)| {
             kind != LinkFault::FalsePackets || mesh.far_key(node, link) == before.far_key(node, link)
         });

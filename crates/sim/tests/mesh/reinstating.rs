@@ -201,6 +201,17 @@ fn nor_reports_and_proofs_that_a_relay_replays() {
 }
 
 #[test]
+fn errors_no_longer_enter_on_its_links() {
+    let mut rig = lying(&["liar"], LieKind::Error, |_, _, lane| lane);
+    expose(&mut rig);
+    rig.wait(10_000);
+    assert_eq!(rig.status("m").entry_links, ["liar--x", "liar--y"]);
+    rotate(&mut rig);
+    assert_reinstated(&mut rig);
+    assert_eq!(rig.status("m").entry_links, [""; 0]);
+}
+
+#[test]
 fn a_new_key_that_lies_is_named_again() {
     let mut rig = false_bytes(&["liar", "next"]);
     expose(&mut rig);
