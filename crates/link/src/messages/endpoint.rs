@@ -22,9 +22,12 @@ use crate::{Gate, MAX_BATCH_BYTES, Terms};
 
 /// Handshakes overlap: new ones find a healed path quickly, while the oldest waits out a slow one.
 const MAX_ATTEMPTS: usize = 4;
+/// Beyond the declared round trip, twice: an attempt needs one, and another if a datagram is lost.
 const ATTEMPT_LIFE: Duration = Duration::from_secs(3);
 /// Anyone can forge the start of a handshake, so they are rationed.
 const ACCEPT_GAP: Duration = Duration::from_millis(20);
+/// Beyond half a round trip. Each end then keeps an attempt for longer than it needs to finish. Were it pushed out
+/// at one end only, the other would finish alone, give up, and do so again in the same phase for ever.
 const DIAL_GAP: Duration = Duration::from_millis(60);
 /// The TLS alert `no_application_protocol`.
 const NO_PROTOCOL: u8 = 120;
@@ -36,6 +39,9 @@ pub(crate) struct Endpoint {
     dialer: Option<(ClientConfig, String)>,
     attempts: Vec<Connection>,
     next_attempt: Option<Instant>,
+    attempt_life: Duration,
+    /// As the last connection measured it, or else as declared.
+    round_trip: Duration,
     /// Single datagrams that belong to no living connection.
     loose: VecDeque<Vec<u8>>,
     /// Where datagrams are copied to be opened, and how large each allocation for them is.
@@ -68,6 +74,8 @@ impl Endpoint {
             dialer,
             attempts: Vec::new(),
             next_attempt: None,
+            attempt_life: ATTEMPT_LIFE + 2 * terms.round_trip,
+            round_trip: terms.round_trip,
             loose: VecDeque::new(),
             inbox: BytesMut::new(),
             // A packet that comes early pins its allocation, so only a trusted neighbour's share one.
@@ -81,7 +89,7 @@ impl Endpoint {
         if let Some((config, name)) = self.dialer.as_ref().filter(|_| Some(now) >= self.next_attempt)
             && let Ok((handle, quic)) = self.quic.connect(now, config.clone(), self.far, name)
         {
-            self.attempt(Connection::new(handle, now, quic), DIAL_GAP);
+            self.attempt(Connection::new(handle, now, quic), DIAL_GAP + self.round_trip / 2);
         }
     }
 
@@ -140,7 +148,7 @@ impl Endpoint {
             match outcome {
                 Some(Ok(())) if finished.is_none() => finished = Some(attempt.establish()),
                 Some(Err(reason)) => self.end(now, attempt, Some(&reason)),
-                None if now < attempt.began + ATTEMPT_LIFE => self.attempts.push(attempt),
+                None if now < attempt.began + self.attempt_life => self.attempts.push(attempt),
                 _ => self.forget(attempt),
             }
         }
@@ -165,6 +173,7 @@ impl Endpoint {
     /// Ends a connection, with one datagram to tell the neighbour.
     pub(crate) fn end(&mut self, now: Instant, mut connection: Connection, why: Option<&ConnectionError>) {
         self.refusal = why.and_then(explain);
+        self.round_trip = connection.quic.min_rtt();
         connection.quic.close(now, 0_u32.into(), Bytes::new());
         let mut farewell = Vec::new();
         if connection.quic.poll_transmit(now, 1, &mut farewell).is_some() {
@@ -184,7 +193,7 @@ impl Endpoint {
 
     pub(crate) fn deadline(&mut self) -> Option<Instant> {
         let timers =
-            |attempt: &mut Connection| [attempt.quic.poll_timeout(), Some(attempt.began + ATTEMPT_LIFE)];
+            |attempt: &mut Connection| [attempt.quic.poll_timeout(), Some(attempt.began + self.attempt_life)];
         self.attempts.iter_mut().flat_map(timers).flatten().min()
     }
 

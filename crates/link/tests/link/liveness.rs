@@ -95,6 +95,26 @@ fn a_link_far_slower_than_declared_still_comes_up_and_stays_up() {
 }
 
 #[test]
+fn a_long_link_comes_back_whenever_it_heals() {
+    for (delay, declared) in [(360, 720), (360, 2), (700, 1_400), (700, 2), (2_000, 4_000)] {
+        let mut pair = Pair::new(|terms| terms.round_trip = ms(declared));
+        pair.delay = ms(delay);
+        for outage in (20_000..26_000).step_by(250) {
+            pair.loss = [1.0; 2];
+            pair.run(ms(outage));
+            // As a fade ends, the two ends hear of different attempts.
+            pair.loss = [0.6; 2];
+            pair.run(ms(2_000));
+            pair.loss = [0.0; 2];
+            // Where the round trip is not declared, one handshake may be spent on learning it.
+            pair.run(ms(3_000 + 10 * delay));
+            assert_eq!(pair.up(), [true; 2], "{delay} ms away, declared {declared}, after {outage} ms");
+            pair.run(ms(30_000));
+        }
+    }
+}
+
+#[test]
 fn an_idle_link_sends_about_two_datagrams_a_second() {
     let mut pair = Pair::settled(|_| {});
     let before = pair.ends[0].sent.len();
