@@ -29,8 +29,8 @@ impl Cost {
     /// Checking a signature.
     pub const VERIFY: Self = Self(27_000, 0);
     /// Taking a batch from a client, with its hashing, and handing one to a client.
-    pub const PUBLISH: Self = Self(20_000, 2_500);
-    pub const DELIVER: Self = Self(10_000, 1_000);
+    pub const PUBLISH: Self = Self(20_000, 1_000);
+    pub const DELIVER: Self = Self(10_000, 600);
     /// A disk operation, with what it reads or writes.
     pub const DISK: Self = Self(10_000, 1_000);
 }

@@ -29,7 +29,7 @@ pub type Factory = Box<dyn FnMut(&Identity, Lane) -> Box<dyn Machine>>;
 /// Something that a node told the outside.
 #[derive(Debug)]
 pub enum Happening {
-    /// It answered a client.
+    /// It answered a client. A lease is by the world's clock.
     Reply(NodeId, Reply),
     /// It told operators.
     Event(NodeId, Event),

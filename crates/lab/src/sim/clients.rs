@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use rankcast_sim::WALL_START;
 use rankcast_topology::{NodeId, StreamId};
 use rankcast_wire::{
     Lane,
@@ -14,7 +15,10 @@ use rankcast_wire::{
     encode,
 };
 
-use super::Stage;
+use super::{
+    Stage,
+    standings::{Reader, Standings},
+};
 use crate::{
     load::{Load, PUBLISHER, WINDOW},
     records::{Got, Manifest, Micros, Published, Received, SECOND, Stamped, digest, micros, seconds},
@@ -66,8 +70,8 @@ pub struct Clients {
     tickets: Ticket,
     /// Errands to run again, by when.
     later: VecDeque<(Micros, NodeId, Errand)>,
-    /// By receiver, stream and reader.
-    slow_readers: BTreeMap<(NodeId, usize, usize), Reading>,
+    standings: Standings,
+    slow_readers: BTreeMap<Reader, Reading>,
     /// The credit that slow readers will return, by when, and the stream that it is for.
     credits: BTreeMap<(Micros, NodeId, Ticket), (usize, u32)>,
     dead: Vec<NodeId>,
@@ -109,6 +113,7 @@ impl Clients {
             tickets: open.len() as Ticket,
             open,
             later: VecDeque::new(),
+            standings: Standings::default(),
             slow_readers,
             credits: BTreeMap::new(),
             dead: Vec::new(),
@@ -123,7 +128,9 @@ impl Clients {
 
     pub fn deadline(&mut self) -> Option<Micros> {
         let open = self.publishers.iter_mut().filter(|publisher| publisher.pending.len() < WINDOW);
-        open.filter_map(|publisher| Some(publisher.load.as_mut()?.peek()?.at)).min()
+        open.filter_map(|publisher| Some(publisher.load.as_mut()?.peek()?.at))
+            .chain(self.standings.deadline())
+            .min()
     }
 
     pub fn tick(&mut self, stage: &mut Stage) {
@@ -133,6 +140,9 @@ impl Clients {
         while let Some(due) = self.credits.first_entry().filter(|due| due.key().0 <= stage.now()) {
             let ((_, node, ticket), (stream, credit)) = due.remove_entry();
             stage.world.request(node, lane(stream), Request::Credit { ticket, credit });
+        }
+        while let Some(((node, stream, reader), state)) = self.standings.news(stage.now()) {
+            stage.received(node, stream, reader, got(&Delivery::State(state)));
         }
         (0..self.publishers.len()).for_each(|stream| self.publish(stage, stream));
     }
@@ -223,7 +233,7 @@ impl Clients {
         self.dead.push(node);
         for (_, errand) in self.open.range(tickets_at(node)) {
             if let Errand::Subscribe { stream, reader } = *errand {
-                stage.received(node, stream, reader, Got::Silent);
+                self.standings.report(stage.now(), (node, stream, reader), StreamState::Silent);
             }
         }
     }
@@ -238,19 +248,18 @@ impl Clients {
 
     pub fn reply(&mut self, stage: &mut Stage, node: NodeId, Reply { ticket, answer }: Reply) {
         let Some(errand) = self.open.get(&(node, ticket)).cloned() else { return };
-        if matches!(answer, Answer::Lease(_)) {
-            return;
-        }
-        if let (&Errand::Subscribe { stream, reader }, Answer::Delivery(delivery)) = (&errand, &answer) {
-            if matches!(delivery, Delivery::Batch { .. }) {
-                let (now, zero) = (stage.now(), stage.records.manifest.zero);
-                let read = self.slow_readers.get_mut(&(node, stream, reader)).map_or(now, |reading| {
-                    reading.ready = reading.pace.ready_after(reading.ready.max(seconds(now - zero)));
-                    zero + micros(reading.ready)
-                });
-                self.credits.entry((read, node, ticket)).or_insert((stream, 0)).1 += 1;
+        match (&errand, &answer) {
+            (&Errand::Subscribe { stream, reader }, Answer::Lease(until)) => {
+                return self.standings.renew(
+                    stage.now(),
+                    (node, stream, reader),
+                    (WALL_START + until.0) as Micros,
+                );
             }
-            return stage.received(node, stream, reader, got(delivery));
+            (&Errand::Subscribe { stream, reader }, Answer::Delivery(delivery)) => {
+                return self.delivered(stage, (node, stream, reader), ticket, delivery);
+            }
+            _ => {}
         }
         self.open.remove(&(node, ticket));
         match (errand, answer) {
@@ -260,12 +269,29 @@ impl Clients {
             (Errand::Publish { stream, .. }, _) => self.fail_over(stage.now(), stream),
             (errand @ (Errand::Subscribe { .. } | Errand::Takeover { .. }), Answer::Failed(_)) => {
                 if let Errand::Subscribe { stream, reader } = errand {
-                    stage.received(node, stream, reader, Got::Silent);
+                    self.standings.report(stage.now(), (node, stream, reader), StreamState::Silent);
                 }
                 self.later.push_back((stage.now() + BACK_OFF, node, errand));
             }
             _ => {}
         }
+    }
+
+    fn delivered(&mut self, stage: &mut Stage, who: Reader, ticket: Ticket, delivery: &Delivery) {
+        let ((node, stream, reader), now, zero) = (who, stage.now(), stage.records.manifest.zero);
+        match delivery {
+            Delivery::State(state) => return self.standings.report(now, who, *state),
+            Delivery::Begin(_) => self.standings.begin(who),
+            Delivery::Batch { .. } => {
+                let read = self.slow_readers.get_mut(&who).map_or(now, |reading| {
+                    reading.ready = reading.pace.ready_after(reading.ready.max(seconds(now - zero)));
+                    zero + micros(reading.ready)
+                });
+                self.credits.entry((read, node, ticket)).or_insert((stream, 0)).1 += 1;
+            }
+            Delivery::Gap { .. } => {}
+        }
+        stage.received(node, stream, reader, got(delivery));
     }
 
     /// Acknowledgements count in the order of their requests. One out of turn is asked for again.

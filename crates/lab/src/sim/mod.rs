@@ -2,6 +2,7 @@
 
 mod clients;
 mod seeds;
+mod standings;
 
 use std::{
     collections::BTreeMap,

@@ -151,9 +151,13 @@ impl Process {
                 let done = self.use_disk(true, outside);
                 self.schedule(done, Local::Saved(mesh), outside);
             }
-            Action::Reply(reply) => {
-                if let Answer::Delivery(Delivery::Batch { batch, .. }) = &reply.answer {
-                    self.processor.spend(Cost::DELIVER, 1, batch.payload().len());
+            Action::Reply(mut reply) => {
+                match &mut reply.answer {
+                    Answer::Delivery(Delivery::Batch { batch, .. }) => {
+                        self.processor.spend(Cost::DELIVER, 1, batch.payload().len())
+                    }
+                    Answer::Lease(until) => until.0 = until.0.saturating_sub(self.clock_offset),
+                    _ => {}
                 }
                 self.schedule(began, Local::Tell(Box::new(Happening::Reply(node, reply))), outside);
             }
