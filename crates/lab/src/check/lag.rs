@@ -1,9 +1,9 @@
-//! How far behind subscribers still were when the load ended.
+//! How well subscribers kept up with the load.
 
 use std::collections::BTreeMap;
 
 use super::{Judge, ledger::Ledger};
-use crate::records::{Got, Micros, micros};
+use crate::records::{Got, Micros, SECOND, micros};
 
 /// The longest that any reader, slow ones too, then lagged: from when the oldest batch that it had not yet been
 /// given or told of was due, to the load's end.
@@ -32,4 +32,25 @@ pub fn at_end(judge: &Judge, ledgers: &[Ledger]) -> Micros {
         }
     }
     worst
+}
+
+/// For each whole second of the load, the batches that came in it to the prompt reader that got the fewest.
+pub fn delivered_by_second(judge: &Judge) -> BTreeMap<usize, u64> {
+    let (scenario, zero) = (judge.scenario(), judge.records.manifest.zero);
+    let mut fewest = BTreeMap::new();
+    for node in scenario.nodes.iter().filter(|node| scenario.streams.iter().any(|stream| node.takes(stream)))
+    {
+        let mut counts = vec![0; scenario.duration as usize];
+        for line in judge.records.received.get(&node.name).into_iter().flatten() {
+            if let (0, Got::Batch { .. }) = (line.what.reader, &line.what.got)
+                && let Some(count) = counts.get_mut(((line.at - zero).max(0) / SECOND) as usize)
+            {
+                *count += 1;
+            }
+        }
+        for (second, count) in counts.into_iter().enumerate() {
+            fewest.entry(second).and_modify(|least| *least = count.min(*least)).or_insert(count);
+        }
+    }
+    fewest
 }

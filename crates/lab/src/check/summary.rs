@@ -36,6 +36,7 @@ pub struct Summary {
     pub latency_ms: Latency,
     pub steady_latency_ms: Latency,
     pub p99_by_second_ms: BTreeMap<usize, f64>,
+    pub delivered_by_second: BTreeMap<usize, u64>,
     pub final_lag_ms: f64,
     pub acknowledge_ms: Latency,
     pub takeover_s: Option<f64>,
@@ -127,6 +128,7 @@ impl Summary {
         summary.add_publishers(&judge, ledgers);
         summary.add_receivers(&judge, tallies);
         summary.final_lag_ms = lag::at_end(&judge, ledgers) as f64 / 1e3;
+        summary.delivered_by_second = lag::delivered_by_second(&judge);
         summary.add_usage(&judge);
         summary.add_reports(&judge);
         summary.judge_expectations(&mut judge);
@@ -260,11 +262,18 @@ impl Summary {
     /// Whether [`Self::figure`] knows this path.
     pub fn has_figure(path: &str) -> bool {
         let zeros = || ROLES.into_iter().map(|role| (role, 0.0)).collect();
-        let second = path.strip_prefix("p99_by_second_ms.").and_then(|second| second.parse().ok());
+        let second = path.split_once('.').and_then(|(_, second)| second.parse().ok());
+        let delivered_by_second = second.map(|second| (second, 0)).into_iter().collect();
         let p99_by_second_ms = second.map(|second| (second, 0.0)).into_iter().collect();
-        Self { cpu_us_per_batch: zeros(), max_rss_mb: zeros(), p99_by_second_ms, ..Self::default() }
-            .figure(path)
-            .is_some()
+        Self {
+            cpu_us_per_batch: zeros(),
+            max_rss_mb: zeros(),
+            p99_by_second_ms,
+            delivered_by_second,
+            ..Self::default()
+        }
+        .figure(path)
+        .is_some()
     }
 
     fn judge_expectations(&self, judge: &mut Judge) {

@@ -1,8 +1,7 @@
 //! Holds a real node to a share of one core, by putting its lanes to sleep.
 
 use std::{
-    sync::{Arc, Mutex},
-    thread,
+    sync::{Arc, Condvar, Mutex},
     time::{Duration, Instant},
 };
 
@@ -28,28 +27,32 @@ struct Budget {
 
 /// One node's throttle. Clones share it.
 #[derive(Clone, Default)]
-pub struct Throttle(Arc<Mutex<Option<Budget>>>);
+pub struct Throttle(Arc<(Mutex<Option<Budget>>, Condvar)>);
 
 impl Throttle {
     /// With no share, the node runs as fast as its host lets it.
     pub fn set(&self, share: Option<f64>) {
-        *self.0.lock().expect("no holder panics") =
+        let (budget, changed) = &*self.0;
+        *budget.lock().expect("no holder panics") =
             share.map(|share| Budget { share, used: cpu_time(), done_at: Instant::now() });
+        changed.notify_all();
     }
 
     pub fn wrap(&self, machine: Box<dyn Machine>) -> Box<dyn Machine> {
         Box::new(Throttled { machine, throttle: self.clone() })
     }
 
-    /// Waits until the share covers all that the process has used, on any thread.
+    /// Waits until the share covers all that the process has used, on any thread, or until it changes.
     fn wait(&self) {
-        let done_at = self.0.lock().expect("no holder panics").as_mut().map(|budget| {
-            let used = cpu_time();
-            let work = used - std::mem::replace(&mut budget.used, used);
-            budget.done_at = (budget.done_at + work.div_f64(budget.share)).max(Instant::now() - SAVED);
-            budget.done_at
-        });
-        done_at.into_iter().for_each(|at| thread::sleep(at.saturating_duration_since(Instant::now())));
+        let (budget, changed) = &*self.0;
+        let mut guard = budget.lock().expect("no holder panics");
+        let Some(budget) = guard.as_mut() else { return };
+        let (used, now) = (cpu_time(), Instant::now());
+        let work = used - std::mem::replace(&mut budget.used, used);
+        budget.done_at = (budget.done_at + work.div_f64(budget.share)).max(now - SAVED);
+        if let Some(rest) = budget.done_at.checked_duration_since(now) {
+            drop(changed.wait_timeout(guard, rest));
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use rankcast_lab::records::{Got, Records};
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::tempdir;
@@ -120,6 +121,36 @@ fn every_kind_of_fault_is_survived() {
     let ran = summary(&lab(folder.path(), &format!("run faults.toml {SMALL} --json")), 0);
     assert_eq!((&ran["acknowledged"], &ran["delivered"]), (&100.into(), &300.into()), "{ran}");
     assert!(ran["takeover_s"].is_f64() && ran["repaired"].as_u64() > Some(0), "{ran}");
+}
+
+#[test]
+fn a_slow_reader_and_a_starved_node_are_held_back_in_both_kinds_of_run() {
+    let folder = tempdir().unwrap();
+    let scenario = r#"
+        duration = 3
+        traffic = { rate = 100, size = 48000 }
+        node = [
+            { name = "hq", role = "source" }, { name = "oak", role = "relay" }, { name = "starved", role = "receiver" },
+            { name = "shared", role = "receiver", slow_readers = [{ rate = 10 }] },
+        ]
+        link = [{ ends = ["hq", "oak"] }, { ends = ["oak", "starved"] }, { ends = ["oak", "shared"] }]
+        fault = [{ kind = "starve", nodes = "starved", cpu_share = 0.002, at = 0, for = 3 }]
+    "#;
+    fs::write(folder.path().join("slow.toml"), scenario).unwrap();
+    for kind in ["run", "sim"] {
+        summary(&lab(folder.path(), &format!("{kind} slow.toml --out {kind} --json")), 0);
+        let records = Records::read(&folder.path().join(kind)).unwrap();
+        let batches_by = |node: &str, reader, seconds: i64| {
+            let lines = records.received[node].iter().filter(|line| line.what.reader == reader);
+            let lines =
+                lines.filter(|line| line.at - records.manifest.zero < seconds.saturating_mul(1_000_000));
+            lines.filter(|line| matches!(line.what.got, Got::Batch { .. })).count()
+        };
+        for (node, reader) in [("shared", 1), ("starved", 0)] {
+            assert!(batches_by(node, reader, 3) < 150, "{kind}: {node} was not held back");
+            assert_eq!(batches_by(node, reader, i64::MAX), 300, "{kind}: {node}");
+        }
+    }
 }
 
 #[test]

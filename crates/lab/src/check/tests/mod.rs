@@ -113,6 +113,18 @@ fn breaks(records: &Records, rules: &[Rule]) -> Summary {
 }
 
 #[test]
+fn figures_show_who_kept_up_least() {
+    let mut records = clean("");
+    let summary = check(&records);
+    assert_eq!((summary.final_lag_ms, summary.figure("delivered_by_second.99")), (0.0, Some(1.0)));
+    // Batch 98 was due 2.5 s before the load ended.
+    near(&mut records)[98..].iter_mut().for_each(|line| line.at = micros(100.1));
+    let summary = check(&records);
+    assert_eq!(summary.final_lag_ms, 2500.0);
+    assert_eq!(summary.delivered_by_second.values().skip(96).copied().collect::<Vec<_>>(), [1, 0, 0, 0]);
+}
+
+#[test]
 fn clean_records_pass_with_their_figures() {
     let mut records = clean("");
     let counters = [("receptions", 100), ("corrected", 50), ("corrected_at_t", 40), ("handled", 100)];

@@ -43,6 +43,9 @@ pub(super) fn fill(draft: &mut Draft) {
     mesh.ring(draft);
     mesh.chains(draft);
     mesh.substations(draft);
+    if draft.chance(0.35) {
+        mesh.district(draft);
+    }
     for _ in 0..draft.count(1, 4) {
         mesh.outage(draft);
     }
@@ -70,7 +73,7 @@ fn outage_length(draft: &mut Draft) -> f64 {
 
 impl Mesh {
     fn streams(&mut self, draft: &mut Draft) {
-        let (centers, batches) = (draft.pick(&[1, 1, 2]), draft.between(10.0, 32.0));
+        let (centers, batches) = (draft.pick(&[1, 1, 2]), draft.between(10.0, 30.0));
         let first = if centers == 1 { 1.0 } else { draft.between(0.55, 0.85) };
         for (number, share) in (1..=centers).zip([first, 1.0 - first]) {
             let (name, declared) = (format!("center{number}"), (batches * share).ceil());
@@ -154,7 +157,7 @@ impl Mesh {
     /// Each chain ends in a substation, and the others are anywhere.
     fn substations(&mut self, draft: &mut Draft) {
         let relays = [self.ring.clone(), self.chains.concat(), self.chains.concat()].concat();
-        for number in 0..draft.count(3, 6) {
+        for number in 0..draft.count(3, 5) {
             let name = format!("sub{}", number + 1);
             let end = self.chains.get(number).and_then(|chain| chain.last().cloned());
             let narrow = end.is_none() && draft.chance(0.25);
@@ -182,6 +185,30 @@ impl Mesh {
             };
             draft.add(List::Node, format!("name = {name:?}, role = \"receiver\"{slow}"));
             self.substations.push((name, uplinks));
+        }
+    }
+
+    /// Adds substations that share the last chain, and that are cut off one after another. They come back together, or in turn.
+    fn district(&mut self, draft: &mut Draft) {
+        let relay = self.chains.concat().pop().expect("there is a chain");
+        let names: Vec<_> =
+            (0..draft.count(3, 5)).map(|more| format!("sub{}", self.substations.len() + more + 1)).collect();
+        for name in &names {
+            draft.node(name, "receiver");
+            let conditions = self.fibre(draft);
+            draft.link(&relay, name, conditions);
+            self.substations.push((name.clone(), vec![relay.clone()]));
+        }
+        let (longest, together) = (draft.between(18.0, 29.0), draft.chance(0.5));
+        let stagger = draft.between(2.0, longest / 5.0);
+        let first = start(draft, longest + stagger * (names.len() - 1) as f64);
+        for (turn, name) in names.iter().enumerate() {
+            let later = stagger * turn as f64;
+            let (at, lasts) = (round(first + later), round(if together { longest - later } else { longest }));
+            draft.add(
+                List::Fault,
+                format!("kind = \"partition\", nodes = {name:?}, at = {at}, for = {lasts}"),
+            );
         }
     }
 
