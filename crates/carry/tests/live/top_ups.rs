@@ -81,6 +81,25 @@ fn a_parcel_that_is_never_topped_up_goes_to_repair() {
 }
 
 #[test]
+fn a_lie_told_only_in_a_top_up_fails_the_signed_root() {
+    let (mut net, mut first) = (Net::new(TOPPED_UP), true);
+    net.tamper(("a", "b"), move |mut frames| {
+        if std::mem::take(&mut first) {
+            frames.drain(20..25);
+        } else {
+            frames
+                .iter_mut()
+                .for_each(|frame| *frame = [&frame[..500], &[!frame[500]], &frame[501..]].concat().into());
+        }
+        vec![(HOP, frames)]
+    });
+    net.publish(1, &[48_000]);
+    net.settle();
+    net.assert_complete("x");
+    assert_eq!((net.node("b").count(Counter::FalsePackets), net.node("x").count(Counter::Corrected)), (5, 0));
+}
+
+#[test]
 fn a_child_that_asks_for_everything_gets_half_as_much_again() {
     let mut net = Net::new(TOPPED_UP);
     let (serial, first_sent) = (Rc::new(Cell::new(0u32)), Rc::new(Cell::new(0)));

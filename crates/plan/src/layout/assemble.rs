@@ -165,6 +165,7 @@ impl Assembly<'_> {
         carriage.trail = passage.trail.len();
         let bytes = tariff.bytes(leg.flow, &carriage);
         self.layout.loads[leg.way] += bytes;
+        self.layout.topped_up.extend(carriage.top_ups.then_some(leg.way));
         self.layout.trails[leg.way] = self.layout.trails[leg.way].max(carriage.trail);
 
         let flight = bytes / tariff.rate * tariff.flight as f64;

@@ -4,7 +4,7 @@ use rankcast_topology::{StreamId, Topology};
 
 use crate::{
     Conditions, Loss, TopUps,
-    graph::{Graph, Vertex, WayId},
+    graph::{Graph, RESERVED, Vertex, WayId},
     tariff::{Carriage, Tariff},
 };
 
@@ -72,6 +72,7 @@ impl<'a> Ground<'a> {
             if hops[way.head].is_some() && (footing.standing == Standing::Down || hops[way.tail].is_none()) {
                 footing.budget = 0.0;
             }
+            footing.economise(&tariff);
         }
         let mut receivers = graph.receivers(topology, stream);
         let farthest = receivers.iter().filter_map(|&receiver| hops[receiver]).max().unwrap_or(0);
@@ -108,6 +109,17 @@ impl<'a> Ground<'a> {
 }
 
 impl Footing {
+    /// Takes top-ups in place of spares that fit, if that leaves half as much again of the way to catching up.
+    fn economise(&mut self, tariff: &Tariff) {
+        let mut cheaper = self.carriage;
+        (cheaper.loss, cheaper.top_ups) = (self.loss, self.top_ups.is_some());
+        let [now, then] = [self.carriage, cheaper].map(|carriage| tariff.bytes(tariff.n, &carriage));
+        let idle = self.budget / (1.0 - RESERVED) - now;
+        if cheaper.top_ups && now <= self.budget && now - then > idle / 2.0 {
+            self.carriage = cheaper;
+        }
+    }
+
     fn new(topology: &Topology, graph: &Graph, way: WayId, budget: f64, conditions: &Conditions) -> Self {
         let way = &graph.ways[way];
         let (link, head) = (&topology.links[&way.link], graph.nodes[way.head]);

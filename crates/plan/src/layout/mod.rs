@@ -10,7 +10,10 @@ mod search;
 mod slices;
 mod stages;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankcast_topology::PlanKind;
 
@@ -44,6 +47,8 @@ pub struct Layout {
     pub forecasts: BTreeMap<Vertex, Forecast>,
     /// For each way, the bytes a second.
     pub loads: Vec<f64>,
+    /// The ways that have top-ups.
+    pub topped_up: BTreeSet<WayId>,
     /// For each way, the statements in its longest trail.
     trails: Vec<usize>,
     /// The ways whose load is beyond the stream's share.

@@ -6,7 +6,7 @@ mod cover;
 mod headroom;
 mod text;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::{LinkId, NodeId, PlanKind, Stream, StreamId, Topology};
 use serde::Serialize;
@@ -105,6 +105,8 @@ pub struct Load {
     pub mbit: f64,
     /// Its share of the capacity, if there is a cap. Plans stop at 0.9.
     pub share: Option<f64>,
+    /// Whether top-ups cover its loss for some stream, in place of spares.
+    pub top_ups: bool,
     /// Each stream's Mbit/s, in the order of [`Report::streams`].
     pub streams: Vec<f64>,
 }
@@ -116,8 +118,10 @@ impl Report {
         let graph = &division.graph;
         let (scale, limits) = headroom::headroom(topology).unzip();
         let (mut streams, mut loads) = (Vec::new(), vec![Vec::new(); graph.ways.len()]);
+        let mut topped_up = BTreeSet::<WayId>::new();
         for &id in topology.streams.keys() {
             let (stream, rota) = StreamReport::new(topology, &division, id, scale);
+            topped_up.extend(rota.turns.iter().flat_map(|(_, layout)| &layout.topped_up));
             loads.iter_mut().zip(rota.loads).for_each(|(loads, load)| loads.push(load));
             streams.push(stream);
         }
@@ -127,7 +131,9 @@ impl Report {
             stream.catch_up = catch_up::catch_up(topology, id, &by_direction);
         }
         let used = loads.into_iter().enumerate().filter(|(_, loads)| loads.iter().any(|&bytes| bytes > 0.0));
-        let mut loads: Vec<_> = used.map(|(way, loads)| Load::new(topology, graph, way, &loads)).collect();
+        let mut loads: Vec<_> = used
+            .map(|(way, loads)| Load::new(topology, graph, way, &loads, topped_up.contains(&way)))
+            .collect();
         loads.sort_by(|a, b| {
             b.share.unwrap_or(0.0).total_cmp(&a.share.unwrap_or(0.0)).then(b.mbit.total_cmp(&a.mbit))
         });
@@ -198,12 +204,13 @@ impl Hanging {
 }
 
 impl Load {
-    fn new(topology: &Topology, graph: &Graph, way: WayId, loads: &[f64]) -> Self {
+    fn new(topology: &Topology, graph: &Graph, way: WayId, loads: &[f64], top_ups: bool) -> Self {
         let (way, bytes) = (&graph.ways[way], loads.iter().sum::<f64>());
         Self {
             link: topology.link_name(way.link),
             to: topology.node_name(graph.nodes[way.head]),
             mbit: bytes * 8e-6,
+            top_ups,
             streams: loads.iter().map(|bytes| bytes * 8e-6).collect(),
             share: way.capacity.is_finite().then(|| bytes / way.capacity * (1.0 - RESERVED)),
         }

@@ -27,7 +27,9 @@ impl Display for Report {
         self.streams(f)?;
         let loads = self.loads.iter().map(|load| {
             let share = load.share.map(|share| format!(", {:.0}% of its capacity", 100.0 * share));
-            format!("{} toward {}: {:.1} Mbit/s{}", load.link, load.to, load.mbit, share.unwrap_or_default())
+            let (share, cover) =
+                (share.unwrap_or_default(), if load.top_ups { ", with top-ups" } else { "" });
+            format!("{} toward {}: {:.1} Mbit/s{share}{cover}", load.link, load.to, load.mbit)
         });
         section(f, "Fullest links", loads.take(MOST_LINES / 2).collect())?;
         section(

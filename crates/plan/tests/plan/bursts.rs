@@ -63,7 +63,7 @@ fn a_receiver_with_too_few_spares_and_no_top_ups_is_reported() {
 }
 
 #[test]
-fn spares_stay_where_they_are_cheap_and_fit() {
+fn spares_stay_where_they_are_cheap_and_leave_room() {
     let topped_up = |times, burst| {
         let mut sample = chain(Format::Three, || times);
         sample.draft.links.iter_mut().for_each(|link| link.burst = Some(burst));
@@ -73,7 +73,10 @@ fn spares_stay_where_they_are_cheap_and_fit() {
         let trunk = feeds(&planning.plans[0]).filter(|(to, _)| mesh.node_name(*to) != "split");
         trunk.filter(|(_, feed)| feed.has_top_ups()).count()
     };
-    assert_eq!([topped_up(6.0, 1.0), topped_up(6.0, 8.0), topped_up(1.75, 1.0)], [0, 7, 7]);
+    assert_eq!(
+        [topped_up(6.0, 1.0), topped_up(6.0, 8.0), topped_up(1.82, 1.0), topped_up(1.75, 1.0)],
+        [0, 7, 7, 7]
+    );
 }
 
 #[test]
@@ -83,7 +86,9 @@ fn the_report_charges_declared_bursts_as_plans_do() {
         let link = sample.draft.links.last_mut().unwrap();
         (link.delay_ms, link.loss, link.burst) = (delay_ms, 0.02, Some(burst));
         let loads = Report::new(&sample.mesh()).loads;
-        loads.iter().find(|load| load.to == "x").unwrap().mbit
+        let load = loads.iter().find(|load| load.to == "x").unwrap();
+        assert_eq!(load.top_ups, delay_ms < 100.0);
+        load.mbit
     };
     assert!(mbit(1.0, 8.0) < 1.6 * LOAD, "a short link gets top-ups");
     assert!(mbit(300.0, 1.0) < 2.0 * LOAD && mbit(300.0, 8.0) > 3.0 * LOAD, "a long one needs spares");
