@@ -147,6 +147,19 @@ impl Shared {
         }
     }
 
+    /// Adds time that the clock did not count to the ages of a stream's batches. Those that are lent are out of
+    /// reach, so their reader has to subscribe again.
+    fn lose(&mut self, stream: usize, lost: Duration) {
+        for (_, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.stream == stream) {
+            if let Delivery::Batch { age: Some(age), .. } = &mut entry.delivery {
+                *age += lost;
+            }
+        }
+        if !self.lent.is_empty() {
+            self.ended = Some(End::Interrupted);
+        }
+    }
+
     /// Removes the expiry notice that `entry` carries on from. Gaps need no credit, and would pile up.
     fn fold_into(&mut self, entry: &mut Entry) {
         if let Delivery::Gap { seqs, cause: GapCause::Expired, .. } = &mut entry.delivery
@@ -216,6 +229,7 @@ impl Inlet {
         self.queue.update(|shared| match answer {
             Answer::Delivery(delivery) => shared.push(Entry { stream: self.stream, delivery, arrived }),
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
+            Answer::ClockLost(lost) => shared.lose(self.stream, lost),
             Answer::Failed(reason) => shared.ended = Some(End::Refused(reason)),
             _ => {}
         });
@@ -233,6 +247,8 @@ mod tests {
     use std::ops::Range;
 
     use bytes::Bytes;
+    use rankcast_topology::{Sample, StreamId};
+    use rankcast_wire::{Batch, Flight, FlightHeader, Hashed, api::Publish};
 
     use super::*;
 
@@ -240,6 +256,26 @@ mod tests {
 
     fn gap(seqs: Range<u64>, cause: GapCause) -> Answer {
         Answer::Delivery(Delivery::Gap { seqs, cause, notice: Bytes::new() })
+    }
+
+    fn batch() -> Batch {
+        let mesh = Sample::new().stream("s", &["a"]).receiver("x", &["a"]).mesh();
+        let header = FlightHeader {
+            deployment: mesh.deployment,
+            stream: StreamId(0),
+            signer: mesh.node_named("s").unwrap(),
+            epoch: 1,
+            plan: Default::default(),
+            code: mesh.code,
+            accepted: Time(0),
+            wall: 0,
+            first: 1,
+            batches: Vec::new(),
+        };
+        let (publisher, payload) = ("p".into(), "open".into());
+        let publish =
+            Publish { publisher, request: 1, resumes: false, valid_for_ms: None, made: None, payload };
+        Flight::sign(header, vec![Hashed::new(publish)], &Sample::key("s")).batches().next().unwrap()
     }
 
     fn state(state: StreamState) -> Answer {
@@ -306,6 +342,25 @@ mod tests {
         assert_eq!(drain(&queue, Take::Lend, late), ["0: State(Behind)"]);
         queue.confirm(1, late);
         assert_eq!(drain(&queue, Take::Lend, late), ["0: State(Live)"]);
+    }
+
+    #[test]
+    fn a_stop_of_the_clock_ages_what_waits_and_recalls_what_is_lent() {
+        let (queue, lost) = (Queue::default(), Duration::from_secs(5));
+        let inlet = Inlet::new(&queue);
+        let pop = |take| queue.poll_pop(take, Time(0), &mut Context::from_waker(Waker::noop()));
+        inlet.push(
+            Answer::Delivery(Delivery::Batch { batch: batch(), age: Some(BEHIND), stale: false }),
+            Time(0),
+        );
+        inlet.push(Answer::ClockLost(lost), Time(0));
+        let Poll::Ready(Ok(Entry { delivery: Delivery::Batch { age, .. }, .. })) = pop(Take::Lend) else {
+            panic!()
+        };
+        assert_eq!(age, Some(BEHIND + lost));
+        assert!(pop(Take::Lend).is_pending());
+        inlet.push(Answer::ClockLost(lost), Time(0));
+        assert!(matches!(pop(Take::Lend), Poll::Ready(Err(Error::Interrupted))));
     }
 
     #[test]

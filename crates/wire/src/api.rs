@@ -120,6 +120,9 @@ pub enum Answer {
     /// A subscription's lease: its source counts as heard until this time. Past that it is silent,
     /// whether or not the lane runs to say so. It comes before any state that rests on it.
     Lease(Time),
+    /// To a subscription: the receiver's clock has stood still unnoticed. Add this to the age of any batch
+    /// that has been delivered, and has waited since.
+    ClockLost(Duration),
     /// Answers [`Request::Status`], as JSON.
     Status(String),
     /// Answers [`Request::Apply`] with the version now in force.

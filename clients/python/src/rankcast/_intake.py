@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from . import rankcast_pb2 as pb
 from ._clock import INTERVAL_US, clock_us
 from ._endpoint import Connection
+from ._errors import Unavailable
 from ._standings import Standings
 
 _WINDOW_BYTES = 4 << 20
@@ -14,6 +15,8 @@ _EVENT_BYTES = 256
 # Nothing is handed out while the states are older than this, beyond the time that a reply takes.
 _FRESH_US = 250_000
 _LONGEST_TRIP_US = 1_000_000
+# A shorter stop of the clock is within what ages may be off by.
+_LEAST_STOP_US = 100_000
 
 
 class Intake:
@@ -124,7 +127,12 @@ class Intake:
     def _sort(self, reply: pb.SubscribeReply) -> None:
         # A node that knows no windows does not say when its states held.
         if reply.HasField("as_of_us"):
-            self._trip = min(self._trip, max(0, clock_us() - reply.as_of_us))
+            now = clock_us()
+            # The ages of what is unread would leave out the stop. A new call gets true ones.
+            if reply.as_of_us > now + _LEAST_STOP_US:
+                self._unread.clear()
+                raise Unavailable("this machine's clock has stood still")
+            self._trip = min(self._trip, max(0, now - reply.as_of_us))
             # A reply that nobody asked for does not know how long the unread have waited.
             if self._asked or not self._unread:
                 self._as_of = reply.as_of_us

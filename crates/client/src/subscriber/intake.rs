@@ -23,6 +23,8 @@ use crate::{
 /// Nothing is handed out while the states are older than this, beyond the time that a reply takes.
 const FRESH: Duration = Duration::from_millis(250);
 const LONGEST_TRIP: Duration = Duration::from_secs(1);
+/// A shorter stop of the clock is within what ages may be off by.
+const LEAST_STOP: Duration = Duration::from_millis(100);
 
 pub(super) struct Intake {
     replies: Streaming<proto::SubscribeReply>,
@@ -101,7 +103,7 @@ impl Intake {
             }
             let patience = self.standings.deadline().map_or(Duration::MAX, |due| due.saturating_sub(now));
             if let Ok(reply) = timeout(patience, replies::next(&mut self.replies)).await {
-                self.sort(reply?);
+                self.sort(reply?)?;
             }
         }
     }
@@ -137,10 +139,15 @@ impl Intake {
         self.read.send_modify(|_| ());
     }
 
-    fn sort(&mut self, reply: proto::SubscribeReply) {
+    fn sort(&mut self, reply: proto::SubscribeReply) -> Result<(), Error> {
         let as_of = reply.as_of_us.map(Duration::from_micros);
         if let Some(as_of) = as_of {
-            self.trip = self.trip.min(clock::now().saturating_sub(as_of));
+            let now = clock::now();
+            // The ages of what is unread would leave out the stop. The node works them out afresh for a new call.
+            if as_of > now + LEAST_STOP {
+                return Err(Error::Unavailable("this machine's clock has stood still".into()));
+            }
+            self.trip = self.trip.min(now.saturating_sub(as_of));
         }
         // A reply that nobody asked for does not know how long the unread have waited.
         if self.unread.is_empty() || self.asked.is_some() {
@@ -154,5 +161,6 @@ impl Intake {
                 _ => self.unread.push_back(event),
             }
         }
+        Ok(())
     }
 }

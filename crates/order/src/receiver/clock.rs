@@ -24,6 +24,8 @@ use crate::{Reading, Stamp};
 const DRIFT: i128 = 1000;
 /// A source is silent when nothing provably this recent has come from it.
 const SILENCE: Duration = Duration::from_millis(3500);
+/// A shorter stop is within what ages may be off by, and is not worth recalling batches for.
+const LEAST_STOP: Duration = Duration::from_millis(100);
 /// The writers whose clocks are followed. More within one retention time are a crash loop.
 const EPOCHS: usize = 8;
 /// The keepers' runs that are remembered for each: five keepers, and a restart of every one.
@@ -135,10 +137,17 @@ impl Clock {
         !std::mem::replace(&mut self.untied, true)
     }
 
-    /// Takes a fresh head's reading and stamps, which were taken after the local time `drawn`.
-    pub fn tie(&mut self, reading: Option<Reading>, stamps: &[Stamp], drawn: Time) {
+    /// Takes a fresh head's reading and stamps, which were taken after the local time `drawn`. If they
+    /// show that the local clock has stopped, it returns how much too low earlier ages have become.
+    pub fn tie(
+        &mut self,
+        reading: Option<Reading>,
+        stamps: &[Stamp],
+        drawn: Time,
+        now: Time,
+    ) -> Option<Duration> {
         if drawn < self.tied {
-            return;
+            return None;
         }
         self.tied = drawn;
         if let Some(Reading { epoch, time }) = reading {
@@ -146,9 +155,11 @@ impl Clock {
             let writer = self.writers.entry(epoch).or_default();
             writer.stand_ins.retain(|(known, _)| stamps.iter().all(|stamp| stamp.run != known.run));
         }
+        let mut expected = None;
         for (&epoch, writer) in &mut self.writers {
             let own = reading.filter(|reading| reading.epoch == epoch).map(|reading| reading.time);
             if let Some(source) = own.or_else(|| writer.carry_on(stamps)) {
+                expected = writer.ties.back().map(|last| last.not_before(source)).or(expected);
                 writer.tie(Tie { source, drawn }, self.kept);
                 writer.stand_in(stamps, source);
             }
@@ -156,6 +167,14 @@ impl Clock {
         if self.writers.len() > EPOCHS {
             self.writers.pop_first();
         }
+        // By the last tie, this head came before it was signed.
+        let expected =
+            Time(u64::try_from(expected?).ok().filter(|&expected| Time(expected) > now + LEAST_STOP)?);
+        // Mended, earlier ties still hold if the source's clock stops too.
+        let earlier =
+            self.writers.values_mut().flat_map(|writer| &mut writer.ties).filter(|tie| tie.drawn < drawn);
+        earlier.for_each(|tie| tie.drawn = Time(tie.drawn.0.saturating_sub(expected.0 - drawn.0)));
+        Some(expected.since(drawn))
     }
 
     /// An upper bound on the time since a reading.

@@ -215,7 +215,7 @@ mod tests {
         let (mut clock, mut out) = (Clock::default(), Outbox::new(Lane::Mesh));
         let reading = Reading { epoch: 1, time: Time(signed_ms * 1000) };
         out.now = Time(now_ms * 1000);
-        clock.tie(Some(reading), &[], reading.time + Duration::from_micros(2));
+        clock.tie(Some(reading), &[], reading.time + Duration::from_micros(2), out.now);
         clock.observe(reading, out.now);
         cursor.advance(&Store::default(), &Horizon::new(), &clock, &mut out);
         let said = |action| match action {

@@ -22,7 +22,7 @@ use nonces::Nonces;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId, Verified};
 use rankcast_wire::{
     Batch, Counter, Identity, Outbox, Seq, Time, Topic,
-    api::{Request, StreamState},
+    api::{Answer, Reply, Request, StreamState},
     earliest,
 };
 use ripening::Ripening;
@@ -209,7 +209,11 @@ impl Receiver {
     fn fresh(&mut self, head: &Verified<Head>, out: &mut Outbox) {
         self.learn(head, out.now);
         let Some(drawn) = self.nonces.answered(head) else { return };
-        self.clock.tie(head.clock, &head.stamps, drawn.at);
+        if let Some(lost) = self.clock.tie(head.clock, &head.stamps, drawn.at, out.now) {
+            for cursor in self.subscriptions.cursors() {
+                out.reply(Reply { ticket: cursor.ticket, answer: Answer::ClockLost(lost) });
+            }
+        }
         if let Some(reading) = head.clock {
             self.observe(reading, out.now);
         }

@@ -26,6 +26,8 @@ pub struct Client {
     pub states: Vec<StreamState>,
     /// The end of each lease, on the receiver's clock.
     pub leases: Vec<Time>,
+    /// The stops of the receiver's clock that it was told of.
+    pub lost: Vec<Duration>,
     pub failed: Option<String>,
 }
 
@@ -48,6 +50,7 @@ impl Client {
             gaps: vec![],
             states: vec![],
             leases: vec![],
+            lost: vec![],
             failed: None,
         }
     }
@@ -66,6 +69,7 @@ impl Client {
         let delivery = match answer {
             Answer::Delivery(delivery) => delivery,
             Answer::Lease(until) => return self.leases.push(until),
+            Answer::ClockLost(lost) => return self.lost.push(lost),
             Answer::Failed(reason) => return self.failed = Some(reason),
             other => panic!("{other:?} is no event of a subscription"),
         };

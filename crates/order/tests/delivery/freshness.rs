@@ -74,7 +74,12 @@ fn ages_are_true_again_2_s_after_a_stop_at_either_end() {
         world.load(50, 100, ms(3300));
         stop(&mut world, name, span);
         world.load(50, 100, secs(2));
+        // Batches that wait for their reader need the receiver's lost time added.
+        let lost = world.clients[x].lost.clone();
+        assert_eq!(lost.len(), usize::from(name == "x"));
+        assert!(lost.iter().all(|lost| lost.abs_diff(span) < ms(100) + span / 500), "{lost:?}");
         world.load(50, 100, secs(95));
+        assert_eq!(world.clients[x].lost, lost);
         assert_tight(&world, x, 95 * 50);
         assert_eq!(world.clients[x].state(), StreamState::Live);
     }
@@ -99,11 +104,14 @@ fn a_relay_cannot_hide_a_stop_of_the_receiver_behind_a_delay() {
 
 #[test]
 fn what_was_accepted_before_a_stop_keeps_its_age() {
-    for name in ["x", "s"] {
+    for names in [&["x"][..], &["s"], &["x", "s"], &["s", "x"]] {
         let mut world = World::new(&chain(), 1);
-        world.load(50, 100, secs(3));
-        stop(&mut world, name, secs(5));
         world.run(secs(10));
+        world.load(50, 100, secs(3));
+        for name in names {
+            stop(&mut world, name, secs(5));
+            world.run(secs(5));
+        }
         let x = world.subscribe("x", Start::At(1));
         world.run(secs(1));
         assert_tight(&world, x, 150);
