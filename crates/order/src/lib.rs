@@ -11,6 +11,7 @@
 //! Requests of both kinds travel hop by hop. A node keeps one entry for each thing wanted, however many
 //! neighbours ask for it, and tries link after link until one answers.
 
+mod earlier;
 mod fetch;
 mod forgeries;
 pub mod frames;

@@ -7,6 +7,7 @@ use rankcast_topology::{LinkId, Mesh, Role, StreamId};
 use rankcast_wire::{Budget, Epoch, Extent, Flight, Identity, Outbox, Seq, Time, Topic, earliest};
 
 use crate::{
+    earlier::EarlierWriters,
     heads::{HEARTBEAT, Heads, Heard, View, Witness},
     repair::Depot,
     routes::Routes,
@@ -44,6 +45,7 @@ pub struct Source {
     depot: Depot,
     writing: Option<Writing>,
     pulse: Pulse,
+    earlier: EarlierWriters,
     /// Whether it was a confirmed writer at the last tick.
     confirmed: bool,
 }
@@ -110,6 +112,7 @@ impl Source {
             routes,
             writing: None,
             pulse: Pulse::new(),
+            earlier: EarlierWriters::default(),
             confirmed: false,
         }
     }
@@ -143,12 +146,12 @@ impl Source {
         if topic != Topic::Head {
             self.depot.message(link, bytes, &self.routes, out);
         } else {
-            match self.heads.message(link, bytes, &mut self.routes, out) {
-                Some(Heard::Polled(number, extent)) => {
-                    self.witness.polled(link, number, extent, &self.routes)
-                }
-                Some(Heard::Beat(head)) => reached = head.clock.map(|clock| (clock.epoch, head.extent.next)),
-                _ => {}
+            let writes = self.writing.as_ref().map(|writing| writing.epoch);
+            reached = self.earlier.hear(link, bytes, writes, &self.routes, out);
+            if let Some(Heard::Polled(number, extent)) =
+                self.heads.message(link, bytes, &mut self.routes, out)
+            {
+                self.witness.polled(link, number, extent, &self.routes);
             }
         }
         self.tick(out);

@@ -30,7 +30,7 @@ pub fn inherit(topology: &mut Topology, previous: &Topology) -> Result<(), Strin
 
 /// The first era that no deleted stream has reached.
 pub fn fresh(topology: &Topology) -> u64 {
-    let has_deleted = usize::from(topology.unused.2.0) > topology.streams.len();
+    let has_deleted = topology.deleted_streams().next().is_some();
     match topology.format {
         // These keep no record, but each restart of a log and each deletion took a version.
         Format::One | Format::Two if has_deleted => topology.version,

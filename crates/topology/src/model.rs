@@ -281,6 +281,11 @@ impl Topology {
         self.additions.bursts.get(&link).copied().unwrap_or(1)
     }
 
+    /// The streams that earlier versions had, and that no later one will.
+    pub fn deleted_streams(&self) -> impl Iterator<Item = StreamId> {
+        (0..self.unused.2.0).map(StreamId).filter(|id| !self.streams.contains_key(id))
+    }
+
     /// The era in which a stream began. It never had a number of an earlier one.
     pub fn first_era(&self, stream: StreamId) -> u16 {
         self.additions.first_eras.get(&stream).copied().unwrap_or(0)

@@ -1,6 +1,9 @@
 //! The rules that every signed topology keeps, so that nodes can rely on them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use crate::{
     Code, Format, Link, LinkId, MAX_BATCH_BYTES, NodeId, PublicKey, Role, Stream, StreamId, Topology,
@@ -8,6 +11,8 @@ use crate::{
 
 /// The most that a frame adds to a packet.
 const FRAME_HEAD_BYTES: usize = 6;
+/// A source takes a keeper whose answer is this old to be away.
+const MAX_KEEPER_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The field's degree, which bounds n.
 const MAX_N: usize = 51;
 
@@ -54,6 +59,7 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
     let adjacent = links(topology)?;
     for (&id, stream) in &topology.streams {
         members(topology, Place::Stream(id), stream, &adjacent)?;
+        near_keepers(topology, Place::Stream(id), stream)?;
         reach(topology, id, stream, &adjacent)?;
     }
     previous.map_or(Ok(()), |previous| change(topology, previous))
@@ -181,6 +187,22 @@ fn members(topology: &Topology, at: Place, stream: &Stream, adjacent: &Adjacent)
                 );
             }
         }
+    }
+    Ok(())
+}
+
+/// A source that cannot hear from a majority in time would never commit.
+fn near_keepers(topology: &Topology, at: Place, stream: &Stream) -> Checked {
+    for &source in &stream.sources {
+        let quick = topology.links.values().filter(|link| 2 * link.delay < MAX_KEEPER_ROUND_TRIP);
+        let near: BTreeSet<_> =
+            quick.filter_map(|link| link.seen_from(source)).map(|(_, far)| far.node).collect();
+        require!(
+            stream.keepers.iter().filter(|keeper| near.contains(keeper)).count() > stream.keepers.len() / 2,
+            at,
+            "{} needs a round trip of under {MAX_KEEPER_ROUND_TRIP:?} to most of its keepers; move them nearer",
+            topology.node_name(source)
+        );
     }
     Ok(())
 }

@@ -76,6 +76,16 @@ fn an_unreachable_receiver_is_named() {
 }
 
 #[test]
+fn a_source_that_is_too_far_from_its_keepers_is_refused() {
+    let mut far = sample();
+    for (keeper, fits) in [("north--north-k1", true), ("north--north-k2", false)] {
+        far.draft.links.iter_mut().find(|link| link.name == keeper).unwrap().delay_ms = 500.0;
+        assert_eq!(far.draft.compile(None, Sample::key("operator").public()).is_ok(), fits);
+    }
+    assert!(refusal(&far, None).contains("north needs a round trip of under 1s"));
+}
+
+#[test]
 fn roomy_links_get_the_smaller_k() {
     let mut roomy = sample();
     assert_eq!(roomy.mesh().code.k, 36);

@@ -5,6 +5,7 @@ mod expiry;
 mod merge;
 mod reads;
 mod replica;
+mod sweep;
 
 use std::{ops::Range, time::Duration};
 
@@ -14,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_topology::{LinkId, Mesh, StreamId};
 use rankcast_wire::{Counter, Extent, Flight, Identity, Outbox, Seq, Time, disk};
 use replica::Replica;
+use sweep::Sweep;
 
 use crate::{
     group::{Group, take_hurried},
@@ -44,6 +46,7 @@ pub struct Keeper {
     group: Group,
     seed: [u8; 32],
     phase: Phase,
+    sweep: Sweep,
 }
 
 impl Keeper {
@@ -53,6 +56,7 @@ impl Keeper {
             group: Group::new(identity, stream),
             seed: identity.seed("keeper"),
             phase: Phase::Waiting(Time(0)),
+            sweep: Sweep::default(),
         }
     }
 
@@ -92,6 +96,13 @@ impl Keeper {
 
     /// Takes the result of a disk operation, which may answer a read.
     pub fn disk(&mut self, done: disk::Done, out: &mut Outbox) -> Option<Served> {
+        if done.token == token::SWEEP {
+            self.sweep
+                .advance(done.result.ok(), &self.group.mesh)
+                .into_iter()
+                .for_each(|op| out.disk(token::SWEEP, op));
+            return None;
+        }
         let Phase::Loading(loader) = &mut self.phase else {
             return self.run(out, |replica, group, out| replica.disk(done, group, out)).flatten();
         };
@@ -188,6 +199,9 @@ impl Keeper {
                 self.group.alarm("disk_damaged", detail, out);
             }
             None => {}
+        }
+        if self.group.mesh.deleted_streams().next().is_some() {
+            out.disk(token::SWEEP, Sweep::start());
         }
         let replica = Replica::new(self.label(), loaded, ChaCha8Rng::from_seed(self.seed), out.now);
         self.phase = Phase::Running(Box::new(replica));

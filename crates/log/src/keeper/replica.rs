@@ -244,7 +244,10 @@ impl Replica {
         (self.hurried, self.probed) = (hurried, self.probed || !hurried);
         self.store.bequeath(bequest);
         let index = self.store.index();
-        self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
+        // The latest beat stands, so that a writer whose clock has gone back hears of it.
+        if self.echo.is_none_or(|last| (last.epoch, last.beat) <= (epoch, beat)) {
+            self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
+        }
         self.report_due = true;
         self.oldest = self.oldest.max(oldest);
         self.marked = self.marked.max(commit.unwrap_or_default());

@@ -32,7 +32,8 @@ pub mod token {
     pub const APPEND: u64 = 1;
     pub const SYNC: u64 = 2;
     pub const REMOVE: u64 = 3;
-    pub const FIRST_READ: u64 = 4;
+    pub const SWEEP: u64 = 4;
+    pub const FIRST_READ: u64 = 5;
 }
 
 /// The most that may wait for the disk.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::Slot;
 use crate::{
-    entry::{frame, open_frame},
+    entry::{FRAME_HEAD, frame, open_frame},
     ledger::Ledger,
 };
 
@@ -35,13 +35,18 @@ pub struct Checkpoint {
 }
 
 impl Label {
+    /// How every segment's name starts.
+    pub const PREFIX: &str = "log-";
+    /// A segment's label ends within this many bytes.
+    pub const MAX_END: usize = 32;
+
     pub fn new(deployment: DeploymentId, stream: StreamId) -> Self {
         Self { format: FORMAT, deployment, stream }
     }
 
     /// How the names of the stream's segments start.
     pub fn prefix(&self) -> String {
-        format!("log-{}-", self.stream.0)
+        format!("{}{}-", Self::PREFIX, self.stream.0)
     }
 
     /// A segment's file name.
@@ -53,6 +58,11 @@ impl Label {
     pub fn segment(&self, file: &str) -> Option<u64> {
         let segment = file.strip_prefix(&self.prefix())?.parse().ok()?;
         (segment < u64::MAX / 2 && self.file(segment) == file).then_some(segment)
+    }
+
+    /// Whether a segment that starts with these bytes has this label.
+    pub fn starts(&self, bytes: &[u8]) -> bool {
+        bytes.get(FRAME_HEAD..).and_then(decode) == Some(*self)
     }
 
     /// A segment's first frame.

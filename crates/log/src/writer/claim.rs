@@ -162,7 +162,7 @@ impl Writer {
             && self.roll.present(&self.group, now, |report| report.quiet || !defers)
     }
 
-    fn step_down(&mut self, reason: &str, out: &mut Outbox) {
+    pub(super) fn step_down(&mut self, reason: &str, out: &mut Outbox) {
         if self.epoch().is_some() {
             let active = self.active().map(|node| self.group.mesh.node_name(node)).unwrap_or_default();
             self.group.alarm("fenced", format!("{reason}. The active source is {active}"), out);

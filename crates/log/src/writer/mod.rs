@@ -125,6 +125,9 @@ impl Writer {
                 if self.roll.is_stale(keeper, report.serial) {
                     return Vec::new();
                 }
+                if self.lead().is_some_and(|lead| lead.pipeline.is_behind(&report, out.now)) {
+                    self.step_down("this source has gone back in time, as when its memory is restored", out);
+                }
                 if let (Role::Leading(lead), Some(echo)) = (&mut self.role, report.echo) {
                     lead.pipeline.echoed(keeper, echo, out);
                 }

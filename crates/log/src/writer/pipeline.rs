@@ -171,6 +171,14 @@ impl Pipeline {
         self.followers = followers;
     }
 
+    /// Whether a keeper has had more in this epoch than this writer remembers sending. To go on in the epoch
+    /// would give those entries' places to others, and count the keeper's copies as theirs.
+    pub fn is_behind(&self, report: &Report, now: Time) -> bool {
+        let tip = report.state.tip;
+        (tip.epoch == self.epoch && tip.index > self.tip())
+            || report.echo.is_some_and(|echo| echo.epoch == self.epoch && echo.beat > now)
+    }
+
     /// Takes a keeper's echo, which may show that entries were lost on the way.
     pub fn echoed(&mut self, keeper: NodeId, echo: Echo, out: &mut Outbox) {
         let Some(tip) = echo.short.filter(|_| echo.epoch == self.epoch).map(|tip| self.reach(tip)) else {

@@ -443,6 +443,28 @@ fn nor_does_a_new_one_that_the_mesh_shows_a_later_heartbeat() {
 }
 
 #[test]
+fn a_source_whose_memory_is_restored_uses_no_number_twice() {
+    for (lost, clock_goes_back) in [(1, true), (1, false), (40, true), (40, false)] {
+        let [(mut snapshot, mut earlier), (mut world, mut load)] = [busy(3), busy(3)];
+        let (world, load) = (&mut world, &mut load);
+        earlier.finish(&mut snapshot);
+        load.finish(world);
+        for request in 1..=lost {
+            world.call(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("p", request) });
+        }
+        world.run(ms(2000));
+        // Its clients are back before its links are.
+        world.cut.extend(world.keepers().into_iter().flat_map(|keeper| [(SOURCE, keeper), (keeper, SOURCE)]));
+        world.run(ms(10));
+        world.restore(SOURCE, snapshot, clock_goes_back);
+        load.run(300, world);
+        world.cut.clear();
+        assert!(flows(world, load) && world.alarmed(SOURCE, "fenced"));
+        finish(world, load);
+    }
+}
+
+#[test]
 fn a_source_whose_own_disk_is_full_or_hangs_goes_on() {
     for (capacity, delay) in [(Some(0), 1000), (None, 1 << 40)] {
         let (world, load) = &mut busy(3);

@@ -228,6 +228,16 @@ impl World {
         self.hosts[host].disk.crash(|| self.rng.random());
     }
 
+    /// Puts back a process's memory from a world with the same seed that has run for less long.
+    pub fn restore(&mut self, host: usize, mut earlier: World, clock_goes_back: bool) {
+        self.kill(host);
+        let this = &mut self.hosts[host];
+        this.process = earlier.hosts[host].process.take();
+        if clock_goes_back {
+            this.started = this.started + self.now.since(earlier.now);
+        }
+    }
+
     pub fn wipe(&mut self, host: usize) {
         self.kill(host);
         self.hosts[host].disk = MemoryDisk::default();

@@ -21,6 +21,8 @@ const SPARSE_RATE: u64 = 20;
 #[derive(Default)]
 pub(super) struct Board {
     latest: BTreeMap<NodeId, Verified<Head>>,
+    /// The writer's heartbeat that reached furthest. If a later one has replaced it, the log has gone back in time.
+    furthest: Option<Verified<Head>>,
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
     waiting: BTreeMap<NodeId, Time>,
     forgeries: Forgeries,
@@ -50,6 +52,11 @@ impl Board {
             if head.serial == 0 { Err(Rejected::Malformed) } else { Ok(head) }
         })?;
         routes.heard(link, distance, true, out.now);
+        if head.clock.is_some()
+            && self.furthest.as_ref().is_none_or(|held| held.extent.next <= head.extent.next)
+        {
+            self.furthest = Some(head.clone());
+        }
         let before = self.latest.insert(head.signer, head.clone());
         if matches!(routes.role, Role::Relay | Role::Keeper) {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
@@ -96,14 +103,18 @@ impl Board {
     /// Brings the neighbour on a new link up to date.
     pub fn greet(&self, link: LinkId, routes: &Routes, out: &mut Outbox) {
         if routes.role != Role::Receiver && routes.peer(link).is_some() {
-            self.latest.values().for_each(|head| send(head, [link], routes, out));
+            let to_source = routes.peer(link).is_some_and(|peer| peer.role == Role::Source);
+            let furthest = self.furthest.iter().filter(|_| to_source);
+            self.latest.values().chain(furthest).for_each(|head| send(head, [link], routes, out));
         }
     }
 
     /// Drops heartbeats whose signers have lost their place or their key.
     pub fn prune(&mut self, routes: &Routes) {
-        self.latest
-            .retain(|_, head| Head::verify(head.signed().clone(), &routes.mesh, routes.stream).is_ok());
+        let holds =
+            |head: &Verified<Head>| Head::verify(head.signed().clone(), &routes.mesh, routes.stream).is_ok();
+        self.latest.retain(|_, head| holds(head));
+        self.furthest.take_if(|head| !holds(head));
     }
 }
 

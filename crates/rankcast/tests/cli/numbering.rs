@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::grid::{Grid, NODES, copy, eventually};
@@ -60,6 +61,8 @@ fn a_stream_that_is_deleted_and_added_again_uses_no_number_twice() {
     assert_told_and_nothing_skipped(&grid, "gap from 3");
     let newcomer = "subscribe receiver-2 --from oldest --format json";
     assert_eq!(next_three(&grid, newcomer), ["request 1", "request 2", "request 3"]);
+    let files = || fs::read_dir(grid.path("keeper-1/data")).unwrap().map(|file| file.unwrap().file_name());
+    eventually("the old log to go", || files().all(|file| !file.to_string_lossy().starts_with("log-0-")));
 }
 
 #[test]
@@ -83,24 +86,55 @@ fn a_lost_topology_is_taken_from_the_history_and_one_without_it_is_refused() {
     assert_told_and_nothing_skipped(&grid, "gap from 3");
 }
 
-#[test]
-fn keepers_disks_that_are_put_back_while_the_mesh_is_down_use_no_number_twice() {
+/// No commit waits for the sources to note how far they are.
+fn await_notes(grid: &Grid, next: u8) {
+    for source in ["source-1", "standby-1"] {
+        let note = grid.path(source).join("data/high-water-north");
+        eventually("the sources' notes", || fs::read(&note).is_ok_and(|note| note.ends_with(&[next])));
+    }
+}
+
+/// Puts back these nodes' disks to before `c`, which the subscriber has read. They and the standby are then down.
+fn put_back(nodes: &str) -> Grid {
     let mut grid = read_twice();
-    let data = |grid: &Grid, keeper| (grid.path(keeper).join("data"), grid.path(keeper).join("backup"));
-    grid.kill(KEEPERS);
-    KEEPERS.split(' ').map(|keeper| data(&grid, keeper)).for_each(|(data, backup)| copy(&data, &backup));
-    grid.start(KEEPERS);
-    let noted = || fs::read(grid.path("source-1/data/high-water-north")).ok();
-    eventually("the source's note", || noted().is_some_and(|note| note.ends_with(&[3])));
+    await_notes(&grid, 3);
+    let folders = |grid: &Grid, node| (grid.path(node).join("data"), grid.path(node).join("backup"));
+    for node in nodes.split(' ') {
+        grid.node(node).signal(Signal::STOP);
+        let (data, backup) = folders(&grid, node);
+        copy(&data, &backup);
+        grid.node(node).signal(Signal::CONT);
+    }
     grid.publish("c");
     grid.ok(&format!("{RESUME} --count 1"));
-    eventually("the source's note", || noted().is_some_and(|note| note.ends_with(&[4])));
-
-    grid.kill(NODES);
-    for (data, backup) in KEEPERS.split(' ').map(|keeper| data(&grid, keeper)) {
+    await_notes(&grid, 4);
+    grid.kill(&format!("{nodes} standby-1"));
+    for (data, backup) in nodes.split(' ').map(|node| folders(&grid, node)) {
         fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
     }
+    grid
+}
+
+#[test]
+fn keepers_disks_that_are_put_back_while_the_mesh_is_down_use_no_number_twice() {
+    let mut grid = put_back(KEEPERS);
+    grid.kill(NODES);
     grid.start_all();
+    assert_halts_until_ordered(&grid);
+    assert_told_and_nothing_skipped(&grid, "gap from 4");
+}
+
+#[test]
+fn nor_does_a_whole_site_that_is_put_back_and_hears_from_its_relays_late() {
+    let site = format!("{KEEPERS} source-1");
+    let mut grid = put_back(&site);
+    let signal_relays =
+        |grid: &Grid, signal| ["relay-1", "relay-2"].iter().for_each(|relay| grid.node(relay).signal(signal));
+    signal_relays(&grid, Signal::STOP);
+    grid.start(&site);
+    grid.ok("takeover source-1");
+    signal_relays(&grid, Signal::CONT);
+    grid.start("standby-1");
     assert_halts_until_ordered(&grid);
     assert_told_and_nothing_skipped(&grid, "gap from 4");
 }
@@ -108,8 +142,7 @@ fn keepers_disks_that_are_put_back_while_the_mesh_is_down_use_no_number_twice() 
 #[test]
 fn a_deployment_that_is_signed_anew_over_empty_keepers_uses_no_number_twice() {
     let mut grid = read_twice();
-    let note = grid.path("source-1/data/high-water-north");
-    eventually("the source's note", || note.exists());
+    await_notes(&grid, 3);
     grid.kill(NODES);
     fs::remove_file(grid.path("topology.signed")).unwrap();
     fs::remove_dir_all(grid.path("history")).unwrap();

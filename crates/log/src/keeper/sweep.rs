@@ -1,0 +1,39 @@
+//! Removes the logs of deleted streams. A keeper that stays through a renaming would hold them for ever.
+
+use rankcast_topology::Mesh;
+use rankcast_wire::disk::{Op, Outcome};
+
+use crate::store::Label;
+
+/// A sweep under way. It has one operation outstanding.
+#[derive(Default)]
+pub struct Sweep {
+    /// The files to look at, each with the label that marks it as ours.
+    files: Vec<(String, Label)>,
+    reading: Option<(String, Label)>,
+}
+
+impl Sweep {
+    /// Its first operation.
+    pub fn start() -> Op {
+        Op::List { prefix: Label::PREFIX.into() }
+    }
+
+    /// Takes the last operation's outcome, and returns the next. A file that fails is left for the next start.
+    pub fn advance(&mut self, outcome: Option<Outcome>, mesh: &Mesh) -> Option<Op> {
+        match (outcome, self.reading.take()) {
+            (Some(Outcome::Listed(files)), _) => {
+                for label in mesh.deleted_streams().map(|stream| Label::new(mesh.deployment, stream)) {
+                    let segments = files.iter().filter(|(file, _)| label.segment(file).is_some());
+                    self.files.extend(segments.map(|(file, _)| (file.clone(), label)));
+                }
+            }
+            (Some(Outcome::Read(start)), Some((file, label))) if label.starts(&start) => {
+                return Some(Op::Remove { file });
+            }
+            _ => {}
+        }
+        self.reading = self.files.pop();
+        self.reading.as_ref().map(|(file, _)| Op::Read { file: file.clone(), offset: 0, len: Label::MAX_END })
+    }
+}
