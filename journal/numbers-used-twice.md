@@ -31,6 +31,7 @@ flight would wear a small disk, so a token bucket allows 64 at once and then one
 Relays already greeted a source with its last heartbeat. My first version took that from the flood, which drops a heartbeat older than the source's own
 newest. With keepers nearer than relays that can happen, and in a test with paused relays the alarm never came. So heartbeats of other epochs are
 now read before the flood's filter. Those of the source's own epoch must not be, or a relay could halt a stream by replaying one.
+That test still failed once. By reading, a new heartbeat can reach the relays through a keeper, and replace the old one before they show it. They now keep the furthest too.
 
 A restored source took a keeper's report of entry 200 for an acknowledgement of its own new entry 101. A hash chain over entries would rule that out,
 but changes the stored format. Instead the writer gives up its epoch when a keeper's tip, or its echo of the writer's clock, is ahead of the writer.

@@ -1,5 +1,6 @@
 //! Keepers' disks that fill up, and the room that keeps them from it.
 
+use rankcast_topology::MAX_PUBLISHERS;
 use rankcast_wire::api::{Publish, Request};
 
 use crate::{
@@ -84,7 +85,7 @@ fn with_no_source_nothing_expires_that_stands_in_no_writers_way() {
 fn the_room_that_the_manual_asks_for_is_enough_for_any_batches() {
     // Lone batches cost the most, and more so with five keepers and the longest ids.
     for (rate, bytes, publishers) in
-        [(1, 1, 1), (20, 32, 1), (100, 1, 1), (100, 1, 4096), (1000, 32, 3), (50, 9000, 1)]
+        [(1, 1, 1), (20, 32, 1), (100, 1, 1), (100, 1, 4096), (80, 1, 20_000), (1000, 32, 3), (50, 9000, 1)]
     {
         let world = &mut World::new(1, 5);
         world.amend(|topology| {
@@ -103,7 +104,7 @@ fn the_room_that_the_manual_asks_for_is_enough_for_any_batches() {
             peak = peak.max(world.hosts[KEEPER].disk.used());
         }
         assert!(world.checker.released.len() as u32 > 59 * rate);
-        let room = world.mesh.keeper_room(STREAM, publishers);
+        let room = world.mesh.keeper_room(STREAM, publishers.min(MAX_PUBLISHERS as u64));
         assert!((room / 8..room).contains(&peak), "{rate} batches of {bytes} B take {peak} of {room}");
     }
 }
