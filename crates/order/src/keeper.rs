@@ -1,7 +1,7 @@
 //! A keeper's side.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     time::Duration,
 };
@@ -10,7 +10,7 @@ use rankcast_topology::{LinkId, Mesh, Role, StreamId};
 use rankcast_wire::{Extent, Flight, Identity, Outbox, Seq, Time, Topic, earliest};
 
 use crate::{
-    fetch::{Asked, Desk, refuse},
+    fetch::{Asked, Quotas, refuse},
     heads::{HEARTBEAT, Heads, Heard, View, Witness},
     message::{HeadMessage, RepairMessage},
     repair::{self, Dispatch},
@@ -24,8 +24,6 @@ const STAGGER: Duration = Duration::from_millis(200);
 /// Reads share the disk with commits, so they are few and short.
 const MAX_READS: usize = 2;
 const READ_BATCHES: u64 = 32;
-/// The most batches that may wait for the disk for one link.
-const MAX_WAITING: usize = 512;
 
 /// Flights to read from the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +42,7 @@ pub struct Keeper {
     routes: Routes,
     heads: Heads,
     witness: Witness,
-    desk: Desk<Seq>,
+    quotas: Quotas<Seq>,
     dispatch: Dispatch,
     reads: Reads,
     extent: Option<Extent>,
@@ -58,7 +56,7 @@ pub struct Keeper {
 /// The batches that wait for the disk. Links take turns.
 #[derive(Default)]
 struct Reads {
-    waiting: BTreeMap<LinkId, VecDeque<Seq>>,
+    waiting: BTreeMap<LinkId, BTreeSet<Seq>>,
     running: BTreeMap<u64, Range<Seq>>,
     tickets: u64,
     turn: Option<LinkId>,
@@ -88,8 +86,7 @@ impl Reads {
     fn settle(&mut self, seqs: Range<Seq>) -> Vec<(LinkId, Seq)> {
         let mut settled = Vec::new();
         self.waiting.retain(|&link, waiting| {
-            settled.extend(waiting.iter().filter(|seq| seqs.contains(seq)).map(|&seq| (link, seq)));
-            waiting.retain(|seq| !seqs.contains(seq));
+            settled.extend(waiting.extract_if(seqs.clone(), |_| true).map(|seq| (link, seq)));
             !waiting.is_empty()
         });
         settled
@@ -103,7 +100,7 @@ impl Keeper {
             routes: Routes::new(identity, stream, Role::Keeper),
             heads: Heads::new(),
             witness: Witness::new(identity),
-            desk: Desk::new(),
+            quotas: Quotas::new(),
             dispatch: Dispatch::default(),
             reads: Reads::default(),
             extent: None,
@@ -138,7 +135,7 @@ impl Keeper {
                 settled.into_iter().map(|(link, seq)| (link, batches[(seq - first) as usize].clone())),
             );
         }
-        self.dispatch.send(answers, &self.desk, &self.routes, out);
+        self.dispatch.send(answers, &self.quotas, &self.routes, out);
         // What follows the last flight of a short read is read again.
         let read_to =
             flights.last().map(|flight| flight.header().seqs().end).filter(|&end| end > asked.start);
@@ -152,7 +149,13 @@ impl Keeper {
                 self.heard(link, heard, out);
             }
         } else if let Some(RepairMessage::Ask(ask)) = repair::parse(bytes, out) {
-            self.desk.take(link, ask, &self.routes, out);
+            let mut renewals = self.quotas.take(link, ask, &self.routes, out);
+            let waiting = self.reads.waiting.entry(link).or_default();
+            renewals
+                .extract_if(.., |asked| asked.until <= out.now)
+                .for_each(|cancelled| _ = waiting.remove(&cancelled.key));
+            renewals.retain(|asked| !waiting.contains(&asked.key));
+            refuse(renewals.into_iter().map(|asked| (link, asked.key)), out);
         }
         self.tick(out);
     }
@@ -193,6 +196,7 @@ impl Keeper {
     pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
         self.heads.link(link, up, &mut self.routes, out);
         self.reads.waiting.remove(&link);
+        self.quotas.link(link);
         self.tick(out);
     }
 
@@ -219,21 +223,19 @@ impl Keeper {
     fn admit(&mut self, out: &mut Outbox) {
         let next = self.extent.as_ref().map_or(0, |extent| extent.next);
         let mut lacks = Vec::new();
-        for asked @ Asked { link, key, reminder, .. } in self.desk.admit(out.now) {
-            let waiting = self.reads.waiting.get(&link);
-            if reminder {
-                lacks.extend(waiting.is_none_or(|seqs| !seqs.contains(&key)).then_some(asked));
-            } else if key >= next || waiting.is_some_and(|seqs| seqs.len() >= MAX_WAITING) {
-                lacks.push(asked);
+        for Asked { link, key, .. } in self.quotas.admit(out.now) {
+            let waiting = self.reads.waiting.entry(link).or_default();
+            if key < next && waiting.len() < self.routes.most_wanted() {
+                waiting.insert(key);
             } else {
-                self.reads.waiting.entry(link).or_default().push_back(key);
+                lacks.push((link, key));
             }
         }
-        repair::turn_down(lacks, &self.desk, out);
+        refuse(lacks, out);
     }
 
     /// When [`Self::tick`] is next due.
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.announce, self.heads.deadline(), self.witness.deadline(), self.desk.deadline()])
+        earliest([self.announce, self.heads.deadline(), self.witness.deadline(), self.quotas.deadline()])
     }
 }

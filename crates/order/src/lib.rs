@@ -6,7 +6,6 @@
 //! - **Heads** say how far the log reaches. Heartbeats are flooded, and show each node which of its
 //!   links lead to the log. A fresh head answers a receiver's nonce.
 //! - **Repairs** bring batches that a node lacks. Every hop checks them against the source's signature.
-//!   On fast links they travel as [`frames`].
 //!
 //! Requests of both kinds travel hop by hop. A node keeps one entry for each thing wanted, however many
 //! neighbours ask for it, and tries link after link until one answers.
@@ -14,7 +13,6 @@
 mod earlier;
 mod fetch;
 mod forgeries;
-pub mod frames;
 mod heads;
 mod keeper;
 pub mod message;
@@ -23,9 +21,10 @@ mod relay;
 mod repair;
 mod routes;
 mod source;
+mod store;
 
 pub use heads::{Head, Nonce, Reading, Stamp};
 pub use keeper::{Keeper, Read};
-pub use receiver::{Receiver, Status};
+pub use receiver::{Feed, Receiver, Status};
 pub use relay::Relay;
 pub use source::{Source, Writing};

@@ -43,9 +43,6 @@ pub enum RepairMessage {
         /// Each batch's place in the flight, and its bytes.
         batches: Vec<(u8, Body)>,
     },
-    /// Takes the place of [`Self::Lack`] after a reminder that allows frames: the sender no longer has these
-    /// requests, so whatever it answered has been lost.
-    Lost(Vec<Seq>),
 }
 
 /// A request that stands for a while.
@@ -54,16 +51,12 @@ pub struct Ask<K> {
     /// What is wanted, each with the milliseconds for which an answer is of use. Every hop takes some
     /// off, so a request that goes round a ring dies out.
     pub keys: Vec<(K, u16)>,
-    /// Whether these were asked for before, and only their life is renewed. Nothing is sent twice for a
+    /// Whether these were asked for before, and only their life changes: one of 0 cancels. Nothing is sent twice for a
     /// reminder: a neighbour that no longer has the request says that it lacks it. That arrives after any
     /// answer that is still queued, so whoever gets it first knows that the answer was lost.
     pub reminder: bool,
     /// Whether batches should come as [`Body::Coded`].
     pub coded: bool,
-    /// Whether they may come as [frames](crate::frames). It follows the message as one more byte, which
-    /// builds that send no such frames read past.
-    #[serde(skip)]
-    pub framed: bool,
 }
 
 /// A batch in a repair.

@@ -1,6 +1,5 @@
 //! A relay's side.
 
-use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId};
 use rankcast_wire::{Identity, Outbox, Seq, Time, Topic, earliest};
 
@@ -17,7 +16,7 @@ impl Relay {
     /// The component for one stream.
     pub fn new(identity: &Identity, stream: StreamId) -> Self {
         let routes = Routes::new(identity, stream, Role::Relay);
-        Self { heads: Heads::new(), depot: Depot::new(identity, &routes), routes }
+        Self { heads: Heads::new(), depot: Depot::new(identity), routes }
     }
 
     /// Takes a message of [`Topic::Head`] or [`Topic::Repair`].
@@ -27,12 +26,6 @@ impl Relay {
             _ => self.depot.message(link, bytes, &self.routes, out),
         }
         self.tick(out);
-    }
-
-    /// Takes [repairs' frames](crate::frames::sift).
-    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
-        self.depot.frames(link, frames, &self.routes, out);
-        self.depot.pump(self.heads.gone(), &self.routes, out);
     }
 
     /// A link came up or went down.
@@ -45,7 +38,6 @@ impl Relay {
     /// Moves to a newer topology.
     pub fn set_mesh(&mut self, mesh: Mesh, out: &mut Outbox) {
         self.heads.set_mesh(mesh, &mut self.routes);
-        self.depot.size(&self.routes);
         self.tick(out);
     }
 
@@ -62,7 +54,7 @@ impl Relay {
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         self.heads.pump(None, &self.routes, out);
-        self.depot.pump(self.heads.gone(), &self.routes, out);
+        self.depot.pump(self.heads.lately_expired(&self.routes), &self.routes, out);
     }
 
     /// When [`Self::tick`] is next due.

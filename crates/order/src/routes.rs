@@ -12,34 +12,31 @@ use std::{
 use rankcast_topology::{Link, LinkId, Mesh, Neighbour, NodeId, Role, Stream, StreamId};
 use rankcast_wire::{Identity, MAX_BATCH_BYTES, Time};
 
-use crate::frames::Cut;
-
 /// A link that has brought none of the heartbeats of this long is no longer a route.
 const ROUTE_LIFE: Duration = Duration::from_millis(2500);
-/// Caps distances, and so the patience that a liar's claim can buy.
-const MAX_DISTANCE: Duration = Duration::from_millis(400);
-/// The first requests on a capped link fill it for this many microseconds.
-const BURST_US: u64 = 50_000;
-/// On any link they are at most a busy flight.
-const MAX_BURST: u64 = 8;
+/// Caps distances: a round trip of 4 s.
+const MAX_DISTANCE: Duration = Duration::from_secs(2);
+/// A way that claims to be longer than this many times the shortest, plus [`DETOUR`], gets no more patience or window for it.
+const DETOUR_TIMES: u32 = 3;
+const DETOUR: Duration = Duration::from_millis(100);
 /// A repair message is passed on only when it is whole, so on a capped link it lasts about this long.
 const PARCEL_US: u64 = 5_000;
 /// A parcel's bytes: enough to outweigh its header, and at most four of the largest batches.
 const PARCEL_BYTES: RangeInclusive<u64> = 4096..=4 * MAX_BATCH_BYTES as u64;
-/// A link carries repairs as frames if its streams declare this many bytes a second, which shows that it takes
-/// their bursts, and if any cap leaves room for this many times as much.
-const FRAMED_LOAD: u64 = 4_000_000;
-const AMPLE: u64 = 4;
-/// From this load on it does so under any cap, as time is then scarcer than the capacity that spares take.
-const HEAVY_LOAD: u64 = 48_000_000;
-/// A link with no cap must show that room, or this many bytes a second, in messages of at least this length.
-const FAST: u64 = 200_000_000;
-const TIMED_BYTES: usize = 8 << 10;
-/// The first requests there are this long a part of the stream, within these bounds.
-const FRAMED_BURST_US: u64 = 50_000;
-const FRAMED_BURST: RangeInclusive<u64> = MAX_BURST..=32;
-/// What all streams may ask for at once as frames, beyond what the distance holds. More overflows a busy node.
-const FRAMED_BYTES: u64 = 12 << 20;
+/// A node catches up at up to this many times the declared rate, so 30 s are made up in 10.
+pub(crate) const CATCH_UP: u64 = 4;
+/// A stream that declares less catches up as one of this rate does, which any node has time for.
+const LEAST_RATE: u64 = 100;
+/// What windows allow for beyond the declared round trip, at top speed: disks, queues and busy nodes.
+const SLACK: Duration = Duration::from_millis(500);
+/// What may be asked of any link at once: a busy flight.
+const FIRST_WINDOW: u64 = 8;
+/// What all streams may ask of a link beyond what its distance holds. It must fit the link's queue of 32 MiB.
+const QUEUED_BYTES: usize = 24 << 20;
+/// A stream's share of any memory is at least a flight of the largest batches, four times over.
+const LEAST_SHARE: usize = 64 * MAX_BATCH_BYTES;
+/// Caps the requests that one neighbour has standing at a few megabytes, whatever the topology declares.
+const MOST_WANTED: u64 = 1 << 15;
 /// What a node adds to a request's way.
 const HOP: Duration = Duration::from_millis(1);
 
@@ -52,6 +49,8 @@ pub(crate) struct Routes {
     peers: BTreeMap<LinkId, Peer>,
     /// Kept apart from `peers`, since a link may come up before the topology that has it arrives.
     up: BTreeSet<LinkId>,
+    /// The stream's part of the bytes that this node's streams declare.
+    part: f64,
     last_news: Time,
     /// When the heartbeat before the latest first came.
     earlier_news: Time,
@@ -64,21 +63,17 @@ pub(crate) struct Peer {
     pub role: Role,
     /// The most bytes of batches to put in one message to it.
     pub parcel: usize,
-    /// How repairs to it are cut, if it may have them as frames.
-    pub cut: Option<Cut>,
-    /// The bytes a second at which its frames must come, unless a pacer keeps them within its capacity.
-    fast: Option<u64>,
+    /// The declared batches a second that it can send here.
+    pub capacity: u64,
     /// The link's delay, plus the time that a parcel takes on it.
     cost: Duration,
-    burst: usize,
     /// When it last brought a current heartbeat, and the distance that it claimed.
     heard: Option<(Time, Duration)>,
 }
 
 impl Peer {
-    fn new(neighbour: &Neighbour, link: &Link, stream: &Stream, load: u64) -> Option<Self> {
-        let batch_bytes = u64::from(stream.batch_bytes);
-        let framed = load >= if is_ample(link, load) { FRAMED_LOAD } else { HEAVY_LOAD };
+    fn new(neighbour: &Neighbour, link: &Link, stream: &Stream) -> Option<Self> {
+        let batch_bytes = u64::from(stream.batch_bytes).max(1);
         let (inbound, outbound) = link.seen_from(neighbour.node)?;
         let bytes_in = |micros: u64, capacity: Option<u64>| {
             capacity.map_or(u64::MAX, |bits| (bits / 8).saturating_mul(micros) / 1_000_000)
@@ -87,38 +82,33 @@ impl Peer {
             |capacity| bytes_in(PARCEL_US, capacity).clamp(*PARCEL_BYTES.start(), *PARCEL_BYTES.end());
         let bits = 8 * parcel(inbound.capacity).max(batch_bytes);
         let sending = inbound.capacity.map_or(0, |capacity| bits * 1_000_000 / capacity.max(1));
-        let burst = if framed {
-            (u64::from(stream.rate) * FRAMED_BURST_US / 1_000_000)
-                .clamp(*FRAMED_BURST.start(), *FRAMED_BURST.end())
-        } else {
-            (bytes_in(BURST_US, inbound.capacity) / batch_bytes.max(1)).clamp(2, MAX_BURST)
-        };
         Some(Self {
-            fast: inbound.capacity.is_none().then_some(FAST.min(AMPLE * load)),
-            cut: framed.then(|| Cut::new(link)),
             node: neighbour.node,
             role: neighbour.role,
             parcel: parcel(outbound.capacity) as usize,
             cost: link.delay + HOP + Duration::from_micros(sending),
-            burst: burst as usize,
+            capacity: bytes_in(1_000_000, inbound.capacity) / batch_bytes,
             heard: None,
         })
     }
-
-    /// Whether a message whose frames came over `spread` shows the path to have room for them, if it shows anything.
-    pub fn is_fast(&self, len: usize, spread: Duration) -> Option<bool> {
-        self.fast.filter(|_| len >= TIMED_BYTES).map(|rate| len as f64 >= rate as f64 * spread.as_secs_f64())
-    }
 }
 
-/// Whether a link can carry repairs at full speed beside a live feed of `load` bytes a second.
-fn is_ample(link: &Link, load: u64) -> bool {
-    link.ends.iter().all(|end| end.capacity.is_none_or(|bits| bits / 8 >= AMPLE * load))
+/// The bytes a second that a stream declares.
+fn load(stream: &Stream) -> f64 {
+    f64::from(stream.rate) * f64::from(stream.batch_bytes)
 }
 
-/// The bytes a second that some streams declare.
-fn load<'a>(streams: impl Iterator<Item = &'a Stream>) -> u64 {
-    streams.map(|stream| u64::from(stream.rate) * u64::from(stream.batch_bytes)).sum()
+/// How many of `rate` a second come in `time`.
+fn count(rate: u64, time: Duration) -> u64 {
+    (rate as f64 * time.as_secs_f64()) as u64
+}
+
+/// The bounds on the requests that are in flight on one link.
+#[derive(Clone, Copy)]
+pub(crate) struct Window {
+    /// Enough to outrun the stream twofold at the declared round trip.
+    pub least: usize,
+    pub most: usize,
 }
 
 /// A link on which a request may be sent.
@@ -129,14 +119,13 @@ pub(crate) struct Route {
     pub near: bool,
     /// How far the log is this way.
     pub distance: Duration,
-    /// How many batches may be asked for at once before anything is known of the link's load.
-    pub burst: usize,
-    /// Whether batches may come as frames.
-    pub framed: bool,
-    /// The most to ask for at once if they do.
-    pub most_framed: usize,
-    /// The stream's declared batches a second.
-    pub rate: u64,
+    pub window: Window,
+}
+
+impl Route {
+    pub fn round_trip(&self) -> Duration {
+        2 * self.distance
+    }
 }
 
 impl Routes {
@@ -148,6 +137,7 @@ impl Routes {
             mesh: identity.mesh.clone(),
             peers: BTreeMap::new(),
             up: BTreeSet::new(),
+            part: 1.0,
             last_news: Time(0),
             earlier_news: Time(0),
         };
@@ -161,19 +151,14 @@ impl Routes {
         self.peers = neighbours
             .filter(|neighbour| self.mesh.carries(neighbour.node, self.stream))
             .filter_map(|neighbour| {
-                let ends = [self.node, neighbour.node];
-                let shared = self
-                    .mesh
-                    .streams
-                    .iter()
-                    .filter(|&(&id, _)| ends.iter().all(|&end| self.mesh.carries(end, id)));
-                let (link, load) =
-                    (self.mesh.links.get(&neighbour.link)?, load(shared.map(|(_, stream)| stream)));
-                let peer = Peer::new(neighbour, link, self.declared()?, load)?;
+                let peer = Peer::new(neighbour, self.mesh.links.get(&neighbour.link)?, self.declared()?)?;
                 let heard = self.peers.get(&neighbour.link).and_then(|peer| peer.heard);
                 Some((neighbour.link, Peer { heard, ..peer }))
             })
             .collect();
+        let carried = self.mesh.streams.iter().filter(|&(&stream, _)| self.mesh.carries(self.node, stream));
+        self.part =
+            self.declared().map_or(0.0, load) / carried.map(|(_, stream)| load(stream)).sum::<f64>().max(1.0);
     }
 
     pub fn set_link(&mut self, link: LinkId, up: bool) {
@@ -190,9 +175,19 @@ impl Routes {
         self.mesh.streams.get(&self.stream)
     }
 
-    /// How many streams share the node's memory.
-    pub fn streams(&self) -> usize {
-        self.mesh.streams.keys().filter(|&&stream| self.mesh.carries(self.node, stream)).count().max(1)
+    /// This stream's share of some memory that all of the node's streams use.
+    pub fn share(&self, bytes: usize) -> usize {
+        ((bytes as f64 * self.part) as usize).max(LEAST_SHARE)
+    }
+
+    /// This stream's share of the node's store.
+    pub fn store_bytes(&self) -> usize {
+        self.share(self.mesh.store_bytes(self.node))
+    }
+
+    /// The declared length of a batch.
+    pub fn batch_bytes(&self) -> usize {
+        self.declared().map_or(1, |stream| stream.batch_bytes.max(1) as usize)
     }
 
     /// The declared batches a second.
@@ -200,15 +195,28 @@ impl Routes {
         self.declared().map_or(1, |stream| u64::from(stream.rate).max(1))
     }
 
-    /// Whether every link has room for repairs beside the live feed of all streams.
-    pub fn is_ample(&self) -> bool {
-        let load = load(self.mesh.streams.values());
-        self.mesh.links.values().all(|link| is_ample(link, load))
+    /// The batches that the stream declares for so long.
+    pub fn batches_in(&self, time: Duration) -> u64 {
+        count(self.rate(), time)
     }
 
-    /// Whether repairs come as frames on every link, and so cost less than the live feed.
-    pub fn is_framed(&self) -> bool {
-        self.peers.values().all(|peer| peer.cut.is_some())
+    /// The most batches a second that a receiver fetches over one link.
+    pub fn top_speed(&self) -> u64 {
+        CATCH_UP * self.rate().max(LEAST_RATE)
+    }
+
+    /// The most batches that a neighbour or a subscription may wait for: the window of the longest way.
+    pub fn most_wanted(&self) -> usize {
+        count(self.top_speed(), 2 * MAX_DISTANCE + SLACK).min(MOST_WANTED) as usize
+    }
+
+    fn window(&self, peer: Peer, round_trip: Duration) -> Window {
+        let held = count(peer.capacity.min(2 * self.rate()), round_trip);
+        let queued = (self.share(QUEUED_BYTES) / self.batch_bytes()) as u64;
+        let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);
+        let [least, most] =
+            [held, most].map(|count| ((FIRST_WINDOW + count) as usize).min(self.most_wanted()));
+        Window { least, most }
     }
 
     pub fn peer(&self, link: LinkId) -> Option<Peer> {
@@ -243,9 +251,6 @@ impl Routes {
     /// Every link on which this node may ask.
     pub fn routes(&self) -> Vec<Route> {
         let own = self.distance();
-        let batch_bytes = self.declared().map_or(1, |stream| u64::from(stream.batch_bytes).max(1));
-        let queued = FRAMED_BYTES / batch_bytes / self.streams() as u64;
-        let most_framed = (queued + 4 * self.rate() * own.as_millis() as u64 / 1000) as usize;
         let route = |(link, peer): (LinkId, Peer)| {
             let claim = self.claim(peer);
             let near = match self.role {
@@ -253,15 +258,13 @@ impl Routes {
                 Role::Keeper => claim.is_some() && peer.role == Role::Source,
                 _ => claim.is_some(),
             };
+            let distance = (claim.unwrap_or(own + peer.cost)).min(DETOUR_TIMES * own + DETOUR) + peer.cost;
             Route {
                 link,
                 // One that has missed two heartbeats may be dead, long before its link is found down.
                 near: near && peer.heard.is_some_and(|(at, _)| at >= self.earlier_news),
-                distance: claim.unwrap_or(own + peer.cost) + peer.cost,
-                burst: peer.burst,
-                framed: peer.cut.is_some(),
-                most_framed,
-                rate: self.rate(),
+                distance,
+                window: self.window(peer, 2 * distance),
             }
         };
         self.upstream().map(route).collect()

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId};
 use rankcast_wire::{Budget, Epoch, Extent, Flight, Identity, Outbox, Seq, Time, Topic, earliest};
 
@@ -108,7 +107,7 @@ impl Source {
         Self {
             heads: Heads::new(),
             witness: Witness::new(identity),
-            depot: Depot::new(identity, &routes),
+            depot: Depot::new(identity),
             routes,
             writing: None,
             pulse: Pulse::new(),
@@ -129,7 +128,7 @@ impl Source {
 
     /// Takes a flight that has just been committed.
     pub fn committed(&mut self, flight: &Flight, out: &mut Outbox) {
-        flight.batches().for_each(|batch| self.depot.stock(batch, out.now));
+        flight.batches().for_each(|batch| self.depot.stock(batch, &self.routes, out.now));
         self.pulse.flight(out.now);
     }
 
@@ -158,12 +157,6 @@ impl Source {
         reached
     }
 
-    /// Takes [repairs' frames](crate::frames::sift).
-    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) {
-        self.depot.frames(link, frames, &self.routes, out);
-        self.depot.pump(self.heads.gone(), &self.routes, out);
-    }
-
     /// A link came up or went down.
     pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
         self.heads.link(link, up, &mut self.routes, out);
@@ -174,7 +167,6 @@ impl Source {
     /// Moves to a newer topology.
     pub fn set_mesh(&mut self, mesh: Mesh, out: &mut Outbox) {
         self.heads.set_mesh(mesh, &mut self.routes);
-        self.depot.size(&self.routes);
         self.tick(out);
     }
 
@@ -193,7 +185,7 @@ impl Source {
         }
         self.heads.pump(Some(&mut self.witness), &self.routes, out);
         self.witness.pump(view, &self.routes, out);
-        self.depot.pump(self.heads.gone(), &self.routes, out);
+        self.depot.pump(self.heads.lately_expired(&self.routes), &self.routes, out);
     }
 
     /// When [`Self::tick`] is next due.

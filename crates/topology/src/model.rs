@@ -276,6 +276,11 @@ impl Topology {
         self.key(node).filter(|_| self.streams.get(&stream).is_some_and(|s| s.keepers.contains(&node)))
     }
 
+    /// The most memory that a node fills with batches for those who are behind.
+    pub fn store_bytes(&self, _node: NodeId) -> usize {
+        512 << 20
+    }
+
     /// The mean number of datagrams that a link is expected to lose in a row.
     pub fn burst(&self, link: LinkId) -> u8 {
         self.additions.bursts.get(&link).copied().unwrap_or(1)

@@ -71,6 +71,9 @@ counters! {
     // Order and repair.
     Repaired "repaired" "Batches fetched by repair",
     RepairsServed "repairs_served" "Batches sent to neighbours that asked for them",
+    Cancelled "cancelled" "Requests taken back, as their answers came another way or nobody waits for them",
+    Discarded "discarded" "Batches that came by repair when nobody waited for them any longer",
+    Evicted "evicted" "Batches dropped from a full store before all had read them",
     FalseRepairs "false_repairs" "Repairs that failed their check against the source's signature",
     Timed "timed" "Batches that reached this receiver, live or by repair",
     DelayMicroseconds "delay_microseconds" "Their delays from the source, summed, as far as the two wall clocks agree",

@@ -76,12 +76,8 @@ impl Origin {
                     keeper.read_done(ticket, &self.committed[flights], &mut answers);
                 }
                 for (_, answer) in sent(&mut answers) {
-                    match answer {
-                        Input::Message { topic, bytes, .. } => {
-                            self.source.message(link, topic, &bytes, &mut self.out);
-                        }
-                        Input::Frames { frames, .. } => self.source.frames(link, frames, &mut self.out),
-                        _ => {}
+                    if let Input::Message { topic, bytes, .. } = answer {
+                        self.source.message(link, topic, &bytes, &mut self.out);
                     }
                 }
             }
@@ -95,11 +91,10 @@ impl Origin {
     }
 }
 
-/// What was sent, as its link's other end gets it. Repairs may be messages or frames.
+/// What was sent, as its link's other end gets it.
 fn sent(out: &mut Outbox) -> Vec<(LinkId, Input)> {
     let input = |action| match action {
         Action::Message { link, topic, bytes, .. } => Some((link, Input::Message { link, topic, bytes })),
-        Action::Frames { link, frames, .. } => Some((link, Input::Frames { link, frames })),
         _ => None,
     };
     out.actions.drain(..).filter_map(input).collect()

@@ -2,12 +2,9 @@
 
 use bytes::Bytes;
 use rankcast_codec::Shape;
-use rankcast_order::{
-    frames::{Cut, Joined, Joiner},
-    message::{Body, RepairMessage},
-};
+use rankcast_order::message::{Body, RepairMessage};
 use rankcast_topology::LinkId;
-use rankcast_wire::{Action, Seq, Time, Topic, decode, encode};
+use rankcast_wire::{Action, Seq, Topic, decode, encode};
 
 use super::{
     Relay, Script,
@@ -19,27 +16,12 @@ use crate::scenario::{Lie, LieKind};
 /// Alters the repairs of generations that the relay has lied in, and of those that it picks for that alone.
 pub fn rewrite(relay: &Relay, choices: &mut Choices, actions: &mut [Action]) {
     for action in actions {
-        match action {
-            Action::Message { link, topic: Topic::Repair, bytes, .. } if is_lied_to(relay, *link) => {
-                *bytes = falsify(relay, choices, *link, bytes).unwrap_or(bytes.clone());
-            }
-            Action::Frames { link, frames } if is_lied_to(relay, *link) => {
-                if let Some(Joined { serial, bytes, .. }) = join(frames)
-                    && let Some(false_bytes) = falsify(relay, choices, *link, &bytes)
-                    && let Some(link) = relay.me.mesh.links.get(link)
-                {
-                    *frames = Cut::new(link).frames(serial, false_bytes);
-                }
-            }
-            _ => {}
+        if let Action::Message { link, topic: Topic::Repair, bytes, .. } = action
+            && is_lied_to(relay, *link)
+        {
+            *bytes = falsify(relay, choices, *link, bytes).unwrap_or(bytes.clone());
         }
     }
-}
-
-/// The repair that some frames hold, if they hold one.
-pub fn join(frames: &[Bytes]) -> Option<Joined> {
-    let mut joiner = Joiner::default();
-    frames.iter().map_while(|frame| joiner.add(frame.clone(), Time(0)).ok()).flatten().next()
 }
 
 fn is_lied_to(relay: &Relay, link: LinkId) -> bool {

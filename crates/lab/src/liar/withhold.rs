@@ -7,7 +7,7 @@ use rankcast_order::message::RepairMessage;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Action, Outbox, Seq, Time, Topic, decode};
 
-use super::{Relay, Script, choice::is_drawn, repairs::join};
+use super::{Relay, Script, choice::is_drawn};
 use crate::scenario::LieKind;
 
 /// The most that a lane holds back. Beyond it, traffic is lost.
@@ -36,10 +36,7 @@ fn flight(action: &Action) -> Option<Seq> {
         _ => None,
     };
     let header = match action {
-        Action::Frames { frames, .. } => match join(frames) {
-            Some(joined) => repair(&joined.bytes)?,
-            None => Parcel::parse(frames)?.label.header,
-        },
+        Action::Frames { frames, .. } => Parcel::parse(frames)?.label.header,
         Action::Message { topic: Topic::Repair, bytes, .. } => repair(bytes)?,
         _ => return None,
     };

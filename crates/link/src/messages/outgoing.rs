@@ -11,7 +11,8 @@ use crate::{Terms, datagram::slot_of};
 
 /// The most that one topic holds, over all lanes.
 const TOPIC_BYTES: usize = 32 << 20;
-/// The most that one lane holds of a topic. A capped link holds a second's worth, if that is less.
+/// The most that one lane holds of a topic. A capped link holds a second's worth, if that is less. Repairs have no
+/// such limit, as whoever asks for them keeps to a window.
 const LANE_BYTES: usize = 16 << 20;
 const LEAST_LANE_BYTES: usize = 1 << 20;
 /// What a queued piece costs beyond its bytes.
@@ -53,7 +54,8 @@ impl Outgoing {
             queues.len() - 1
         });
         let queue = &mut queues[at];
-        let full = queue.pieces.len() > 1 && (queue.bytes >= self.lane_bytes || held >= TOPIC_BYTES);
+        let lane_full = topic != Topic::Repair && queue.bytes >= self.lane_bytes;
+        let full = queue.pieces.len() > 1 && (lane_full || held >= TOPIC_BYTES);
         if full || message.len() > MAX_MESSAGE_BYTES {
             return false;
         }

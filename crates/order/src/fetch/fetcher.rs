@@ -1,88 +1,82 @@
-//! Asks for each wanted thing once, however many wait for it, on one link after another.
+//! Asks for each wanted thing once, however many wait for it, and cancels what nobody waits for.
 //!
+//! Requests fill the window of the best link, and spill over to others that lead to the log. When a link is late,
+//! only its oldest request is tried elsewhere, as a probe. It is blamed in hindsight, if the probe wins.
 //! A request that comes round a ring joins the entry that is already there, so it cannot multiply.
-//! Requests stay open while further links are tried, so the search reaches any node that has the answer.
-//! A link is blamed only in hindsight, when another has answered what it did not.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    ops::{Bound, RangeBounds},
+    collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeBounds},
     time::Duration,
 };
 
 use rankcast_topology::LinkId;
-use rankcast_wire::{Budget, Outbox, Time};
+use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
 use super::{
-    ASK_LIFE, Asked, Key, MAX_WINDOW, by_link,
-    record::Record,
-    refuse,
-    want::{LEAST_LIFE, Owner, Probe, Stand, Try, Want},
+    ASK_LIFE, Asked, Key, MAX_KEYS, refuse,
+    upstream::Upstream,
+    want::{Owner, Stand, Try, Want},
 };
 use crate::{
     message::Ask,
     routes::{Route, Routes},
 };
 
-/// A link that refused is asked again after this long, doubled for each earlier refusal.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
-const MAX_DOUBLINGS: u32 = 4;
-/// How often a want with no link to ask looks for one, at first. Wants look together, to share a wake-up.
-const PARKED: Duration = Duration::from_millis(100);
-/// A link that keeps answering later requests gets this many times its patience.
-const BUSY_PATIENCE: u32 = 4;
-/// The requests a second, and at once, that go to a further link while an earlier one is only late. Without a
-/// limit they would keep a slow mesh slow. One that wins suspends the late link for all.
-const DETOURS: u64 = 2;
-/// When a relay dies, several ways may lead through it, and a few batches must be able to try them all.
-const DETOUR_BURST: u64 = 16;
-/// In a stream of fewer batches a second, that many detours would carry much of it twice. There each counts as several.
-const SPARSE_RATE: u64 = 8;
-const SPARSE_DETOUR: u64 = 4;
+/// How often all wants are looked at, and so how long one waits after its first refusal.
+const SWEEP: Duration = Duration::from_millis(100);
+/// That wait doubles with each refusal, up to this, which is a small part of any batch's life.
+const MAX_PAUSE: Duration = Duration::from_millis(800);
+/// A node's own requests are renewed this often. Those of neighbours are renewed as they are, at half the gain.
+const RENEWAL: Duration = Duration::from_secs(1);
+/// Each owner's probes a second. More would keep a slow mesh slow, and one that wins moves all requests.
+const PROBES: f64 = 2.0;
+/// When a relay dies, several ways may lead through it, and a few probes must be able to try them all.
+const PROBE_BURST: u64 = 16;
 
 /// What a node wants of its neighbours.
 pub(crate) struct Fetcher<K> {
     wants: BTreeMap<K, Want>,
-    /// For each owner, its wants that need a link asked.
-    ready: BTreeMap<Owner, BTreeSet<K>>,
-    /// The owner that was served last.
-    turn: Owner,
-    timers: BTreeSet<(Time, K)>,
-    records: BTreeMap<LinkId, Record>,
-    /// How many of each owner's wants each link is late with.
-    debts: BTreeMap<(LinkId, Owner), usize>,
-    detours: Budget,
+    accounts: BTreeMap<Owner, Account<K>>,
+    upstreams: BTreeMap<LinkId, Upstream<K>>,
+    /// What the next pump sends, by link and by whether it is a reminder: keys with their lives.
+    unsent: BTreeMap<(LinkId, bool), Vec<(K, u16)>>,
+    /// Keys below its end have expired, and are not asked for twice. Those below its start are not asked for at all.
+    expired: Option<Range<K>>,
+    sweep_at: Time,
+    probe_at: Option<Time>,
 }
 
-enum Choice {
-    Ask(Route),
-    /// The best link's window is full.
-    Queue,
-    /// There is no link to ask for now.
-    Park,
-    /// Every link that might have had it has refused.
-    Hopeless,
+struct Account<K> {
+    wanted: usize,
+    /// Its wants that need a link asked. One that has no link to ask leaves until the next sweep.
+    ready: BTreeSet<K>,
+    probes: Budget,
 }
 
 impl<K: Key> Fetcher<K> {
     pub fn new() -> Self {
-        Self {
-            wants: BTreeMap::new(),
-            ready: BTreeMap::new(),
-            turn: Owner::Node,
-            timers: BTreeSet::new(),
-            records: BTreeMap::new(),
-            debts: BTreeMap::new(),
-            detours: Budget::new(DETOURS as f64, if K::SHARED { DETOUR_BURST } else { DETOURS }),
-        }
+        let (wants, accounts, upstreams, unsent) = Default::default();
+        Self { wants, accounts, upstreams, unsent, expired: None, sweep_at: Time(0), probe_at: None }
+    }
+
+    /// The lowest of these keys that anyone waits for.
+    pub fn first_wanted(&self, keys: impl RangeBounds<K>) -> Option<K> {
+        self.wants.range(keys).next().map(|(&key, _)| key)
     }
 
     pub fn wants(&self, key: &K) -> bool {
         self.wants.contains_key(key)
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.wants.is_empty()
+    /// How many keys `owner` waits for.
+    pub fn wanted(&self, owner: Owner) -> usize {
+        self.accounts.get(&owner).map_or(0, |account| account.wanted)
+    }
+
+    /// How many requests are in flight.
+    pub fn in_flight(&self) -> usize {
+        self.upstreams.values().flat_map(|upstream| upstream.in_flight.values()).sum()
     }
 
     /// `owner` waits for `key` until the given time.
@@ -93,317 +87,248 @@ impl<K: Key> Fetcher<K> {
         self.put(key, want);
     }
 
-    /// Takes on a neighbour's request. Returns false for a reminder of one that is not here.
-    pub fn adopt(&mut self, Asked { link, key, until, reminder }: Asked<K>) -> bool {
-        if !reminder {
-            self.change(key, Want::doubt_detours);
-        } else if !self.wants.get(&key).is_some_and(|want| want.askers().any(|asker| asker == link)) {
-            return false;
+    /// Takes on a neighbour's request, unless it has too many.
+    pub fn adopt(&mut self, Asked { link, key, until }: Asked<K>, routes: &Routes) -> bool {
+        let fits = self.wanted(Owner::Link(link)) < K::limit(routes);
+        if fits {
+            self.want(key, Owner::Link(link), until);
+            // Two that wait for each other would wait for ever.
+            self.doubt(key, link);
         }
-        self.want(key, Owner::Link(link), until);
-        true
+        fits
     }
 
-    /// Nobody waits for `key` any longer.
-    pub fn forget(&mut self, key: K) {
-        self.take(key);
+    /// Takes a neighbour's reminder, which renews or cancels its request. Returns false if it waits in vain.
+    pub fn renew(&mut self, Asked { link, key, until }: Asked<K>, now: Time) -> bool {
+        let stands = self.wants.get(&key).is_some_and(|want| want.askers().any(|asker| asker == link));
+        if stands {
+            self.want(key, Owner::Link(link), until);
+            self.review(key, RENEWAL / 2, now);
+        }
+        stands || until <= now
+    }
+
+    /// Nobody waits for `key` any longer. Returns the neighbours that did.
+    pub fn forget(&mut self, key: K) -> Vec<LinkId> {
+        let mut askers = Vec::new();
+        self.change(key, |want| {
+            askers.extend(want.askers());
+            want.owners.clear();
+        });
+        askers
     }
 
     /// `owner` no longer waits for these keys.
     pub fn release(&mut self, owner: Owner, keys: impl RangeBounds<K>) {
-        for key in self.wants.range(keys).map(|(&key, _)| key).collect::<Vec<_>>() {
+        for key in self.keys(keys) {
             self.change(key, |want| want.owners.retain(|&(other, _)| other != owner));
         }
     }
 
     /// `link` brought a true answer. Returns the neighbours that wait for it.
     pub fn answered(&mut self, key: K, link: LinkId, routes: &[Route], now: Time) -> Vec<LinkId> {
-        let Some(want) = self.take(key) else { return Vec::new() };
-        if let Some(place) = want.tries.iter().position(|tried| tried.link == link) {
-            for outrun in &want.tries[..place] {
-                self.record(outrun.link).strike(now);
-            }
-            let record = self.record(link);
-            if place > 0 {
-                record.pardon(now);
-            }
-            if let Some(route) = routes.iter().find(|route| route.link == link) {
-                record.sample::<K>(want.tries[place].sent, *route, now);
+        let tries = self.wants.get(&key).map_or(Vec::new(), |want| want.tries.clone());
+        self.change(key, |want| want.tries.retain(|tried| tried.link != link));
+        let askers = self.forget(key);
+        let Some(place) = tries.iter().position(|tried| tried.link == link) else { return askers };
+        for outrun in tries[..place].iter().filter(|tried| tried.stand != Stand::Doubted) {
+            self.upstream(outrun.link).suspend(now);
+            self.upstream(link).pardon(now);
+            if outrun.stand == Stand::Open {
+                let open = self.upstream(outrun.link).open.clone();
+                open.into_iter().for_each(|(_, key)| self.doubt(key, outrun.link));
             }
         }
-        want.askers().collect()
+        if let Some(route) = routes.iter().find(|route| route.link == link) {
+            let probed = tries[place].stand == Stand::Open && place + 1 < tries.len();
+            self.upstream(link).answered(tries[place].sent, probed, route, now);
+        }
+        askers
     }
 
-    /// `link` says that the frames which answered `key` were lost.
-    pub fn lost(&mut self, key: K, link: LinkId, routes: &[Route], now: Time) {
-        let probed = |tried: &&Try| {
-            tried.link == link && tried.stand != Stand::Refused && tried.probe.is_some_and(|probe| probe.sent)
-        };
-        let lost =
-            self.wants.get(&key).and_then(|want| want.tries.iter().find(probed)).map(|tried| tried.sent);
-        let Some((sent, route)) = lost.zip(routes.iter().find(|route| route.link == link)) else {
-            return self.refused(key, link, now);
-        };
-        self.record(link).lost::<K>(sent, *route, now);
-        // Where another link has been asked meanwhile, that one has its chance first.
-        if self.wants[&key].tries.iter().any(|tried| tried.link != link && tried.stand != Stand::Refused) {
-            self.refused(key, link, now);
-        } else {
-            self.change(key, |want| want.tries.retain(|tried| tried.link != link));
-        }
+    fn doubt(&mut self, key: K, link: LinkId) {
+        self.change(key, |want| want.on(link).into_iter().for_each(|tried| tried.stand = Stand::Doubted));
     }
 
     /// `link` cannot get `key`.
     pub fn refused(&mut self, key: K, link: LinkId, now: Time) {
-        self.record(link).lacks_until = now + K::LACKS_ALL;
         self.change(key, |want| {
-            let open = |tried: &&mut Try| tried.link == link && tried.stand != Stand::Refused;
-            if let Some(tried) = want.tries.iter_mut().find(open) {
-                tried.stand = Stand::Refused;
-                tried.until = now + REFUSAL_PAUSE * (1 << want.refusals.min(MAX_DOUBLINGS));
+            let pause = SWEEP.saturating_mul(2_u32.saturating_pow(want.refusals)).min(MAX_PAUSE);
+            if let Some(tried) = want.on(link) {
+                (tried.stand, tried.until) = (Stand::Refused, now + (pause - SWEEP / 2));
                 want.refusals += 1;
             }
         });
     }
 
-    /// `link`'s answer failed its check. From now on it is asked last, and for coded answers.
-    pub fn lied(&mut self, key: K, link: LinkId, was_coded: bool, now: Time) {
-        self.record(link).lied(now);
+    /// `link`'s answer was as an honest node sends it, or was not.
+    pub fn checked(&mut self, link: LinkId, clean: bool) {
+        self.upstream(link).checked(clean);
+    }
+
+    /// `link`'s answer was of no use. It is asked last from now on, and again only for a coded one.
+    pub fn lied(&mut self, key: K, link: LinkId, now: Time) {
+        self.upstream(link).suspend(now);
+        self.change(key, |want| want.tries.retain(|tried| tried.link != link || tried.coded));
         self.refused(key, link, now);
-        if !was_coded {
-            // One more try at once. The count keeps a liar that never codes from setting the pace.
-            self.change(key, |want| {
-                let first = want.refusals == 1;
-                want.tries.retain(|tried| !(first && tried.link == link));
-            });
-        }
     }
 
     /// A link came up or went down, so whatever was asked on it is lost.
     pub fn link(&mut self, link: LinkId) {
-        for key in self.wants.keys().copied().collect::<Vec<_>>() {
+        for key in self.keys(..) {
             self.change(key, |want| {
                 want.tries.retain(|tried| tried.link != link);
                 want.owners.retain(|&(owner, _)| owner != Owner::Link(link));
             });
         }
+        self.unsent.retain(|&(on, _), _| on != link);
+    }
+
+    /// See [`Self::expired`].
+    pub fn expire(&mut self, expired: Range<K>) {
+        self.expired = Some(expired);
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.timers.first().map(|&(due, _)| due)
+        earliest([Some(self.sweep_at), self.probe_at]).filter(|_| !self.wants.is_empty())
     }
 
     /// Handles timeouts, and sends the requests that the windows allow.
     pub fn pump(&mut self, routes: &Routes, out: &mut Outbox) {
-        let now = out.now;
-        if self.ready.is_empty() && self.deadline().is_none_or(|due| now < due) {
+        if self.wants.is_empty() && self.unsent.is_empty() {
             return;
         }
-        let toll = if K::SHARED && routes.rate() < SPARSE_RATE { SPARSE_DETOUR } else { 1 };
-        let routes = routes.routes();
-        let mut reminders = Vec::new();
-        while let Some(&(_, key)) = self.timers.first().filter(|&&(due, _)| due <= now) {
-            self.review(key, &routes, &mut reminders, now);
+        let (now, ways) = (out.now, routes.routes());
+        if now >= self.sweep_at {
+            self.sweep_at = now.next_beat(SWEEP, routes.node);
+            self.sweep(routes.distance(), now);
         }
-        let (mut asks, mut lacks, mut queued) = (Vec::new(), Vec::new(), BTreeSet::new());
-        let (mut owner, mut opened) = (self.turn, BTreeSet::new());
-        while let Some((next, key)) = self.next_ready(owner, &queued) {
-            owner = next;
-            if self.wait_again(key, &routes, now) {
-                continue;
-            }
-            match self.choose(&self.wants[&key], owner, &routes, &opened, now) {
-                Choice::Ask(_) if !self.afford(key, toll, now) => self.park(key, now),
-                Choice::Ask(route) => {
-                    self.turn = owner;
-                    opened.insert(route.link);
-                    asks.push((route.link, (key, self.ask(key, route, &routes, now))));
-                }
-                Choice::Queue => drop(queued.insert(owner)),
-                Choice::Park => self.park(key, now),
-                Choice::Hopeless => {
-                    lacks.extend(self.wants[&key].askers().map(|link| (link, key)));
-                    self.forget(key);
-                }
-            }
+        let mut lacks = Vec::new();
+        for owner in Vec::from_iter(self.accounts.keys().copied()) {
+            self.fill(owner, &ways, &mut lacks, now);
         }
-        for (requests, reminder) in [(reminders, true), (asks, false)] {
-            for (link, keys) in by_link(requests) {
-                let record = *self.record(link);
-                let framed = routes.iter().any(|route| route.link == link && record.framed::<K>(*route, now));
-                let coded = record.coded(now);
-                keys.chunks(MAX_WINDOW)
-                    .for_each(|keys| K::ask(link, Ask { keys: keys.to_vec(), reminder, coded, framed }, out));
-            }
-        }
+        ways.iter().for_each(|route| self.probe(route, &ways, now));
+        self.probe_at = earliest(ways.iter().map(|route| self.upstreams.get(&route.link)?.probe_at(route)));
         refuse(lacks, out);
-    }
-
-    /// The lowest key of the next owner after `last` that is not `queued`.
-    fn next_ready(&self, last: Owner, queued: &BTreeSet<Owner>) -> Option<(Owner, K)> {
-        let after = self.ready.range((Bound::Excluded(last), Bound::Unbounded));
-        let (&owner, keys) =
-            after.chain(self.ready.range(..=last)).find(|(owner, _)| !queued.contains(owner))?;
-        Some((owner, *keys.first()?))
-    }
-
-    /// `opened` are the links on which something is being asked at this moment.
-    fn choose(
-        &self,
-        want: &Want,
-        owner: Owner,
-        routes: &[Route],
-        opened: &BTreeSet<LinkId>,
-        now: Time,
-    ) -> Choice {
-        let record = |route: &Route| self.records.get(&route.link).copied().unwrap_or_default();
-        let asker = |route: &Route| want.askers().any(|link| link == route.link);
-        let lacks =
-            |route: &Route| want.stand(route.link) == Some(Stand::Refused) || now < record(route).lacks_until;
-        let debt = |route: &Route| self.debts.get(&(route.link, owner)).copied().unwrap_or_default();
-        // Filling each slot as it came free would cut flights into single batches, each with the whole header.
-        let has_room = |route: &Route| {
-            let (waiting, window) =
-                (record(route).waiting + debt(route), record(route).window::<K>(*route, now));
-            if opened.contains(&route.link) { waiting < window } else { 4 * waiting <= 3 * window }
-        };
-        let spent = want.life(now) < LEAST_LIFE;
-        if want.askers().next().is_some() && routes.iter().all(|route| asker(route) || lacks(route)) {
-            return Choice::Hopeless;
-        }
-        let untried =
-            routes.iter().filter(|route| !spent && want.stand(route.link).is_none() && !lacks(route));
-        // A neighbour that waits for this node comes last, unless it has since shown that it has another way.
-        let dependent = |route: &Route| asker(route) && !want.is_older_than(record(route).answered_up_to);
-        let untried = untried.filter(|route| !(dependent(route) && want.is_doubted()));
-        let order = |route: &&Route| {
-            let filling = opened.contains(&route.link) && has_room(route);
-            // A window that is full of late requests may never open.
-            let clogged = debt(route) > 0 && record(route).waiting == 0 && !has_room(route);
-            (dependent(route), clogged, record(route).preference::<K>(**route, filling, now))
-        };
-        match untried.min_by_key(order) {
-            Some(route) if has_room(route) => Choice::Ask(*route),
-            Some(_) => Choice::Queue,
-            None => Choice::Park,
+        // Reminders go first, as a key may have been cancelled and then wanted again.
+        for ((link, reminder), keys) in std::mem::take(&mut self.unsent).into_iter().rev() {
+            out.count(Counter::Cancelled, keys.iter().filter(|(_, life)| *life == 0).count() as u64);
+            let coded = self.upstream(link).is_coded();
+            for keys in keys.chunks(MAX_KEYS) {
+                K::ask(link, Ask { keys: keys.to_vec(), reminder, coded }, out);
+            }
         }
     }
 
-    /// Whether one more link may be asked.
-    fn afford(&mut self, key: K, toll: u64, now: Time) -> bool {
-        let suspended = |link| self.records.get(&link).is_some_and(|record| record.is_suspended(now));
-        let given_up = |tried: &Try| match tried.stand {
-            Stand::Refused => true,
-            Stand::Doubted(_) => K::SHARED,
-            _ => K::SHARED && suspended(tried.link),
-        };
-        self.wants[&key].tries.iter().all(given_up) || self.detours.take(now, toll)
-    }
-
-    /// Notes a request, and returns its life in milliseconds.
-    fn ask(&mut self, key: K, route: Route, routes: &[Route], now: Time) -> u16 {
-        let life = self.wants[&key].life(now);
-        let due = now + self.patience(route.link, routes, now);
-        // Two that wait for each other would both time out, so asking an asker holds no sound link back.
-        let want = &self.wants[&key];
-        let asker = |route: &Route| want.askers().any(|link| link == route.link);
-        let sound = |other: &Route| {
-            let suspended = self.records.get(&other.link).is_some_and(|record| record.is_suspended(now));
-            !asker(other) && want.stand(other.link).is_none() && !suspended
-        };
-        let doubted = K::SHARED && asker(&route) && routes.iter().any(sound);
-        let stand = if doubted { Stand::Doubted(due) } else { Stand::Waiting(due) };
-        let probe = self.record(route.link).framed::<K>(route, now).then_some(Probe { due, sent: false });
-        self.change(key, |want| {
-            want.tries.push(Try {
-                link: route.link,
-                near: route.near,
-                sent: now,
-                until: now + life,
-                stand,
-                probe,
-            })
-        });
-        life.as_millis() as u16
-    }
-
-    fn park(&mut self, key: K, now: Time) {
-        if let Some(want) = self.take(key) {
-            // The longer that a request has stood, the less a moment's delay adds.
-            let standing = want.tries.iter().filter(|tried| tried.stand != Stand::Refused);
-            let stood = standing.map(|tried| now.since(tried.sent)).min().unwrap_or_default();
-            let look = (now + stood.min(ASK_LIFE) / 2).0 + 1;
-            let due = want.next_change().min(Time(look.next_multiple_of(PARKED.as_micros() as u64)));
-            self.file(key, want, due);
+    fn sweep(&mut self, distance: Duration, now: Time) {
+        self.keys(..).into_iter().for_each(|key| self.review(key, RENEWAL, now));
+        // An answer that is on its way is worth waiting for even after expiry, but not for longer than any queue.
+        let waited = |tried: &Try| now >= tried.sent + 2 * (ASK_LIFE + distance);
+        for key in self.expired.as_ref().map_or(Vec::new(), |expired| self.keys(..expired.start)) {
+            self.change(key, |want| want.tries.retain(|tried| !waited(tried)));
         }
+        self.accounts.retain(|owner, account| account.wanted > 0 || !matches!(owner, Owner::Subscription(_)));
+        debug_assert_eq!(self.in_flight(), self.wants.values().flat_map(Want::in_flight).count());
     }
 
-    /// Drops what has lapsed, renews what is still wanted, and marks what is overdue.
-    fn review(&mut self, key: K, routes: &[Route], reminders: &mut Vec<(LinkId, (K, u16))>, now: Time) {
+    /// Drops what has lapsed, and renews the requests that would `gain` so much life.
+    fn review(&mut self, key: K, gain: Duration, now: Time) {
         let Some(mut want) = self.take(key) else { return };
         want.owners.retain(|&(_, until)| now < until);
+        want.tries.retain(|tried| tried.stand != Stand::Refused || now < tried.until);
         let life = want.life(now);
-        for at in 0..want.tries.len() {
-            if want.reminder(&want.tries[at]).is_none_or(|due| now < due) {
-                continue;
-            }
-            let tried = &mut want.tries[at];
-            let due = now + self.patience(tried.link, routes, now).max(now.since(tried.sent));
-            tried.probe = tried.probe.map(|_| Probe { due, sent: true });
-            if life >= LEAST_LIFE {
-                tried.until = now + life;
-                reminders.push((tried.link, (key, life.as_millis() as u16)));
-            }
-        }
-        want.tries.retain(|tried| now < tried.until);
         for tried in &mut want.tries {
-            if matches!(tried.stand, Stand::Doubted(expected) if expected <= now) {
-                tried.stand = Stand::Overdue;
-            } else if matches!(tried.stand, Stand::Waiting(expected) if expected <= now) {
-                tried.stand = self.stand(tried, routes, now);
+            if tried.stand != Stand::Refused && now + life >= tried.until + gain {
+                tried.until = now + life;
+                self.unsent.entry((tried.link, true)).or_default().push((key, life.as_millis() as u16));
             }
         }
         self.put(key, want);
     }
 
-    /// How long `link` may stay quiet. One that has been slow earns more time, but not much more than the
-    /// quickest link that has answered lately, or a liar could teach a node to wait for it.
-    fn patience(&self, link: LinkId, routes: &[Route], now: Time) -> Duration {
-        let patience = |route: &Route| {
-            let record = self.records.get(&route.link).copied().unwrap_or_default();
-            let patience = record.patience::<K>(*route, now);
-            if route.link == link {
-                Some(patience)
-            } else {
-                record.measured(now).map(|_| BUSY_PATIENCE * patience)
+    /// Asks for an owner's lowest keys, as far as its shares of the windows go.
+    fn fill(&mut self, owner: Owner, routes: &[Route], lacks: &mut Vec<(LinkId, K)>, now: Time) {
+        while let Some(&key) = self.accounts[&owner].ready.first() {
+            let want = &self.wants[&key];
+            let (candidates, refused) = (self.candidates(key, routes, now), want.refusals > 0);
+            let dead = |expired: &Range<K>| key < if refused { expired.end } else { expired.start };
+            let dead = self.expired.as_ref().is_some_and(dead);
+            if dead || candidates.is_empty() {
+                // This node's own wants wait for a link to come up, or to think again. A neighbour may have another way.
+                if want.in_flight().next().is_none() && (dead || want.askers().next().is_some()) {
+                    lacks.extend(self.forget(key).into_iter().map(|link| (link, key)));
+                }
+                self.account(owner).ready.remove(&key);
+                continue;
             }
-        };
-        routes.iter().filter_map(patience).min().unwrap_or_default()
+            // A search for what nobody has would flood the mesh, so until a refusal is shown wrong it is a probe.
+            let trusted = |tried: &Try| tried.stand == Stand::Refused && !self.is_suspended(tried.link, now);
+            let probes = want.tries.iter().any(trusted);
+            let usable = |&(place, route): &(usize, &Route)| {
+                let begun = self.unsent.contains_key(&(route.link, false));
+                let upstream = self.upstreams.get(&route.link);
+                (place == 0 || route.near && !want.askers().any(|link| link == route.link))
+                    && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
+            };
+            let Some((_, &route)) = candidates.iter().enumerate().find(usable) else { return };
+            if probes && !self.account(owner).probes.take(now, 1) {
+                self.account(owner).ready.remove(&key);
+            } else {
+                self.ask(key, owner, route.link, now);
+            }
+        }
     }
 
-    /// Whether a request is overdue, by what is known of its link now.
-    fn stand(&self, tried: &Try, routes: &[Route], now: Time) -> Stand {
-        let record = self.records.get(&tried.link).copied().unwrap_or_default();
-        let patience = self.patience(tried.link, routes, now);
-        let allowed = if record.is_suspended(now) { patience } else { BUSY_PATIENCE * patience };
-        let passed_over = (tried.sent < record.answered_up_to).then(|| tried.sent + allowed);
-        let expected = (record.answered + patience).min(passed_over.unwrap_or(Time::NEVER));
-        if now < expected { Stand::Waiting(expected) } else { Stand::Overdue }
+    /// Tries a late link's oldest request on the best link that has not been asked for it.
+    fn probe(&mut self, late: &Route, routes: &[Route], now: Time) {
+        if self.upstream(late.link).probe_at(late).is_none_or(|due| now < due) {
+            return;
+        }
+        self.upstream(late.link).probed = now;
+        let other_way = |&(_, key): &(Time, K)| Some((key, *self.candidates(key, routes, now).first()?));
+        let mut oldest = self.upstreams[&late.link].open.iter().take(PROBE_BURST as usize);
+        if let Some((key, route)) = oldest.find_map(other_way) {
+            let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));
+            if let Some(owner) = owners.into_iter().find(|&owner| self.account(owner).probes.take(now, 1)) {
+                self.ask(key, owner, route.link, now);
+            }
+        }
     }
 
-    /// Waits again for a link that was late and has since turned out to be only slow. Returns whether it does.
-    fn wait_again(&mut self, key: K, routes: &[Route], now: Time) -> bool {
-        let late =
-            self.wants[&key].tries.iter().enumerate().filter(|(_, tried)| tried.stand == Stand::Overdue);
-        let mut stands = late.map(|(at, tried)| (at, self.stand(tried, routes, now)));
-        let Some((at, stand)) = stands.find(|&(_, stand)| stand != Stand::Overdue) else { return false };
-        self.change(key, |want| want.tries[at].stand = stand);
-        true
+    /// The links that can be asked for a key, the best first.
+    fn candidates(&self, key: K, routes: &[Route], now: Time) -> Vec<Route> {
+        let want = &self.wants[&key];
+        let open = routes.iter().filter(|route| want.may_ask(route.link) && want.life(now) >= SWEEP);
+        let mut candidates = Vec::from_iter(open.copied());
+        candidates.sort_by_key(|route| {
+            let waits_here = want.askers().any(|link| link == route.link);
+            (self.is_suspended(route.link, now), waits_here, !route.near, route.distance)
+        });
+        candidates
     }
 
-    /// How a link has answered.
-    pub fn record(&mut self, link: LinkId) -> &mut Record {
-        self.records.entry(link).or_default()
+    fn ask(&mut self, key: K, payer: Owner, link: LinkId, now: Time) {
+        let (life, coded) = (self.wants[&key].life(now), self.upstream(link).is_coded());
+        let tried = Try { link, payer, sent: now, until: now + life, coded, stand: Stand::Open };
+        self.change(key, |want| want.tries.push(tried));
+        self.unsent.entry((link, false)).or_default().push((key, life.as_millis() as u16));
+    }
+
+    fn is_suspended(&self, link: LinkId, now: Time) -> bool {
+        self.upstreams.get(&link).is_some_and(|upstream| upstream.is_suspended(now))
+    }
+
+    fn upstream(&mut self, link: LinkId) -> &mut Upstream<K> {
+        self.upstreams.entry(link).or_default()
+    }
+
+    fn account(&mut self, owner: Owner) -> &mut Account<K> {
+        let new = || Account { wanted: 0, ready: BTreeSet::new(), probes: Budget::new(PROBES, PROBE_BURST) };
+        self.accounts.entry(owner).or_insert_with(new)
+    }
+
+    fn keys(&self, range: impl RangeBounds<K>) -> Vec<K> {
+        self.wants.range(range).map(|(&key, _)| key).collect()
     }
 
     fn change(&mut self, key: K, change: impl FnOnce(&mut Want)) {
@@ -416,47 +341,37 @@ impl<K: Key> Fetcher<K> {
     /// Removes a want from every index. It is changed only between this and [`Self::put`].
     fn take(&mut self, key: K) -> Option<Want> {
         let want = self.wants.remove(&key)?;
-        self.timers.remove(&(want.due, key));
-        for tried in want.tries.iter().filter(|tried| tried.is_waiting()) {
-            self.record(tried.link).waiting -= 1;
+        for tried in want.in_flight() {
+            let upstream = self.upstream(tried.link);
+            upstream.open.remove(&(tried.sent, key));
+            upstream.in_flight.entry(tried.payer).and_modify(|count| *count -= 1);
+            upstream.in_flight.retain(|_, count| *count > 0);
         }
-        for debt in want.debts() {
-            if let Entry::Occupied(mut count) = self.debts.entry(debt) {
-                *count.get_mut() -= 1;
-                if *count.get() == 0 {
-                    count.remove();
-                }
-            }
-        }
-        for (owner, _) in &want.owners {
-            if self.ready.get_mut(owner).is_some_and(|keys| keys.remove(&key) && keys.is_empty()) {
-                self.ready.remove(owner);
-            }
+        for &(owner, _) in &want.owners {
+            let account = self.account(owner);
+            account.wanted -= 1;
+            account.ready.remove(&key);
         }
         Some(want)
     }
 
+    /// Files a want, or cancels its requests if nobody waits for it.
     fn put(&mut self, key: K, want: Want) {
         if want.owners.is_empty() {
-            return;
+            return want
+                .in_flight()
+                .for_each(|tried| self.unsent.entry((tried.link, true)).or_default().push((key, 0)));
         }
-        if !want.is_waiting() {
-            for &(owner, _) in &want.owners {
-                self.ready.entry(owner).or_default().insert(key);
-            }
+        for tried in want.in_flight() {
+            let upstream = self.upstream(tried.link);
+            upstream.open.extend((tried.stand == Stand::Open).then_some((tried.sent, key)));
+            *upstream.in_flight.entry(tried.payer).or_default() += 1;
         }
-        let due = want.next_change();
-        self.file(key, want, due);
-    }
-
-    fn file(&mut self, key: K, want: Want, due: Time) {
-        for tried in want.tries.iter().filter(|tried| tried.is_waiting()) {
-            self.record(tried.link).waiting += 1;
+        for &(owner, _) in &want.owners {
+            let account = self.account(owner);
+            account.wanted += 1;
+            account.ready.extend(want.is_ready().then_some(key));
         }
-        want.debts().for_each(|debt| *self.debts.entry(debt).or_default() += 1);
-        if due != Time::NEVER {
-            self.timers.insert((due, key));
-        }
-        self.wants.insert(key, Want { due, ..want });
+        self.wants.insert(key, want);
     }
 }

@@ -94,6 +94,11 @@ impl Board {
         self.latest.values().map(|head| head.extent.next).max().unwrap_or_default()
     }
 
+    /// The furthest that any heartbeat says batches have expired.
+    pub fn oldest(&self) -> Seq {
+        self.latest.values().map(|head| head.extent.oldest).max().unwrap_or_default()
+    }
+
     /// Floods this node's own heartbeat.
     pub fn post(&mut self, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
         send(&head, routes.peers().map(|(link, _)| link), routes, out);

@@ -2,11 +2,10 @@
 //! signer.
 
 mod board;
-mod expiry;
 mod head;
 mod witness;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use board::Board;
 pub use head::{Head, Nonce, Reading, Stamp};
@@ -15,7 +14,7 @@ use rankcast_wire::{Counter, Extent, Outbox, Seq, Time, Topic, decode, earliest,
 pub(crate) use witness::{View, Witness};
 
 use crate::{
-    fetch::{Desk, Fetcher, Owner, refuse},
+    fetch::{Fetcher, Owner, Quotas, refuse},
     forgeries::Forgeries,
     message::HeadMessage,
     routes::Routes,
@@ -39,8 +38,7 @@ pub(crate) enum Heard {
 /// A node's share in spreading heads.
 pub(crate) struct Heads {
     board: Board,
-    expiry: expiry::Expiry,
-    desk: Desk<Nonce>,
+    quotas: Quotas<Nonce>,
     fetcher: Fetcher<Nonce>,
     forgeries: Forgeries,
 }
@@ -49,8 +47,7 @@ impl Heads {
     pub fn new() -> Self {
         Self {
             board: Board::default(),
-            expiry: Default::default(),
-            desk: Desk::new(),
+            quotas: Quotas::new(),
             fetcher: Fetcher::new(),
             forgeries: Forgeries::default(),
         }
@@ -71,9 +68,7 @@ impl Heads {
         match message {
             HeadMessage::Beat { head, distance_us } => {
                 let distance = Duration::from_micros(distance_us.into());
-                let head = self.board.take(link, head, distance, routes, out)?;
-                self.expiry.heard(head.extent.oldest, out.now);
-                return Some(Heard::Beat(head));
+                return self.board.take(link, head, distance, routes, out).map(Heard::Beat);
             }
             HeadMessage::Fresh(head) => return self.fresh(link, head, routes, out).map(Heard::Fresh),
             HeadMessage::Poll(number) => return Some(Heard::Poll(number)),
@@ -82,7 +77,11 @@ impl Heads {
                 return Some(Heard::Polled(number, (extent, stamp)));
             }
             HeadMessage::Ask(_) if routes.role == Role::Receiver => {}
-            HeadMessage::Ask(ask) => self.desk.take(link, ask, routes, out),
+            HeadMessage::Ask(ask) => {
+                let mut renewals = self.quotas.take(link, ask, routes, out);
+                renewals.retain(|&asked| !self.fetcher.renew(asked, out.now));
+                refuse(renewals.into_iter().map(|asked| (link, asked.key)), out);
+            }
             HeadMessage::Lack(nonces) => {
                 nonces.into_iter().for_each(|nonce| self.fetcher.refused(nonce, link, out.now));
             }
@@ -118,15 +117,17 @@ impl Heads {
         Some(head)
     }
 
-    /// Below this number no batch is worth asking for.
-    pub fn gone(&self) -> Seq {
-        self.expiry.gone()
+    /// The batches that have expired, and that keepers still serve for those who are catching up at that edge.
+    pub fn lately_expired(&self, routes: &Routes) -> Range<Seq> {
+        let oldest = self.board.oldest();
+        oldest.saturating_sub(routes.batches_in(HEARTBEAT))..oldest
     }
 
     /// A link came up or went down.
     pub fn link(&mut self, link: LinkId, up: bool, routes: &mut Routes, out: &mut Outbox) {
         routes.set_link(link, up);
         self.fetcher.link(link);
+        self.quotas.link(link);
         if up {
             self.board.greet(link, routes, out);
         }
@@ -158,10 +159,10 @@ impl Heads {
     pub fn pump(&mut self, mut witness: Option<&mut Witness>, routes: &Routes, out: &mut Outbox) {
         self.board.flush(routes, out);
         let mut lacks = Vec::new();
-        for asked in self.desk.admit(out.now) {
-            match witness.as_mut().filter(|_| !asked.reminder) {
+        for asked in self.quotas.admit(out.now) {
+            match &mut witness {
                 Some(witness) => witness.take(asked),
-                None => lacks.extend((!self.fetcher.adopt(asked)).then_some((asked.link, asked.key))),
+                None => lacks.extend((!self.fetcher.adopt(asked, routes)).then_some((asked.link, asked.key))),
             }
         }
         refuse(lacks, out);
@@ -169,6 +170,6 @@ impl Heads {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.board.deadline(), self.desk.deadline(), self.fetcher.deadline()])
+        earliest([self.board.deadline(), self.quotas.deadline(), self.fetcher.deadline()])
     }
 }

@@ -8,16 +8,13 @@ use rankcast_wire::{
     earliest, encode,
 };
 
-use super::{clock::Clock, horizon::Horizon, store::Store};
-use crate::Reading;
+use super::{clock::Clock, horizon::Horizon};
+use crate::{Reading, fetch::Fetcher, store::Store};
 
 /// A subscription is behind when it lacks what has been known of for this long.
 const BEHIND: Duration = Duration::from_secs(1);
 /// With no current tie, batches that could go stale wait this long for one: until keepers answer for a dead source.
 const TIE_WAIT: Duration = Duration::from_secs(1);
-/// Keepers serve batches a little past their expiry. A subscription that has moved within this long goes on
-/// fetching, or one at the edge would lose a few batches to every heartbeat.
-const EXPIRY_WAIT: Duration = Duration::from_secs(1);
 /// A lease is renewed by at least this much, since each renewal wakes the client.
 const LEASE_STEP: Duration = Duration::from_millis(200);
 /// One that has less than this left is renewed by any amount.
@@ -49,8 +46,6 @@ pub(super) struct Cursor {
     ageless: Option<Time>,
     /// When `position` last changed.
     moved: Option<Time>,
-    /// It has accepted a notice up to here, so it does not wait again at each hole between the batches that it holds.
-    given_up: Seq,
     /// The batches that its client has taken since it was last sated.
     run: u64,
 }
@@ -70,7 +65,6 @@ impl Cursor {
             held_until: None,
             ageless: None,
             moved: None,
-            given_up: 0,
             run: 0,
         };
         cursor.send(Delivery::Begin(position), out);
@@ -81,6 +75,7 @@ impl Cursor {
     pub fn advance(
         &mut self,
         store: &Store,
+        fetcher: &Fetcher<Seq>,
         horizon: &Horizon,
         clock: &Clock,
         out: &mut Outbox,
@@ -107,12 +102,13 @@ impl Cursor {
             if let Some(batch) = store.get(self.position) {
                 self.deliver(batch, clock, out);
             } else if let Some((end, cause, head)) = horizon.gap(self.position) {
-                if cause == GapCause::Expired && self.position >= self.given_up && out.now < self.gives_up() {
-                    self.held_until = Some(self.gives_up());
+                // What is on its way is worth waiting for, even though it has expired.
+                let awaited = fetcher.first_wanted(self.position..end).filter(|_| cause == GapCause::Expired);
+                let seqs = self.position
+                    ..store.first_from(self.position).into_iter().chain(awaited).fold(end, Seq::min);
+                if seqs.is_empty() {
                     break;
                 }
-                self.given_up = end;
-                let seqs = self.position..store.first_from(self.position).map_or(end, |held| held.min(end));
                 self.send(Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) }, out);
                 self.move_to(seqs.end, out.now);
                 gaps.push((seqs, cause));
@@ -152,11 +148,6 @@ impl Cursor {
         (self.position, self.moved) = (position, Some(now));
     }
 
-    /// From when it accepts an expiry notice.
-    fn gives_up(&self) -> Time {
-        self.moved.map_or(Time(0), |moved| moved + EXPIRY_WAIT)
-    }
-
     /// Tells the client if its state has changed.
     fn report(&mut self, next: Seq, silent: bool, out: &mut Outbox) {
         if silent || self.position >= next {
@@ -180,11 +171,6 @@ impl Cursor {
         if self.state.replace(state) != Some(state) {
             self.send(Delivery::State(state), out);
         }
-    }
-
-    /// Whether its client waits for batches, or has lately taken one.
-    pub fn is_reading(&self, now: Time) -> bool {
-        self.credit > 0 || now < self.gives_up()
     }
 
     /// How far ahead it is worth fetching. That follows the client's reading, or a slow one would take a quick
@@ -217,7 +203,7 @@ mod tests {
         out.now = Time(now_ms * 1000);
         clock.tie(Some(reading), &[], reading.time + Duration::from_micros(2), out.now);
         clock.observe(reading, out.now);
-        cursor.advance(&Store::default(), &Horizon::new(), &clock, &mut out);
+        cursor.advance(&Store::default(), &Fetcher::new(), &Horizon::new(), &clock, &mut out);
         let said = |action| match action {
             Action::Reply(Reply { answer: Answer::Lease(until), .. }) => format!("until {}", until.0 / 1000),
             Action::Reply(Reply { answer: Answer::Delivery(Delivery::State(state)), .. }) => {

@@ -7,16 +7,16 @@ mod feed;
 mod horizon;
 mod nonces;
 mod ripening;
-mod store;
+mod seen;
 mod subscriptions;
 
 use std::time::Duration;
 
 use alarms::{Alarms, Look};
-use bytes::Bytes;
 use clock::Clock;
 use cursor::Cursor;
-use feed::{Feed, Need};
+pub use feed::Feed;
+use feed::Merge;
 use horizon::Horizon;
 use nonces::Nonces;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId, Verified};
@@ -60,7 +60,7 @@ pub struct Receiver {
     clock: Clock,
     nonces: Nonces,
     subscriptions: Subscriptions,
-    feed: Feed,
+    merge: Merge,
     alarms: Alarms,
     /// Until when a heartbeat of anyone's, and one of a keeper's, count as recent.
     heard_until: Time,
@@ -80,7 +80,7 @@ impl Receiver {
             clock: Clock::default(),
             nonces: Nonces::new(identity.seed(&format!("nonces of stream {}", stream.0))),
             subscriptions: Subscriptions::default(),
-            feed: Feed::default(),
+            merge: Merge::default(),
             alarms: Alarms::default(),
             heard_until: Time(0),
             keeper_heard_until: Time(0),
@@ -93,13 +93,6 @@ impl Receiver {
     fn size(&mut self) {
         self.nonces.size(&self.routes);
         self.clock.size(nonces::tie_life(&self.routes), self.routes.mesh.retention);
-        self.subscriptions.share_memory(&self.routes);
-        let len = self.routes.declared().map_or(0, |stream| stream.batch_bytes as usize);
-        self.feed.size(
-            self.routes.rate(),
-            self.subscriptions.room(len),
-            self.routes.is_framed() && self.routes.is_ample(),
-        );
     }
 
     /// Takes a batch from the live feed. They may come in any order, and more than once.
@@ -112,7 +105,7 @@ impl Receiver {
 
     /// The live feed will not bring this batch, so repair starts at once.
     pub fn failed(&mut self, seq: Seq, out: &mut Outbox) {
-        if self.feed.is_on() && !self.subscriptions.has_seen(seq) {
+        if self.merge.feed == Feed::Wanted && !self.subscriptions.has_seen(seq) {
             self.supply.fetcher.want(seq, Owner::Node, out.now + ASK_LIFE);
             self.tick(out);
         }
@@ -135,20 +128,11 @@ impl Receiver {
         repaired
     }
 
-    /// Takes [repairs' frames](crate::frames::sift), and returns the batches that they repaired.
-    pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) -> Vec<Batch> {
-        let arrivals = self.supply.frames(link, frames, &self.routes, out);
-        let repaired = self.repaired(arrivals, out);
-        self.tick(out);
-        repaired
-    }
-
     /// Returns the batches that are new to this receiver.
     fn repaired(&mut self, arrivals: Vec<Arrival>, out: &mut Outbox) -> Vec<Batch> {
         let mut repaired = Vec::new();
         for (batch, _) in arrivals {
             self.ripening.arrive(batch.seq(), false, out.now);
-            self.feed.repaired(out.now);
             if self.accept(batch.clone(), out.now) {
                 out.count(Counter::Repaired, 1);
                 repaired.push(batch);
@@ -175,7 +159,7 @@ impl Receiver {
     /// A link came up or went down.
     pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
         self.heads.link(link, up, &mut self.routes, out);
-        self.supply.link(link);
+        self.supply.fetcher.link(link);
         self.tick(out);
     }
 
@@ -190,7 +174,7 @@ impl Receiver {
     fn accept(&mut self, batch: Batch, now: Time) -> bool {
         self.observe(Reading { epoch: batch.header().epoch, time: batch.header().accepted }, now);
         self.horizon.batch(batch.seq());
-        self.subscriptions.insert(batch)
+        self.subscriptions.insert(batch, now)
     }
 
     fn heartbeat(&mut self, head: &Verified<Head>, now: Time) {
@@ -225,7 +209,6 @@ impl Receiver {
             self.ripening.announce(self.horizon.next..head.extent.next, self.routes.distance(), now);
         }
         self.horizon.head(head);
-        self.feed.measured(self.need(now), now);
     }
 
     /// Takes a reading that the source signed.
@@ -247,22 +230,23 @@ impl Receiver {
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         let now = out.now;
-        let spilled = self.subscriptions.advance(
-            &self.horizon,
-            &self.clock,
-            &mut self.supply.fetcher,
-            &self.routes,
-            out,
-        );
-        self.ripening.update(now);
-        let poll = self.feed.update(self.need(now), spilled, now);
-        self.subscriptions.fetch(self.heads.gone()..self.ripe(), &self.horizon, &mut self.supply.fetcher);
-        self.supply.fetcher.pump(&self.routes, out);
+        let mut spilled = self.advance(out);
+        let (ripe, expired) = (self.ripening.update(now), self.heads.lately_expired(&self.routes));
+        let fetcher = &mut self.supply.fetcher;
+        self.subscriptions.fetch(expired.clone(), ripe, &self.horizon, fetcher, &self.routes);
+        let awaited = fetcher.first_wanted(..expired.end);
+        fetcher.expire(expired);
+        fetcher.pump(&self.routes, out);
+        if awaited.is_some() {
+            // Subscriptions may have waited for something expired that has just been given up.
+            spilled |= self.advance(out);
+        }
+        let missing = |from| self.subscriptions.missing(from..ripe, &self.horizon);
+        self.merge.update(missing, spilled, self.horizon.next, &self.routes);
 
         let unasked =
             self.subscriptions.awaited_nonce().is_some_and(|number| !self.nonces.is_open(number, now));
-        if poll || self.nonces.deadline().is_some_and(|due| due <= now) || (unasked && now < self.heard_until)
-        {
+        if self.nonces.deadline().is_some_and(|due| due <= now) || (unasked && now < self.heard_until) {
             self.ask_head(now);
         }
         self.heads.pump(None, &self.routes, out);
@@ -273,18 +257,8 @@ impl Receiver {
         }
     }
 
-    /// What is missing below this number has to be repaired.
-    fn ripe(&self) -> Seq {
-        if self.feed.is_on() { self.ripening.ripe() } else { self.horizon.next }
-    }
-
-    fn need(&self, now: Time) -> Need {
-        let front = self.subscriptions.front();
-        Need {
-            lag: front.map_or(0, |front| self.horizon.lag(front.position)),
-            missing: self.subscriptions.missing(&self.horizon).saturating_sub(self.horizon.lag(self.ripe())),
-            awaited: front.is_some_and(|front| front.is_reading(now)),
-        }
+    fn advance(&mut self, out: &mut Outbox) -> bool {
+        self.subscriptions.advance(&self.horizon, &self.clock, &self.supply.fetcher, &self.routes, out)
     }
 
     fn look(&self, now: Time) -> Look {
@@ -303,16 +277,21 @@ impl Receiver {
             self.nonces.deadline(),
             self.supply.fetcher.deadline(),
             self.ripening.deadline(),
-            self.feed.deadline(),
             (!self.silent).then(|| self.clock.silent_from()),
             self.subscriptions.cursors().iter().filter_map(Cursor::deadline).min(),
             Some(self.alarms.deadline()),
         ])
     }
 
-    /// Whether the live feed should be on. Read it after each input.
-    pub fn wants_live(&self) -> bool {
-        self.feed.is_on()
+    /// What use it has for the live feed. Read it after each input.
+    pub fn feed(&self) -> Feed {
+        self.merge.feed
+    }
+
+    /// Whether its links can carry the live feed beside repairs at the stream's rate.
+    pub fn has_room_for_both(&self) -> bool {
+        let capacity = self.routes.peers().fold(0, |sum: u64, (_, peer)| sum.saturating_add(peer.capacity));
+        capacity >= self.routes.rate() * 5 / 2
     }
 
     /// The live feed has nothing to add below this number: it has been received, has expired, or is

@@ -97,8 +97,8 @@ impl Ripening {
         }
     }
 
-    /// Moves the line as far as the time allows.
-    pub fn update(&mut self, now: Time) {
+    /// Moves the line as far as the time allows, and returns it.
+    pub fn update(&mut self, now: Time) -> Seq {
         loop {
             let overtaken = self.overtaken.from(self.ripe);
             self.ripe = self.ripe.max(overtaken.as_ref().map_or(self.front, |(run, _)| run.start));
@@ -112,7 +112,7 @@ impl Ripening {
             self.due = earliest(holes.map(|hole| hole.map(|(_, due)| due)));
             match holes.into_iter().flatten().find(|&(_, due)| due <= now) {
                 Some((end, _)) => self.ripe = end,
-                None => return,
+                None => return self.ripe,
             }
         }
     }

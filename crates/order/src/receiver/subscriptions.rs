@@ -1,27 +1,19 @@
 //! A receiver's subscriptions: how each begins, what is fetched for it, and what is held for it.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use rankcast_wire::{
-    Batch, Counter, Event, Extent, MAX_BATCH_BYTES, Outbox, Seq, Time,
+    Batch, Counter, Event, Extent, Outbox, Seq, Time,
     api::{Answer, GapCause, Reply, Start, Ticket},
 };
 
-use super::{
-    clock::Clock,
-    cursor::Cursor,
-    horizon::Horizon,
-    store::{Seen, Store},
-};
+use super::{clock::Clock, cursor::Cursor, horizon::Horizon, seen::Seen};
 use crate::{
     fetch::{Fetcher, Owner},
-    repair::weight,
     routes::Routes,
+    store::Store,
 };
 
-/// What all of a receiver's streams may hold together, and what one may.
-const MEMORY: usize = 96 << 20;
-const STREAM_MEMORY: usize = 48 << 20;
 const MAX_SUBSCRIPTIONS: usize = 256;
 
 /// A subscription whose start is not known yet.
@@ -42,20 +34,9 @@ pub(super) struct Subscriptions {
     seen: Seen,
     /// What any subscription has had an expiry notice for. It may have been held once, and not fitted.
     expired: Seen,
-    budget: usize,
 }
 
 impl Subscriptions {
-    /// Takes this stream's share of the receiver's memory.
-    pub fn share_memory(&mut self, routes: &Routes) {
-        self.budget = (MEMORY / routes.streams()).min(STREAM_MEMORY);
-    }
-
-    /// How many batches of this length fit in memory.
-    pub fn room(&self, len: usize) -> u64 {
-        (self.budget / weight(len)) as u64
-    }
-
     pub fn subscribe(&mut self, ticket: Ticket, from: Start, credit: u32, nonce: u64, out: &mut Outbox) {
         if from == Start::At(0) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
@@ -113,9 +94,9 @@ impl Subscriptions {
     }
 
     /// Holds a batch, and returns whether this receiver has it for the first time.
-    pub fn insert(&mut self, batch: Batch) -> bool {
+    pub fn insert(&mut self, batch: Batch, now: Time) -> bool {
         let seq = batch.seq();
-        self.store.insert(batch);
+        self.store.insert(batch, now);
         self.seen.insert(seq..seq + 1) > 0
     }
 
@@ -139,7 +120,7 @@ impl Subscriptions {
         &mut self,
         horizon: &Horizon,
         clock: &Clock,
-        fetcher: &mut Fetcher<Seq>,
+        fetcher: &Fetcher<Seq>,
         routes: &Routes,
         out: &mut Outbox,
     ) -> bool {
@@ -152,8 +133,7 @@ impl Subscriptions {
             _ => true,
         });
         for cursor in &mut self.cursors {
-            for (seqs, cause) in cursor.advance(&self.store, horizon, clock, out) {
-                fetcher.release(Owner::Subscription(cursor.ticket), seqs.clone());
+            for (seqs, cause) in cursor.advance(&self.store, fetcher, horizon, clock, out) {
                 if cause == GapCause::Expired {
                     self.seen.insert(seqs.clone());
                     note_expired(seqs, &mut self.expired, routes, out);
@@ -161,44 +141,53 @@ impl Subscriptions {
             }
         }
         if self.pending.is_empty() {
-            self.store
-                .drop_below(self.cursors.iter().map(|cursor| cursor.position).min().unwrap_or(Seq::MAX));
+            let unread = self.cursors.iter().map(|cursor| cursor.position).min().unwrap_or(Seq::MAX);
+            self.store.drop_below(unread, Duration::ZERO, out.now);
         }
+        // One that came late gets its time too, as it may wait behind another that is still on its way.
+        self.store.drop_below(horizon.oldest(), routes.mesh.retention, out.now);
         let mut spilled = false;
-        while self.store.weight() > self.budget
+        while self.store.weight() > routes.store_bytes()
             && let Some(seq) = self.store.evict(&self.positions())
         {
             for cursor in self.cursors.iter_mut().filter(|cursor| cursor.position <= seq) {
                 cursor.fetched_to = cursor.fetched_to.min(seq);
             }
+            out.count(Counter::Evicted, 1);
             spilled |= self.front().is_some_and(|front| front.position <= seq);
         }
         spilled
     }
 
-    /// Wants what is missing among the `ripe` numbers, as far ahead of each subscription as its share of memory
-    /// goes. What lies below them is given up.
-    pub fn fetch(&mut self, ripe: Range<Seq>, horizon: &Horizon, fetcher: &mut Fetcher<Seq>) {
-        let Range { start: gone, end: ripe } = ripe;
-        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.position < gone) {
-            fetcher.release(Owner::Subscription(cursor.ticket), ..gone);
-            cursor.fetched_to = cursor.fetched_to.max(gone);
-        }
+    /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes.
+    pub fn fetch(
+        &mut self,
+        lately_expired: Range<Seq>,
+        ripe: Seq,
+        horizon: &Horizon,
+        fetcher: &mut Fetcher<Seq>,
+        routes: &Routes,
+    ) {
         if self.cursors.iter().all(|cursor| cursor.fetched_to.max(cursor.position) >= ripe) {
             return;
         }
-        let reach = (self.room(MAX_BATCH_BYTES) / self.positions().len() as u64).max(1);
+        let room = self.store.room(routes.store_bytes(), routes.batch_bytes());
+        let (reach, in_flight) =
+            ((room / self.positions().len() as u64).max(1), routes.batches_in(4 * routes.distance()));
         let front = self.front().map(|front| front.position);
         for cursor in &mut self.cursors {
-            // The foremost one cannot wait to show its pace, as the live feed runs on ahead of it.
-            let reach = if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite()) };
-            let end = ripe.min(cursor.position + reach);
-            for seq in cursor.fetched_to.max(cursor.position)..end {
-                if self.store.get(seq).is_none() && !horizon.is_void(seq) {
-                    fetcher.want(seq, Owner::Subscription(cursor.ticket), Time::NEVER);
-                }
-            }
-            cursor.fetched_to = cursor.fetched_to.max(end);
+            let owner = Owner::Subscription(cursor.ticket);
+            // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
+            let reach =
+                if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite() + in_flight) };
+            let start = cursor.fetched_to.max(cursor.position);
+            let start = if start < lately_expired.start { lately_expired.end } else { start };
+            let end = ripe.min(cursor.position.max(lately_expired.end) + reach);
+            let mut missing =
+                self.store.gaps(&(start..end)).into_iter().flatten().filter(|&seq| !horizon.is_void(seq));
+            let free = routes.most_wanted().saturating_sub(fetcher.wanted(owner));
+            missing.by_ref().take(free).for_each(|seq| fetcher.want(seq, owner, Time::NEVER));
+            cursor.fetched_to = missing.next().unwrap_or(end.max(start));
         }
     }
 
@@ -214,10 +203,11 @@ impl Subscriptions {
         &self.cursors
     }
 
-    /// The fewest batches that any subscription still needs from the mesh.
-    pub fn missing(&self, horizon: &Horizon) -> u64 {
-        let front = self.front().filter(|_| self.pending.is_empty());
-        front.map_or(0, |front| horizon.lag(front.position).saturating_sub(self.store.len()))
+    /// How many of these batches the foremost subscription still needs from the mesh.
+    pub fn missing(&self, seqs: Range<Seq>, horizon: &Horizon) -> u64 {
+        let Some(front) = self.front().filter(|_| self.pending.is_empty()) else { return 0 };
+        let gaps = self.store.gaps(&(seqs.start.max(front.position)..seqs.end));
+        gaps.into_iter().map(|gap| horizon.lag(gap.start) - horizon.lag(gap.end)).sum()
     }
 }
 

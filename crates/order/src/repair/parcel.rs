@@ -8,9 +8,8 @@ use rankcast_topology::{LinkId, Signed, Verified};
 use rankcast_wire::{Batch, Counter, FlightHeader, Outbox, Seq, Topic, encode};
 
 use crate::{
-    fetch::{Desk, Form, by_link},
+    fetch::{Quotas, by_link},
     forgeries::Forgeries,
-    frames::{self, Cut},
     message::{Body, RepairMessage},
     routes::Routes,
 };
@@ -21,24 +20,15 @@ const RECENT_HEADERS: usize = 8;
 /// Sends batches to the neighbours that asked, in the form that each asked for.
 #[derive(Default)]
 pub(crate) struct Dispatch {
-    /// Counts the messages that went as frames.
-    serial: u32,
     /// Made when the first coded repair is asked for.
     encoder: Option<Box<Encoder>>,
-}
-
-/// A parcel that is ready to go.
-#[derive(Clone)]
-enum Packed {
-    Message(Bytes),
-    Frames(Vec<Bytes>),
 }
 
 impl Dispatch {
     pub fn send(
         &mut self,
         answers: Vec<(LinkId, Batch)>,
-        desk: &Desk<Seq>,
+        quotas: &Quotas<Seq>,
         routes: &Routes,
         out: &mut Outbox,
     ) {
@@ -46,23 +36,19 @@ impl Dispatch {
         // Neighbours that catch up together share the work.
         let mut made = BTreeMap::new();
         for (link, batches) in by_link(answers) {
-            let (Form { coded, framed }, peer) = (desk.form(link), routes.peer(link));
-            let cut = peer.and_then(|peer| peer.cut).filter(|_| framed);
+            let (coded, peer) = (quotas.is_coded(link), routes.peer(link));
             let largest = batches.iter().map(|batch| batch.payload().len()).fold(1, usize::max);
             let fit = peer.filter(|_| !coded).map_or(1, |peer| peer.parcel / largest).max(1);
             let flights = batches.chunk_by(|a, b| a.header().hash() == b.header().hash());
             for parcel in flights.flat_map(|flight| flight.chunks(fit)) {
                 let seqs: Vec<_> = parcel.iter().map(Batch::seq).collect();
-                match made.entry((seqs, coded, cut)).or_insert_with(|| self.pack(parcel, coded, cut)).clone()
-                {
-                    Packed::Message(bytes) => out.send_bytes(link, Topic::Repair, bytes),
-                    Packed::Frames(frames) => out.frames(link, frames),
-                }
+                let message = made.entry((seqs, coded)).or_insert_with(|| self.pack(parcel, coded));
+                out.send_bytes(link, Topic::Repair, message.clone());
             }
         }
     }
 
-    fn pack(&mut self, parcel: &[Batch], coded: bool, cut: Option<Cut>) -> Packed {
+    fn pack(&mut self, parcel: &[Batch], coded: bool) -> Bytes {
         let mut body = |batch: &Batch| match shape(batch.header(), batch.index()).filter(|_| coded) {
             Some(shape) => {
                 let mut packets = vec![0; shape.n * shape.packet_len()];
@@ -76,13 +62,7 @@ impl Dispatch {
             None => Body::Plain(batch.payload().clone()),
         };
         let batches = parcel.iter().map(|batch| (batch.index() as u8, body(batch))).collect();
-        let message =
-            encode(&RepairMessage::Batches { header: parcel[0].header().signed().clone(), batches });
-        let Some(cut) = cut.filter(|_| message.len() <= frames::MAX_BYTES) else {
-            return Packed::Message(message);
-        };
-        self.serial = self.serial.wrapping_add(1);
-        Packed::Frames(cut.frames(self.serial, message))
+        encode(&RepairMessage::Batches { header: parcel[0].header().signed().clone(), batches })
     }
 }
 
@@ -131,7 +111,9 @@ impl Checker {
     ) -> (Option<Batch>, bool) {
         let decoded = match body {
             Body::Plain(payload) => Some((payload, true)),
-            Body::Coded(packets) => self.decode(header, index, &packets),
+            Body::Coded(packets) => shape(header, index).and_then(|shape| {
+                self.decode(header, index, &Vec::from_iter(packets.chunks(shape.packet_len()).take(shape.n)))
+            }),
         };
         let Some((payload, clean)) = decoded else { return (None, false) };
         let batch = Batch::verify(header, index, payload);
@@ -139,12 +121,17 @@ impl Checker {
         (batch, honest)
     }
 
-    fn decode(&mut self, header: &FlightHeader, index: usize, packets: &[u8]) -> Option<(Bytes, bool)> {
+    /// The bytes that some packets decode to, and whether they held no error.
+    pub fn decode(
+        &mut self,
+        header: &FlightHeader,
+        index: usize,
+        packets: &[&[u8]],
+    ) -> Option<(Bytes, bool)> {
         let shape = shape(header, index)?;
-        let packets: Vec<_> = packets.chunks(shape.packet_len()).take(shape.n).collect();
         let mut payload = vec![0; shape.capacity()];
         let decoder = self.decoder.get_or_insert_with(|| Box::new(Decoder::new(self.secret)));
-        let errata = decoder.decode(shape, &packets, &mut payload).ok()?;
+        let errata = decoder.decode(shape, packets, &mut payload).ok()?;
         payload.truncate(header.batches[index].len as usize);
         Some((payload.into(), errata.rank() == 0))
     }

@@ -48,9 +48,9 @@ fn a_region_cut_off_for_29_s_on_full_links_gets_everything() {
         let clients = ["x", "y"].map(|name| world.subscribe(name, Start::At(1)));
         cut_off(&mut world, rate, len, 29);
         world.load(rate, len, secs(3));
-        assert!(!world.receiver("x").wants_live());
+        assert!(!world.wants_live("x"));
         world.load(rate, len, secs(42));
-        assert!(world.receiver("x").wants_live(), "{rate} a second");
+        assert!(world.wants_live("x"), "{rate} a second");
         for client in clients {
             let states = &world.clients[client].states;
             assert_eq!(states[..3], [StreamState::Live, StreamState::Silent, StreamState::Behind]);
@@ -162,46 +162,29 @@ fn the_feed_is_off_only_from_the_first_batch_that_memory_cannot_hold_until_the_l
     world.publish(5, 48_000);
     world.live.loss = 0.0;
     world.load(1000, 48_000, ms(900));
-    assert!(world.receiver("x").wants_live());
+    assert!(world.wants_live("x"));
     world.load(1000, 48_000, ms(200));
-    assert!(!world.receiver("x").wants_live());
+    assert!(!world.wants_live("x"));
     world.liars.clear();
     while world.clients[x].next < 110 {
         world.load(1000, 48_000, ms(10));
     }
     world.load(1000, 48_000, ms(400));
-    assert!(world.receiver("x").wants_live());
+    assert!(world.wants_live("x"));
     world.run(ms(100));
     world.assert_complete(x);
-    assert!(world.framed > 0);
 }
 
 #[test]
-fn frames_that_are_lost_are_asked_for_again() {
+fn answers_that_are_dropped_are_asked_for_again() {
     let mut world = fast();
     let x = world.subscribe("x", Start::At(1));
-    // Over twice what the spares are for, so that a few repairs in a hundred fail.
-    (world.live.loss, world.frame_loss) = (1.0, 0.05);
+    (world.live.loss, world.drops) = (1.0, 0.03);
     world.load(500, 48_000, secs(1));
-    world.run(secs(1));
+    world.run(secs(5));
     world.assert_complete(x);
     let served = world.counter("b", Counter::RepairsServed);
     assert!((501..600).contains(&served), "{served} served");
-}
-
-#[test]
-fn a_link_that_loses_frames_or_spreads_them_out_is_asked_for_messages() {
-    for (frame_loss, spread) in [(1.0, ms(0)), (0.0, ms(10))] {
-        let mut world = fast();
-        let x = world.subscribe("x", Start::At(1));
-        (world.live.loss, world.frame_loss, world.spread) = (1.0, frame_loss, spread);
-        world.load(100, 48_000, secs(3));
-        let framed = world.framed;
-        world.load(100, 48_000, secs(1));
-        world.run(ms(500));
-        world.assert_complete(x);
-        assert!(framed > 0 && world.framed == framed, "{framed}, then {}", world.framed);
-    }
 }
 
 #[test]

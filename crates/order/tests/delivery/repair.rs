@@ -128,7 +128,6 @@ fn slowest_round_a_wide_ring(liar: Liar, span: Duration) -> Duration {
     world.load(1000, 100, span);
     world.run(secs(10));
     world.assert_complete(x);
-    assert!(world.framed > 0);
     world.clients[x].slowest(0)
 }
 
@@ -188,7 +187,7 @@ fn a_flood_of_requests_gets_its_quota_and_slows_nobody() {
             y,
             link,
             Topic::Repair,
-            encode(&RepairMessage::Ask(Ask { keys, reminder: false, coded: false, framed: false })),
+            encode(&RepairMessage::Ask(Ask { keys, reminder: false, coded: false })),
         );
         world.load(100, 1000, ms(50));
     }
@@ -241,8 +240,7 @@ fn a_relay_passes_on_no_request_for_what_has_long_expired() {
     world.load(100, 1000, secs(1));
     world.run(secs(55));
     let (x, b) = (world.id("x"), world.id("b"));
-    let ask =
-        Ask { keys: (1..100).map(|seq| (seq, 3000)).collect(), reminder: false, coded: false, framed: false };
+    let ask = Ask { keys: (1..100).map(|seq| (seq, 3000)).collect(), reminder: false, coded: false };
     world.send(x, world.mesh.neighbours(x)[0].link, Topic::Repair, encode(&RepairMessage::Ask(ask)));
     world.run(secs(1));
     assert!(world.sent.contains_key(&(b, Topic::Repair)), "it says that it lacks them");

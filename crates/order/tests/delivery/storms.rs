@@ -108,7 +108,7 @@ fn a_sparse_receiver_that_is_far_behind_does_not_poll() {
     let mut fed = true;
     for _ in 0..10 {
         trickle(&mut world, 1);
-        fed &= world.receiver("x").wants_live();
+        fed &= world.wants_live("x");
     }
     assert!(!fed && sent(&world, "x", Topic::Head) <= 11, "{fed} {}", sent(&world, "x", Topic::Head));
     world.liars.clear();

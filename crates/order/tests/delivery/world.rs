@@ -10,13 +10,10 @@ use std::{
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_order::{
-    Receiver, Writing,
-    frames::{Cut, Joined, Joiner},
-};
+use rankcast_order::{Feed, Receiver, Writing};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
-    Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Time, Topic,
+    Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Topic,
     api::{Answer, Delivery, Request, Start},
 };
 
@@ -35,7 +32,6 @@ const BACKGROUND: Duration = Duration::from_millis(100);
 pub enum Input {
     Tick,
     Message(LinkId, Topic, Bytes),
-    Frames(LinkId, Vec<Bytes>),
     Link(LinkId, bool),
     Mesh(Mesh),
     Committed(Flight),
@@ -73,11 +69,6 @@ pub struct World {
     pub stuck: BTreeMap<NodeId, (Extent, bool)>,
     /// The share of messages that are dropped, as when a queue is full.
     pub drops: f64,
-    /// The share of repairs' frames that are lost, and how many repairs have gone as frames.
-    pub frame_loss: f64,
-    pub framed: usize,
-    /// How long a repair's frames take to arrive.
-    pub spread: Duration,
     /// Messages and bytes sent.
     pub sent: BTreeMap<(NodeId, Topic), (usize, usize)>,
     pub rng: ChaCha8Rng,
@@ -119,9 +110,6 @@ impl World {
             liars: BTreeMap::new(),
             stuck: BTreeMap::new(),
             drops: 0.0,
-            frame_loss: 0.0,
-            framed: 0,
-            spread: Duration::ZERO,
             sent: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: BTreeMap::new(),
@@ -182,7 +170,7 @@ impl World {
             let up =
                 !self.cut.contains(&id) && link.ends.iter().all(|end| self.nodes.contains_key(&end.node));
             if if up { self.up.insert(id) } else { self.up.remove(&id) } {
-                self.queue.retain(|_, (_, input)| !matches!(input, Input::Message(on, ..) | Input::Frames(on, _) if *on == id));
+                self.queue.retain(|_, (_, input)| !matches!(input, Input::Message(on, ..) if *on == id));
                 self.busy.retain(|&(on, ..), _| on != id);
                 link.ends.iter().for_each(|end| self.input(end.node, Input::Link(id, up)));
             }
@@ -233,7 +221,8 @@ impl World {
     }
 
     fn fed(&self) -> impl Iterator<Item = NodeId> {
-        let wants = |node: &Node| matches!(&node.side, Side::Receiver(receiver) if receiver.wants_live());
+        let wants =
+            |node: &Node| matches!(&node.side, Side::Receiver(receiver) if receiver.feed() == Feed::Wanted);
         self.nodes
             .iter()
             .filter(move |(id, node)| wants(node) && !self.live.cut.contains(id))
@@ -245,6 +234,10 @@ impl World {
             panic!("{name} is no receiver")
         };
         receiver
+    }
+
+    pub fn wants_live(&self, name: &str) -> bool {
+        self.receiver(name).feed() == Feed::Wanted
     }
 
     pub fn counter(&self, name: &str, counter: Counter) -> u64 {
@@ -344,7 +337,6 @@ impl World {
     fn act(&mut self, node: NodeId, action: Action) {
         match action {
             Action::Message { link, topic, bytes, .. } => self.send(node, link, topic, bytes),
-            Action::Frames { link, frames } => self.send_frames(node, link, frames),
             Action::Event(event) => self.events.push((node, event)),
             Action::Reply(reply) => {
                 let client = &mut self.clients[reply.ticket as usize];
@@ -365,21 +357,6 @@ impl World {
     pub fn send(&mut self, from: NodeId, link: LinkId, topic: Topic, bytes: Bytes) {
         if let Some((delay, to, bytes)) = self.carry(from, link, topic, bytes) {
             self.after(delay, to, Input::Message(link, topic, bytes));
-        }
-    }
-
-    /// Frames fare as the message that they hold would, and some are lost besides.
-    fn send_frames(&mut self, from: NodeId, link: LinkId, frames: Vec<Bytes>) {
-        let mut joiner = Joiner::default();
-        let Joined { serial, bytes, .. } =
-            frames.into_iter().find_map(|frame| joiner.add(frame, Time(0)).unwrap()).unwrap();
-        self.framed += 1;
-        if let Some((delay, to, bytes)) = self.carry(from, link, Topic::Repair, bytes) {
-            let mut frames = Cut::new(&self.mesh.links[&link]).frames(serial, bytes);
-            frames.retain(|_| !self.rng.random_bool(self.frame_loss));
-            let rest = frames.split_off(frames.len() / 2);
-            self.after(delay, to, Input::Frames(link, frames));
-            self.after(delay + self.spread, to, Input::Frames(link, rest));
         }
     }
 
@@ -417,9 +394,6 @@ fn handle(side: &mut Side, input: Input, out: &mut Outbox) {
         (side, Input::Message(link, topic, bytes)) => {
             any_side!(side, it => { it.message(link, topic, &bytes, out); })
         }
-        (Side::Source(source), Input::Frames(link, frames)) => source.frames(link, frames, out),
-        (Side::Relay(relay), Input::Frames(link, frames)) => relay.frames(link, frames, out),
-        (Side::Receiver(receiver), Input::Frames(link, frames)) => drop(receiver.frames(link, frames, out)),
         (side, Input::Link(link, up)) => any_side!(side, it => it.link(link, up, out)),
         (side, Input::Mesh(mesh)) => any_side!(side, it => it.set_mesh(mesh, out)),
         (Side::Source(source), Input::Committed(flight)) => source.committed(&flight, out),

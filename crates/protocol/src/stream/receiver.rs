@@ -1,7 +1,7 @@
 //! A receiver: decodes the live feed, repairs what that misses, and delivers in order.
 
 use rankcast_carry::{Collected, Collector};
-use rankcast_order::frames::sift;
+use rankcast_order::Feed;
 use rankcast_plan::BoundPlan;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Batch, Counter, Identity, Lane, Outbox, Time, Topic, api::StreamState, earliest};
@@ -66,16 +66,9 @@ impl Receiver {
 impl Machine for Receiver {
     fn handle(&mut self, input: Input, out: &mut Output) {
         match input {
-            Input::Frames { link, mut frames } => {
-                let repairs = sift(&mut frames);
-                if !repairs.is_empty() {
-                    let batches = self.order.frames(link, repairs, &mut out.io);
-                    self.repaired(batches, out);
-                }
-                if !frames.is_empty() {
-                    let collected = self.collector.frames(link, frames, &mut out.io);
-                    self.collected(collected, out);
-                }
+            Input::Frames { link, frames } => {
+                let collected = self.collector.frames(link, frames, &mut out.io);
+                self.collected(collected, out);
             }
             Input::Message { link, topic: topic @ (Topic::Head | Topic::Repair), bytes } => {
                 let batches = self.order.message(link, topic, &bytes, &mut out.io);
@@ -107,7 +100,12 @@ impl Machine for Receiver {
             _ => {}
         }
         self.collector.advance(self.order.settled());
-        self.collector.set_live(self.order.wants_live(), &mut out.io);
+        let live = match self.order.feed() {
+            Feed::Wanted => true,
+            Feed::Optional => self.order.has_room_for_both(),
+            Feed::Useless => false,
+        };
+        self.collector.set_live(live, &mut out.io);
         let now = out.io.now;
         self.bulletin.post(|| Some(standing(self.order.status(now))), Some(self.collector.tallies()), out);
     }

@@ -2,7 +2,6 @@
 
 use rankcast_carry::{Mixer, Noticed};
 use rankcast_evidence::Witness;
-use rankcast_order::frames::sift;
 use rankcast_plan::BoundPlan;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Identity, Lane, Time, Topic, earliest};
@@ -48,15 +47,9 @@ impl Machine for Relay {
     fn handle(&mut self, input: Input, out: &mut Output) {
         let io = &mut out.io;
         match input {
-            Input::Frames { link, mut frames } => {
-                let repairs = sift(&mut frames);
-                if !repairs.is_empty() {
-                    self.order.frames(link, repairs, io);
-                }
-                if !frames.is_empty() {
-                    let noticed = self.mixer.frames(link, frames, io);
-                    self.noticed(noticed, out);
-                }
+            Input::Frames { link, frames } => {
+                let noticed = self.mixer.frames(link, frames, io);
+                self.noticed(noticed, out);
             }
             Input::Message { link, topic, bytes } => match topic {
                 Topic::Head | Topic::Repair => {

@@ -100,7 +100,6 @@ impl Machine for Source {
                 let flights = self.writer.frames(link, &mut frames, io);
                 self.committed(flights, io);
                 self.sender.frames(link, &mut frames, io);
-                self.order.frames(link, frames, io);
             }
             Input::Message { link, topic, bytes } => match topic {
                 Topic::Log => {

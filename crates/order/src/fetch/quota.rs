@@ -1,0 +1,112 @@
+//! Admits neighbours' requests, each link at its own rate, so that none can swamp the node.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankcast_topology::LinkId;
+use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
+
+use super::{ASK_LIFE, Key, MAX_KEYS, refuse};
+use crate::{message::Ask, routes::Routes};
+
+/// The requests that a quiet link may make at once: a few flights.
+const BURST: u64 = 64;
+/// A link that is over its rate is served in steps of this long, which keeps flights together.
+const STEP: Duration = Duration::from_millis(1);
+
+/// A neighbour's request.
+#[derive(Clone, Copy)]
+pub(crate) struct Asked<K> {
+    pub link: LinkId,
+    pub key: K,
+    /// When an answer ceases to be of use.
+    pub until: Time,
+}
+
+/// The requests that wait for their link's turn.
+pub(crate) struct Quotas<K> {
+    lines: BTreeMap<LinkId, Line<K>>,
+    due: Option<Time>,
+}
+
+struct Line<K> {
+    waiting: BTreeMap<K, Time>,
+    requests: Budget,
+    renewals: Budget,
+    /// The rate that `requests` was made for.
+    quota: u64,
+    coded: bool,
+}
+
+impl<K: Key> Quotas<K> {
+    pub fn new() -> Self {
+        Self { lines: BTreeMap::new(), due: None }
+    }
+
+    /// Queues new requests, and refuses those that do not fit. Returns the renewals of those that it has admitted.
+    pub fn take(&mut self, link: LinkId, ask: Ask<K>, routes: &Routes, out: &mut Outbox) -> Vec<Asked<K>> {
+        let Some(peer) = routes.peer(link) else { return Vec::new() };
+        let (quota, limit) = (K::quota(peer.role, routes), K::limit(routes));
+        let requests = Budget::new(quota as f64, BURST);
+        // All that may stand can be renewed twice a second, and all that is asked for can be cancelled.
+        let renewals = Budget::new((2 * limit as u64 + quota) as f64, 2 * limit as u64);
+        let new = Line { waiting: BTreeMap::new(), requests, renewals, quota, coded: false };
+        let line = self.lines.entry(link).or_insert(new);
+        if line.quota != quota {
+            (line.requests, line.renewals, line.quota) = (requests, renewals, quota);
+        }
+        line.coded = ask.coded;
+        if ask.keys.len() > MAX_KEYS || ask.reminder && !line.renewals.take(out.now, ask.keys.len() as u64) {
+            out.count(Counter::Throttled, 1);
+            return Vec::new();
+        }
+        let (mut renewed, mut refused) = (Vec::new(), Vec::new());
+        for (key, life) in ask.keys {
+            let until = out.now + Duration::from_millis(life.into()).min(ASK_LIFE);
+            if let Some(waiting) = line.waiting.get_mut(&key) {
+                *waiting = until;
+            } else if ask.reminder {
+                renewed.push(Asked { link, key, until });
+            } else if line.waiting.len() < limit {
+                line.waiting.insert(key, until);
+                self.due = earliest([self.due, Some(out.now + K::GATHER)]);
+            } else {
+                refused.push((link, key));
+            }
+        }
+        refuse(refused, out);
+        renewed
+    }
+
+    /// The requests whose turn has come, each link's lowest first.
+    pub fn admit(&mut self, now: Time) -> Vec<Asked<K>> {
+        let mut admitted = Vec::new();
+        if self.due.is_none_or(|due| now < due) {
+            return admitted;
+        }
+        for (&link, line) in &mut self.lines {
+            while let Some(first) = line.waiting.first_entry()
+                && (*first.get() <= now || line.requests.take(now, 1))
+            {
+                let (key, until) = first.remove_entry();
+                admitted.extend((now < until).then_some(Asked { link, key, until }));
+            }
+        }
+        let waiting = self.lines.values().filter(|line| !line.waiting.is_empty());
+        self.due = waiting.map(|line| line.requests.holds_at(1) + STEP).min();
+        admitted
+    }
+
+    /// A link came up or went down, which ends its requests.
+    pub fn link(&mut self, link: LinkId) {
+        self.lines.entry(link).and_modify(|line| line.waiting.clear());
+    }
+
+    /// Whether the link's latest request asked for coded answers.
+    pub fn is_coded(&self, link: LinkId) -> bool {
+        self.lines.get(&link).is_some_and(|line| line.coded)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.due
+    }
+}

@@ -1,0 +1,129 @@
+//! One link that a node asks on: what is in flight, how much may be, and whether it has let the node down.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use rankcast_wire::{MAX_FLIGHT_BATCHES, Time};
+
+use super::{ASK_LIFE, Key, Owner};
+use crate::routes::Route;
+
+/// The first suspension, after which a link that had a bad moment has lost little. Each further one is twice as long.
+const SUSPENSION: Duration = Duration::from_millis(500);
+const MAX_SUSPENSION: Duration = Duration::from_secs(32);
+/// Patience doubles with each probe that was not needed, so often. That caps what a liar gains by dripping.
+const MAX_DOUBLINGS: u32 = 4;
+/// Answers from a store overtake those from further up. So a request that has been passed gets this much patience.
+const OVERTAKEN: u32 = 4;
+/// So many coded answers in a row with no error show that plain ones are worth another try.
+const TRUE_RUN: u32 = 64;
+
+pub(super) struct Upstream<K> {
+    /// The requests whose answers are expected, oldest first.
+    pub open: BTreeSet<(Time, K)>,
+    /// How many requests each owner has in flight.
+    pub in_flight: BTreeMap<Owner, usize>,
+    /// When its latest answers came.
+    answers: VecDeque<Time>,
+    /// When the latest request that it has answered was sent.
+    answered_up_to: Time,
+    pub probed: Time,
+    doublings: u32,
+    suspension: Duration,
+    suspended_until: Time,
+    /// How many more answers it is asked to code.
+    coded: u32,
+}
+
+impl<K> Default for Upstream<K> {
+    fn default() -> Self {
+        Self {
+            open: BTreeSet::new(),
+            in_flight: BTreeMap::new(),
+            answers: VecDeque::new(),
+            answered_up_to: Time(0),
+            probed: Time(0),
+            doublings: 0,
+            suspension: Duration::ZERO,
+            suspended_until: Time(0),
+            coded: 0,
+        }
+    }
+}
+
+impl<K: Key> Upstream<K> {
+    /// How many requests may be in flight: what the declared round trip holds, and one more for each recent
+    /// answer. No delay shrinks that, yet a link that is slower than declared queues only a request's life's worth.
+    fn window(&self, route: &Route, now: Time) -> usize {
+        let window = K::window(route.window);
+        let old = self.answers.partition_point(|&at| at + ASK_LIFE + route.round_trip() < now);
+        window.least.saturating_add(self.answers.len() - old).min(window.most)
+    }
+
+    /// Whether `owner` may ask for more. A run begins only with room for several, or flights would be cut into
+    /// single batches, each with the whole header.
+    pub fn has_room(&self, owner: Owner, begun: bool, route: &Route, now: Time) -> bool {
+        let owners = self.in_flight.len() + usize::from(!self.in_flight.contains_key(&owner));
+        let share = self.window(route, now).div_ceil(owners);
+        let run = if begun { 1 } else { (share / 4).clamp(1, MAX_FLIGHT_BATCHES) };
+        self.in_flight.get(&owner).unwrap_or(&0) + run <= share
+    }
+
+    /// When to try its oldest request on another link too. A link that answers in order is never late, however
+    /// long its queue. Nodes nearer to the log have less patience, so the one beside a fault acts first.
+    pub fn probe_at(&self, route: &Route) -> Option<Time> {
+        let &(sent, _) = self.open.first()?;
+        let patience = Self::patience(route) * (1 << self.doublings);
+        let quiet = self.answers.back().map_or(sent, |&answered| answered.max(sent)) + patience;
+        let overtaken = if sent < self.answered_up_to { sent + patience * OVERTAKEN } else { Time::NEVER };
+        Some(quiet.min(overtaken).max(self.probed + patience))
+    }
+
+    fn patience(route: &Route) -> Duration {
+        K::LEEWAY + 3 * route.distance
+    }
+
+    /// It was the first to answer a request that was sent at `sent`, and perhaps `probed` elsewhere since.
+    pub fn answered(&mut self, sent: Time, probed: bool, route: &Route, now: Time) {
+        self.answered_up_to = self.answered_up_to.max(sent);
+        self.answers.push_back(now);
+        let kept = route.window.most;
+        self.answers.drain(..self.answers.len().saturating_sub(kept));
+        if probed {
+            self.doublings = (self.doublings + 1).min(MAX_DOUBLINGS);
+        } else if now.since(sent) <= Self::patience(route) {
+            self.doublings = 0;
+        }
+    }
+
+    pub fn is_suspended(&self, now: Time) -> bool {
+        now < self.suspended_until
+    }
+
+    /// It failed where another link did not, so it is asked last for a while.
+    pub fn suspend(&mut self, now: Time) {
+        if !self.is_suspended(now) {
+            let forgiven = now.since(self.suspended_until) > 2 * MAX_SUSPENSION;
+            self.suspension = if forgiven { Duration::ZERO } else { 2 * self.suspension };
+            self.suspension = self.suspension.clamp(SUSPENSION, MAX_SUSPENSION);
+            (self.suspended_until, self.doublings) = (now + self.suspension, 0);
+        }
+    }
+
+    /// It answered where another link did not.
+    pub fn pardon(&mut self, now: Time) {
+        self.suspended_until = self.suspended_until.min(now);
+    }
+
+    /// Whether to ask it for coded answers, in which errors within t can be corrected.
+    pub fn is_coded(&self) -> bool {
+        self.coded > 0
+    }
+
+    /// An answer was as an honest node sends it, or was not.
+    pub fn checked(&mut self, clean: bool) {
+        self.coded = if clean { self.coded.saturating_sub(1) } else { TRUE_RUN };
+    }
+}

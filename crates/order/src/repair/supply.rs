@@ -1,0 +1,104 @@
+//! Gets batches from neighbours, and checks them.
+
+use std::collections::BTreeSet;
+
+use rankcast_topology::{LinkId, Signed};
+use rankcast_wire::{Batch, Budget, Counter, Event, FlightHeader, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq};
+
+use super::parcel::Checker;
+use crate::{
+    fetch::Fetcher,
+    message::{Body, RepairMessage},
+    routes::Routes,
+};
+
+pub(crate) struct Supply {
+    pub fetcher: Fetcher<Seq>,
+    /// Links that have brought false bytes under a true header, until the caller takes them.
+    pub false_links: BTreeSet<LinkId>,
+    pub(super) checker: Checker,
+    refusal_events: Budget,
+}
+
+/// A verified batch, and the neighbours that wait for it.
+pub(crate) type Arrival = (Batch, Vec<LinkId>);
+
+impl Supply {
+    pub fn new(identity: &Identity) -> Self {
+        Self {
+            fetcher: Fetcher::new(),
+            false_links: BTreeSet::new(),
+            checker: Checker::new(identity.seed("repair decoder")),
+            refusal_events: Budget::new(10.0, 100),
+        }
+    }
+
+    /// Takes a neighbour's answer, and returns the wanted batches in it.
+    pub fn take(
+        &mut self,
+        link: LinkId,
+        message: RepairMessage,
+        routes: &Routes,
+        out: &mut Outbox,
+    ) -> Vec<Arrival> {
+        match message {
+            RepairMessage::Batches { header, batches } => {
+                return self.unpack(link, header, batches, routes, out);
+            }
+            RepairMessage::Lack(seqs) => {
+                seqs.into_iter().for_each(|seq| self.fetcher.refused(seq, link, out.now))
+            }
+            RepairMessage::Ask(_) => {}
+        }
+        Vec::new()
+    }
+
+    fn unpack(
+        &mut self,
+        link: LinkId,
+        signed: Signed<FlightHeader>,
+        mut bodies: Vec<(u8, Body)>,
+        routes: &Routes,
+        out: &mut Outbox,
+    ) -> Vec<Arrival> {
+        let mut arrivals = Vec::new();
+        let Ok(FlightHeader { first, .. }) = signed.peek() else {
+            out.count(Counter::Malformed, 1);
+            return arrivals;
+        };
+        // What nobody wants costs no signature and no hash.
+        let seq = |index: u8| first.saturating_add(index.into());
+        bodies.truncate(MAX_FLIGHT_BATCHES);
+        let unwanted = bodies.extract_if(.., |(index, _)| !self.fetcher.wants(&seq(*index))).count();
+        out.count(Counter::Discarded, unwanted as u64);
+        if bodies.is_empty() {
+            return arrivals;
+        }
+        let (header, ways) = (self.checker.header(link, signed, routes, out), routes.routes());
+        for (index, body) in bodies {
+            let (seq, coded) = (seq(index), matches!(body, Body::Coded(_)));
+            let checked = header.as_ref().map(|header| self.checker.batch(header, index.into(), body));
+            // A header that fails proves nothing: the sender may hold another version of the topology.
+            self.false_links.extend(matches!(checked, Some((_, false))).then_some(link));
+            self.fetcher.checked(link, matches!(checked, Some((_, true))));
+            if let Some((Some(batch), _)) = checked {
+                arrivals.push((batch, self.fetcher.answered(seq, link, &ways, out.now)));
+                continue;
+            }
+            out.count(Counter::FalseRepairs, 1);
+            self.fetcher.lied(seq, link, out.now);
+            // Errors in a plain batch have no rank yet: it is asked for again, coded.
+            if coded && checked.is_some() {
+                self.refuse(seq, routes, out);
+            }
+        }
+        arrivals
+    }
+
+    fn refuse(&mut self, seq: Seq, routes: &Routes, out: &mut Outbox) {
+        out.count(Counter::Refused, 1);
+        if self.refusal_events.take(out.now, 1) {
+            out.event(Event::Refused { stream: routes.mesh.stream_name(routes.stream), seq });
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Verified batches in memory, for those who have yet to read them.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use rangemap::RangeSet;
+use rankcast_wire::{Batch, Seq, Time};
+
+/// The memory that holding a batch takes, with its share of the header and of indexes.
+fn weight(len: usize) -> usize {
+    len + 512
+}
+
+/// One stream's batches, each with the time at which it came.
+#[derive(Default)]
+pub(crate) struct Store {
+    batches: BTreeMap<Seq, (Batch, Time)>,
+    held: RangeSet<Seq>,
+    weight: usize,
+}
+
+impl Store {
+    pub fn get(&self, seq: Seq) -> Option<&Batch> {
+        self.batches.get(&seq).map(|(batch, _)| batch)
+    }
+
+    /// The lowest number held from `seq` on.
+    pub fn first_from(&self, seq: Seq) -> Option<Seq> {
+        self.batches.range(seq..).next().map(|(&seq, _)| seq)
+    }
+
+    /// The runs of these numbers that it lacks.
+    pub fn gaps(&self, seqs: &Range<Seq>) -> Vec<Range<Seq>> {
+        if seqs.is_empty() { Vec::new() } else { self.held.gaps(seqs).collect() }
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// How many batches fit in `budget`, if they are of the declared length or like those that it holds.
+    pub fn room(&self, budget: usize, declared: usize) -> u64 {
+        (budget / weight(declared).max(self.weight / self.batches.len().max(1))) as u64
+    }
+
+    pub fn insert(&mut self, batch: Batch, now: Time) {
+        let (seq, len) = (batch.seq(), batch.payload().len());
+        if self.batches.insert(seq, (batch, now)).is_none() {
+            self.held.insert(seq..seq + 1);
+            self.weight += weight(len);
+        }
+    }
+
+    fn remove(&mut self, seq: Seq) {
+        if let Some((batch, _)) = self.batches.remove(&seq) {
+            self.held.remove(seq..seq + 1);
+            self.weight -= weight(batch.payload().len());
+        }
+    }
+
+    /// Drops batches below `seq`, from the lowest on, that have been held for at least `time`.
+    pub fn drop_below(&mut self, seq: Seq, time: Duration, now: Time) {
+        while let Some((&first, _)) =
+            self.batches.first_key_value().filter(|&(&first, &(_, came))| first < seq && came + time <= now)
+        {
+            self.remove(first);
+        }
+    }
+
+    /// Drops the batch that will be needed last, given the readers' sorted positions.
+    pub fn evict(&mut self, positions: &[Seq]) -> Option<Seq> {
+        let first = *self.batches.first_key_value()?.0;
+        let ends = positions.iter().skip(1).copied().chain([Seq::MAX]);
+        let furthest = positions.iter().zip(ends).filter_map(|(&position, end)| {
+            self.batches.range(position..end).next_back().map(|(&seq, _)| (seq - position, seq))
+        });
+        let passed = positions.first().is_none_or(|&lowest| first < lowest);
+        let seq = if passed { first } else { furthest.max()?.1 };
+        self.remove(seq);
+        Some(seq)
+    }
+}
