@@ -55,7 +55,7 @@ impl Outlet {
         let mut parcels: Vec<(_, Packed)> = Vec::new();
         self.retained.sweep(out.now);
         for feed in children {
-            let link = feed.link.filter(|_| !self.muted.has(feed, terms.plan(), out.now));
+            let link = feed.link.filter(|&link| !self.muted.has(link, out.now));
             let Some((&id, link)) = link.and_then(|link| mesh.links.get_key_value(&link)) else { continue };
             let kind = (&feed.packets, Framing::new(link, feed));
             let at = parcels.iter().position(|(packed, _)| *packed == kind).unwrap_or_else(|| {

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rankcast_codec::Encoder;
 use rankcast_evidence::{Emitter, Terms};
-use rankcast_plan::BoundPlan;
+use rankcast_plan::{BoundPlan, Feed};
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Event, Flight, Identity, Outbox};
+use rankcast_wire::{Counter, Event, Flight, Identity, Outbox, Time};
 
 use crate::{
     format::Sheet,
@@ -56,7 +56,12 @@ impl Sender {
 
     /// Takes a neighbour's message on [`Topic::Feed`](rankcast_wire::Topic::Feed).
     pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
-        self.outlet.muted.message(link, bytes, out);
+        self.outlet.muted.message(link, bytes, out.now);
+    }
+
+    /// The children that go without the live feed, and will ask for what they miss.
+    pub fn unfed(&self, now: Time) -> Vec<LinkId> {
+        self.outlet.muted.links(now).collect()
     }
 
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {
@@ -65,6 +70,10 @@ impl Sender {
         self.routes.retain(|&at, route| at != place || route.plan.plan.hash() == plan.plan.hash());
         let route = self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node));
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
+        let muted = |feed: &Feed| feed.link.is_some_and(|link| self.outlet.muted.has(link, out.now));
+        if stage.children.iter().all(muted) {
+            return Some(());
+        }
 
         let serial = self.outlet.serials.next(place, 0);
         let mut emitter = Emitter::new(&terms, 0, &self.outlet.key)?;

@@ -1,11 +1,11 @@
 //! A relay's side.
 
-use rankcast_topology::{LinkId, Mesh, Role, StreamId};
-use rankcast_wire::{Identity, Outbox, Seq, Time, Topic, earliest};
+use rankcast_topology::{LinkId, Mesh, Role, StreamId, Verified};
+use rankcast_wire::{FlightHeader, Identity, Outbox, Seq, Time, Topic, earliest};
 
 use crate::{heads::Heads, repair::Depot, routes::Routes};
 
-/// Passes on heads, and answers repairs from its cache or by fetching once for all who ask.
+/// Passes on heads, and answers repairs from its store or by fetching once for all who ask.
 pub struct Relay {
     routes: Routes,
     heads: Heads,
@@ -26,6 +26,22 @@ impl Relay {
             _ => self.depot.message(link, bytes, &self.routes, out),
         }
         self.tick(out);
+    }
+
+    /// Keeps what it can decode of an emission, for the `unfed` children that will ask for it.
+    pub fn mixed<'a>(
+        &mut self,
+        header: &Verified<FlightHeader>,
+        generations: impl Iterator<Item = (u8, Vec<&'a [u8]>)>,
+        unfed: &[LinkId],
+        out: &mut Outbox,
+    ) {
+        self.depot.expect(unfed, header.first, out.now);
+        let decode = |(generation, packets): (u8, Vec<_>)| {
+            self.depot.decode(header, generation, &packets, &self.routes, out.now)
+        };
+        let batches = Vec::from_iter(generations.filter_map(decode));
+        self.depot.stock(batches, self.routes.store_bytes(), &self.routes, out);
     }
 
     /// A link came up or went down.

@@ -64,7 +64,7 @@ pub(crate) struct Peer {
     /// The most bytes of batches to put in one message to it.
     pub parcel: usize,
     /// The declared batches a second that it can send here.
-    pub capacity: u64,
+    capacity: u64,
     /// The link's delay, plus the time that a parcel takes on it.
     cost: Duration,
     /// When it last brought a current heartbeat, and the distance that it claimed.

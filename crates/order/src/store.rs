@@ -66,15 +66,18 @@ impl Store {
         }
     }
 
+    /// Whether it holds a batch that lies behind all of these sorted positions.
+    pub fn has_passed(&self, positions: &[Seq]) -> bool {
+        self.first_from(0).is_some_and(|first| positions.first().is_none_or(|&lowest| first < lowest))
+    }
+
     /// Drops the batch that will be needed last, given the readers' sorted positions.
     pub fn evict(&mut self, positions: &[Seq]) -> Option<Seq> {
-        let first = *self.batches.first_key_value()?.0;
         let ends = positions.iter().skip(1).copied().chain([Seq::MAX]);
         let furthest = positions.iter().zip(ends).filter_map(|(&position, end)| {
             self.batches.range(position..end).next_back().map(|(&seq, _)| (seq - position, seq))
         });
-        let passed = positions.first().is_none_or(|&lowest| first < lowest);
-        let seq = if passed { first } else { furthest.max()?.1 };
+        let seq = if self.has_passed(positions) { self.first_from(0)? } else { furthest.max()?.1 };
         self.remove(seq);
         Some(seq)
     }

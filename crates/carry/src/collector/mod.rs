@@ -138,8 +138,9 @@ impl Collector {
 
     /// Asks the uplinks to stop or resume the live feed. It is on at the start.
     pub fn set_live(&mut self, on: bool, out: &mut Outbox) {
-        if on != self.switch.is_on() {
-            self.switch.set(on, &self.gate.mesh, self.gate.node, out);
+        if on != self.switch.is_on() || self.switch.deadline().is_some_and(|at| at <= out.now) {
+            let uplinks = self.gate.mesh.neighbours(self.gate.node).iter().map(|uplink| uplink.link);
+            self.switch.set(uplinks.filter(|_| !on).collect(), out);
         }
     }
 
@@ -165,9 +166,7 @@ impl Collector {
     /// Decodes, checks and hands over for audit what has waited long enough.
     pub fn tick(&mut self, out: &mut Outbox) -> Collected {
         self.gate.tick(out);
-        if self.switch.deadline().is_some_and(|at| at <= out.now) {
-            self.switch.set(false, &self.gate.mesh, self.gate.node, out);
-        }
+        self.set_live(self.switch.is_on(), out);
         let mut collected = self.work(out, |flights, receiver| {
             flights.update_due(receiver.out.now, |landing| landing.tick(receiver))
         });

@@ -1,5 +1,6 @@
 //! A relay's part: check, mix and send on.
 
+mod absent;
 mod pool;
 mod transit;
 mod vetting;
@@ -10,13 +11,16 @@ use rankcast_plan::BoundPlan;
 use rankcast_topology::{LinkId, Mesh, StreamId};
 use rankcast_wire::{Identity, Outbox, Seq, Time, earliest};
 
-use self::transit::{Relay, Transit};
+use self::{
+    absent::Absent,
+    transit::{Relay, Transit},
+};
 use crate::{
     MissingPlan, Tallies,
     flights::Flights,
     gate::{Gate, Opened, Passed},
     outlet::Outlet,
-    switch::Idle,
+    switch::{Switch, idle_links},
 };
 
 /// For the packets of open flights: about a third of a second of a stream at full rate.
@@ -44,7 +48,8 @@ pub struct Mixer {
     gate: Gate,
     flights: Flights<Transit>,
     outlet: Outlet,
-    idle: Idle,
+    switch: Switch,
+    absent: Absent,
 }
 
 impl Mixer {
@@ -54,14 +59,15 @@ impl Mixer {
             gate: Gate::new(identity, stream),
             flights: Flights::new(MAX_HELD_BYTES),
             outlet: Outlet::new(identity),
-            idle: Idle::default(),
+            switch: Switch::default(),
+            absent: Absent::default(),
         }
     }
 
     /// Takes a plan, and the frames that waited for it. Older plans still serve for a few seconds.
     pub fn add_plan(&mut self, plan: BoundPlan, out: &mut Outbox) -> Noticed {
         let passed = self.gate.add_plan(plan, out);
-        self.review_idle(out);
+        self.review_children(out);
         self.accept(passed, out)
     }
 
@@ -97,21 +103,33 @@ impl Mixer {
 
     /// Takes a neighbour's message on [`Topic::Feed`](rankcast_wire::Topic::Feed).
     pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
-        self.outlet.muted.message(link, bytes, out);
-        self.review_idle(out);
+        self.outlet.muted.message(link, bytes, out.now);
+        self.review_children(out);
     }
 
-    fn review_idle(&mut self, out: &mut Outbox) {
-        self.idle.review(self.gate.newest_routes(), &self.outlet.muted, &self.gate.down, out);
+    fn review_children(&mut self, out: &mut Outbox) {
+        let (gate, muted, now) = (&self.gate, &self.outlet.muted, out.now);
+        let feeds = gate.newest_routes().flat_map(|route| &route.stages).flat_map(|stage| &stage.children);
+        let children = feeds.filter_map(|feed| feed.link).filter(|link| !gate.down.contains(link));
+        self.absent.update(children.collect(), gate.mesh.retention, now);
+        // While all that are unfed are merely away, nothing needs the links, and the relay keeps the stream.
+        let routes = gate.newest_routes().filter(|_| muted.links(now).next().is_some());
+        self.switch.set(idle_links(routes, |link| muted.has(link, now) || gate.down.contains(&link)), out);
+    }
+
+    /// The children that go without the live feed, and will ask for what they miss.
+    pub fn unfed(&self, now: Time) -> Vec<LinkId> {
+        self.outlet.muted.links(now).chain(self.absent.links(now)).collect()
     }
 
     /// Notes that a link came up or went down. No stage waits for a link that is down.
-    pub fn link(&mut self, link: LinkId, up: bool) {
+    pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
         self.gate.link(link, up);
         if !up {
             self.outlet.muted.forget(link);
             self.flights.update_where(|_| true, |transit| transit.progress.give_up(&transit.route, link));
         }
+        self.review_children(out);
     }
 
     /// Moves to a newer topology, whose keys then vouch for headers.
@@ -121,14 +139,14 @@ impl Mixer {
 
     /// Notes that the log has committed everything below `next`, for [`Mixer::tallies`].
     pub fn committed(&mut self, next: Seq) {
-        self.gate.committed(next, self.idle.is_on());
+        self.gate.committed(next, self.switch.is_on());
     }
 
     /// Emits what has waited long enough.
     pub fn tick(&mut self, out: &mut Outbox) -> Noticed {
         self.gate.tick(out);
-        if self.idle.deadline().is_some_and(|at| at <= out.now) {
-            self.review_idle(out);
+        if self.switch.deadline().is_some_and(|at| at <= out.now) {
+            self.review_children(out);
         }
         self.work(out, |flights, relay| {
             flights.update_due(relay.out.now, |transit| transit.advance(relay, true));
@@ -137,7 +155,7 @@ impl Mixer {
 
     /// When it next needs [`Mixer::tick`].
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.flights.deadline(), self.gate.deadline(), self.idle.deadline()])
+        earliest([self.flights.deadline(), self.gate.deadline(), self.switch.deadline()])
     }
 
     /// What came, beside what was planned.

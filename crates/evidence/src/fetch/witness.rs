@@ -36,6 +36,19 @@ pub struct Sent {
 }
 
 impl Sent {
+    /// Each generation's packets.
+    pub fn generations(&self) -> impl Iterator<Item = (u8, Vec<&[u8]>)> {
+        self.emission.statement().generations.iter().zip(&self.packets).filter_map(
+            |(mixed, (buffer, stride))| {
+                let len = self.terms.shape(mixed.generation)?.packet_len();
+                Some((
+                    mixed.generation,
+                    buffer.chunks(*stride).filter_map(|packet| packet.get(..len)).collect(),
+                ))
+            },
+        )
+    }
+
     fn size(&self) -> usize {
         self.emission.size() + self.packets.iter().map(|(buffer, _)| buffer.len()).sum::<usize>()
     }

@@ -288,12 +288,6 @@ impl Receiver {
         self.merge.feed
     }
 
-    /// Whether its links can carry the live feed beside repairs at the stream's rate.
-    pub fn has_room_for_both(&self) -> bool {
-        let capacity = self.routes.peers().fold(0, |sum: u64, (_, peer)| sum.saturating_add(peer.capacity));
-        capacity >= self.routes.rate() * 5 / 2
-    }
-
     /// The live feed has nothing to add below this number: it has been received, has expired, or is
     /// older than what the foremost subscription needs.
     pub fn settled(&self) -> Seq {

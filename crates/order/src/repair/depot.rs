@@ -2,20 +2,16 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rankcast_topology::LinkId;
-use rankcast_wire::{Batch, Identity, Outbox, Seq, Time, earliest};
+use rankcast_topology::{LinkId, Verified};
+use rankcast_wire::{Batch, Counter, FlightHeader, Identity, MAX_BATCH_BYTES, Outbox, Seq, Time, earliest};
 
-use super::{Dispatch, Supply, parse};
+use super::{Arrival, Dispatch, Supply, parse};
 use crate::{
     fetch::{ASK_LIFE, Quotas, refuse},
     message::RepairMessage,
     routes::Routes,
     store::Store,
 };
-
-/// What all streams keep of their newest batches while nobody is behind, for repairs of single losses:
-/// a sixth of a second of the full load.
-const RECENT_BYTES: usize = 96 << 20;
 
 pub(crate) struct Depot {
     quotas: Quotas<Seq>,
@@ -32,19 +28,66 @@ impl Depot {
         Self { quotas: Quotas::new(), dispatch, store, readers, supply: Supply::new(identity) }
     }
 
-    /// Keeps a batch that came unasked, for those who may ask.
-    pub fn stock(&mut self, batch: Batch, routes: &Routes, now: Time) {
-        self.keep(batch, routes.share(RECENT_BYTES).min(routes.store_bytes() / 16), now);
+    /// Notes that these children go without the live feed, and so will read from `seq` on unless they are further back.
+    pub fn expect(&mut self, unfed: &[LinkId], seq: Seq, now: Time) {
+        self.readers.retain(|_, (_, until)| now < *until);
+        unfed.iter().for_each(|&link| self.readers.entry(link).or_insert((seq, now)).1 = now + ASK_LIFE);
     }
 
-    fn keep(&mut self, batch: Batch, budget: usize, now: Time) {
-        self.store.insert(batch, now);
-        if self.store.weight() > budget {
-            self.readers.retain(|_, (_, until)| now < *until);
-            let mut positions = Vec::from_iter(self.readers.values().map(|&(position, _)| position));
-            positions.sort_unstable();
-            while self.store.weight() > budget && self.store.evict(&positions).is_some() {}
+    /// The batch that some live packets hold, unless it would not be kept.
+    pub fn decode(
+        &mut self,
+        header: &Verified<FlightHeader>,
+        generation: u8,
+        packets: &[&[u8]],
+        routes: &Routes,
+        now: Time,
+    ) -> Option<Batch> {
+        let index = usize::from(generation);
+        let full =
+            self.store.room(routes.store_bytes().saturating_sub(self.store.weight()), MAX_BATCH_BYTES) == 0;
+        if full && !self.store.has_passed(&self.positions(now))
+            || self.store.get(header.first + index as u64).is_some()
+            || packets.len() < header.code.k.into()
+        {
+            return None;
         }
+        Batch::verify(header, index, self.supply.checker.decode(header, index, packets)?.0)
+    }
+
+    /// Keeps batches that came unasked, within `budget` bytes.
+    pub fn stock(
+        &mut self,
+        batches: impl IntoIterator<Item = Batch>,
+        budget: usize,
+        routes: &Routes,
+        out: &mut Outbox,
+    ) {
+        let arrivals =
+            batches.into_iter().map(|batch| (batch.clone(), self.supply.fetcher.forget(batch.seq())));
+        let arrivals = arrivals.collect();
+        self.pass_on(arrivals, budget, routes, out);
+    }
+
+    fn pass_on(&mut self, arrivals: Vec<Arrival>, budget: usize, routes: &Routes, out: &mut Outbox) {
+        let mut answers = Vec::new();
+        for (batch, askers) in arrivals {
+            answers.extend(askers.into_iter().map(|asker| (asker, batch.clone())));
+            self.store.insert(batch, out.now);
+        }
+        self.dispatch.send(answers, &self.quotas, routes, out);
+        let positions = self.positions(out.now);
+        while self.store.weight() > budget {
+            out.count(Counter::Evicted, u64::from(!self.store.has_passed(&positions)));
+            self.store.evict(&positions);
+        }
+    }
+
+    fn positions(&self, now: Time) -> Vec<Seq> {
+        let readers = self.readers.values().filter(|&&(_, until)| now < until);
+        let mut positions = Vec::from_iter(readers.map(|&(position, _)| position));
+        positions.sort_unstable();
+        positions
     }
 
     pub fn message(&mut self, link: LinkId, bytes: &[u8], routes: &Routes, out: &mut Outbox) {
@@ -58,12 +101,8 @@ impl Depot {
                 refuse(renewals.into_iter().map(|asked| (link, asked.key)), out);
             }
             Some(answer) => {
-                let mut answers = Vec::new();
-                for (batch, askers) in self.supply.take(link, answer, routes, out) {
-                    answers.extend(askers.into_iter().map(|asker| (asker, batch.clone())));
-                    self.keep(batch, routes.store_bytes(), out.now);
-                }
-                self.dispatch.send(answers, &self.quotas, routes, out);
+                let arrivals = self.supply.take(link, answer, routes, out);
+                self.pass_on(arrivals, routes.store_bytes(), routes, out);
             }
             None => {}
         }

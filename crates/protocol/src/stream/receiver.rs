@@ -100,12 +100,7 @@ impl Machine for Receiver {
             _ => {}
         }
         self.collector.advance(self.order.settled());
-        let live = match self.order.feed() {
-            Feed::Wanted => true,
-            Feed::Optional => self.order.has_room_for_both(),
-            Feed::Useless => false,
-        };
-        self.collector.set_live(live, &mut out.io);
+        self.collector.set_live(self.order.feed() == Feed::Wanted, &mut out.io);
         let now = out.io.now;
         self.bulletin.post(|| Some(standing(self.order.status(now))), Some(self.collector.tallies()), out);
     }

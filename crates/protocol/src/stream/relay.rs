@@ -32,7 +32,13 @@ impl Relay {
 
     fn noticed(&mut self, Noticed { missing, proofs, sent }: Noticed, out: &mut Output) {
         self.plans.follow_up(missing, proofs, out);
-        sent.into_iter().for_each(|sent| self.witness.keep(sent, &mut out.io));
+        let unfed = self.mixer.unfed(out.io.now);
+        for sent in sent {
+            if !unfed.is_empty() {
+                self.order.mixed(sent.terms.header(), sent.generations(), &unfed, &mut out.io);
+            }
+            self.witness.keep(sent, &mut out.io);
+        }
     }
 
     fn add_plans(&mut self, plans: impl IntoIterator<Item = BoundPlan>, out: &mut Output) {
@@ -66,7 +72,7 @@ impl Machine for Relay {
             },
             Input::Link { link, up } => {
                 self.plans.link(link, up, io);
-                self.mixer.link(link, up);
+                self.mixer.link(link, up, io);
                 self.order.link(link, up, io);
             }
             Input::Topology(mesh) => {
