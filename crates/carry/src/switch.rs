@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_plan::Feed;
+use rankcast_plan::{BoundPlan, Feed, Stage};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Outbox, Time, Topic};
 
@@ -73,6 +73,37 @@ impl Muted {
     }
 }
 
+/// For each of a plan's stages, whether a child can fetch at the stream's rate what the stage leaves out.
+///
+/// One that holds whole batches keeps them. Any other must fetch them over its own links, which takes room
+/// beside the live feed, unless that child is its only one.
+pub fn replaying_stages(BoundPlan { plan, mesh }: &BoundPlan) -> Vec<bool> {
+    let mut children = vec![0; plan.stages.len()];
+    let feeds = plan
+        .stages
+        .iter()
+        .flat_map(|stage| &stage.feeds)
+        .chain(plan.sinks.iter().flat_map(|sink| &sink.feeds));
+    feeds.for_each(|feed| {
+        children.get_mut(usize::from(feed.parent)).into_iter().for_each(|count| *count += 1)
+    });
+    let bits: u64 =
+        mesh.streams.values().map(|stream| 8 * u64::from(stream.rate) * u64::from(stream.batch_bytes)).sum();
+    let has_room = |stage: &Stage, feed: &Feed| {
+        let capacity = feed.link.and_then(|link| mesh.links.get(&link)?.seen_from(stage.node)?.1.capacity);
+        let packets = feed.packets.len() as u64 + u64::from(feed.flow);
+        capacity.is_none_or(|capacity| capacity >= bits * packets / u64::from(mesh.code.k))
+    };
+    let mut replaying = Vec::new();
+    for (stage, children) in plan.stages.iter().zip(children) {
+        let fetches = |feed: &Feed| {
+            replaying.get(usize::from(feed.parent)) == Some(&true) && (children == 1 || has_room(stage, feed))
+        };
+        replaying.push(usize::from(stage.need) >= mesh.code.n() || stage.feeds.iter().all(fetches));
+    }
+    replaying
+}
+
 /// A relay's links on which nothing comes that a child wants. Children behind `unwanted` links want nothing.
 pub fn idle_links<'a>(
     routes: impl Iterator<Item = &'a Route>,
@@ -84,7 +115,11 @@ pub fn idle_links<'a>(
         for stage in route.stages.iter().rev() {
             let feeds = &route.feeds[stage.feeds.clone()];
             let is_idle = |child: &Feed| child.link.map_or_else(|| !busy.contains(&child), &unwanted);
-            if stage.children.iter().all(is_idle) { idle.extend(feeds) } else { busy.extend(feeds) }
+            if stage.replayable && stage.children.iter().all(is_idle) {
+                idle.extend(feeds)
+            } else {
+                busy.extend(feeds)
+            }
         }
     }
     let links = |feeds: Vec<&Feed>| BTreeSet::from_iter(feeds.into_iter().filter_map(|feed| feed.link));

@@ -52,6 +52,9 @@ impl Draft {
         let bursts = links.entries(&self.links, LinkId, |link| {
             Ok(within("burst", link.burst.unwrap_or(1.0), 1.0, u8::MAX.into())?.round() as u8)
         })?;
+        let stores = nodes.entries(&self.nodes, NodeId, |node| {
+            node.store_mb.map(|mb| within("store_mb", mb.into(), 16.0, 1e6).map(|_| mb)).transpose()
+        })?;
         let mut topology = Topology {
             deployment: self.deployment.parse().map_err(Mistake::at("deployment", None))?,
             version: previous.map_or(1, |previous| previous.version + 1),
@@ -72,6 +75,7 @@ impl Draft {
             format: self.format.or(previous.map(|previous| previous.format)).unwrap_or(Format::NEWEST),
             additions: Additions {
                 bursts: bursts.into_iter().filter(|&(_, burst)| burst > 1).collect(),
+                stores: stores.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect(),
                 ..Additions::default()
             },
         };

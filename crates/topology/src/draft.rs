@@ -77,6 +77,8 @@ pub struct Node {
     pub takes: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drained: bool,
+    /// The most memory that it fills with batches for those who are behind.
+    pub store_mb: Option<u32>,
 }
 
 /// A `[[link]]` table. See [`crate::Link`].
@@ -182,7 +184,17 @@ impl Node {
     /// A node with the default settings.
     pub fn new(name: &str, role: Role, key: PublicKey, address: SocketAddr) -> Self {
         let (name, key, address) = (name.into(), key.to_string(), Some(address));
-        Self { name, role, key, address, site: None, position: None, takes: None, drained: false }
+        Self {
+            name,
+            role,
+            key,
+            address,
+            site: None,
+            position: None,
+            takes: None,
+            drained: false,
+            store_mb: None,
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{LinkId, Signed, StreamId, handover::Handover};
+use crate::{LinkId, NodeId, Signed, StreamId, handover::Handover};
 
 /// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
 /// A node of an earlier release cannot read such a topology, so it never judges by the wrong rules.
@@ -46,6 +46,8 @@ pub struct Additions {
     pub fresh_era: u64,
     /// Each change of the operators, oldest first.
     pub handovers: Vec<Signed<Handover>>,
+    /// The nodes whose stores are not of the default size, each with its megabytes.
+    pub stores: BTreeMap<NodeId, u32>,
 }
 
 impl Additions {

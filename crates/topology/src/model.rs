@@ -9,6 +9,8 @@ use crate::{
     Verified, handover,
 };
 
+/// Holds the default retention time of 220 of the largest batches a second, and fills only while somebody is behind.
+const DEFAULT_STORE_MB: u32 = 500;
 /// The largest batch.
 pub const MAX_BATCH_BYTES: usize = 49_152;
 /// The most lasting publisher ids that a stream remembers. A new one displaces the longest idle.
@@ -277,8 +279,8 @@ impl Topology {
     }
 
     /// The most memory that a node fills with batches for those who are behind.
-    pub fn store_bytes(&self, _node: NodeId) -> usize {
-        512 << 20
+    pub fn store_bytes(&self, node: NodeId) -> usize {
+        self.additions.stores.get(&node).map_or(DEFAULT_STORE_MB, |&megabytes| megabytes) as usize * 1_000_000
     }
 
     /// The mean number of datagrams that a link is expected to lose in a row.

@@ -99,6 +99,11 @@ fn nodes(topology: &Topology, revoked: &[PublicKey]) -> Checked {
         require!(!revoked.contains(&node.key), at, "its key is revoked; give it a new one");
         require!(node.takes.is_none() || node.role == Role::Receiver, at, "only a receiver has `takes`");
         require!(
+            !topology.additions.stores.contains_key(&id) || topology.format >= Format::Three,
+            at,
+            "`store_mb` needs `format = 3`: raise that once every node runs a release after 0.3.0"
+        );
+        require!(
             node.position.iter().flatten().all(|x| x.is_finite()),
             at,
             "its position must be two numbers"

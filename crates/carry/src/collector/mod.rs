@@ -136,6 +136,11 @@ impl Collector {
         self.distrusted.insert(key);
     }
 
+    /// Whether its uplinks can replay the stream at its own rate, if the live feed is off.
+    pub fn is_replayable(&self) -> bool {
+        self.gate.newest_routes().all(|route| route.replayable)
+    }
+
     /// Asks the uplinks to stop or resume the live feed. It is on at the start.
     pub fn set_live(&mut self, on: bool, out: &mut Outbox) {
         if on != self.switch.is_on() || self.switch.deadline().is_some_and(|at| at <= out.now) {

@@ -279,13 +279,17 @@ impl<K: Key> Fetcher<K> {
         }
     }
 
-    /// Tries a late link's oldest request on the best link that has not been asked for it.
+    /// Tries a late link's oldest request on the best other link whose queue is less than half as old.
     fn probe(&mut self, late: &Route, routes: &[Route], now: Time) {
         if self.upstream(late.link).probe_at(late).is_none_or(|due| now < due) {
             return;
         }
         self.upstream(late.link).probed = now;
-        let other_way = |&(_, key): &(Time, K)| Some((key, *self.candidates(key, routes, now).first()?));
+        let wait =
+            |route: &Route| self.upstreams.get(&route.link).map_or(Duration::ZERO, |link| link.wait(now));
+        let quicker = |route: &Route| 2 * wait(route) < wait(late);
+        let other_way =
+            |&(_, key): &(Time, K)| Some((key, self.candidates(key, routes, now).into_iter().find(quicker)?));
         let mut oldest = self.upstreams[&late.link].open.iter().take(PROBE_BURST as usize);
         if let Some((key, route)) = oldest.find_map(other_way) {
             let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));

@@ -81,6 +81,11 @@ impl<K: Key> Upstream<K> {
         Some(quiet.min(overtaken).max(self.probed + patience))
     }
 
+    /// How long its oldest request has waited.
+    pub fn wait(&self, now: Time) -> Duration {
+        self.open.first().map_or(Duration::ZERO, |&(sent, _)| now.since(sent))
+    }
+
     fn patience(route: &Route) -> Duration {
         K::LEEWAY + 3 * route.distance
     }

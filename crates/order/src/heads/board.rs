@@ -4,11 +4,12 @@
 //! Most copies go to receivers, and each wakes both ends. So a relay lets those wait for a beat of its own where
 //! they can, and then all streams' go together.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rankcast_topology::{LinkId, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{Outbox, Seq, Time, Topic, encode};
 
+use super::HEARTBEAT;
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
 
 /// The beat that a heartbeat waits for if it only says that its signer is still there.
@@ -26,6 +27,8 @@ pub(super) struct Board {
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
     waiting: BTreeMap<NodeId, Time>,
     forgeries: Forgeries,
+    /// The expiry marks at the last two looks, which are a heartbeat's period apart, and when the next is due.
+    marks: ([Seq; 2], Time),
 }
 
 impl Board {
@@ -58,6 +61,11 @@ impl Board {
             self.furthest = Some(head.clone());
         }
         let before = self.latest.insert(head.signer, head.clone());
+        if let ([_, latest], due) = self.marks
+            && out.now >= due
+        {
+            self.marks = ([latest, self.oldest()], out.now + HEARTBEAT);
+        }
         if matches!(routes.role, Role::Relay | Role::Keeper) {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
             send(&head, onward.map(|(link, _)| link), routes, out);
@@ -94,8 +102,15 @@ impl Board {
         self.latest.values().map(|head| head.extent.next).max().unwrap_or_default()
     }
 
-    /// The furthest that any heartbeat says batches have expired.
-    pub fn oldest(&self) -> Seq {
+    /// The batches that expired in the last second or two. Keepers still serve them, for those who are catching
+    /// up at that edge.
+    pub fn lately_expired(&self, routes: &Routes) -> Range<Seq> {
+        let ([earlier, _], oldest) = (self.marks.0, self.oldest());
+        // After an outage the earlier mark is as old as that.
+        earlier.clamp(oldest.saturating_sub(routes.batches_in(2 * HEARTBEAT)), oldest)..oldest
+    }
+
+    fn oldest(&self) -> Seq {
         self.latest.values().map(|head| head.extent.oldest).max().unwrap_or_default()
     }
 

@@ -117,10 +117,9 @@ impl Heads {
         Some(head)
     }
 
-    /// The batches that have expired, and that keepers still serve for those who are catching up at that edge.
+    /// See [`Board::lately_expired`].
     pub fn lately_expired(&self, routes: &Routes) -> Range<Seq> {
-        let oldest = self.board.oldest();
-        oldest.saturating_sub(routes.batches_in(HEARTBEAT))..oldest
+        self.board.lately_expired(routes)
     }
 
     /// A link came up or went down.

@@ -144,8 +144,8 @@ impl Subscriptions {
             let unread = self.cursors.iter().map(|cursor| cursor.position).min().unwrap_or(Seq::MAX);
             self.store.drop_below(unread, Duration::ZERO, out.now);
         }
-        // One that came late gets its time too, as it may wait behind another that is still on its way.
-        self.store.drop_below(horizon.oldest(), routes.mesh.retention, out.now);
+        // What has come is delivered even after its expiry, unless a reader has left it for as long again.
+        self.store.drop_below(horizon.oldest(), 2 * routes.mesh.retention, out.now);
         let mut spilled = false;
         while self.store.weight() > routes.store_bytes()
             && let Some(seq) = self.store.evict(&self.positions())

@@ -10,6 +10,7 @@ use crate::{
     chain,
     client::Client,
     liar::Liar,
+    small_store,
     world::{World, ms, secs},
 };
 
@@ -58,7 +59,7 @@ fn a_region_cut_off_for_29_s_on_full_links_gets_everything() {
         }
         world.run(ms(10));
         clients.into_iter().for_each(|client| world.assert_complete(client));
-        assert_eq!(world.alarms(), ["not_connected"; 2]);
+        assert_eq!(world.alarms(), ["not_connected"; 2], "{rate} a second: {:?}", world.events);
         // The relay fetched each batch once, give or take the moment when the feeds came back.
         let (fetched, needed) =
             (world.counter("a", Counter::RepairsServed), world.counter("x", Counter::Repaired));
@@ -140,7 +141,7 @@ fn links_far_slower_than_declared_carry_each_batch_once() {
         total(&world).iter().sum::<u64>() - before
     };
     // Until they have answered, slow links look like silent ones, which costs at most a first window on each.
-    assert!(served(50) <= 50 + 2 * 8);
+    assert!(dbg!(served(50)) <= 50 + 2 * 8);
     assert_eq!(served(50), 50);
 }
 
@@ -148,7 +149,7 @@ fn links_far_slower_than_declared_carry_each_batch_once() {
 fn fast() -> World {
     let mut sample = chain();
     sample.draft.streams[0].rate = 1000;
-    World::new(&sample, 1)
+    World::new(&small_store(sample), 1)
 }
 
 #[test]

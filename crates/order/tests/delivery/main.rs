@@ -19,6 +19,12 @@ fn chain() -> Sample {
     Sample::new().stream("s", &["a"]).link("a", "b").receiver("x", &["b"]).receiver("y", &["b"])
 }
 
+/// Gives `x` a store that holds a thousand of the largest batches.
+fn small_store(mut sample: Sample) -> Sample {
+    sample.draft.nodes.iter_mut().filter(|node| node.name == "x").for_each(|node| node.store_mb = Some(50));
+    sample
+}
+
 /// The stream `s` on a ring of `r0` to `r7`, with `x` on `r2` alone, and `y` on `r4` and `r5`.
 fn ring() -> Sample {
     let link = |sample: Sample, at: usize| sample.link(&format!("r{at}"), &format!("r{}", (at + 1) % 8));

@@ -6,7 +6,7 @@ use rankcast_wire::{
 };
 
 use crate::{
-    chain, ring,
+    chain, ring, small_store,
     world::{Input, World, ms, secs},
 };
 
@@ -54,7 +54,7 @@ fn a_stale_keeper_alone_starts_and_fails_nothing() {
 
 #[test]
 fn a_stalled_subscription_stalls_nobody_and_is_fed_again_from_the_log() {
-    let mut world = World::new(&chain(), 1);
+    let mut world = World::new(&small_store(chain()), 1);
     let (stalled, reading) = (world.subscribe("x", Start::At(1)), world.subscribe("x", Start::At(1)));
     world.clients[stalled].reads = false;
     // 96 MB, which is twice what a stream may hold.

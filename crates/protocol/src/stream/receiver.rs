@@ -100,7 +100,12 @@ impl Machine for Receiver {
             _ => {}
         }
         self.collector.advance(self.order.settled());
-        self.collector.set_live(self.order.feed() == Feed::Wanted, &mut out.io);
+        let live = match self.order.feed() {
+            Feed::Wanted => true,
+            Feed::Optional => !self.collector.is_replayable(),
+            Feed::Useless => false,
+        };
+        self.collector.set_live(live, &mut out.io);
         let now = out.io.now;
         self.bulletin.post(|| Some(standing(self.order.status(now))), Some(self.collector.tallies()), out);
     }
