@@ -255,17 +255,14 @@ impl Routes {
             let claim = self.claim(peer);
             let near = match self.role {
                 Role::Relay => claim.is_some_and(|claim| claim < own),
-                Role::Keeper => claim.is_some() && peer.role == Role::Source,
                 _ => claim.is_some(),
             };
+            // One that has missed two heartbeats may be dead, long before its link is found down.
+            let near = near && peer.heard.is_some_and(|(at, _)| at >= self.earlier_news);
+            // Other keepers can only pass a request on to a source.
+            let near = if self.role == Role::Keeper { peer.role == Role::Source } else { near };
             let distance = (claim.unwrap_or(own + peer.cost)).min(DETOUR_TIMES * own + DETOUR) + peer.cost;
-            Route {
-                link,
-                // One that has missed two heartbeats may be dead, long before its link is found down.
-                near: near && peer.heard.is_some_and(|(at, _)| at >= self.earlier_news),
-                distance,
-                window: self.window(peer, 2 * distance),
-            }
+            Route { link, near, distance, window: self.window(peer, 2 * distance) }
         };
         self.upstream().map(route).collect()
     }

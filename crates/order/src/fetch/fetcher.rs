@@ -134,14 +134,15 @@ impl<K: Key> Fetcher<K> {
         for outrun in tries[..place].iter().filter(|tried| tried.stand != Stand::Doubted) {
             self.upstream(outrun.link).suspend(now);
             self.upstream(link).pardon(now);
-            if outrun.stand == Stand::Open {
-                let open = self.upstream(outrun.link).open.clone();
-                open.into_iter().for_each(|(_, key)| self.doubt(key, outrun.link));
-            }
+            // What has waited twice as long as the winner took is worth asking for again.
+            let overdue = |&&(sent, _): &&(Time, K)| now.since(sent) >= 2 * now.since(tries[place].sent);
+            let open = self.upstream(outrun.link).open.iter().filter(|_| outrun.stand == Stand::Open);
+            Vec::from_iter(open.take_while(overdue).copied())
+                .into_iter()
+                .for_each(|(_, key)| self.doubt(key, outrun.link));
         }
         if let Some(route) = routes.iter().find(|route| route.link == link) {
-            let probed = tries[place].stand == Stand::Open && place + 1 < tries.len();
-            self.upstream(link).answered(tries[place].sent, probed, route, now);
+            self.upstream(link).answered(tries[place].sent, route, now);
         }
         askers
     }
@@ -290,7 +291,8 @@ impl<K: Key> Fetcher<K> {
         let quicker = |route: &Route| 2 * wait(route) < wait(late);
         let other_way =
             |&(_, key): &(Time, K)| Some((key, self.candidates(key, routes, now).into_iter().find(quicker)?));
-        let mut oldest = self.upstreams[&late.link].open.iter().take(PROBE_BURST as usize);
+        // The oldest may be one that nobody has, so each second of waiting admits one more.
+        let mut oldest = self.upstreams[&late.link].open.iter().take(1 + wait(late).as_secs() as usize);
         if let Some((key, route)) = oldest.find_map(other_way) {
             let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));
             if let Some(owner) = owners.into_iter().find(|&owner| self.account(owner).probes.take(now, 1)) {

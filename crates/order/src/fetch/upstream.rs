@@ -13,8 +13,6 @@ use crate::routes::Route;
 /// The first suspension, after which a link that had a bad moment has lost little. Each further one is twice as long.
 const SUSPENSION: Duration = Duration::from_millis(500);
 const MAX_SUSPENSION: Duration = Duration::from_secs(32);
-/// Patience doubles with each probe that was not needed, so often. That caps what a liar gains by dripping.
-const MAX_DOUBLINGS: u32 = 4;
 /// Answers from a store overtake those from further up. So a request that has been passed gets this much patience.
 const OVERTAKEN: u32 = 4;
 /// So many coded answers in a row with no error show that plain ones are worth another try.
@@ -30,7 +28,8 @@ pub(super) struct Upstream<K> {
     /// When the latest request that it has answered was sent.
     answered_up_to: Time,
     pub probed: Time,
-    doublings: u32,
+    /// The longest silence that has lately ended with an answer.
+    pace: Duration,
     suspension: Duration,
     suspended_until: Time,
     /// How many more answers it is asked to code.
@@ -45,7 +44,7 @@ impl<K> Default for Upstream<K> {
             answers: VecDeque::new(),
             answered_up_to: Time(0),
             probed: Time(0),
-            doublings: 0,
+            pace: Duration::ZERO,
             suspension: Duration::ZERO,
             suspended_until: Time(0),
             coded: 0,
@@ -75,7 +74,7 @@ impl<K: Key> Upstream<K> {
     /// long its queue. Nodes nearer to the log have less patience, so the one beside a fault acts first.
     pub fn probe_at(&self, route: &Route) -> Option<Time> {
         let &(sent, _) = self.open.first()?;
-        let patience = Self::patience(route) * (1 << self.doublings);
+        let patience = K::LEEWAY + 3 * route.distance + (2 * self.pace).min(ASK_LIFE);
         let quiet = self.answers.back().map_or(sent, |&answered| answered.max(sent)) + patience;
         let overtaken = if sent < self.answered_up_to { sent + patience * OVERTAKEN } else { Time::NEVER };
         Some(quiet.min(overtaken).max(self.probed + patience))
@@ -86,21 +85,14 @@ impl<K: Key> Upstream<K> {
         self.open.first().map_or(Duration::ZERO, |&(sent, _)| now.since(sent))
     }
 
-    fn patience(route: &Route) -> Duration {
-        K::LEEWAY + 3 * route.distance
-    }
-
-    /// It was the first to answer a request that was sent at `sent`, and perhaps `probed` elsewhere since.
-    pub fn answered(&mut self, sent: Time, probed: bool, route: &Route, now: Time) {
+    /// It was the first to answer a request that was sent at `sent`.
+    pub fn answered(&mut self, sent: Time, route: &Route, now: Time) {
+        let silence = now.since(self.answers.back().map_or(sent, |&answered| answered.max(sent)));
+        self.pace = silence.saturating_sub(route.round_trip()).max(self.pace * 7 / 8);
         self.answered_up_to = self.answered_up_to.max(sent);
         self.answers.push_back(now);
         let kept = route.window.most;
         self.answers.drain(..self.answers.len().saturating_sub(kept));
-        if probed {
-            self.doublings = (self.doublings + 1).min(MAX_DOUBLINGS);
-        } else if now.since(sent) <= Self::patience(route) {
-            self.doublings = 0;
-        }
     }
 
     pub fn is_suspended(&self, now: Time) -> bool {
@@ -113,7 +105,7 @@ impl<K: Key> Upstream<K> {
             let forgiven = now.since(self.suspended_until) > 2 * MAX_SUSPENSION;
             self.suspension = if forgiven { Duration::ZERO } else { 2 * self.suspension };
             self.suspension = self.suspension.clamp(SUSPENSION, MAX_SUSPENSION);
-            (self.suspended_until, self.doublings) = (now + self.suspension, 0);
+            (self.suspended_until, self.pace) = (now + self.suspension, Duration::ZERO);
         }
     }
 

@@ -141,7 +141,7 @@ fn links_far_slower_than_declared_carry_each_batch_once() {
         total(&world).iter().sum::<u64>() - before
     };
     // Until they have answered, slow links look like silent ones, which costs at most a first window on each.
-    assert!(dbg!(served(50)) <= 50 + 2 * 8);
+    assert!(served(50) <= 50 + 2 * 8);
     assert_eq!(served(50), 50);
 }
 

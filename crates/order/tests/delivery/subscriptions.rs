@@ -77,7 +77,7 @@ fn a_stalled_subscription_stalls_nobody_and_is_fed_again_from_the_log() {
 
 #[test]
 fn an_expiry_is_reported_though_the_receiver_once_held_the_batches() {
-    let mut world = World::new(&chain(), 1);
+    let mut world = World::new(&small_store(chain()), 1);
     let stalled = world.subscribe("x", Start::At(1));
     world.clients[stalled].reads = false;
     world.load(200, 48_000, secs(10));
