@@ -31,14 +31,16 @@ fn the_largest_message_crosses_and_a_full_queue_or_a_down_link_refuses() {
     pair.run(ms(100));
     assert!(!pair.send(0, LANE, Topic::Repair, vec![1; MAX_MESSAGE_BYTES + 1]));
     let largest = Bytes::from(vec![1; MAX_MESSAGE_BYTES]);
-    let accepted = (0..10).filter(|_| pair.send(0, LANE, Topic::Repair, largest.clone())).count();
+    let accepted = (0..10).filter(|_| pair.send(0, LANE, Topic::Evidence, largest.clone())).count();
     assert!(
-        pair.send(0, Lane::Mesh, Topic::Repair, "another lane")
+        pair.send(0, Lane::Mesh, Topic::Evidence, "another lane")
             && pair.send(0, LANE, Topic::Head, "another topic")
     );
     pair.run(ms(500));
     assert_eq!((accepted, pair.ends[1].messages.len()), (2, 4));
     assert!(pair.ends[1].messages[3].3 == largest);
+    let repairs = (0..10).filter(|_| pair.send(0, LANE, Topic::Repair, largest.clone())).count();
+    assert_eq!(repairs, 4, "one lane's repairs may fill the whole topic's queue");
 }
 
 #[test]
