@@ -25,7 +25,7 @@ fn carries(grid: &Grid) {
     let sent = noise(BATCHES * 48_000);
     grid.pipe("publish source-1 --format chunks --timeout 50s", &sent);
     for receiver in RECEIVERS {
-        let subscribe = format!("subscribe {receiver} --from oldest --position {receiver}.at");
+        let subscribe = format!("subscribe {receiver} --format raw --from oldest --position {receiver}.at");
         assert!(grid.pipe(&format!("{subscribe} --count {BATCHES}"), b"") == sent, "at {receiver}");
     }
 }
@@ -64,7 +64,10 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
         }
         grid.start(node);
         for receiver in RECEIVERS.iter().filter(|_| node != "source-1") {
-            assert_eq!(grid.ok(&format!("subscribe {receiver} --position {receiver}.at --count 1")), node);
+            assert_eq!(
+                grid.ok(&format!("subscribe {receiver} --format raw --position {receiver}.at --count 1")),
+                node
+            );
         }
         carries_live(&grid);
 
