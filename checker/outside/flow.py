@@ -13,10 +13,11 @@ from .mesh import Stream, T
 UNLIMITED = 1e12
 """The bytes a second of a link with no cap: far above any load, and small enough to add up."""
 BATCHES_PER_CORE = 2000
-UPKEEP = 0.02
+UPKEEP = 0.001
+FAN_OUT = 0.1
 PLANNED = 0.9
 CODED = 11 / 14
-"""These four are the manual's."""
+"""These five are the manual's."""
 
 Hop: TypeAlias = tuple[str, str]
 """A link's direction, or with one node twice, that node's processor."""
@@ -64,6 +65,7 @@ class Router:
         self._history, self._reader = history, reader
         self._mean = Volume.of(history.batches).fetched / len(history.batches)
         self._load, self._beyond = cache(self._add_up), cache(self._search)
+        self._links = cache(lambda node: len(history.neighbours(node)))
 
     def flow(self, stream: Stream, state: State) -> Flow | None:
         history, receiver = self._history, self._reader.receiver
@@ -89,20 +91,24 @@ class Router:
     def _limit(self, hop: Hop, state: State) -> float:
         """Batches a second for a processor, and bytes for a link."""
         if hop[0] == hop[1]:
-            return BATCHES_PER_CORE * (state.cores.get(hop[0], math.inf) - UPKEEP)
+            return BATCHES_PER_CORE * (state.cores.get(hop[0], math.inf) - UPKEEP * self._links(hop[0]))
         link = self._history.link(*hop)
         return link.capacity * (1 - link.loss)
+
+    def _cost(self, hop: Hop, live: Volume) -> float:
+        """Of the live feed, in the units of the hop's limit."""
+        return live.batches * (1 + FAN_OUT * self._links(hop[0])) if hop[0] == hop[1] else live.live
 
     def _feeds(self, hop: Hop, state: State) -> float:
         """How many times the live feed fits."""
         live, _ = self._carried(hop, state, on=True)
-        return PLANNED * self._limit(hop, state) / max(live.batches if hop[0] == hop[1] else live.live, 1)
+        return PLANNED * self._limit(hop, state) / max(self._cost(hop, live), 1)
 
     def _spare(self, hop: Hop, state: State, on: bool) -> float:
         (live, late), limit = self._carried(hop, state, on), self._limit(hop, state)
         if hop[0] == hop[1]:
-            return (limit - live.batches - late.batches) * self._mean
-        return (limit - live.live) * (CODED if state.errors.get(hop[0]) else 1) - late.fetched
+            return (limit - self._cost(hop, live) - late.batches) * self._mean
+        return (limit - self._cost(hop, live)) * (CODED if state.errors.get(hop[0]) else 1) - late.fetched
 
     def _carried(self, hop: Hop, state: State, on: bool) -> tuple[Volume, Volume]:
         """What a hop has to carry first: the live feed, and older batches for others."""

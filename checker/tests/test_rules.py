@@ -380,7 +380,7 @@ def starve_uplinks(run: Run, ran: float, idle: float) -> None:
         run.log.append(line(second + 1, "processor", node=node, since=second, **times))
 
 
-@pytest.mark.parametrize(("ran", "idle", "breaks"), [(0.01, 0, False), (0.05, 0, True), (0.01, 0.1, True)])
+@pytest.mark.parametrize(("ran", "idle", "breaks"), [(0.004, 0, False), (0.05, 0, True), (0.004, 0.1, True)])
 def test_only_a_measured_lack_of_processors_excuses_a_loss(ran: float, idle: float, breaks: bool) -> None:
     run = clean()
     expire(run, 10, at=50)

@@ -17,10 +17,12 @@ use crate::records::{Micros, micros};
 
 /// The bytes a second of a link with no cap: far above any load, and small enough to add up.
 const UNLIMITED: f64 = 1e12;
-/// The batches that one core passes on in a second. It is the least that a relay was measured to do.
+/// The batches that one core passes on in a second. Real relays at low rates, where little is shared, do about that.
 const BATCHES_PER_CORE: f64 = 2000.0;
-/// The share of a core that keeping links up takes.
-const UPKEEP: f64 = 0.02;
+/// The share of a core that keeping one link up takes: 20 pulses a second each way, with a wake for each.
+const UPKEEP: f64 = 0.001;
+/// What each of a node's links adds to a live batch's work, as it may have to be sealed and sent on all.
+const FAN_OUT: f64 = 0.1;
 /// The share of a link that plans may use.
 const PLANNED: f64 = 0.9;
 /// A liar within t can force batches to cross its links coded, with 2t more packets and their coefficients.
@@ -50,7 +52,7 @@ pub struct Flow {
 enum Limit {
     None,
     Link { bytes: f64, from: usize, to: usize, coded: bool },
-    Processor { batches: f64, node: usize },
+    Processor { batches: f64, live_work: f64, node: usize },
 }
 
 /// One direction of a link, the way through a node, or the way from the log into one of its nodes.
@@ -117,7 +119,12 @@ impl<'a> Router<'a> {
                 continue;
             }
             let (way_in, way_out) = (graph.add_node(()), graph.add_node(()));
-            let processor = |share| Limit::Processor { batches: BATCHES_PER_CORE * (share - UPKEEP), node };
+            let links = mesh.hops[node].len() as f64;
+            let processor = |share| Limit::Processor {
+                batches: BATCHES_PER_CORE * (share - UPKEEP * links),
+                live_work: 1.0 + FAN_OUT * links,
+                node,
+            };
             let limit = mesh.cpu_shares[node].map_or(Limit::None, processor);
             graph.add_edge(way_in, way_out, Edge { limit, ..free });
             if sends || keeps {
@@ -153,7 +160,9 @@ impl<'a> Router<'a> {
         match limit {
             Limit::None => UNLIMITED,
             Limit::Link { bytes, .. } => PLANNED * bytes / live.live().max(1.0),
-            Limit::Processor { batches, .. } => PLANNED * batches / live.batches.max(1.0),
+            Limit::Processor { batches, live_work, .. } => {
+                PLANNED * batches / (live_work * live.batches).max(1.0)
+            }
         }
     }
 
@@ -165,7 +174,9 @@ impl<'a> Router<'a> {
             Limit::Link { bytes, coded, .. } => {
                 (bytes - live.live()) * if coded { CODED } else { 1.0 } - late.fetched()
             }
-            Limit::Processor { batches, .. } => (batches - live.batches - late.batches) * self.mean,
+            Limit::Processor { batches, live_work, .. } => {
+                (batches - live_work * live.batches - late.batches) * self.mean
+            }
         }
     }
 

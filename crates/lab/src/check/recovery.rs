@@ -158,7 +158,7 @@ impl Backlog {
         let rate = bytes / judge.scenario().duration;
         let [on, off] = [Feed::On, Feed::Off].map(|feed| self.deadlines(room, feed, calm, rate));
         // Delivery is in order, so a batch is never due before an earlier one, or that one's notice.
-        let mut due = calm;
+        let (mut due, mut worst) = (calm, (0, 0, 0, 0));
         for (index, item) in
             self.items.iter().enumerate().filter(|(_, item)| item.stream == subscription.stream)
         {
@@ -168,14 +168,13 @@ impl Backlog {
                 continue;
             };
             due = due.max(on[index].min(off[index]));
-            if at > due {
-                let [at, due] = [at, due].map(|time| seconds(time - zero));
-                return judge.fail(Rule::Lagging, || {
-                    format!(
-                        "{who}: got request {request} at {at:.1} s, and had room to catch up by {due:.1} s"
-                    )
-                });
-            }
+            worst = worst.max((at.saturating_sub(due), request, at, due));
+        }
+        if let (1.., request, at, due) = worst {
+            let [at, due] = [at, due].map(|time| seconds(time - zero));
+            judge.fail(Rule::Lagging, || {
+                format!("{who}: got request {request} at {at:.1} s, and had room to catch up by {due:.1} s")
+            });
         }
     }
 }
