@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from . import starving
 from .mesh import RETENTION, Stream
 from .records import only
 from .run import Run
@@ -123,11 +124,16 @@ def starts(run: Run) -> Iterator[str]:
 
 
 def true_age(run: Run) -> Iterator[str]:
-    for name, _, batch in run.batches:
-        acked = run.acked_at.get((batch["stream"], batch["seq"]), math.inf)
-        age, valid_for = batch["age"], batch["valid_for"]
-        if age is not None and run.surely_after(name, batch, acked + age):
-            yield f"{name} got a batch {batch['at'] - acked:.3f} s after its acknowledgement, as {batch}"
+    """Age runs from the publisher's call, which follows its last note of the offer as soon as it can run."""
+    offers = {request: line["at"] for request, line in run.published("offer")}
+    called = {}
+    for request, ack in reversed(run.published("ack")):
+        noted, waits = offers[request], run.starved.get(f"{request[0]}.{request[1]}", [])
+        called[request] = min(noted + starving.between(waits, noted, ack["at"]), ack["at"])
+    for name, request, batch in run.batches:
+        born, age, valid_for = called.get(request, math.inf), batch["age"], batch["valid_for"]
+        if age is not None and run.surely_after(name, batch, born + age):
+            yield f"{name} got a batch {batch['at'] - born:.3f} s after its publisher's call, as {batch}"
         if batch["stale"] != (valid_for is not None and (age is None or age > valid_for)):
             yield f"{name} got a batch whose staleness does not follow from its age: {batch}"
 

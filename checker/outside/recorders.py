@@ -80,6 +80,7 @@ def publish(mesh: Mesh, stream: Stream, publisher_id: str, work: Path, records: 
     """The `bulk` publisher waits out any fault. The `hasty` one gives up after a second, and opens again."""
     name = f"{stream.name}.{publisher_id}"
     offers = _Offers(f"{mesh.seed} {name}", records / "publishers" / f"{name}.jsonl")
+    starving.watch(records / "starved" / f"{name}.jsonl")
     share, patience = (0.8, 600) if publisher_id == "bulk" else (0.2, 1)
     end = zero + mesh.duration
     rate = stream.rate * share * mesh.offered

@@ -125,9 +125,10 @@ def _unexcused(past: History, reader: Reader) -> Iterator[tuple[Batch, str]]:
             asked = max(batch.acked, reader.pauses[paused - 1][1] if paused else -math.inf)
             in_time = room.ready(asked) < batch.acked + past.retention
             fits = batch in fed or max(unused) >= Volume(1, batch.size).fetched
+            could_be_told = ends_connected or room.ready(batch.acked + past.retention) < end
             if promised and in_time and fits and not held_up:
                 yield batch, "there was room for it"
-            elif batch not in reader.told and ends_connected and not unread:
+            elif batch not in reader.told and could_be_told and not unread:
                 yield batch, "had no notice"
             else:
                 held_up |= batch not in reader.told

@@ -37,7 +37,8 @@ def between(waits: list[Line], start: float, end: float) -> float:
     """The most of a stretch that these waits can account for. Two may tell of the same time."""
     seconds = covered = 0.0
     reached = start
-    for wait in sorted(waits, key=lambda wait: wait["since"]):
+    overlapping = (wait for wait in waits if wait["since"] < end and start < wait["at"])
+    for wait in sorted(overlapping, key=lambda wait: wait["since"]):
         first, last = max(wait["since"], start), min(wait["at"], end)
         if first < last:
             seconds += min(wait["seconds"], last - first)

@@ -35,6 +35,7 @@ def reader(case: Case, name: str, receiver: str, loses: bool) -> Reader:
         for outage in outages:
             time = outage["until"] if outage["from"] <= time < outage["until"] else time
         (told if batch.seq in lost else got)[batch] = time
+    told = {} if case.get("untold") else told
     stall = case["stall"] if name != receiver else None
     pauses = [(min(at for at in got.values() if at >= stall["from"]), stall["until"])] if stall else []
     return Reader(name, receiver, got, told, pauses, [each["from"] for each in outages if each.get("kill")])

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from outside import judge, schedule
+from outside import judge, operating, schedule
 from outside.conditions import Conditions
 from outside.mesh import CORES, MONITORS, UPLINKS, Mesh
 from outside.records import Journal, Line, only, read
@@ -161,6 +161,10 @@ def starve_and_understate(run: Run) -> None:
     starve(run, 5, 6)
 
 
+def wait_in_the_client(run: Run) -> None:
+    next(each for each in only(run.publishers["north.bulk"], "offer") if each["request"] == 5)["at"] = 4.5
+
+
 def starve_for_half_the_wait(run: Run) -> None:
     """The recorder's two measures both tell of it."""
     wait_through_a_cut(run, told_at=55.5)
@@ -256,6 +260,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("starts", lambda run: join(run, "now", 53)),
     ("true_age", lambda run: delivery(run, 5).update(at=5.3)),
     ("true_age", starve_and_understate),
+    ("true_age", wait_in_the_client),
     ("true_age", lambda run: delivery(run, 5).update(age=None)),
     ("falls_silent", lambda run: cut(run, "edge-1", "sub-1")),
     ("falls_silent", lambda run: cut(run, "sub-1", "edge-1", until=58)),
@@ -412,6 +417,18 @@ def test_a_starved_recorder_may_note_an_age_late() -> None:
     delivery(run, 5).update(at=6)
     starve(run, 5.1, 6)
     assert "true_age" not in judge.breaches(run)
+
+
+def test_a_starved_publisher_may_call_late() -> None:
+    run = clean()
+    wait_in_the_client(run)
+    run.starved["north.bulk"] = [line(5, "starved", since=4.5, seconds=0.5)]
+    assert "true_age" not in judge.breaches(run)
+
+
+def test_the_memory_limit_is_the_manuals() -> None:
+    manual = Path(__file__).parents[2].joinpath("docs/promises.md").read_text()
+    assert f" {operating.MEMORY // 2**20:,} MiB together" in manual
 
 
 def test_a_starved_recorder_may_note_silence_late() -> None:

@@ -114,12 +114,13 @@ impl Backlog {
             let promised = connected.within(acknowledged, acknowledged + PROMISED + 1) > 0;
             let asked_in_time = room.ready(batch.asked).is_some_and(|ready| ready < expiry);
             let fits = *fed || on[index].max(off[index]) >= Volume::of(batch.len).fetched();
+            let could_be_told = connected.covers(end, end) || room.ready(expiry).is_some_and(|at| at < end);
             let request = batch.request;
             if promised && asked_in_time && fits && !held_up {
                 judge.fail(Rule::Missing, || {
                     format!("{who}: never got request {request}, and there was room for it")
                 });
-            } else if batch.notice == Notice::None && connected.covers(end, end) {
+            } else if batch.notice == Notice::None && could_be_told {
                 judge.fail(Rule::Missing, || format!("{who}: never got request {request}, nor a notice"));
             } else {
                 held_up |= batch.notice == Notice::None;

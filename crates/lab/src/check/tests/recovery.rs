@@ -31,6 +31,7 @@ struct Case {
     stall: Option<Stall>,
     late: BTreeMap<String, Vec<Late>>,
     lost: BTreeMap<String, Vec<Vec<u64>>>,
+    untold: bool,
     missing: u64,
 }
 
@@ -114,6 +115,7 @@ impl Case {
                 // Beside a reader that stalls, the prompt one loses nothing.
                 let loses = reader == node.slow_readers.len();
                 let got = self.deliveries(&node.name, loses, scenario.retention.into());
+                let got = got.filter(|(_, got)| !self.untold || matches!(got, Got::Batch { .. }));
                 lines.extend(got.map(|(time, got)| at(time, Received { stream: 0, reader, got })));
             }
         }
