@@ -48,6 +48,24 @@ def test_age_runs_from_the_call_through_a_takeover(mesh: Mesh) -> None:
     assert not prompt.stale and prompt.age and prompt.age < late.age
 
 
+def test_batches_of_another_program_with_the_same_id_never_pass_for_a_retry(mesh: Mesh) -> None:
+    with Publisher("shared", [mesh / "source-1"], give_up_after=100) as first:
+        mesh.nodes["source-1"].send_signal(signal.SIGSTOP)
+        receipts = [first.send(payload) for payload in (b"a", b"b")]
+        with Client(mesh / "standby-1") as standby:
+            standby.takeover()
+        # So many that the next writer is not told what the first of these held.
+        for id, count in ("shared", 2), ("busy", 4100):
+            with Publisher(id, [mesh / "standby-1"]) as other:
+                for _ in range(count):
+                    other.send(b"other")
+        mesh.kill("source-1")
+        mesh.start("source-1")
+        with Client(mesh / "source-1") as source:
+            source.takeover()
+    assert all(receipt.exception() for receipt in receipts)
+
+
 def test_a_publisher_fails_over_and_sends_nothing_twice(mesh: Mesh) -> None:
     sent = [b"%d" % number for number in range(200)]
     with Publisher("test", [mesh / "source-1", mesh / "standby-1"]) as publisher:

@@ -82,6 +82,10 @@ impl<R: BufRead> Batches<R> {
         self.input.by_ref().take(longest as u64).read_until(b'\n', &mut line)?;
         line.pop_if(|&mut last| last == b'\n');
         line.pop_if(|&mut last| last == b'\r');
+        ensure!(
+            self.count > 1 || !matches!(line[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]),
+            "it is UTF-16, whose lines would be cut within a character; save it as UTF-8"
+        );
         if self.count == 1 && line.starts_with(BYTE_ORDER_MARK) {
             line.drain(..BYTE_ORDER_MARK.len());
         }
@@ -146,6 +150,7 @@ mod tests {
 
     #[test]
     fn bad_input_says_where() {
+        assert!(cut(b"\xff\xfea\0\n\0b\0", Framing::Lines).unwrap_err().contains("UTF-16"));
         assert!(cut(b"", Framing::Whole).unwrap_err().contains("empty"));
         assert!(cut(b"\0\0\0\x01a\0\0", Framing::Framed).unwrap_err().contains("within frame 2"));
         assert!(cut(b"\0\0\0\x02a", Framing::Framed).unwrap_err().contains("within frame 1"));

@@ -233,9 +233,15 @@ class Publisher:
         time.sleep(self._sources.failed())
 
     def _run(self, call: _Call) -> None:
+        # Where the numbering stands, until a new call has been checked against it.
+        reopened: int | None = None
         try:
             while True:
                 try:
+                    if reopened is not None:
+                        last_request, reopened = reopened, None
+                        self._probe(call, last_request)
+                        self._resume(call)
                     for outcome in call.reply().outcomes:
                         self._settle(outcome)
                 except Unavailable as error:
@@ -243,18 +249,33 @@ class Publisher:
                         self._call = None
                     call.close()
                     self._back_off(error)
-                    call, last_request = self._open()
-                    self._resume(call, last_request)
+                    call, reopened = self._open()
         except Exception as error:  # Whatever the cause, no receipt may be left waiting.
             call.close()
             self._give_up(str(error))
 
-    def _resume(self, call: _Call, last_request: int) -> None:
+    def _probe(self, call: _Call, last_request: int) -> None:
+        """The log always checks a repeat of a publisher's last request, and may take earlier ones on trust.
+        So that one goes first, or another program's batches under this id could pass for these."""
         with self._changed:
+            last = [pending for pending in self._pending if pending.receipt.request == last_request]
             if last_request > self._highest_offered:
-                raise Refused(
-                    f"another program publishes as {self._opening.publisher.id!r}; give each its own id"
-                )
+                raise self._shared_id()
+            if not last or last[0] is self._pending[0]:
+                return
+            self._offer(call, last[0])
+        while not (outcomes := call.reply().outcomes):
+            pass
+        if outcomes[0].HasField("not_sent") and not outcomes[0].not_sent.retry:
+            raise self._shared_id()
+        if not outcomes[0].HasField("committed"):
+            raise Unavailable(outcomes[0].not_sent.reason or outcomes[0].unknown.reason)
+
+    def _shared_id(self) -> Refused:
+        return Refused(f"another program publishes as {self._opening.publisher.id!r}; give each its own id")
+
+    def _resume(self, call: _Call) -> None:
+        with self._changed:
             if not self._pending:
                 self._failing_since = None
                 if self._ended is not None:
@@ -286,6 +307,8 @@ class Publisher:
             self._ended = self._ended or reason
             failed, self._pending = self._pending, deque()
             self._changed.notify_all()
+        if failed:
+            _log.error("%d batches were not sent, or are in doubt: %s", len(failed), reason)
         # Requests commit in order, so none can follow one that certainly was not sent.
         in_doubt = True
         for pending in failed:

@@ -78,7 +78,7 @@ impl Call {
         (!self.bundle.is_empty()).then_some(self.due)
     }
 
-    fn send(&mut self) {
+    pub(super) fn send(&mut self) {
         (self.bundle_bytes, self.due) = (0, Instant::now() + self.gap);
         // A broken call shows in its replies.
         let _ = self

@@ -75,7 +75,7 @@ impl Driver {
             )));
         }
         if request > *self.highest.get_or_insert(request) {
-            return Err(Error::Refused(format!("another program publishes as {id:?}; give each its own id")));
+            return Err(self.shared_id());
         }
         if self.offered.is_empty() {
             self.failing_since = None;
@@ -127,6 +127,7 @@ impl Driver {
     }
 
     async fn exchange(&mut self, mut call: Call) -> Result<(), Error> {
+        self.probe(&mut call).await?;
         self.offered.iter_mut().for_each(|pending| call.offer(pending));
         let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
         let mut more = true;
@@ -159,6 +160,25 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// The log always checks a repeat of a publisher's last request, and may take earlier ones on trust. So
+    /// that one goes first, or another program's batches under this id could pass for these.
+    async fn probe(&mut self, call: &mut Call) -> Result<(), Error> {
+        let last =
+            self.offered.iter_mut().skip(1).find(|pending| pending.offer.request == call.opened.request);
+        let Some(last) = last else { return Ok(()) };
+        call.offer(last);
+        call.send();
+        match timeout(PATIENCE, call.outcome()).await.map_err(|_| no_answer())??.into() {
+            Outcome::Committed(_) => Ok(()),
+            Outcome::NotSent { retry: false, .. } => Err(self.shared_id()),
+            Outcome::NotSent { reason, .. } | Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
+        }
+    }
+
+    fn shared_id(&self) -> Error {
+        Error::Refused(format!("another program publishes as {:?}; give each its own id", self.publisher.id))
     }
 
     /// Takes the outcome of the oldest batch on offer.

@@ -118,6 +118,11 @@ impl Publisher {
         Client::connect(&self.source).await?.check_sent(self.name.clone(), sent).await
     }
 
+    /// Its id.
+    pub fn id(&self) -> &str {
+        &self.name.id
+    }
+
     /// The number of the latest request. Just after opening, it is the highest that this id ever committed.
     pub fn last_request(&self) -> u64 {
         self.last_request

@@ -79,10 +79,11 @@ pub fn run(args: Args) -> Result<()> {
             None => Publisher::temporary(sources),
         };
         let publisher = publisher.give_up_after(args.timeout).open().await?;
+        let id = publisher.id().to_owned();
         let (receipts, sent) = mpsc::channel(1024);
         // Batches before a bad one have been sent, so they are still waited for.
         let sending = async { Ok(send(publisher, input, receipts, &args).await) };
-        tokio::try_join!(sending, report(sent, args.quiet))?.0
+        tokio::try_join!(sending, report(sent, &id, args.quiet))?.0
     })
 }
 
@@ -159,7 +160,7 @@ async fn skip_sent(publisher: &Publisher, input: &mut mpsc::Receiver<Result<Batc
 }
 
 /// Prints each batch's number as it is committed.
-async fn report(mut sent: mpsc::Receiver<Receipt>, quiet: bool) -> Result<()> {
+async fn report(mut sent: mpsc::Receiver<Receipt>, id: &str, quiet: bool) -> Result<()> {
     let mut out = BufWriter::new(io::stdout());
     let mut committed = 0_u64;
     while let Some(receipt) = flush_if_idle(sent.recv(), &mut out).await? {
@@ -172,7 +173,7 @@ async fn report(mut sent: mpsc::Receiver<Receipt>, quiet: bool) -> Result<()> {
                     _ => "; none after it was sent",
                 };
                 return Err(anyhow!(
-                    "{committed} batches were committed, then request {request} failed{rest}: {error}"
+                    "{committed} batches were committed, then request {request} of {id:?} failed{rest}: {error}"
                 ));
             }
         };

@@ -143,6 +143,26 @@ async fn two_programs_with_one_id_never_pass_for_each_other() {
 }
 
 #[tokio::test]
+async fn batches_of_another_program_with_the_same_id_never_pass_for_a_retry() {
+    let mut grid = Grid::running();
+    let first = Publisher::builder("shared", grid.endpoints(["source-1"])).give_up_after(PATIENCE);
+    let mut first = first.open().await.unwrap();
+    grid.node("source-1").signal(Signal::STOP);
+    let receipt = first.send("a".into(), None).await.unwrap();
+    first.send("b".into(), None).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    grid.ok("takeover standby-1");
+    grid.pipe("publish standby-1 --format lines --id shared", b"x\ny");
+    // So many that the next writer is not told what "x" was.
+    grid.pipe("publish standby-1 --format lines --quiet", &b"other\n".repeat(4100));
+    grid.kill("source-1");
+    grid.start("source-1");
+    grid.ok("takeover source-1");
+    let error = receipt.await.unwrap_err();
+    assert!(error.to_string().contains("another program"), "{error}");
+}
+
+#[tokio::test]
 async fn a_stalled_subscriber_stalls_nobody_and_finds_its_batches_aged() {
     let grid = Grid::running();
     let (mut stalled, mut reader) = (from_oldest(&grid, ["receiver-1"]), from_oldest(&grid, ["receiver-1"]));

@@ -100,6 +100,16 @@ fn subscribe_neither_joins_commands_nor_cuts_up_a_file() {
 }
 
 #[test]
+fn a_subscriber_that_crashes_at_once_skips_nothing() {
+    let grid = Grid::running();
+    grid.publish("a b");
+    let mut subscribe = grid.spawn("subscribe receiver-1 --from oldest --position at --format lines");
+    subscribe.prints("a");
+    drop(subscribe);
+    assert!(grid.read("at").contains("/north/"));
+}
+
+#[test]
 fn git_takes_no_private_key() {
     let grid = Grid::new();
     grid.write(".gitignore", grid.read(".gitignore") + "*.bak");

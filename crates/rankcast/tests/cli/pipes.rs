@@ -55,6 +55,8 @@ fn stale_batches_are_marked_or_left_out() {
     let subscribe = "subscribe receiver-1 --from oldest --count 2";
     assert_eq!(grid.ok(subscribe), "fresh\n");
     assert_eq!(grid.ok(&format!("{subscribe} --stale")), "late\nfresh\n");
+    assert_eq!(grid.ok(&format!("{subscribe} --max-age 0s")), "");
+    assert_eq!(grid.ok(&format!("{subscribe} --max-age 1h")), "fresh\n");
     let json = grid.ok(&format!("{subscribe} --format json"));
     let events = json.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     let marks: Vec<_> = events.filter_map(|event| event["stale"].as_bool()).collect();

@@ -107,8 +107,10 @@ async fn follow(
             () = &mut stop => break Ok(()),
             _ = saves.tick(), if saved.is_some() => save_due = true,
             event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
-                let Ok(event) = event else { break event.map(drop) };
-                output.write(&event, subscriber.as_of(), only)?;
+                let Ok(mut event) = event else { break event.map(drop) };
+                output.write(&mut event, subscriber.as_of(), only)?;
+                // A crash before the first save would let `--from now` skip all until the restart.
+                save_due |= saved.is_some() && matches!(event.kind, Kind::Begin(_));
                 left -= u64::from(matches!(event.kind, Kind::Batch(_)));
                 if left == 0 {
                     break Ok(());

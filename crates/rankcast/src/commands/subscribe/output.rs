@@ -26,6 +26,9 @@ pub struct OutputArgs {
     /// Keep each batch's signed header, for `rankcast verify`. Needs --out or --format json
     #[arg(long)]
     pub headers: bool,
+    /// Take a batch for stale past this age, whatever its publisher set, as in 10s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    max_age: Option<Duration>,
     /// Write stale batches too. Otherwise only --format json does, which can mark them
     #[arg(long)]
     stale: bool,
@@ -61,7 +64,10 @@ impl<'a> Output<'a> {
     }
 
     /// A batch's age held at `as_of`. If it is the `only` one, it cannot be confused with another.
-    pub fn write(&mut self, event: &Event, as_of: Duration, only: bool) -> Result<()> {
+    pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<()> {
+        if let (Kind::Batch(batch), Some(max_age)) = (&mut event.kind, self.args.max_age) {
+            batch.stale = !batch.is_fresh(max_age);
+        }
         let stream = &event.stream;
         match &event.kind {
             _ if self.args.format == Format::Json => writeln!(self.stdout, "{}", to_json(event, as_of))?,
