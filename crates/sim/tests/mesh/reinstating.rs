@@ -207,6 +207,8 @@ fn errors_no_longer_enter_on_its_links() {
     rig.wait(10_000);
     assert_eq!(rig.status("m").entry_links, ["liar--x", "liar--y"]);
     rotate(&mut rig);
+    // Until it has heard of its new key, it would lie again.
+    rig.wait(1000);
     assert_reinstated(&mut rig);
     assert_eq!(rig.status("m").entry_links, [""; 0]);
 }
