@@ -22,6 +22,18 @@ lost voucher. The link's tally now sees such a relay as withholding, with no new
 clean path: it only has to be there.
 
 The price is paid on links that lose far more than they declare, where a lost manifest now costs a repair.
+`lab sim --campaign lossy-liars --seeds 600`, just before and at 2b9a887:
+
+| seeds in which | before | after |
+| --- | --- | --- |
+| an honest relay was named | 42 | 0 |
+| a liar was named late | 10 | 0 |
+| a receiver missed batches | 44 | 46 |
+| a receiver lagged | 188 | 203 |
+
+The last two rows are repair's. A receiver's clean path took 456.26 million instructions for 400 batches in flights of 8 both before and
+after, and 606.19 against 606.07 in flights of 1 (callgrind on `Collector::frames` and `tick`, dev profile, 1% loss). Release 0.3.0, which has no
+top-ups, took 456.10 and 605.49.
 
 A relay still answers requests for vouchers. We first deleted that too, and then saw that a 0.3.0 receiver counts silence toward a run.
 
