@@ -15,6 +15,8 @@ const QUIET: Duration = Duration::from_millis(2);
 const LEAST_ROUNDS: u32 = 3;
 /// Only one run of losses in twenty is longer than this many mean ones.
 const LONG_RUN: f64 = 3.0;
+/// Runs may be this long on a link that has not been measured yet. Asking too early costs more than asking late.
+const UNDECLARED_BURST: u8 = 8;
 /// Two usual batches on the wire, which is what an answer may find queued before it.
 const QUEUED_BYTES: f64 = 160_000.0;
 /// A request with more copies would no longer be small beside its answer.
@@ -53,7 +55,7 @@ impl TopUps {
         let pause = QUIET + crossing(2.0 * f64::from(link.mtu) * topology.streams.len() as f64);
         let round = 2 * link.delay + pause;
         let affordable = usize::from(loss.permille) * (Self::QUOTA + 1) <= 1000;
-        let run = crossing(LONG_RUN * f64::from(loss.burst) * f64::from(link.mtu));
+        let run = crossing(LONG_RUN * f64::from(loss.burst.max(UNDECLARED_BURST)) * f64::from(link.mtu));
         let top_ups = Self { pause, run, round, queue: crossing(QUEUED_BYTES), burst: loss.burst };
         (affordable && round * LEAST_ROUNDS <= Self::LIFETIME).then_some(top_ups)
     }

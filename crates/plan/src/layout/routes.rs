@@ -99,6 +99,22 @@ impl<'a> Router<'a> {
         self.lay(receiver, double, SECOND_DETOURS, |found| found.value == double.total);
     }
 
+    /// The same flow, spread over the receiver's narrow uplinks by their widths. The cheapest fills all but the
+    /// last to the brim, which leaves those no room for a surge or for catching up.
+    fn balance(&mut self, receiver: Vertex, ask: Ask, found: &Found) -> Option<Found> {
+        let Ground { graph, footings, tariff, .. } = self.ground;
+        let uplinks = found.ways.iter().filter(|&&(way, _)| graph.ways[way].head == receiver);
+        let mut limits: BTreeMap<_, _> = uplinks.map(|&(way, _)| (way, footings[way].widest)).collect();
+        let room: usize = limits.values().sum();
+        if limits.values().any(|&widest| widest == tariff.n) || room <= found.value {
+            return None;
+        }
+        limits.values_mut().for_each(|widest| *widest = (*widest * found.value).div_ceil(room));
+        let balanced = self.search.find(receiver, ask, &limits);
+        let known = |(way, _): &(WayId, usize)| found.ways.binary_search_by_key(way, |&(way, _)| way).is_ok();
+        (balanced.value == found.value && balanced.ways.iter().all(known)).then_some(balanced)
+    }
+
     /// Lays the flow that is asked for, if it is `good`.
     fn lay(&mut self, receiver: Vertex, ask: Ask, detours: usize, good: impl Fn(&Found) -> bool) -> Outcome {
         let (mut limits, mut detour) = (BTreeMap::new(), 0);
@@ -106,6 +122,9 @@ impl<'a> Router<'a> {
             let (mut found, jammed) = (self.search.find(receiver, ask, &limits), detour > 0);
             if !good(&found) {
                 return Outcome { found, laid: false, jammed };
+            }
+            if detour == 0 {
+                found = self.balance(receiver, ask, &found).unwrap_or(found);
             }
             let Err(Jam { way, fitted }) = self.legs.lay(self.ground, receiver, &found.ways) else {
                 found.ways.iter().for_each(|&(way, _)| self.search.note_laid(way, self.legs.laid(way)));

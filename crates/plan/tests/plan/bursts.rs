@@ -7,7 +7,7 @@ use rankcast_topology::{Format, Mesh, Sample, draft::Capacity};
 
 use crate::{
     judge::{feeds, fullest},
-    meshes::{only, plan, plan_under},
+    meshes::{cap, only, plan, plan_under},
 };
 
 /// The Mbit/s of a sample's batches.
@@ -77,6 +77,14 @@ fn spares_stay_where_they_are_cheap_and_leave_room() {
         [topped_up(6.0, 1.0), topped_up(6.0, 8.0), topped_up(1.82, 1.0), topped_up(1.75, 1.0)],
         [0, 7, 7, 7]
     );
+}
+
+#[test]
+fn a_split_flow_leaves_room_on_each_uplink() {
+    let mut sample = Sample::new().stream("s", &["a", "b"]).receiver("x", &["a", "b"]);
+    cap(&mut sample, 1.4 * LOAD, &[["a", "x"], ["b", "x"]]);
+    let mesh = sample.mesh();
+    assert!(fullest(&mesh, &plan(&mesh).plans) < 0.7);
 }
 
 #[test]
