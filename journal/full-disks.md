@@ -16,6 +16,9 @@ Only the last was built. The same run then acknowledged again after 47 s. With 8
 a second of the declared traffic, so a small disk held one or two, and freed nothing even under a live writer. A segment is now no larger than the log before
 it. What a failed write leaves at its end is cut off too.
 
+**A loss.** With full disks among the random faults, one seed in some 800 made a source report that its keepers had lost batches, and it was right. A refilled keeper
+ended its merge on entries that it had not yet synced. The write failed, the entries were dropped, and the keeper later counted. A merge now goes by the synced tip.
+
 ## The formula
 
 The manual allowed twice the batches' own bytes. `full.rs` in the log's simulation gives the most that a keeper held, with five keepers, ids of 64 bytes and a retention of 45 s:

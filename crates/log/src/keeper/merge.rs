@@ -105,7 +105,9 @@ impl Replica {
     /// Ends the merge, if enough is merged.
     pub fn try_merge(&mut self, group: &mut Group, out: &mut Outbox) {
         let Some(began) = self.merge.as_ref().map(|merge| merge.began) else { return };
-        let (tip, era) = (self.store.index().tip(), group.stream.era);
+        // What is not yet synced is dropped if its write fails, and would then never be merged.
+        let synced = self.store.synced().map(|state| state.tip).unwrap_or_default();
+        let (tip, era) = (self.store.index().tip().min(synced), group.stream.era);
         let (keepers, quorum) = (group.stream.keepers.len(), group.quorum());
         let merged: Vec<_> = self.answers(group).filter(|(_, _, target)| target.tip <= tip).collect();
         let whole = merged.iter().filter(|(_, state, _)| state.whole).count();

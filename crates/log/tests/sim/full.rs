@@ -71,6 +71,27 @@ fn and_for_a_standby() {
 }
 
 #[test]
+fn a_new_disk_that_fills_as_the_copy_ends_does_not_count_without_it() {
+    let (world, load) = &mut (World::new(1, 3), Load::new());
+    load.run(300, world);
+    load.finish(world);
+    world.kill(SOURCE);
+    world.wipe(KEEPER);
+    world.hosts[KEEPER].disk.capacity = Some(3000);
+    world.start(KEEPER);
+    world.run(ms(500));
+    assert!(world.alarmed(KEEPER, "disk_failed"));
+    world.cut.extend(KEEPERS.map(|peer| (peer, KEEPER)));
+    world.hosts[KEEPER].disk.capacity = None;
+    world.run(ms(2000));
+    assert!(!world.keeper(KEEPER).unwrap().counts());
+    world.cut.clear();
+    world.start(SOURCE);
+    load.finish(world);
+    check_converged(world, SOURCE);
+}
+
+#[test]
 fn with_no_source_nothing_expires_that_stands_in_no_writers_way() {
     let (world, load) = &mut (World::new(1, 3), Load::new());
     load.run(1000, world);
