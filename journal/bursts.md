@@ -36,6 +36,8 @@ A feed with one spare marks top-ups, so plans keep their bytes.
 - A burst takes a small batch's whole parcel, and 1 to 3% were repaired. With a series of serials for each stage (a606920), mostly under 0.3%.
 - The cheapest split flow filled one uplink to 90% and left the other half idle. Top-ups and repair's floor then overflowed the full one, and
   admission held the whole stream to it. Spreading the flow by the uplinks' widths took one such mesh from 596 shed frames to none.
+- Little but pulses flows back up a link, so one run outlasted all 30 asks, and the link went down: in 21 of 24 minutes on a mesh with
+  bursts of 12. With asks and answers in copies by the declared burst, in none.
 - Top-ups on every narrow link save 8 to 22% at an independent loss of 1%, but `combination-slow.toml`'s p99 went from 56 to 205 ms. So
   narrow links keep their spares while everyone is served.
 

@@ -29,6 +29,10 @@ const RELAPSE: (Duration, u32) = (Duration::from_secs(30), 4);
 const NEAR_MISS: usize = 5;
 /// The asks in each round. They grow to outlast a burst of loss.
 const ASKS: [usize; 8] = [1, 1, 2, 2, 4, 4, 8, 8];
+/// Those 30 outlast 15 mean runs of this length. Where longer ones are declared, asks and answers go in more copies.
+const SHORT_BURST: u8 = 2;
+/// More would crowd a narrow link.
+const MOST_COPIES: u8 = 16;
 /// Beats with a full-size twin: all of the first few, then one in several.
 const TWINS: (u32, u32) = (16, 10);
 /// This many twins missing in a row, while their small siblings arrive, is no chance.
@@ -75,6 +79,7 @@ pub(crate) struct Liveness {
     /// Whether rounds are at their longest from the start. Ending the session of a receiver that is only
     /// slow would lose its traffic, and cost it a handshake and every plan again.
     patient: bool,
+    copies: usize,
     /// The flags of pulses to send.
     due: VecDeque<u8>,
     began: Time,
@@ -95,6 +100,7 @@ impl Liveness {
             node: terms.node,
             history,
             patient: terms.to_receiver,
+            copies: terms.burst.div_ceil(SHORT_BURST).clamp(1, MOST_COPIES).into(),
             due: VecDeque::new(),
             began: now,
             beats: 0,
@@ -109,8 +115,8 @@ impl Liveness {
 
     /// Takes a pulse. Returns true each time that the path proves narrower than its MTU.
     pub(crate) fn pulse(&mut self, flags: u8) -> bool {
-        if flags & ASK != 0 && self.due.len() < 8 {
-            self.due.push_back(0);
+        if flags & ASK != 0 && self.due.len() < 8 * self.copies {
+            self.due.extend(std::iter::repeat_n(0, self.copies));
         }
         self.full_size.outbound |= flags & GOT_PADDED != 0;
         if flags & PADDED != 0 {
@@ -148,7 +154,7 @@ impl Liveness {
             return true;
         }
         let Some(&asks) = ASKS.get(round) else { return false };
-        self.due.extend(std::iter::repeat_n(ASK, asks));
+        self.due.extend(std::iter::repeat_n(ASK, asks * self.copies));
         let travel = if round == 0 || round + 1 == ASKS.len() { round_trip } else { Duration::ZERO };
         self.asking = Some((heard, round + 1, now + travel));
         true

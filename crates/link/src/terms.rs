@@ -35,6 +35,8 @@ pub struct Terms {
     pub round_trip: Duration,
     /// The declared loss, in thousandths.
     pub loss_permille: u16,
+    /// The declared mean length of a run of losses.
+    pub burst: u8,
     /// The largest IP packet.
     pub mtu: usize,
     /// The largest UDP payload.
@@ -73,6 +75,7 @@ impl Terms {
             }),
             round_trip: link.delay.saturating_mul(2),
             loss_permille: (link.loss * 1e3) as u16,
+            burst: topology.burst(id),
             mtu: link.mtu.into(),
             max_datagram: link.max_frame() + SEAL_BYTES,
             capacity: near.capacity,
