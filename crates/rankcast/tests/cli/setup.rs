@@ -144,7 +144,7 @@ fn plan_reports_the_highest_rate_and_names_the_cut_above_it() {
     };
     cap(100);
     let report: serde_json::Value = serde_json::from_str(&grid.ok("plan --json")).unwrap();
-    assert!((200..300).contains(&report["streams"][0]["highest_rate"].as_u64().unwrap()), "{report}");
+    assert!((290..320).contains(&report["streams"][0]["highest_rate"].as_u64().unwrap()), "{report}");
     cap(10);
     grid.fails("plan", "cannot reach receiver-1 at the declared rates: widen receiver-1--relay-1");
 }
