@@ -7,7 +7,7 @@ use rankcast_codec::Encoder;
 use rankcast_evidence::{Emitter, Terms};
 use rankcast_plan::{BoundPlan, Feed};
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Event, Flight, Identity, Outbox, Time};
+use rankcast_wire::{Counter, Event, Flight, Identity, Outbox};
 
 use crate::{
     format::Sheet,
@@ -57,11 +57,6 @@ impl Sender {
     /// Takes a neighbour's message on [`Topic::Feed`](rankcast_wire::Topic::Feed).
     pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
         self.outlet.muted.message(link, bytes, out.now);
-    }
-
-    /// The children that go without the live feed, and will ask for what they miss.
-    pub fn unfed(&self, now: Time) -> Vec<LinkId> {
-        self.outlet.muted.links(now).collect()
     }
 
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {

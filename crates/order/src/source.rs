@@ -24,7 +24,7 @@ const LEAST_PAUSE: Duration = Duration::from_millis(20);
 const SPARSE: Duration = Duration::from_millis(60);
 /// Heartbeats after a last flight come at most this many at once, then one in each [`HEARTBEAT`].
 const TAIL_BURST: u64 = 3;
-/// While every child is fed, only this part of the store is used, and keepers serve the rest. By default that is a
+/// A source uses only this part of its store, as its keepers serve the rest. By default that is a
 /// third of a second at the full rate.
 const RECENT_PART: usize = 16;
 
@@ -129,11 +129,9 @@ impl Source {
         self.tick(out);
     }
 
-    /// Takes a flight that has just been committed, and the children that will not get it live.
-    pub fn committed(&mut self, flight: &Flight, unfed: &[LinkId], out: &mut Outbox) {
-        self.depot.expect(unfed, flight.header().first, out.now);
-        let budget = self.routes.store_bytes() / if unfed.is_empty() { RECENT_PART } else { 1 };
-        self.depot.stock(flight.batches(), budget, &self.routes, out);
+    /// Takes a flight that has just been committed.
+    pub fn committed(&mut self, flight: &Flight, out: &mut Outbox) {
+        self.depot.stock(flight.batches(), self.routes.store_bytes() / RECENT_PART, &self.routes, out);
         self.pulse.flight(out.now);
     }
 

@@ -45,7 +45,7 @@ impl Origin {
     pub fn commit(&mut self, flight: &Flight) {
         self.extent.next = flight.header().seqs().end;
         self.committed.push(flight.clone());
-        self.source.committed(flight, &[], &mut self.out);
+        self.source.committed(flight, &mut self.out);
     }
 
     /// Takes a message from the relay.

@@ -222,7 +222,8 @@ impl<K: Key> Fetcher<K> {
     }
 
     fn sweep(&mut self, distance: Duration, now: Time) {
-        self.keys(..).into_iter().for_each(|key| self.review(key, RENEWAL, now));
+        let due = self.wants.iter().filter(|(_, want)| want.is_ready() || want.is_due(RENEWAL, now));
+        Vec::from_iter(due.map(|(&key, _)| key)).into_iter().for_each(|key| self.review(key, RENEWAL, now));
         // An answer that is on its way is worth waiting for even after expiry, but not for longer than any queue.
         let waited = |tried: &Try| now >= tried.sent + 2 * (ASK_LIFE + distance);
         for key in self.expired.as_ref().map_or(Vec::new(), |expired| self.keys(..expired.start)) {

@@ -59,6 +59,16 @@ impl Want {
         self.tries.iter().all(|tried| tried.stand != Stand::Open)
     }
 
+    /// Whether an owner or a refusal has lapsed, or a request would `gain` so much life by a renewal.
+    pub fn is_due(&self, gain: Duration, now: Time) -> bool {
+        let renewed = now + self.life(now);
+        self.owners.iter().any(|&(_, until)| until <= now)
+            || self.tries.iter().any(|tried| match tried.stand {
+                Stand::Refused => tried.until <= now,
+                _ => tried.until + gain <= renewed,
+            })
+    }
+
     /// The requests that may yet be answered.
     pub fn in_flight(&self) -> impl Iterator<Item = &Try> {
         self.tries.iter().filter(|tried| tried.stand != Stand::Refused)

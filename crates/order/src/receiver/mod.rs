@@ -180,7 +180,10 @@ impl Receiver {
     fn heartbeat(&mut self, head: &Verified<Head>, now: Time) {
         self.heard_until = now + HEARD_FOR;
         match head.clock {
-            Some(reading) => self.observe(reading, now),
+            Some(reading) => {
+                self.observe(reading, now);
+                self.merge.heard(reading, head.extent.next, now);
+            }
             None => {
                 // Keepers have begun to answer for the source, whose last tie is about to lapse.
                 self.nonces.heard(now >= self.keeper_heard_until, now);

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use rankcast_wire::{
-    Batch, Counter, Event, Extent, Outbox, Seq, Time,
+    Batch, Counter, Event, Extent, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
     api::{Answer, GapCause, Reply, Start, Ticket},
 };
 
@@ -175,6 +175,9 @@ impl Subscriptions {
         let (reach, in_flight) =
             ((room / self.positions().len() as u64).max(1), routes.batches_in(4 * routes.distance()));
         let front = self.front().map(|front| front.position);
+        // Enough to fill every window, with a few flights ready for when they open.
+        let most =
+            routes.routes().iter().map(|route| route.window.most).sum::<usize>() + 4 * MAX_FLIGHT_BATCHES;
         for cursor in &mut self.cursors {
             let owner = Owner::Subscription(cursor.ticket);
             // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
@@ -185,7 +188,7 @@ impl Subscriptions {
             let end = ripe.min(cursor.position.max(lately_expired.end) + reach);
             let mut missing =
                 self.store.gaps(&(start..end)).into_iter().flatten().filter(|&seq| !horizon.is_void(seq));
-            let free = routes.most_wanted().saturating_sub(fetcher.wanted(owner));
+            let free = most.saturating_sub(fetcher.wanted(owner));
             missing.by_ref().take(free).for_each(|seq| fetcher.want(seq, owner, Time::NEVER));
             cursor.fetched_to = missing.next().unwrap_or(end.max(start));
         }

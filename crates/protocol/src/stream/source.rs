@@ -44,7 +44,7 @@ impl Source {
 
     fn committed(&mut self, flights: Vec<Flight>, out: &mut Outbox) {
         for flight in flights {
-            self.order.committed(&flight, &self.sender.unfed(out.now), out);
+            self.order.committed(&flight, out);
             self.unsent.push((out.now, flight));
         }
     }
