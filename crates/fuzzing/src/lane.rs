@@ -91,7 +91,7 @@ mod tests {
     fn the_seeds_hold_every_topic_and_every_layer() {
         let kinds: BTreeSet<_> =
             PLACES.iter().filter_map(|(tape, at, _)| Some(kind(&tape.inputs[*at].2)?.1)).collect();
-        let frames = ["Parcel in", "Entry in", "Answer in", "Rest in"];
+        let frames = ["Parcel in", "Repair in", "Entry in", "Answer in", "Rest in"];
         let messages = ["Plan", "Head", "Feed", "Log", "Gossip", "Evidence", "Repair Some"];
         for topic in frames.into_iter().chain(messages) {
             assert!(kinds.iter().any(|kind| kind.contains(topic)), "no {topic} in {kinds:?}");

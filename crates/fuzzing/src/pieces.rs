@@ -4,10 +4,11 @@ use bytes::Bytes;
 use rankcast_carry::Parcel;
 use rankcast_pieces::{Partial, Piece, cut};
 use rankcast_plan::Loss;
-use rankcast_wire::MAX_MESSAGE_BYTES;
+use rankcast_wire::{MAX_MESSAGE_BYTES, is_repair};
 
 use crate::layers::Change;
 
+const REPAIR_LABEL_BYTES: usize = 5;
 const LOG_LABEL_BYTES: usize = 16;
 /// A log entry starts with its length and its checksum.
 const ENTRY_HEAD_BYTES: usize = 8;
@@ -16,6 +17,7 @@ const ENTRY_HEAD_BYTES: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cargo {
     Parcel,
+    Repair,
     /// An entry of the log, for a keeper.
     Entry,
     /// A part of a keeper's answer to a peer.
@@ -27,6 +29,8 @@ pub enum Cargo {
 pub fn cargo(frames: &[Bytes]) -> Cargo {
     if Parcel::parse(frames).is_some() {
         Cargo::Parcel
+    } else if frames.first().is_some_and(|frame| is_repair(frame)) {
+        Cargo::Repair
     } else if let Some((_, message)) = join(frames, LOG_LABEL_BYTES) {
         let is_entry = message.get(ENTRY_HEAD_BYTES..).is_some_and(|body| entry(body) == message);
         if is_entry { Cargo::Entry } else { Cargo::Answer }
@@ -51,9 +55,10 @@ fn entry(body: &[u8]) -> Vec<u8> {
 /// The frames of the changed message. An entry keeps a true checksum.
 pub fn rewrite(frames: &[Bytes], max_frame: usize, change: Change) -> Option<Vec<Bytes>> {
     let cargo = cargo(frames);
-    let (label, message) = join(frames, LOG_LABEL_BYTES)?;
+    let (label, message) =
+        join(frames, if cargo == Cargo::Repair { REPAIR_LABEL_BYTES } else { LOG_LABEL_BYTES })?;
     let changed = match cargo {
-        Cargo::Answer => change(&message),
+        Cargo::Repair | Cargo::Answer => change(&message),
         Cargo::Entry => entry(&change(&message[ENTRY_HEAD_BYTES..])),
         Cargo::Parcel | Cargo::Rest => return None,
     };

@@ -155,7 +155,7 @@ impl Keeper {
                 .extract_if(.., |asked| asked.until <= out.now)
                 .for_each(|cancelled| _ = waiting.remove(&cancelled.key));
             renewals.retain(|asked| !waiting.contains(&asked.key));
-            refuse(renewals.into_iter().map(|asked| (link, asked.key)), out);
+            repair::deny(link, renewals, out);
         }
         self.tick(out);
     }

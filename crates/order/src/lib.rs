@@ -6,6 +6,7 @@
 //! - **Heads** say how far the log reaches. Heartbeats are flooded, and show each node which of its
 //!   links lead to the log. A fresh head answers a receiver's nonce.
 //! - **Repairs** bring batches that a node lacks. Every hop checks them against the source's signature.
+//!   Under a heavy load they travel as [`frames`].
 //!
 //! Requests of both kinds travel hop by hop. A node keeps one entry for each thing wanted, however many
 //! neighbours ask for it, and tries link after link until one answers.
@@ -13,6 +14,7 @@
 mod earlier;
 mod fetch;
 mod forgeries;
+pub mod frames;
 mod heads;
 mod keeper;
 pub mod message;

@@ -43,6 +43,8 @@ pub enum RepairMessage {
         /// Each batch's place in the flight, and its bytes.
         batches: Vec<(u8, Body)>,
     },
+    /// Answers a reminder of requests that the sender no longer has, so whatever it answered has been lost.
+    Lost(Vec<Seq>),
 }
 
 /// A request that stands for a while.
@@ -52,11 +54,14 @@ pub struct Ask<K> {
     /// off, so a request that goes round a ring dies out.
     pub keys: Vec<(K, u16)>,
     /// Whether these were asked for before, and only their life changes: one of 0 cancels. Nothing is sent twice for a
-    /// reminder: a neighbour that no longer has the request says that it lacks it. That arrives after any
+    /// reminder: a neighbour that no longer has the request says so. That arrives after any
     /// answer that is still queued, so whoever gets it first knows that the answer was lost.
     pub reminder: bool,
     /// Whether batches should come as [`Body::Coded`].
     pub coded: bool,
+    /// Whether they should come as [frames](crate::frames). It follows a request for batches as one more byte.
+    #[serde(skip)]
+    pub framed: bool,
 }
 
 /// A batch in a repair.

@@ -12,6 +12,8 @@ use std::{
 use rankcast_topology::{Link, LinkId, Mesh, Neighbour, NodeId, Role, Stream, StreamId};
 use rankcast_wire::{Identity, MAX_BATCH_BYTES, Time};
 
+use crate::frames::Cut;
+
 /// A link that has brought none of the heartbeats of this long is no longer a route.
 const ROUTE_LIFE: Duration = Duration::from_millis(2500);
 /// Caps distances: a round trip of 4 s.
@@ -37,6 +39,8 @@ const QUEUED_BYTES: usize = 24 << 20;
 const LEAST_SHARE: usize = 64 * MAX_BATCH_BYTES;
 /// Caps the requests that one neighbour has standing at a few megabytes, whatever the topology declares.
 const MOST_WANTED: u64 = 1 << 15;
+/// From this many bytes a second on, catching up by messages would take each link's ends a quarter of a core.
+const HEAVY_LOAD: f64 = 20e6;
 /// What a node adds to a request's way.
 const HOP: Duration = Duration::from_millis(1);
 
@@ -49,8 +53,8 @@ pub(crate) struct Routes {
     peers: BTreeMap<LinkId, Peer>,
     /// Kept apart from `peers`, since a link may come up before the topology that has it arrives.
     up: BTreeSet<LinkId>,
-    /// The stream's part of the bytes that this node's streams declare.
-    part: f64,
+    /// The bytes a second that this node's streams declare.
+    load: f64,
     last_news: Time,
     /// When the heartbeat before the latest first came.
     earlier_news: Time,
@@ -63,6 +67,8 @@ pub(crate) struct Peer {
     pub role: Role,
     /// The most bytes of batches to put in one message to it.
     pub parcel: usize,
+    /// How repairs to it are cut, if it asks for frames.
+    pub cut: Cut,
     /// The declared batches a second that it can send here.
     capacity: u64,
     /// The link's delay, plus the time that a parcel takes on it.
@@ -84,6 +90,7 @@ impl Peer {
         let sending = inbound.capacity.map_or(0, |capacity| bits * 1_000_000 / capacity.max(1));
         Some(Self {
             node: neighbour.node,
+            cut: Cut::new(link),
             role: neighbour.role,
             parcel: parcel(outbound.capacity) as usize,
             cost: link.delay + HOP + Duration::from_micros(sending),
@@ -109,6 +116,8 @@ pub(crate) struct Window {
     /// Enough to outrun the stream twofold at the declared round trip.
     pub least: usize,
     pub most: usize,
+    /// Whether answers had better come as frames.
+    pub framed: bool,
 }
 
 /// A link on which a request may be sent.
@@ -137,7 +146,7 @@ impl Routes {
             mesh: identity.mesh.clone(),
             peers: BTreeMap::new(),
             up: BTreeSet::new(),
-            part: 1.0,
+            load: 0.0,
             last_news: Time(0),
             earlier_news: Time(0),
         };
@@ -157,8 +166,7 @@ impl Routes {
             })
             .collect();
         let carried = self.mesh.streams.iter().filter(|&(&stream, _)| self.mesh.carries(self.node, stream));
-        self.part =
-            self.declared().map_or(0.0, load) / carried.map(|(_, stream)| load(stream)).sum::<f64>().max(1.0);
+        self.load = carried.map(|(_, stream)| load(stream)).sum();
     }
 
     pub fn set_link(&mut self, link: LinkId, up: bool) {
@@ -177,7 +185,7 @@ impl Routes {
 
     /// This stream's share of some memory that all of the node's streams use.
     pub fn share(&self, bytes: usize) -> usize {
-        ((bytes as f64 * self.part) as usize).max(LEAST_SHARE)
+        ((bytes as f64 * self.declared().map_or(0.0, load) / self.load.max(1.0)) as usize).max(LEAST_SHARE)
     }
 
     /// This stream's share of the node's store.
@@ -216,7 +224,7 @@ impl Routes {
         let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);
         let [least, most] =
             [held, most].map(|count| ((FIRST_WINDOW + count) as usize).min(self.most_wanted()));
-        Window { least, most }
+        Window { least, most, framed: self.load >= HEAVY_LOAD }
     }
 
     pub fn peer(&self, link: LinkId) -> Option<Peer> {

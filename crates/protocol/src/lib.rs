@@ -26,10 +26,14 @@ pub fn machine(identity: &Identity, lane: Lane) -> Box<dyn Machine> {
     match (lane, role) {
         (Lane::Mesh, _) => Box::new(mesh::MeshLane::new(identity)),
         (Lane::Audit, _) => Box::new(Told(audit::AuditLane::new(identity))),
-        (Lane::Stream(id), Some(Role::Source)) => Box::new(Told(stream::Source::new(identity, id))),
+        (Lane::Stream(id), Some(Role::Source)) => {
+            Box::new(Told(stream::Joining::new(stream::Source::new(identity, id))))
+        }
         (Lane::Stream(id), Some(Role::Keeper)) => Box::new(Told(stream::Keeper::new(identity, id))),
-        (Lane::Stream(id), Some(Role::Receiver)) => Box::new(Told(stream::Receiver::new(identity, id))),
-        (Lane::Stream(id), _) => Box::new(Told(stream::Relay::new(identity, id))),
+        (Lane::Stream(id), Some(Role::Receiver)) => {
+            Box::new(Told(stream::Joining::new(stream::Receiver::new(identity, id))))
+        }
+        (Lane::Stream(id), _) => Box::new(Told(stream::Joining::new(stream::Relay::new(identity, id)))),
     }
 }
 

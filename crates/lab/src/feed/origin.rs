@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_order::{Keeper, Read, Source, Writing};
+use rankcast_order::{Keeper, Read, Source, Writing, frames::join};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Action, Extent, Flight, Lane, Outbox, Time, Topic};
@@ -76,7 +76,14 @@ impl Origin {
                     keeper.read_done(ticket, &self.committed[flights], &mut answers);
                 }
                 for (_, answer) in sent(&mut answers) {
-                    if let Input::Message { topic, bytes, .. } = answer {
+                    let message = match answer {
+                        Input::Message { topic, bytes, .. } => Some((topic, bytes)),
+                        Input::Frames { frames, .. } => {
+                            join(&frames).map(|joined| (Topic::Repair, joined.bytes))
+                        }
+                        _ => None,
+                    };
+                    if let Some((topic, bytes)) = message {
                         self.source.message(link, topic, &bytes, &mut self.out);
                     }
                 }
@@ -91,10 +98,11 @@ impl Origin {
     }
 }
 
-/// What was sent, as its link's other end gets it.
+/// What was sent, as its link's other end gets it. Repairs may be messages or frames.
 fn sent(out: &mut Outbox) -> Vec<(LinkId, Input)> {
     let input = |action| match action {
         Action::Message { link, topic, bytes, .. } => Some((link, Input::Message { link, topic, bytes })),
+        Action::Frames { link, frames, .. } => Some((link, Input::Frames { link, frames })),
         _ => None,
     };
     out.actions.drain(..).filter_map(input).collect()

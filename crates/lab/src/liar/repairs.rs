@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use rankcast_codec::Shape;
-use rankcast_order::message::{Body, RepairMessage};
+use rankcast_order::{
+    frames::{Cut, Joined, join},
+    message::{Body, RepairMessage},
+};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Action, Seq, Topic, decode, encode};
 
@@ -16,10 +19,19 @@ use crate::scenario::{Lie, LieKind};
 /// Alters the repairs of generations that the relay has lied in, and of those that it picks for that alone.
 pub fn rewrite(relay: &Relay, choices: &mut Choices, actions: &mut [Action]) {
     for action in actions {
-        if let Action::Message { link, topic: Topic::Repair, bytes, .. } = action
-            && is_lied_to(relay, *link)
-        {
-            *bytes = falsify(relay, choices, *link, bytes).unwrap_or(bytes.clone());
+        match action {
+            Action::Message { link, topic: Topic::Repair, bytes, .. } if is_lied_to(relay, *link) => {
+                *bytes = falsify(relay, choices, *link, bytes).unwrap_or(bytes.clone());
+            }
+            Action::Frames { link, frames } if is_lied_to(relay, *link) => {
+                if let Some(Joined { serial, bytes }) = join(frames)
+                    && let Some(false_bytes) = falsify(relay, choices, *link, &bytes)
+                    && let Some(link) = relay.me.mesh.links.get(link)
+                {
+                    *frames = Cut::new(link).frames(serial, false_bytes);
+                }
+            }
+            _ => {}
         }
     }
 }

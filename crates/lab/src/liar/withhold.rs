@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use rankcast_carry::Parcel;
-use rankcast_order::message::RepairMessage;
+use rankcast_order::{frames::join, message::RepairMessage};
 use rankcast_topology::StreamId;
 use rankcast_wire::{Action, Outbox, Seq, Time, Topic, decode};
 
@@ -36,7 +36,10 @@ fn flight(action: &Action) -> Option<Seq> {
         _ => None,
     };
     let header = match action {
-        Action::Frames { frames, .. } => Parcel::parse(frames)?.label.header,
+        Action::Frames { frames, .. } => match join(frames) {
+            Some(joined) => repair(&joined.bytes)?,
+            None => Parcel::parse(frames)?.label.header,
+        },
         Action::Message { topic: Topic::Repair, bytes, .. } => repair(bytes)?,
         _ => return None,
     };

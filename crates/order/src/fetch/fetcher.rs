@@ -162,6 +162,17 @@ impl<K: Key> Fetcher<K> {
         });
     }
 
+    /// `link` says that its answer was lost. The request keeps its age, or a liar could say so for ever.
+    pub fn lost(&mut self, key: K, route: &Route, now: Time) {
+        let Some(want) = self.wants.get_mut(&key) else { return };
+        let life = want.life(now);
+        if let Some(tried) = want.on(route.link) {
+            let sent = std::mem::replace(&mut tried.resent, now);
+            self.unsent.entry((route.link, false)).or_default().push((key, life.as_millis() as u16));
+            self.upstream(route.link).lost(sent, route, now);
+        }
+    }
+
     /// `link`'s answer was as an honest node sends it, or was not.
     pub fn checked(&mut self, link: LinkId, clean: bool) {
         self.upstream(link).checked(clean);
@@ -214,9 +225,11 @@ impl<K: Key> Fetcher<K> {
         // Reminders go first, as a key may have been cancelled and then wanted again.
         for ((link, reminder), keys) in std::mem::take(&mut self.unsent).into_iter().rev() {
             out.count(Counter::Cancelled, keys.iter().filter(|(_, life)| *life == 0).count() as u64);
-            let coded = self.upstream(link).is_coded();
+            let upstream = self.upstream(link);
+            let framed = ways.iter().any(|route| route.link == link && upstream.is_framed(route, now));
+            let coded = upstream.is_coded();
             for keys in keys.chunks(MAX_KEYS) {
-                K::ask(link, Ask { keys: keys.to_vec(), reminder, coded }, out);
+                K::ask(link, Ask { keys: keys.to_vec(), reminder, coded, framed }, out);
             }
         }
     }
@@ -287,6 +300,10 @@ impl<K: Key> Fetcher<K> {
             return;
         }
         self.upstream(late.link).probed = now;
+        // Nothing sends frames again, and only a reminder shows that they were lost.
+        let upstream = &self.upstreams[&late.link];
+        let overtaken = Vec::from_iter(upstream.overtaken().filter(|_| upstream.is_framed(late, now)));
+        overtaken.into_iter().for_each(|key| self.review(key, Duration::ZERO, now));
         let wait =
             |route: &Route| self.upstreams.get(&route.link).map_or(Duration::ZERO, |link| link.wait(now));
         let quicker = |route: &Route| 2 * wait(route) < wait(late);
@@ -316,7 +333,7 @@ impl<K: Key> Fetcher<K> {
 
     fn ask(&mut self, key: K, payer: Owner, link: LinkId, now: Time) {
         let (life, coded) = (self.wants[&key].life(now), self.upstream(link).is_coded());
-        let tried = Try { link, payer, sent: now, until: now + life, coded, stand: Stand::Open };
+        let tried = Try { link, payer, sent: now, resent: now, until: now + life, coded, stand: Stand::Open };
         self.change(key, |want| want.tries.push(tried));
         self.unsent.entry((link, false)).or_default().push((key, life.as_millis() as u16));
     }

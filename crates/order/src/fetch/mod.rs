@@ -8,7 +8,7 @@ mod want;
 use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use fetcher::Fetcher;
-pub(crate) use quota::{Asked, Quotas};
+pub(crate) use quota::{Asked, Form, Quotas};
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Outbox, Seq, Topic};
 pub(crate) use want::Owner;
@@ -59,7 +59,8 @@ impl Key for Seq {
     }
 
     fn ask(link: LinkId, ask: Ask<Self>, out: &mut Outbox) {
-        out.send(link, Topic::Repair, &RepairMessage::Ask(ask));
+        let framed = ask.framed;
+        out.send(link, Topic::Repair, &(RepairMessage::Ask(ask), framed));
     }
 
     fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox) {
@@ -75,7 +76,7 @@ impl Key for Nonce {
 
     /// Nonces cannot fill a link.
     fn window(_: Window) -> Window {
-        Window { least: usize::MAX, most: usize::MAX }
+        Window { least: usize::MAX, most: usize::MAX, framed: false }
     }
 
     fn quota(neighbour: Role, _: &Routes) -> u64 {

@@ -34,7 +34,14 @@ struct Line<K> {
     renewals: Budget,
     /// The rate that `requests` was made for.
     quota: u64,
-    coded: bool,
+    form: Form,
+}
+
+/// How answers are to come.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Form {
+    pub coded: bool,
+    pub framed: bool,
 }
 
 impl<K: Key> Quotas<K> {
@@ -49,12 +56,12 @@ impl<K: Key> Quotas<K> {
         let requests = Budget::new(quota as f64, BURST);
         // All that may stand can be renewed twice a second, and all that is asked for can be cancelled.
         let renewals = Budget::new((2 * limit as u64 + quota) as f64, 2 * limit as u64);
-        let new = Line { waiting: BTreeMap::new(), requests, renewals, quota, coded: false };
+        let new = Line { waiting: BTreeMap::new(), requests, renewals, quota, form: Form::default() };
         let line = self.lines.entry(link).or_insert(new);
         if line.quota != quota {
             (line.requests, line.renewals, line.quota) = (requests, renewals, quota);
         }
-        line.coded = ask.coded;
+        line.form = Form { coded: ask.coded, framed: ask.framed };
         if ask.keys.len() > MAX_KEYS || ask.reminder && !line.renewals.take(out.now, ask.keys.len() as u64) {
             out.count(Counter::Throttled, 1);
             return Vec::new();
@@ -101,9 +108,9 @@ impl<K: Key> Quotas<K> {
         self.lines.entry(link).and_modify(|line| line.waiting.clear());
     }
 
-    /// Whether the link's latest request asked for coded answers.
-    pub fn is_coded(&self, link: LinkId) -> bool {
-        self.lines.get(&link).is_some_and(|line| line.coded)
+    /// What the link's latest request asked for.
+    pub fn form(&self, link: LinkId) -> Form {
+        self.lines.get(&link).map(|line| line.form).unwrap_or_default()
     }
 
     pub fn deadline(&self) -> Option<Time> {

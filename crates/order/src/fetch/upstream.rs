@@ -17,6 +17,12 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(32);
 const OVERTAKEN: u32 = 4;
 /// So many coded answers in a row with no error show that plain ones are worth another try.
 const TRUE_RUN: u32 = 64;
+/// Frames do not yield to other traffic as messages do. So a loss halves their window, which then grows by one in
+/// so many answers.
+const REGROWTH: usize = 16;
+/// Frames that are lost even with a window of one parcel are of no use, and the link gets messages for a while.
+const LEAST_FRAMED: usize = 4;
+const UNFRAMED: Duration = Duration::from_secs(20);
 
 pub(super) struct Upstream<K> {
     /// The requests whose answers are expected, oldest first.
@@ -34,6 +40,8 @@ pub(super) struct Upstream<K> {
     suspended_until: Time,
     /// How many more answers it is asked to code.
     coded: u32,
+    /// When frames were last lost, and [`REGROWTH`] times their window.
+    loss: Option<(Time, usize)>,
 }
 
 impl<K> Default for Upstream<K> {
@@ -48,6 +56,7 @@ impl<K> Default for Upstream<K> {
             suspension: Duration::ZERO,
             suspended_until: Time(0),
             coded: 0,
+            loss: None,
         }
     }
 }
@@ -58,7 +67,22 @@ impl<K: Key> Upstream<K> {
     fn window(&self, route: &Route, now: Time) -> usize {
         let window = K::window(route.window);
         let old = self.answers.partition_point(|&at| at + ASK_LIFE + route.round_trip() < now);
-        window.least.saturating_add(self.answers.len() - old).min(window.most)
+        let most =
+            self.loss.filter(|_| self.is_framed(route, now)).map_or(window.most, |(_, most)| most / REGROWTH);
+        window.least.saturating_add(self.answers.len() - old).min(window.most).min(most.max(LEAST_FRAMED))
+    }
+
+    /// Whether to ask it for frames.
+    pub fn is_framed(&self, route: &Route, now: Time) -> bool {
+        let useless = |(at, most): (Time, usize)| most / REGROWTH < LEAST_FRAMED && now < at + UNFRAMED;
+        K::window(route.window).framed && !self.loss.is_some_and(useless)
+    }
+
+    /// The answer to a request sent at `sent` was lost. All that were on their way together count once.
+    pub fn lost(&mut self, sent: Time, route: &Route, now: Time) {
+        if self.is_framed(route, now) && self.loss.is_none_or(|(at, _)| at <= sent) {
+            self.loss = Some((now, self.window(route, now) / 2 * REGROWTH));
+        }
     }
 
     /// Whether `owner` may ask for more. A run begins only with room for several, or flights would be cut into
@@ -80,6 +104,15 @@ impl<K: Key> Upstream<K> {
         Some(quiet.min(overtaken).max(self.probed + patience))
     }
 
+    /// Its oldest request, and those that later ones have overtaken.
+    pub fn overtaken(&self) -> impl Iterator<Item = K> {
+        let oldest = self.open.first().map_or(Time(0), |&(sent, _)| sent);
+        self.open
+            .iter()
+            .take_while(move |(sent, _)| *sent <= oldest.max(self.answered_up_to))
+            .map(|&(_, key)| key)
+    }
+
     /// How long its oldest request has waited.
     pub fn wait(&self, now: Time) -> Duration {
         self.open.first().map_or(Duration::ZERO, |&(sent, _)| now.since(sent))
@@ -91,6 +124,9 @@ impl<K: Key> Upstream<K> {
         self.pace = silence.saturating_sub(route.round_trip()).max(self.pace * 7 / 8);
         self.answered_up_to = self.answered_up_to.max(sent);
         self.answers.push_back(now);
+        if self.is_framed(route, now) {
+            self.loss.iter_mut().for_each(|(_, most)| *most += 1);
+        }
         let kept = route.window.most;
         self.answers.drain(..self.answers.len().saturating_sub(kept));
     }

@@ -37,7 +37,9 @@ pub(super) struct Try {
     pub link: LinkId,
     /// Whose share of the window it takes.
     pub payer: Owner,
+    /// When it was first sent, and when last.
     pub sent: Time,
+    pub resent: Time,
     /// When it lapses. After a refusal, when the link may be asked again.
     pub until: Time,
     pub coded: bool,

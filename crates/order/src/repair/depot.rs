@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rankcast_topology::{LinkId, Verified};
 use rankcast_wire::{Batch, Counter, FlightHeader, Identity, MAX_BATCH_BYTES, Outbox, Seq, Time, earliest};
 
-use super::{Arrival, Dispatch, Supply, parse};
+use super::{Arrival, Dispatch, Supply, deny, parse};
 use crate::{
     fetch::{ASK_LIFE, Quotas, refuse},
     message::RepairMessage,
@@ -98,7 +98,7 @@ impl Depot {
                 }
                 let mut renewals = self.quotas.take(link, ask, routes, out);
                 renewals.retain(|&asked| !self.supply.fetcher.renew(asked, out.now));
-                refuse(renewals.into_iter().map(|asked| (link, asked.key)), out);
+                deny(link, renewals, out);
             }
             Some(answer) => {
                 let arrivals = self.supply.take(link, answer, routes, out);

@@ -6,17 +6,32 @@ mod supply;
 
 pub(crate) use depot::Depot;
 pub(crate) use parcel::Dispatch;
-use rankcast_wire::{Counter, Outbox, decode};
+use rankcast_topology::LinkId;
+use rankcast_wire::{Counter, Outbox, Seq, Topic, decode};
 pub(crate) use supply::{Arrival, Supply};
 
-use crate::message::RepairMessage;
+use crate::{fetch::Asked, message::RepairMessage};
 
 /// Above the largest batch under the widest code.
 const MAX_MESSAGE_BYTES: usize = 3 << 20;
 
 /// The repair message in `bytes`. Anything else is counted as malformed.
 pub(crate) fn parse(bytes: &[u8], out: &mut Outbox) -> Option<RepairMessage> {
-    let message = Some(bytes).filter(|bytes| bytes.len() <= MAX_MESSAGE_BYTES).and_then(decode);
+    let mut message = Some(bytes).filter(|bytes| bytes.len() <= MAX_MESSAGE_BYTES).and_then(decode);
+    if let Some(RepairMessage::Ask(ask)) = &mut message {
+        ask.framed = decode(bytes).is_some_and(|(_, framed): (RepairMessage, bool)| framed);
+    }
     out.count(Counter::Malformed, message.is_none().into());
     message
+}
+
+/// Answers reminders of requests that are not here.
+pub(crate) fn deny(link: LinkId, reminders: Vec<Asked<Seq>>, out: &mut Outbox) {
+    if !reminders.is_empty() {
+        out.send(
+            link,
+            Topic::Repair,
+            &RepairMessage::Lost(reminders.iter().map(|asked| asked.key).collect()),
+        );
+    }
 }

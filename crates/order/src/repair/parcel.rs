@@ -8,8 +8,9 @@ use rankcast_topology::{LinkId, Signed, Verified};
 use rankcast_wire::{Batch, Counter, FlightHeader, Outbox, Seq, Topic, encode};
 
 use crate::{
-    fetch::{Quotas, by_link},
+    fetch::{Form, Quotas, by_link},
     forgeries::Forgeries,
+    frames::{self, Cut},
     message::{Body, RepairMessage},
     routes::Routes,
 };
@@ -20,8 +21,17 @@ const RECENT_HEADERS: usize = 8;
 /// Sends batches to the neighbours that asked, in the form that each asked for.
 #[derive(Default)]
 pub(crate) struct Dispatch {
+    /// Counts the messages that went as frames.
+    serial: u32,
     /// Made when the first coded repair is asked for.
     encoder: Option<Box<Encoder>>,
+}
+
+/// A parcel that is ready to go.
+#[derive(Clone)]
+enum Packed {
+    Message(Bytes),
+    Frames(Vec<Bytes>),
 }
 
 impl Dispatch {
@@ -36,19 +46,23 @@ impl Dispatch {
         // Neighbours that catch up together share the work.
         let mut made = BTreeMap::new();
         for (link, batches) in by_link(answers) {
-            let (coded, peer) = (quotas.is_coded(link), routes.peer(link));
+            let (Form { coded, framed }, peer) = (quotas.form(link), routes.peer(link));
+            let cut = peer.filter(|_| framed).map(|peer| peer.cut);
             let largest = batches.iter().map(|batch| batch.payload().len()).fold(1, usize::max);
             let fit = peer.filter(|_| !coded).map_or(1, |peer| peer.parcel / largest).max(1);
             let flights = batches.chunk_by(|a, b| a.header().hash() == b.header().hash());
             for parcel in flights.flat_map(|flight| flight.chunks(fit)) {
                 let seqs: Vec<_> = parcel.iter().map(Batch::seq).collect();
-                let message = made.entry((seqs, coded)).or_insert_with(|| self.pack(parcel, coded));
-                out.send_bytes(link, Topic::Repair, message.clone());
+                match made.entry((seqs, coded, cut)).or_insert_with(|| self.pack(parcel, coded, cut)).clone()
+                {
+                    Packed::Message(bytes) => out.send_bytes(link, Topic::Repair, bytes),
+                    Packed::Frames(frames) => out.frames(link, frames),
+                }
             }
         }
     }
 
-    fn pack(&mut self, parcel: &[Batch], coded: bool) -> Bytes {
+    fn pack(&mut self, parcel: &[Batch], coded: bool, cut: Option<Cut>) -> Packed {
         let mut body = |batch: &Batch| match shape(batch.header(), batch.index()).filter(|_| coded) {
             Some(shape) => {
                 let mut packets = vec![0; shape.n * shape.packet_len()];
@@ -62,7 +76,13 @@ impl Dispatch {
             None => Body::Plain(batch.payload().clone()),
         };
         let batches = parcel.iter().map(|batch| (batch.index() as u8, body(batch))).collect();
-        encode(&RepairMessage::Batches { header: parcel[0].header().signed().clone(), batches })
+        let message =
+            encode(&RepairMessage::Batches { header: parcel[0].header().signed().clone(), batches });
+        let Some(cut) = cut.filter(|_| message.len() <= frames::MAX_BYTES) else {
+            return Packed::Message(message);
+        };
+        self.serial = self.serial.wrapping_add(1);
+        Packed::Frames(cut.frames(self.serial, message))
     }
 }
 

@@ -48,6 +48,11 @@ impl Supply {
             RepairMessage::Lack(seqs) => {
                 seqs.into_iter().for_each(|seq| self.fetcher.refused(seq, link, out.now))
             }
+            RepairMessage::Lost(seqs) => {
+                for route in routes.routes().iter().filter(|route| route.link == link) {
+                    seqs.iter().for_each(|&seq| self.fetcher.lost(seq, route, out.now));
+                }
+            }
             RepairMessage::Ask(_) => {}
         }
         Vec::new()

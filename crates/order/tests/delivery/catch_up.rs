@@ -177,6 +177,32 @@ fn the_feed_is_off_only_from_the_first_batch_that_memory_cannot_hold_until_the_l
 }
 
 #[test]
+fn frames_that_are_lost_are_asked_for_again() {
+    let mut world = fast();
+    let x = world.subscribe("x", Start::At(1));
+    // Over twice what the spares are for, so that a few repairs in a hundred fail.
+    (world.live.loss, world.frame_loss) = (1.0, 0.05);
+    world.load(500, 48_000, secs(1));
+    world.run(secs(1));
+    world.assert_complete(x);
+    let served = world.counter("b", Counter::RepairsServed);
+    assert!((501..600).contains(&served), "{served} served");
+}
+
+#[test]
+fn a_link_that_loses_frames_is_asked_for_messages() {
+    let mut world = fast();
+    let x = world.subscribe("x", Start::At(1));
+    (world.live.loss, world.frame_loss) = (1.0, 1.0);
+    world.load(100, 48_000, secs(3));
+    let framed = world.framed;
+    world.load(100, 48_000, secs(1));
+    world.run(ms(500));
+    world.assert_complete(x);
+    assert!(framed > 0 && world.framed == framed, "{framed}, then {}", world.framed);
+}
+
+#[test]
 fn answers_that_are_dropped_are_asked_for_again() {
     let mut world = fast();
     let x = world.subscribe("x", Start::At(1));

@@ -117,7 +117,7 @@ fn repair_goes_the_long_way_round_a_liar_and_remembers_it() {
 /// A stream whose repairs come as frames, on a ring of long links. Returns the slowest delivery.
 fn slowest_round_a_wide_ring(liar: Liar, span: Duration) -> Duration {
     let mut sample = ring();
-    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (1000, 8000);
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (1000, 48_000);
     sample.draft.links.iter_mut().for_each(|link| link.delay_ms = 15.0);
     let mut world = World::new(&sample, 1);
     world.liars.insert(world.id("r1"), liar);
@@ -128,6 +128,7 @@ fn slowest_round_a_wide_ring(liar: Liar, span: Duration) -> Duration {
     world.load(1000, 100, span);
     world.run(secs(10));
     world.assert_complete(x);
+    assert!(world.framed > 0);
     world.clients[x].slowest(0)
 }
 
@@ -187,7 +188,7 @@ fn a_flood_of_requests_gets_its_quota_and_slows_nobody() {
             y,
             link,
             Topic::Repair,
-            encode(&RepairMessage::Ask(Ask { keys, reminder: false, coded: false })),
+            encode(&RepairMessage::Ask(Ask { keys, reminder: false, coded: false, framed: false })),
         );
         world.load(100, 1000, ms(50));
     }
@@ -240,7 +241,8 @@ fn a_relay_passes_on_no_request_for_what_has_long_expired() {
     world.load(100, 1000, secs(1));
     world.run(secs(55));
     let (x, b) = (world.id("x"), world.id("b"));
-    let ask = Ask { keys: (1..100).map(|seq| (seq, 3000)).collect(), reminder: false, coded: false };
+    let ask =
+        Ask { keys: (1..100).map(|seq| (seq, 3000)).collect(), reminder: false, coded: false, framed: false };
     world.send(x, world.mesh.neighbours(x)[0].link, Topic::Repair, encode(&RepairMessage::Ask(ask)));
     world.run(secs(1));
     assert!(world.sent.contains_key(&(b, Topic::Repair)), "it says that it lacks them");

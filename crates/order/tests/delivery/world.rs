@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_order::{Feed, Receiver, Writing};
+use rankcast_order::{Feed, Receiver, Writing, frames::join};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
     Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Topic,
@@ -69,6 +69,9 @@ pub struct World {
     pub stuck: BTreeMap<NodeId, (Extent, bool)>,
     /// The share of messages that are dropped, as when a queue is full.
     pub drops: f64,
+    /// The share of repairs' frames that are lost, and how many repairs have gone as frames.
+    pub frame_loss: f64,
+    pub framed: usize,
     /// Messages and bytes sent.
     pub sent: BTreeMap<(NodeId, Topic), (usize, usize)>,
     pub rng: ChaCha8Rng,
@@ -110,6 +113,8 @@ impl World {
             liars: BTreeMap::new(),
             stuck: BTreeMap::new(),
             drops: 0.0,
+            frame_loss: 0.0,
+            framed: 0,
             sent: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: BTreeMap::new(),
@@ -337,6 +342,13 @@ impl World {
     fn act(&mut self, node: NodeId, action: Action) {
         match action {
             Action::Message { link, topic, bytes, .. } => self.send(node, link, topic, bytes),
+            Action::Frames { link, mut frames } => {
+                self.framed += 1;
+                frames.retain(|_| !self.rng.random_bool(self.frame_loss));
+                join(&frames)
+                    .into_iter()
+                    .for_each(|joined| self.send(node, link, Topic::Repair, joined.bytes));
+            }
             Action::Event(event) => self.events.push((node, event)),
             Action::Reply(reply) => {
                 let client = &mut self.clients[reply.ticket as usize];

@@ -1,12 +1,14 @@
 //! One stream's lane, in each role.
 
 mod bulletin;
+mod joined;
 mod keeper;
 pub mod plans;
 mod receiver;
 mod relay;
 mod source;
 
+pub use joined::Joining;
 pub use keeper::Keeper;
 pub use receiver::Receiver;
 pub use relay::Relay;
