@@ -5,8 +5,6 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rankcast_plan::{BoundPlan, Feed, StageId, TopUps};
 use rankcast_topology::{LinkId, NodeId};
 
-use crate::switch::replaying_stages;
-
 /// What a plan asks of one node.
 #[derive(Debug)]
 pub struct Route {
@@ -19,8 +17,6 @@ pub struct Route {
     pub stages: Vec<OwnStage>,
     /// The longest that it waits for a feed.
     pub wait: Duration,
-    /// For a receiver: whether its parents can replay what they leave out.
-    pub replayable: bool,
 }
 
 /// One of a node's own stages.
@@ -35,8 +31,6 @@ pub struct OwnStage {
     pub width: u8,
     /// The feeds that it fills, those of relays first.
     pub children: Vec<Feed>,
-    /// Whether its parents can replay what they leave out.
-    pub replayable: bool,
 }
 
 impl Route {
@@ -44,9 +38,6 @@ impl Route {
         let micros = |wait: u32| Duration::from_micros(wait.into());
         let sink = plan.plan.sink(node);
         let mut feeds = sink.map_or_else(Vec::new, |sink| sink.feeds.clone());
-        let replaying = replaying_stages(&plan);
-        let replayable =
-            |feeds: &[Feed]| feeds.iter().all(|feed| replaying.get(usize::from(feed.parent)) == Some(&true));
         let mut stages = Vec::new();
         for (id, stage) in (0..=StageId::MAX).zip(&plan.plan.stages).filter(|(_, stage)| stage.node == node) {
             let of_relays = plan.plan.stages.iter().flat_map(|stage| &stage.feeds);
@@ -59,20 +50,12 @@ impl Route {
                 wait: micros(stage.wait_us),
                 width: stage.width,
                 children: of_relays.chain(of_receivers).filter(is_child).cloned().collect(),
-                replayable: replayable(&stage.feeds),
             });
             feeds.extend_from_slice(&stage.feeds);
         }
         let waits = stages.iter().map(|stage| stage.wait).chain(sink.map(|sink| micros(sink.wait_us)));
         let top_ups = feeds.iter().filter_map(|feed| feed.link.zip(plan.top_ups(feed))).collect();
-        Self {
-            replayable: replayable(&feeds),
-            wait: waits.max().unwrap_or_default(),
-            plan,
-            feeds,
-            top_ups,
-            stages,
-        }
+        Self { wait: waits.max().unwrap_or_default(), plan, feeds, top_ups, stages }
     }
 
     /// The node that fills one of [`Route::feeds`].

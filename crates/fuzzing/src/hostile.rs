@@ -35,7 +35,11 @@ pub fn sample() -> Sample {
     let relays =
         links.iter().fold(Sample::new().stream("s", &["a", "b"]), |sample, (a, b)| sample.link(a, b));
     let receivers = relays.receiver("x", &["c", "e"]).receiver("y", &["d", "e"]);
-    receivers.receiver(HOSTILE_RECEIVER, &["c", "d"]).attach("m", Role::Monitor, &["b", "e"])
+    let mut sample =
+        receivers.receiver(HOSTILE_RECEIVER, &["c", "d"]).attach("m", Role::Monitor, &["b", "e"]);
+    // Heavy enough for repairs to come as frames.
+    sample.draft.streams[0].rate = 500;
+    sample
 }
 
 /// Three paths that are so narrow that the source's flights take turns among several plans.

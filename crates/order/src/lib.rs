@@ -27,6 +27,6 @@ mod store;
 
 pub use heads::{Head, Nonce, Reading, Stamp};
 pub use keeper::{Keeper, Read};
-pub use receiver::{Feed, Receiver, Status};
+pub use receiver::{Receiver, Status};
 pub use relay::Relay;
 pub use source::{Source, Writing};

@@ -67,6 +67,11 @@ impl Relay {
         self.depot.supply.false_links.pop_first()
     }
 
+    /// The neighbours whose requests for batches wait on something further up. Read it after each input.
+    pub fn starved(&self) -> Vec<LinkId> {
+        self.depot.supply.fetcher.starved()
+    }
+
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         self.heads.pump(None, &self.routes, out);

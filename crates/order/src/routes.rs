@@ -55,6 +55,8 @@ pub(crate) struct Routes {
     up: BTreeSet<LinkId>,
     /// The bytes a second that this node's streams declare.
     load: f64,
+    /// The batches a second that heartbeats have shown.
+    pub seen_rate: u64,
     last_news: Time,
     /// When the heartbeat before the latest first came.
     earlier_news: Time,
@@ -147,6 +149,7 @@ impl Routes {
             peers: BTreeMap::new(),
             up: BTreeSet::new(),
             load: 0.0,
+            seen_rate: u64::MAX,
             last_news: Time(0),
             earlier_news: Time(0),
         };
@@ -203,9 +206,9 @@ impl Routes {
         self.declared().map_or(1, |stream| u64::from(stream.rate).max(1))
     }
 
-    /// The batches that the stream declares for so long.
+    /// The batches that the stream brings in so long. It may declare far more than it sends.
     pub fn batches_in(&self, time: Duration) -> u64 {
-        count(self.rate(), time)
+        count(self.rate().min(self.seen_rate), time)
     }
 
     /// The most batches a second that a receiver fetches over one link.
@@ -219,7 +222,7 @@ impl Routes {
     }
 
     fn window(&self, peer: Peer, round_trip: Duration) -> Window {
-        let held = count(peer.capacity.min(2 * self.rate()), round_trip);
+        let held = count(peer.capacity, round_trip).min(self.batches_in(2 * round_trip));
         let queued = (self.share(QUEUED_BYTES) / self.batch_bytes()) as u64;
         let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);
         let [least, most] =

@@ -136,12 +136,7 @@ impl Collector {
         self.distrusted.insert(key);
     }
 
-    /// Whether its uplinks can replay the stream at its own rate, if the live feed is off.
-    pub fn is_replayable(&self) -> bool {
-        self.gate.newest_routes().all(|route| route.replayable)
-    }
-
-    /// Asks the uplinks to stop or resume the live feed. It is on at the start.
+    /// Tells the uplinks whether it is current, or so far behind that they may leave the live feed out.
     pub fn set_live(&mut self, on: bool, out: &mut Outbox) {
         if on != self.switch.is_on() || self.switch.deadline().is_some_and(|at| at <= out.now) {
             let uplinks = self.gate.mesh.neighbours(self.gate.node).iter().map(|uplink| uplink.link);

@@ -113,13 +113,20 @@ impl Mixer {
         let children = feeds.filter_map(|feed| feed.link).filter(|link| !gate.down.contains(link));
         self.absent.update(children.collect(), gate.mesh.retention, now);
         // While all that are unfed are merely away, nothing needs the links, and the relay keeps the stream.
-        let routes = gate.newest_routes().filter(|_| muted.links(now).next().is_some());
-        self.switch.set(idle_links(routes, |link| muted.has(link, now) || gate.down.contains(&link)), out);
+        let routes = gate.newest_routes().filter(|_| muted.behind(now).next().is_some());
+        self.switch
+            .set(idle_links(routes, |link| muted.is_behind(link, now) || gate.down.contains(&link)), out);
+    }
+
+    /// Notes the children whose requests wait on something further up. They are fed even if they are behind.
+    pub fn set_starved(&mut self, links: Vec<LinkId>) {
+        self.outlet.muted.starved = links;
     }
 
     /// The children that go without the live feed, and will ask for what they miss.
     pub fn unfed(&self, now: Time) -> Vec<LinkId> {
-        self.outlet.muted.links(now).chain(self.absent.links(now)).collect()
+        let muted = &self.outlet.muted;
+        muted.behind(now).filter(|&link| muted.has(link, now)).chain(self.absent.links(now)).collect()
     }
 
     /// Notes that a link came up or went down. No stage waits for a link that is down.

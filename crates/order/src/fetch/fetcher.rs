@@ -1,6 +1,7 @@
 //! Asks for each wanted thing once, however many wait for it, and cancels what nobody waits for.
 //!
-//! Requests fill the window of the best link, and spill over to others that lead to the log. When a link is late,
+//! Requests fill the window of the best link, and spill over to others that lead to the log. While they queue
+//! there, they go the long way round too. When a link is late,
 //! only its oldest request is tried elsewhere, as a probe. It is blamed in hindsight, if the probe wins.
 //! A request that comes round a ring joins the entry that is already there, so it cannot multiply.
 
@@ -10,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::LinkId;
+use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
 use super::{
@@ -45,6 +46,8 @@ pub(crate) struct Fetcher<K> {
     expired: Option<Range<K>>,
     sweep_at: Time,
     probe_at: Option<Time>,
+    /// Whether requests queue for any link.
+    backlogged: bool,
 }
 
 struct Account<K> {
@@ -57,7 +60,16 @@ struct Account<K> {
 impl<K: Key> Fetcher<K> {
     pub fn new() -> Self {
         let (wants, accounts, upstreams, unsent) = Default::default();
-        Self { wants, accounts, upstreams, unsent, expired: None, sweep_at: Time(0), probe_at: None }
+        Self {
+            wants,
+            accounts,
+            upstreams,
+            unsent,
+            expired: None,
+            sweep_at: Time(0),
+            probe_at: None,
+            backlogged: false,
+        }
     }
 
     /// The lowest of these keys that anyone waits for.
@@ -72,6 +84,12 @@ impl<K: Key> Fetcher<K> {
     /// How many keys `owner` waits for.
     pub fn wanted(&self, owner: Owner) -> usize {
         self.accounts.get(&owner).map_or(0, |account| account.wanted)
+    }
+
+    /// The neighbours whose requests wait in a queue further up.
+    pub fn starved(&self) -> Vec<LinkId> {
+        let waiting = self.accounts.iter().filter(|(_, account)| self.backlogged && account.wanted > 0);
+        waiting.filter_map(|(owner, _)| owner.link()).collect()
     }
 
     /// How many requests are in flight.
@@ -92,8 +110,13 @@ impl<K: Key> Fetcher<K> {
         let fits = self.wanted(Owner::Link(link)) < K::limit(routes);
         if fits {
             self.want(key, Owner::Link(link), until);
-            // Two that wait for each other would wait for ever.
-            self.doubt(key, link);
+            // This node's own request may have come back, from the link that it went on or round a ring.
+            let passes_on = routes.peer(link).is_some_and(|peer| peer.role != Role::Receiver);
+            let circling =
+                self.wants[&key].in_flight().filter(|tried| tried.link == link || passes_on && !tried.near);
+            Vec::from_iter(circling.map(|tried| tried.link))
+                .into_iter()
+                .for_each(|link| self.doubt(key, link));
         }
         fits
     }
@@ -215,6 +238,10 @@ impl<K: Key> Fetcher<K> {
             self.sweep_at = now.next_beat(SWEEP, routes.node);
             self.sweep(routes.distance(), now);
         }
+        let backlogged = |route: &Route| {
+            self.upstreams.get(&route.link).is_some_and(|link| link.is_backlogged(route, now))
+        };
+        self.backlogged = ways.iter().any(backlogged);
         let mut lacks = Vec::new();
         for owner in Vec::from_iter(self.accounts.keys().copied()) {
             self.fill(owner, &ways, &mut lacks, now);
@@ -237,10 +264,15 @@ impl<K: Key> Fetcher<K> {
     fn sweep(&mut self, distance: Duration, now: Time) {
         let due = self.wants.iter().filter(|(_, want)| want.is_ready() || want.is_due(RENEWAL, now));
         Vec::from_iter(due.map(|(&key, _)| key)).into_iter().for_each(|key| self.review(key, RENEWAL, now));
-        // An answer that is on its way is worth waiting for even after expiry, but not for longer than any queue.
-        let waited = |tried: &Try| now >= tried.sent + 2 * (ASK_LIFE + distance);
+        // An answer that is on its way is worth waiting for even after expiry.
         for key in self.expired.as_ref().map_or(Vec::new(), |expired| self.keys(..expired.start)) {
-            self.change(key, |want| want.tries.retain(|tried| !waited(tried)));
+            let awaited = |tried: &Try| {
+                now < tried.sent + 2 * (ASK_LIFE + distance)
+                    || self.upstreams[&tried.link].may_hold(tried.sent, now)
+            };
+            if !self.wants[&key].in_flight().any(awaited) {
+                self.change(key, |want| want.tries.clear());
+            }
         }
         self.accounts.retain(|owner, account| account.wanted > 0 || !matches!(owner, Owner::Subscription(_)));
         debug_assert_eq!(self.in_flight(), self.wants.values().flat_map(Want::in_flight).count());
@@ -277,19 +309,22 @@ impl<K: Key> Fetcher<K> {
                 continue;
             }
             // A search for what nobody has would flood the mesh, so until a refusal is shown wrong it is a probe.
-            let trusted = |tried: &Try| tried.stand == Stand::Refused && !self.is_suspended(tried.link, now);
+            let trusted = |tried: &Try| {
+                tried.stand == Stand::Refused && tried.near && !self.is_suspended(tried.link, now)
+            };
             let probes = want.tries.iter().any(trusted);
             let usable = |&(place, route): &(usize, &Route)| {
                 let begun = self.unsent.contains_key(&(route.link, false));
                 let upstream = self.upstreams.get(&route.link);
-                (place == 0 || route.near && !want.askers().any(|link| link == route.link))
+                let spills = route.near || self.backlogged && !self.is_suspended(route.link, now);
+                (place == 0 || spills && !want.askers().any(|link| link == route.link))
                     && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
             };
             let Some((_, &route)) = candidates.iter().enumerate().find(usable) else { return };
             if probes && !self.account(owner).probes.take(now, 1) {
                 self.account(owner).ready.remove(&key);
             } else {
-                self.ask(key, owner, route.link, now);
+                self.ask(key, owner, route, now);
             }
         }
     }
@@ -314,7 +349,7 @@ impl<K: Key> Fetcher<K> {
         if let Some((key, route)) = oldest.find_map(other_way) {
             let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));
             if let Some(owner) = owners.into_iter().find(|&owner| self.account(owner).probes.take(now, 1)) {
-                self.ask(key, owner, route.link, now);
+                self.ask(key, owner, route, now);
             }
         }
     }
@@ -331,9 +366,10 @@ impl<K: Key> Fetcher<K> {
         candidates
     }
 
-    fn ask(&mut self, key: K, payer: Owner, link: LinkId, now: Time) {
+    fn ask(&mut self, key: K, payer: Owner, Route { link, near, .. }: Route, now: Time) {
         let (life, coded) = (self.wants[&key].life(now), self.upstream(link).is_coded());
-        let tried = Try { link, payer, sent: now, resent: now, until: now + life, coded, stand: Stand::Open };
+        let tried =
+            Try { link, near, payer, sent: now, resent: now, until: now + life, coded, stand: Stand::Open };
         self.change(key, |want| want.tries.push(tried));
         self.unsent.entry((link, false)).or_default().push((key, life.as_millis() as u16));
     }

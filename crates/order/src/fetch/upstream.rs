@@ -15,6 +15,8 @@ const SUSPENSION: Duration = Duration::from_millis(500);
 const MAX_SUSPENSION: Duration = Duration::from_secs(32);
 /// Answers from a store overtake those from further up. So a request that has been passed gets this much patience.
 const OVERTAKEN: u32 = 4;
+/// A full window at a bottleneck queues for twice this long, or more.
+const BACKLOG: Duration = Duration::from_millis(250);
 /// So many coded answers in a row with no error show that plain ones are worth another try.
 const TRUE_RUN: u32 = 64;
 /// Frames do not yield to other traffic as messages do. So a loss halves their window, which then grows by one in
@@ -111,6 +113,17 @@ impl<K: Key> Upstream<K> {
             .iter()
             .take_while(move |(sent, _)| *sent <= oldest.max(self.answered_up_to))
             .map(|&(_, key)| key)
+    }
+
+    /// Whether requests queue for it, and so it is what limits them.
+    pub fn is_backlogged(&self, route: &Route, now: Time) -> bool {
+        self.wait(now) > route.round_trip() + BACKLOG
+    }
+
+    /// Whether a request sent then may still be in its queue: it answers, and has answered none that came later.
+    pub fn may_hold(&self, sent: Time, now: Time) -> bool {
+        self.answered_up_to <= sent
+            && self.answers.back().is_some_and(|&answered| now < answered + 2 * ASK_LIFE)
     }
 
     /// How long its oldest request has waited.

@@ -21,6 +21,12 @@ pub(crate) enum Owner {
     Link(LinkId),
 }
 
+impl Owner {
+    pub(super) fn link(self) -> Option<LinkId> {
+        if let Self::Link(link) = self { Some(link) } else { None }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Want {
     /// Each with the time at which it stops waiting.
@@ -35,6 +41,8 @@ pub(super) struct Want {
 #[derive(Clone, Copy)]
 pub(super) struct Try {
     pub link: LinkId,
+    /// Whether the link led toward the log.
+    pub near: bool,
     /// Whose share of the window it takes.
     pub payer: Owner,
     /// When it was first sent, and when last.
@@ -82,10 +90,7 @@ impl Want {
 
     /// The neighbours that wait for it.
     pub fn askers(&self) -> impl Iterator<Item = LinkId> {
-        self.owners.iter().filter_map(|&(owner, _)| match owner {
-            Owner::Link(link) => Some(link),
-            _ => None,
-        })
+        self.owners.iter().filter_map(|(owner, _)| owner.link())
     }
 
     /// Whether `link` can be asked: it has not been, and somebody else waits.

@@ -27,8 +27,10 @@ pub(super) struct Board {
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
     waiting: BTreeMap<NodeId, Time>,
     forgeries: Forgeries,
-    /// The expiry marks at the last two looks, which are a heartbeat's period apart, and when the next is due.
-    marks: ([Seq; 2], Time),
+    /// The log's extent is looked at once in each heartbeat's period: when it last was, and what it was then.
+    look: Option<(Time, Range<Seq>)>,
+    /// The expiry mark at the look before that.
+    earlier_oldest: Seq,
 }
 
 impl Board {
@@ -61,11 +63,7 @@ impl Board {
             self.furthest = Some(head.clone());
         }
         let before = self.latest.insert(head.signer, head.clone());
-        if let ([_, latest], due) = self.marks
-            && out.now >= due
-        {
-            self.marks = ([latest, self.oldest()], out.now + HEARTBEAT);
-        }
+        self.look(routes, out.now);
         if matches!(routes.role, Role::Relay | Role::Keeper) {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
             send(&head, onward.map(|(link, _)| link), routes, out);
@@ -74,6 +72,19 @@ impl Board {
             self.flush(routes, out);
         }
         Some(head)
+    }
+
+    fn look(&mut self, routes: &mut Routes, now: Time) {
+        if self.look.as_ref().is_some_and(|&(at, _)| now < at + HEARTBEAT) {
+            return;
+        }
+        let (oldest, next) = (self.oldest(), self.next());
+        if let Some((at, before)) = self.look.replace((now, oldest..next)) {
+            let rate = |batches: u64, time: Duration| (batches as f64 / time.as_secs_f64()).ceil() as u64;
+            let lately = rate(next.saturating_sub(before.end), now.since(at));
+            routes.seen_rate = lately.max(rate(next.saturating_sub(oldest), routes.mesh.retention));
+            self.earlier_oldest = before.start;
+        }
     }
 
     /// Sends receivers the heartbeats whose turn has come.
@@ -105,9 +116,9 @@ impl Board {
     /// The batches that expired in the last second or two. Keepers still serve them, for those who are catching
     /// up at that edge.
     pub fn lately_expired(&self, routes: &Routes) -> Range<Seq> {
-        let ([earlier, _], oldest) = (self.marks.0, self.oldest());
+        let oldest = self.oldest();
         // After an outage the earlier mark is as old as that.
-        earlier.clamp(oldest.saturating_sub(routes.batches_in(2 * HEARTBEAT)), oldest)..oldest
+        self.earlier_oldest.clamp(oldest.saturating_sub(routes.batches_in(2 * HEARTBEAT)), oldest)..oldest
     }
 
     fn oldest(&self) -> Seq {

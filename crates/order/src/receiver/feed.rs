@@ -1,4 +1,4 @@
-//! Whether a receiver has a use for its live feed.
+//! Whether a receiver is so far behind that it could do without its live feed.
 //!
 //! Behind a long gap, live batches only wait in the store, while their coded packets take the capacity and the
 //! time that the gap needs. The same batches cost less when they are fetched in their turn.
@@ -9,25 +9,15 @@ use rankcast_wire::{Epoch, MAX_FLIGHT_BATCHES, Seq, Time};
 
 use crate::{Reading, routes::Routes};
 
+/// A busy stream's heartbeat, and the time that its news gets to ripen, come to less than this.
+const UNSEEN: Duration = Duration::from_millis(250);
 /// A delay that lasts comes to count as the way's own, by this part of the time that passes.
 const FORGIVEN: i64 = 10;
 
-/// How a receiver stands with its live feed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Feed {
-    /// It is at the head of the stream, give or take a few repairs.
-    #[default]
-    Wanted,
-    /// It is behind. It does better without the feed, wherever its uplinks can replay what they leave out.
-    Optional,
-    /// It has no room for more.
-    Useless,
-}
-
-/// Decides on the [`Feed`].
+/// Decides when a receiver leaves the live feed, and when it merges into it again.
 #[derive(Default)]
 pub(super) struct Merge {
-    pub feed: Feed,
+    pub behind: bool,
     /// A feed that comes back begins a little past the head that was known. What is missing below this number
     /// lies in that seam.
     seam: Seq,
@@ -53,22 +43,16 @@ impl Merge {
         self.usual = Some((epoch, usual, now));
     }
 
-    /// Takes how many batches the foremost subscription is `missing` from a number on, and whether the store has
-    /// just `spilled` one of its own. The log is known to reach `next`.
-    pub fn update(&mut self, missing: impl Fn(Seq) -> u64, spilled: bool, next: Seq, routes: &Routes) {
+    /// Takes how many batches the foremost subscription is `missing` from a number on. The log is known to reach `next`.
+    pub fn update(&mut self, missing: impl Fn(Seq) -> u64, next: Seq, routes: &Routes) {
         // So much is on its way even to a receiver that keeps up by repair.
         let in_flight = routes.batches_in(2 * routes.distance());
-        // A busy stream's heartbeat, and the time that its news gets to ripen, come to less than a quarter of a second.
-        let unseen = routes.rate() / 4 + MAX_FLIGHT_BATCHES as u64;
+        let unseen = routes.batches_in(UNSEEN) + MAX_FLIGHT_BATCHES as u64;
         let queued = routes.batches_in(self.queued);
-        if spilled {
-            self.feed = Feed::Useless;
-        } else if self.feed == Feed::Wanted {
-            if missing(self.seam) + queued > in_flight + unseen {
-                self.feed = Feed::Optional;
-            }
+        if !self.behind {
+            self.behind = missing(self.seam) + queued > in_flight + unseen;
         } else if missing(0) <= in_flight && queued <= in_flight + unseen / 2 {
-            (self.feed, self.seam) = (Feed::Wanted, next + in_flight + unseen);
+            (self.behind, self.seam) = (false, next + in_flight + unseen);
         }
     }
 }

@@ -15,7 +15,6 @@ use std::time::Duration;
 use alarms::{Alarms, Look};
 use clock::Clock;
 use cursor::Cursor;
-pub use feed::Feed;
 use feed::Merge;
 use horizon::Horizon;
 use nonces::Nonces;
@@ -105,7 +104,7 @@ impl Receiver {
 
     /// The live feed will not bring this batch, so repair starts at once.
     pub fn failed(&mut self, seq: Seq, out: &mut Outbox) {
-        if self.merge.feed == Feed::Wanted && !self.subscriptions.has_seen(seq) {
+        if !self.merge.behind && !self.subscriptions.has_seen(seq) {
             self.supply.fetcher.want(seq, Owner::Node, out.now + ASK_LIFE);
             self.tick(out);
         }
@@ -233,7 +232,7 @@ impl Receiver {
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         let now = out.now;
-        let mut spilled = self.advance(out);
+        self.advance(out);
         let (ripe, expired) = (self.ripening.update(now), self.heads.lately_expired(&self.routes));
         let fetcher = &mut self.supply.fetcher;
         self.subscriptions.fetch(expired.clone(), ripe, &self.horizon, fetcher, &self.routes);
@@ -242,10 +241,10 @@ impl Receiver {
         fetcher.pump(&self.routes, out);
         if awaited.is_some() {
             // Subscriptions may have waited for something expired that has just been given up.
-            spilled |= self.advance(out);
+            self.advance(out);
         }
         let missing = |from| self.subscriptions.missing(from..ripe, &self.horizon);
-        self.merge.update(missing, spilled, self.horizon.next, &self.routes);
+        self.merge.update(missing, self.horizon.next, &self.routes);
 
         let unasked =
             self.subscriptions.awaited_nonce().is_some_and(|number| !self.nonces.is_open(number, now));
@@ -260,7 +259,7 @@ impl Receiver {
         }
     }
 
-    fn advance(&mut self, out: &mut Outbox) -> bool {
+    fn advance(&mut self, out: &mut Outbox) {
         self.subscriptions.advance(&self.horizon, &self.clock, &self.supply.fetcher, &self.routes, out)
     }
 
@@ -286,9 +285,9 @@ impl Receiver {
         ])
     }
 
-    /// What use it has for the live feed. Read it after each input.
-    pub fn feed(&self) -> Feed {
-        self.merge.feed
+    /// Whether it is near enough to the head to need its live feed. Read it after each input.
+    pub fn wants_live(&self) -> bool {
+        !self.merge.behind
     }
 
     /// The live feed has nothing to add below this number: it has been received, has expired, or is

@@ -114,8 +114,7 @@ impl Subscriptions {
         self.cursors.iter().max_by_key(|cursor| (cursor.position, cursor.credit))
     }
 
-    /// Delivers what can be delivered, and lets go of what is not needed or does not fit. Returns whether
-    /// that included a batch that the foremost subscription has yet to get.
+    /// Delivers what can be delivered, and lets go of what is not needed or does not fit.
     pub fn advance(
         &mut self,
         horizon: &Horizon,
@@ -123,7 +122,7 @@ impl Subscriptions {
         fetcher: &Fetcher<Seq>,
         routes: &Routes,
         out: &mut Outbox,
-    ) -> bool {
+    ) {
         // Anything signed shows that the log has reached a position, however old it is.
         self.pending.retain(|pending| match pending.from {
             Start::At(seq) if seq <= horizon.next => {
@@ -146,7 +145,6 @@ impl Subscriptions {
         }
         // What has come is delivered even after its expiry, unless a reader has left it for as long again.
         self.store.drop_below(horizon.oldest(), 2 * routes.mesh.retention, out.now);
-        let mut spilled = false;
         while self.store.weight() > routes.store_bytes()
             && let Some(seq) = self.store.evict(&self.positions())
         {
@@ -154,9 +152,7 @@ impl Subscriptions {
                 cursor.fetched_to = cursor.fetched_to.min(seq);
             }
             out.count(Counter::Evicted, 1);
-            spilled |= self.front().is_some_and(|front| front.position <= seq);
         }
-        spilled
     }
 
     /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes.

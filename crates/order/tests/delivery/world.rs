@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_order::{Feed, Receiver, Writing, frames::join};
+use rankcast_order::{Receiver, Writing, frames::join};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
     Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Topic,
@@ -226,8 +226,7 @@ impl World {
     }
 
     fn fed(&self) -> impl Iterator<Item = NodeId> {
-        let wants =
-            |node: &Node| matches!(&node.side, Side::Receiver(receiver) if receiver.feed() == Feed::Wanted);
+        let wants = |node: &Node| matches!(&node.side, Side::Receiver(receiver) if receiver.wants_live());
         self.nodes
             .iter()
             .filter(move |(id, node)| wants(node) && !self.live.cut.contains(id))
@@ -242,7 +241,7 @@ impl World {
     }
 
     pub fn wants_live(&self, name: &str) -> bool {
-        self.receiver(name).feed() == Feed::Wanted
+        self.receiver(name).wants_live()
     }
 
     pub fn counter(&self, name: &str, counter: Counter) -> u64 {

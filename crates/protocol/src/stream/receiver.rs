@@ -1,7 +1,6 @@
 //! A receiver: decodes the live feed, repairs what that misses, and delivers in order.
 
 use rankcast_carry::{Collected, Collector};
-use rankcast_order::Feed;
 use rankcast_plan::BoundPlan;
 use rankcast_topology::StreamId;
 use rankcast_wire::{Batch, Counter, Identity, Lane, Outbox, Time, Topic, api::StreamState, earliest};
@@ -100,12 +99,7 @@ impl Machine for Receiver {
             _ => {}
         }
         self.collector.advance(self.order.settled());
-        let live = match self.order.feed() {
-            Feed::Wanted => true,
-            Feed::Optional => !self.collector.is_replayable(),
-            Feed::Useless => false,
-        };
-        self.collector.set_live(live, &mut out.io);
+        self.collector.set_live(self.order.wants_live(), &mut out.io);
         let now = out.io.now;
         self.bulletin.post(|| Some(standing(self.order.status(now))), Some(self.collector.tallies()), out);
     }
