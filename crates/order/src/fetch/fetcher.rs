@@ -164,6 +164,9 @@ impl<K: Key> Fetcher<K> {
                 .into_iter()
                 .for_each(|(_, key)| self.doubt(key, outrun.link));
         }
+        for probe in tries[place + 1..].iter().filter(|tried| tried.stand == Stand::Open) {
+            self.upstream(probe.link).beaten(probe.sent, now);
+        }
         if let Some(route) = routes.iter().find(|route| route.link == link) {
             self.upstream(link).answered(tries[place].sent, route, now);
         }
@@ -329,7 +332,8 @@ impl<K: Key> Fetcher<K> {
         }
     }
 
-    /// Tries a late link's oldest request on the best other link whose queue is less than half as old.
+    /// Tries a late link's oldest request on the best other link that can be expected to take under half as long.
+    /// A liar can slow only its own link, so it cannot teach a node to wait for it.
     fn probe(&mut self, late: &Route, routes: &[Route], now: Time) {
         if self.upstream(late.link).probe_at(late).is_none_or(|due| now < due) {
             return;
@@ -337,15 +341,16 @@ impl<K: Key> Fetcher<K> {
         self.upstream(late.link).probed = now;
         // Nothing sends frames again, and only a reminder shows that they were lost.
         let upstream = &self.upstreams[&late.link];
-        let overtaken = Vec::from_iter(upstream.overtaken().filter(|_| upstream.is_framed(late, now)));
-        overtaken.into_iter().for_each(|key| self.review(key, Duration::ZERO, now));
-        let wait =
-            |route: &Route| self.upstreams.get(&route.link).map_or(Duration::ZERO, |link| link.wait(now));
-        let quicker = |route: &Route| 2 * wait(route) < wait(late);
+        let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| upstream.is_framed(late, now)));
+        suspect.into_iter().for_each(|key| self.review(key, Duration::ZERO, now));
+        let wait = self.upstreams[&late.link].wait(now);
+        let quicker = |route: &Route| {
+            self.upstreams.get(&route.link).is_none_or(|other| 2 * other.expected(now) < wait)
+        };
         let other_way =
             |&(_, key): &(Time, K)| Some((key, self.candidates(key, routes, now).into_iter().find(quicker)?));
         // The oldest may be one that nobody has, so each second of waiting admits one more.
-        let mut oldest = self.upstreams[&late.link].open.iter().take(1 + wait(late).as_secs() as usize);
+        let mut oldest = self.upstreams[&late.link].open.iter().take(1 + wait.as_secs() as usize);
         if let Some((key, route)) = oldest.find_map(other_way) {
             let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));
             if let Some(owner) = owners.into_iter().find(|&owner| self.account(owner).probes.take(now, 1)) {

@@ -13,8 +13,8 @@ use crate::routes::Route;
 /// The first suspension, after which a link that had a bad moment has lost little. Each further one is twice as long.
 const SUSPENSION: Duration = Duration::from_millis(500);
 const MAX_SUSPENSION: Duration = Duration::from_secs(32);
-/// Answers from a store overtake those from further up. So a request that has been passed gets this much patience.
-const OVERTAKEN: u32 = 4;
+/// How long a link took is remembered for a few windows' time, so that one which was slow gets another chance.
+const LATENCY_LIFE: Duration = Duration::from_secs(10);
 /// A full window at a bottleneck queues for twice this long, or more.
 const BACKLOG: Duration = Duration::from_millis(250);
 /// So many coded answers in a row with no error show that plain ones are worth another try.
@@ -36,8 +36,8 @@ pub(super) struct Upstream<K> {
     /// When the latest request that it has answered was sent.
     answered_up_to: Time,
     pub probed: Time,
-    /// The longest silence that has lately ended with an answer.
-    pace: Duration,
+    /// How long its latest answer took, or more if it lost a race since, and when that was.
+    latency: (Duration, Time),
     suspension: Duration,
     suspended_until: Time,
     /// How many more answers it is asked to code.
@@ -54,7 +54,7 @@ impl<K> Default for Upstream<K> {
             answers: VecDeque::new(),
             answered_up_to: Time(0),
             probed: Time(0),
-            pace: Duration::ZERO,
+            latency: Default::default(),
             suspension: Duration::ZERO,
             suspended_until: Time(0),
             coded: 0,
@@ -96,23 +96,35 @@ impl<K: Key> Upstream<K> {
         self.in_flight.get(&owner).unwrap_or(&0) + run <= share
     }
 
-    /// When to try its oldest request on another link too. A link that answers in order is never late, however
-    /// long its queue. Nodes nearer to the log have less patience, so the one beside a fault acts first.
+    /// When to look for another way for its oldest request. Nodes nearer to the log have less patience, so the one
+    /// beside a fault acts first.
     pub fn probe_at(&self, route: &Route) -> Option<Time> {
-        let &(sent, _) = self.open.first()?;
-        let patience = K::LEEWAY + 3 * route.distance + (2 * self.pace).min(ASK_LIFE);
-        let quiet = self.answers.back().map_or(sent, |&answered| answered.max(sent)) + patience;
-        let overtaken = if sent < self.answered_up_to { sent + patience * OVERTAKEN } else { Time::NEVER };
-        Some(quiet.min(overtaken).max(self.probed + patience))
+        Some(self.open.first()?.0.max(self.probed) + Self::patience(route))
     }
 
-    /// Its oldest request, and those that later ones have overtaken.
-    pub fn overtaken(&self) -> impl Iterator<Item = K> {
-        let oldest = self.open.first().map_or(Time(0), |&(sent, _)| sent);
-        self.open
-            .iter()
-            .take_while(move |(sent, _)| *sent <= oldest.max(self.answered_up_to))
-            .map(|&(_, key)| key)
+    fn patience(route: &Route) -> Duration {
+        K::LEEWAY + 3 * route.distance
+    }
+
+    /// The requests whose answers may have been lost: later ones have come, or none has for a while.
+    pub fn suspect(&self, route: &Route, now: Time) -> impl Iterator<Item = K> {
+        let late = move |since: Time| since + Self::patience(route) <= now;
+        let quiet = self.answers.back().is_none_or(|&answered| late(answered));
+        let suspect = move |&&(sent, _): &&(Time, K)| late(sent) && (quiet || sent < self.answered_up_to);
+        self.open.iter().take_while(suspect).map(|&(_, key)| key)
+    }
+
+    /// How long a request on it can be expected to take.
+    pub fn expected(&self, now: Time) -> Duration {
+        let (latency, at) = self.latency;
+        self.wait(now).max(if now < at + LATENCY_LIFE { latency } else { Duration::ZERO })
+    }
+
+    /// Another link, which was asked before it, has answered what it was asked at `sent`.
+    pub fn beaten(&mut self, sent: Time, now: Time) {
+        if now.since(sent) > self.expected(now) {
+            self.latency = (now.since(sent), now);
+        }
     }
 
     /// Whether requests queue for it, and so it is what limits them.
@@ -133,8 +145,7 @@ impl<K: Key> Upstream<K> {
 
     /// It was the first to answer a request that was sent at `sent`.
     pub fn answered(&mut self, sent: Time, route: &Route, now: Time) {
-        let silence = now.since(self.answers.back().map_or(sent, |&answered| answered.max(sent)));
-        self.pace = silence.saturating_sub(route.round_trip()).max(self.pace * 7 / 8);
+        self.latency = (now.since(sent), now);
         self.answered_up_to = self.answered_up_to.max(sent);
         self.answers.push_back(now);
         if self.is_framed(route, now) {
@@ -154,7 +165,7 @@ impl<K: Key> Upstream<K> {
             let forgiven = now.since(self.suspended_until) > 2 * MAX_SUSPENSION;
             self.suspension = if forgiven { Duration::ZERO } else { 2 * self.suspension };
             self.suspension = self.suspension.clamp(SUSPENSION, MAX_SUSPENSION);
-            (self.suspended_until, self.pace) = (now + self.suspension, Duration::ZERO);
+            self.suspended_until = now + self.suspension;
         }
     }
 

@@ -153,7 +153,7 @@ fn fast() -> World {
 }
 
 #[test]
-fn the_feed_is_off_only_from_the_first_batch_that_memory_cannot_hold_until_the_lag_is_small() {
+fn what_a_full_store_cannot_hold_is_fetched_again() {
     let mut world = fast();
     let x = world.subscribe("x", Start::At(1));
     world.load(1000, 48_000, ms(100));
@@ -165,7 +165,7 @@ fn the_feed_is_off_only_from_the_first_batch_that_memory_cannot_hold_until_the_l
     world.load(1000, 48_000, ms(900));
     assert!(world.wants_live("x"));
     world.load(1000, 48_000, ms(200));
-    assert!(!world.wants_live("x"));
+    assert!(world.counter("x", Counter::Evicted) > 0);
     world.liars.clear();
     while world.clients[x].next < 110 {
         world.load(1000, 48_000, ms(10));
