@@ -55,8 +55,8 @@ pub(crate) struct Routes {
     up: BTreeSet<LinkId>,
     /// The bytes a second that this node's streams declare.
     load: f64,
-    /// The batches a second that heartbeats have shown.
-    pub seen_rate: u64,
+    /// The batches a second that heartbeats have shown, up to the declared rate.
+    pub seen_rate: Option<u64>,
     last_news: Time,
     /// When the heartbeat before the latest first came.
     earlier_news: Time,
@@ -149,7 +149,7 @@ impl Routes {
             peers: BTreeMap::new(),
             up: BTreeSet::new(),
             load: 0.0,
-            seen_rate: u64::MAX,
+            seen_rate: None,
             last_news: Time(0),
             earlier_news: Time(0),
         };
@@ -208,7 +208,7 @@ impl Routes {
 
     /// The batches that the stream brings in so long. It may declare far more than it sends.
     pub fn batches_in(&self, time: Duration) -> u64 {
-        count(self.rate().min(self.seen_rate), time)
+        count(self.seen_rate.unwrap_or(self.rate()), time)
     }
 
     /// The most batches a second that a receiver fetches over one link.

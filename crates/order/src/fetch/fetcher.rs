@@ -157,6 +157,8 @@ impl<K: Key> Fetcher<K> {
         for outrun in tries[..place].iter().filter(|tried| tried.stand != Stand::Doubted) {
             self.upstream(outrun.link).suspend(now);
             self.upstream(link).pardon(now);
+            // What waits for a probe after a refusal need not any longer.
+            self.sweep_at = self.sweep_at.min(now + K::LEEWAY / 2);
             // What has waited twice as long as the winner took is worth asking for again.
             let overdue = |&&(sent, _): &&(Time, K)| now.since(sent) >= 2 * now.since(tries[place].sent);
             let open = self.upstream(outrun.link).open.iter().filter(|_| outrun.stand == Stand::Open);
@@ -341,7 +343,7 @@ impl<K: Key> Fetcher<K> {
         self.upstream(late.link).probed = now;
         // Nothing sends frames again, and only a reminder shows that they were lost.
         let upstream = &self.upstreams[&late.link];
-        let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| upstream.is_framed(late, now)));
+        let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| K::BULKY && late.window.framed));
         suspect.into_iter().for_each(|key| self.review(key, Duration::ZERO, now));
         let wait = self.upstreams[&late.link].wait(now);
         let quicker = |route: &Route| {

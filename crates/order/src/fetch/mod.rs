@@ -16,7 +16,7 @@ pub(crate) use want::Owner;
 use crate::{
     Nonce,
     message::{Ask, HeadMessage, RepairMessage},
-    routes::{CATCH_UP, Routes, Window},
+    routes::{CATCH_UP, Routes},
 };
 
 /// The longest that a request stands unless it is renewed: three renewals, so that one may be lost and one late.
@@ -28,11 +28,11 @@ const MAX_KEYS: usize = 256;
 pub(crate) trait Key: Copy + Ord {
     /// How much longer than its way explains an answer may take before another link is tried.
     const LEEWAY: Duration;
+    /// Whether answers are large enough to queue on a link.
+    const BULKY: bool;
     /// How long a request waits for others to share its message.
     const GATHER: Duration = Duration::ZERO;
 
-    /// The requests that may be in flight on a link, which has this window for batches.
-    fn window(batches: Window) -> Window;
     /// The requests a second that a neighbour may make.
     fn quota(neighbour: Role, routes: &Routes) -> u64;
     /// The most requests that a neighbour may have standing.
@@ -44,10 +44,7 @@ pub(crate) trait Key: Copy + Ord {
 impl Key for Seq {
     /// Room for a busy node, a disk read or a packet sent again.
     const LEEWAY: Duration = Duration::from_millis(30);
-
-    fn window(batches: Window) -> Window {
-        batches
-    }
+    const BULKY: bool = true;
 
     fn quota(neighbour: Role, routes: &Routes) -> u64 {
         // A relay may ask for several receivers, each at its own position.
@@ -71,13 +68,9 @@ impl Key for Seq {
 impl Key for Nonce {
     /// A signer polls its keepers first, and a detour that is not needed sends a nonce across the mesh.
     const LEEWAY: Duration = Duration::from_millis(330);
+    const BULKY: bool = false;
     /// Neighbours time their nonces to come together, and each hop's wait adds to every age.
     const GATHER: Duration = Duration::from_millis(1);
-
-    /// Nonces cannot fill a link.
-    fn window(_: Window) -> Window {
-        Window { least: usize::MAX, most: usize::MAX, framed: false }
-    }
 
     fn quota(neighbour: Role, _: &Routes) -> u64 {
         if neighbour == Role::Receiver { 50 } else { 5000 }

@@ -67,7 +67,7 @@ impl<K: Key> Upstream<K> {
     /// How many requests may be in flight: what the declared round trip holds, and one more for each recent
     /// answer. No delay shrinks that, yet a link that is slower than declared queues only a request's life's worth.
     fn window(&self, route: &Route, now: Time) -> usize {
-        let window = K::window(route.window);
+        let window = route.window;
         let old = self.answers.partition_point(|&at| at + ASK_LIFE + route.round_trip() < now);
         let most =
             self.loss.filter(|_| self.is_framed(route, now)).map_or(window.most, |(_, most)| most / REGROWTH);
@@ -77,7 +77,7 @@ impl<K: Key> Upstream<K> {
     /// Whether to ask it for frames.
     pub fn is_framed(&self, route: &Route, now: Time) -> bool {
         let useless = |(at, most): (Time, usize)| most / REGROWTH < LEAST_FRAMED && now < at + UNFRAMED;
-        K::window(route.window).framed && !self.loss.is_some_and(useless)
+        K::BULKY && route.window.framed && !self.loss.is_some_and(useless)
     }
 
     /// The answer to a request sent at `sent` was lost. All that were on their way together count once.
@@ -93,7 +93,7 @@ impl<K: Key> Upstream<K> {
         let owners = self.in_flight.len() + usize::from(!self.in_flight.contains_key(&owner));
         let share = self.window(route, now).div_ceil(owners);
         let run = if begun { 1 } else { (share / 4).clamp(1, MAX_FLIGHT_BATCHES) };
-        self.in_flight.get(&owner).unwrap_or(&0) + run <= share
+        !K::BULKY || self.in_flight.get(&owner).unwrap_or(&0) + run <= share
     }
 
     /// When to look for another way for its oldest request. Nodes nearer to the log have less patience, so the one
@@ -117,7 +117,7 @@ impl<K: Key> Upstream<K> {
     /// How long a request on it can be expected to take.
     pub fn expected(&self, now: Time) -> Duration {
         let (latency, at) = self.latency;
-        self.wait(now).max(if now < at + LATENCY_LIFE { latency } else { Duration::ZERO })
+        self.wait(now).max(if K::BULKY && now < at + LATENCY_LIFE { latency } else { Duration::ZERO })
     }
 
     /// Another link, which was asked before it, has answered what it was asked at `sent`.

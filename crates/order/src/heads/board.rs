@@ -17,6 +17,8 @@ const IDLE_BEAT: Duration = Duration::from_millis(500);
 /// The beat that news waits for in a stream of under `SPARSE_RATE` batches a second. Other streams' goes at once.
 const SPARSE_BEAT: Duration = Duration::from_millis(50);
 const SPARSE_RATE: u64 = 20;
+/// The rate that was seen fades by one part in this many at each look.
+const SURGE_LOOKS: u64 = 16;
 
 /// Each signer's latest heartbeat.
 #[derive(Default)]
@@ -82,7 +84,14 @@ impl Board {
         if let Some((at, before)) = self.look.replace((now, oldest..next)) {
             let rate = |batches: u64, time: Duration| (batches as f64 / time.as_secs_f64()).ceil() as u64;
             let lately = rate(next.saturating_sub(before.end), now.since(at));
-            routes.seen_rate = lately.max(rate(next.saturating_sub(oldest), routes.mesh.retention));
+            // A surge is remembered while its backlog may last.
+            let surge = routes.seen_rate.map_or(0, |seen| seen - seen.div_ceil(SURGE_LOOKS));
+            routes.seen_rate = Some(
+                lately
+                    .max(surge)
+                    .max(rate(next.saturating_sub(oldest), routes.mesh.retention))
+                    .min(routes.rate()),
+            );
             self.earlier_oldest = before.start;
         }
     }
