@@ -50,6 +50,10 @@ impl<T: InFlight> Flights<T> {
         self.open.insert(id, Entry { state, lapses: waited + LINGER, due: None, held_bytes: 0 });
     }
 
+    pub fn contains(&self, id: FlightId) -> bool {
+        self.open.contains_key(&id)
+    }
+
     /// Works on a flight, unless it has been dropped.
     pub fn update(&mut self, id: FlightId, work: impl FnOnce(&mut T)) {
         let Some(entry) = self.open.get_mut(&id) else { return };

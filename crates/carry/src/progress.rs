@@ -30,6 +30,12 @@ impl Progress {
         Self { feeds: vec![Sending::default(); feeds], heard: Time(0) }
     }
 
+    /// For a flight of which no more is expected.
+    pub fn over(feeds: usize) -> Self {
+        let over = Sending { begun: Generations::ALL, finished: Generations::ALL };
+        Self { feeds: vec![over; feeds], heard: Time(0) }
+    }
+
     /// Notes that frames came.
     pub fn hear(&mut self, now: Time) {
         self.heard = now;

@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, mem};
 use rankcast_evidence::{Arrival, Finding, Job, Terms};
 use rankcast_wire::{Batch, Seq};
 
+use super::refetch::Refetch;
+
 /// More than the 20 generations within which a liar must be named, and about 2 MB of the usual batches.
 const MAX_WAITING: usize = 32;
 
@@ -21,7 +23,11 @@ pub struct Audit {
 }
 
 impl Audit {
-    fn with(self, batch: Batch) -> Job {
+    pub fn seq(&self) -> Seq {
+        self.terms.header().first + Seq::from(self.generation)
+    }
+
+    pub fn with(self, batch: Batch) -> Job {
         let Self { terms, generation, finding, arrivals } = self;
         Job { terms, generation, batch, finding, arrivals }
     }
@@ -30,6 +36,7 @@ impl Audit {
 #[derive(Debug, Default)]
 pub struct Deferred {
     waiting: BTreeMap<Seq, Audit>,
+    pub refetch: Refetch,
     ready: Vec<Job>,
 }
 
@@ -39,7 +46,7 @@ impl Deferred {
         if let Some(batch) = batch {
             return self.ready.push(audit.with(batch));
         }
-        self.waiting.insert(audit.terms.header().first + Seq::from(audit.generation), audit);
+        self.waiting.insert(audit.seq(), audit);
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_last();
         }
@@ -47,6 +54,7 @@ impl Deferred {
 
     pub fn learn(&mut self, batch: &Batch) {
         self.ready.extend(self.waiting.remove(&batch.seq()).map(|audit| audit.with(batch.clone())));
+        self.ready.extend(self.refetch.learn(batch));
     }
 
     /// Gives up on the batches below `next`.

@@ -25,10 +25,21 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 const SAMPLE_ONE_IN: u32 = 8;
 
 #[derive(Debug)]
+struct Known {
+    batch: Batch,
+    learned: Time,
+    /// Whether more of its packets may come. If so, its checksums outlive it.
+    awaited: bool,
+}
+
+#[derive(Debug)]
 pub struct Desk {
     pub judge: Judge,
-    /// Each with the time at which it was learned.
-    known: BTreeMap<Seq, (Batch, Time)>,
+    known: BTreeMap<Seq, Known>,
+    /// How long a batch can be fetched.
+    pub retention: Duration,
+    /// When packets last came for a batch that had left no checksums.
+    surprised: Option<Time>,
     /// The caller needs nothing below this number.
     pub next: Seq,
     pub deferred: Deferred,
@@ -51,6 +62,8 @@ impl Desk {
         Self {
             judge: Judge::new(identity, rooms.unwrap_or_default()),
             known: BTreeMap::new(),
+            retention: identity.mesh.retention,
+            surprised: None,
             next: 0,
             deferred: Deferred::default(),
             audits: BTreeMap::new(),
@@ -61,21 +74,47 @@ impl Desk {
         }
     }
 
-    pub fn learn(&mut self, batch: &Batch, now: Time) {
+    pub fn learn(&mut self, batch: &Batch, awaited: bool, now: Time) {
         self.deferred.learn(batch);
-        self.known.insert(batch.seq(), (batch.clone(), now));
+        self.known.insert(batch.seq(), Known { batch: batch.clone(), learned: now, awaited });
         while let crowded = self.known.len() > MAX_KNOWN
             && let Some(oldest) = self.known.first_entry()
-            && (crowded || now.since(oldest.get().1) > KNOWN_FOR)
+            && (crowded || now.since(oldest.get().learned) > KNOWN_FOR)
         {
-            self.judge.rooms.recycle(oldest.remove().0);
+            let Known { batch, awaited, .. } = oldest.remove();
+            // An uplink that has sent more after it had finished may do so again.
+            if awaited || self.surprised.is_some_and(|at| now.since(at) < self.retention) {
+                self.judge.keep_checksums(&batch, now);
+            }
+            self.judge.rooms.recycle(batch);
         }
+        self.judge.checksums.expire(self.retention, now);
+    }
+
+    /// Notes that every feed has finished sending a batch.
+    pub fn complete(&mut self, seq: Seq) {
+        self.known.entry(seq).and_modify(|known| known.awaited = false);
+    }
+
+    /// Whether packets are true although their batch is gone, if that can be told.
+    pub fn all_sum_up(
+        &mut self,
+        terms: &Terms,
+        generation: u8,
+        packets: &[&[u8]],
+        now: Time,
+    ) -> Option<bool> {
+        let verdict = self.judge.all_sum_up(terms, generation, packets);
+        if verdict.is_none() && terms.header().first + u64::from(generation) < self.next {
+            self.surprised = Some(now);
+        }
+        verdict
     }
 
     /// The true batch of a generation, if it is at hand.
     pub fn truth(&self, terms: &Terms, generation: u8) -> Option<&Batch> {
         let header = terms.header();
-        let (batch, _) = self.known.get(&(header.first + u64::from(generation)))?;
+        let Known { batch, .. } = self.known.get(&(header.first + u64::from(generation)))?;
         (batch.info().hash == header.batches.get(usize::from(generation))?.hash).then_some(batch)
     }
 

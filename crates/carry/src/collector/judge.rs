@@ -4,9 +4,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Decoder, Encoder, Errata, Rank, Shape, mix};
 use rankcast_evidence::Terms;
-use rankcast_wire::{Batch, Identity};
+use rankcast_wire::{Batch, Identity, Time};
 
-use super::rooms::Rooms;
+use super::{checksums::Checksums, rooms::Rooms};
 
 /// Why packets gave no batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +41,7 @@ pub struct Judge {
     blend: Vec<u8>,
     coded: Vec<u8>,
     pub rooms: Rooms,
+    pub checksums: Checksums,
 }
 
 impl Judge {
@@ -52,6 +53,7 @@ impl Judge {
             blend: Vec::new(),
             coded: Vec::new(),
             rooms,
+            checksums: Checksums::new(identity.seed("checksums")),
         }
     }
 
@@ -109,6 +111,23 @@ impl Judge {
         self.encoder.encode(shape, batch.payload(), coded);
         mix(&self.blend[..shape.n], &coded.chunks(len).collect::<Vec<_>>(), expected, len);
         *expected == *self.blend
+    }
+
+    /// Keeps what [`Judge::all_sum_up`] needs of a batch.
+    pub fn keep_checksums(&mut self, batch: &Batch, now: Time) {
+        let code = batch.header().code;
+        let Ok(shape) = Shape::for_len(code.k.into(), code.t.into(), batch.payload().len()) else { return };
+        self.coded.resize(shape.n * shape.packet_len(), 0);
+        self.encoder.encode(shape, batch.payload(), &mut self.coded);
+        self.checksums.add(batch, &Vec::from_iter(self.coded.chunks(shape.packet_len())), now);
+    }
+
+    /// As [`Judge::all_clean`], for a batch that is gone, if its checksums were kept.
+    pub fn all_sum_up(&mut self, terms: &Terms, generation: u8, packets: &[&[u8]]) -> Option<bool> {
+        let header = terms.header();
+        self.blend(terms.shape(generation)?, packets);
+        let hash = header.batches[usize::from(generation)].hash;
+        self.checksums.is_true(header.first + u64::from(generation), hash, &self.blend)
     }
 
     /// Makes one secret combination in which every packet has a part.

@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use rankcast_evidence::{self as evidence, Intake, Job, Terms, Trail, Voucher};
+use rankcast_evidence::{self as evidence, Intake, Terms, Trail, Voucher};
 use rankcast_wire::{Batch, Time};
 
 use super::{
@@ -54,6 +54,14 @@ impl Landing {
         let reception = |generation| Some(Reception::new(generation, terms.shape(generation)?));
         let receptions = (0..Generations::MOST).map_while(reception).collect();
         Self { terms, route, progress, parcels: Vec::new(), receptions }
+    }
+
+    /// A flight whose turn is over. It decodes nothing and waits for no feed, but checks each parcel that comes.
+    pub fn late(terms: Terms, route: Arc<Route>) -> Self {
+        let progress = Progress::over(route.feeds.len());
+        let mut landing = Self::new(terms, route, progress);
+        landing.receptions.iter_mut().for_each(Reception::only_check);
+        landing
     }
 
     /// Takes part of a parcel, and decodes what it completes.
@@ -134,7 +142,7 @@ impl Landing {
                 due: tick && due <= receiver.out.now,
             };
             if let Some(case) = self.receptions[usize::from(generation)].advance(&self.terms, cue, receiver) {
-                receiver.collected.jobs.push(self.job(generation, case));
+                self.submit(generation, case, receiver);
             }
         }
     }
@@ -148,8 +156,15 @@ impl Landing {
         Some(self.progress.give_up_at(since, self.route.wait, exhausted.has(generation)))
     }
 
-    fn job(&self, generation: u8, Case { batch, finding, packets }: Case) -> Job {
-        Job { terms: self.terms.clone(), generation, batch, finding, arrivals: self.arrivals(packets) }
+    fn submit(&self, generation: u8, Case { batch, finding, packets }: Case, receiver: &mut Receiver) {
+        let audit =
+            Audit { terms: self.terms.clone(), generation, finding, arrivals: self.arrivals(packets) };
+        match batch {
+            Some(batch) => receiver.collected.jobs.push(audit.with(batch)),
+            None => {
+                receiver.collected.refetch.extend(receiver.desk.deferred.refetch.add(audit, receiver.out))
+            }
+        }
     }
 
     fn arrivals(&self, mut packets: Vec<Held>) -> Vec<evidence::Arrival> {

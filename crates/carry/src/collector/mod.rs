@@ -1,11 +1,13 @@
 //! A receiver's part: decode, verify, and notice what was wrong.
 
+mod checksums;
 mod deferred;
 mod desk;
 mod gathering;
 mod judge;
 mod landing;
 mod reception;
+mod refetch;
 mod rooms;
 
 use std::collections::BTreeSet;
@@ -26,6 +28,8 @@ use crate::{
 
 /// For the packets of open flights: about a sixth of a second of a stream at full rate.
 const MAX_HELD_BYTES: usize = 24 << 20;
+/// Late flights hold a parcel's packets only until it ends, and then only its voucher.
+const MAX_LATE_BYTES: usize = 8 << 20;
 
 /// What a receiver's caller should act on.
 #[derive(Debug, Default)]
@@ -35,6 +39,9 @@ pub struct Collected {
     pub batches: Vec<Batch>,
     /// Batches that were refused or short. Repair them now, and pass them to [`Collector::repaired`].
     pub failed: Vec<Seq>,
+    /// Batches that an audit needs, although they may have come before. Fetch them, and pass them to
+    /// [`Collector::refetched`] if they had.
+    pub refetch: Vec<Seq>,
     /// Generations to audit.
     pub jobs: Vec<Job>,
     /// Plans to ask for, and then pass to [`Collector::add_plan`].
@@ -56,11 +63,13 @@ struct Receiver<'a> {
 ///
 /// It decodes a generation as soon as it holds rank n. One that stays short is tried when no uplink has
 /// more to send, or the plan's wait is over. It uses no packet whose voucher has not come. It reads no voucher
-/// and hashes no packet unless it distrusts an uplink, but it checks every packet against the true batch.
+/// and hashes no packet unless it distrusts an uplink, but it checks every packet, however late.
 #[derive(Debug)]
 pub struct Collector {
     gate: Gate,
     flights: Flights<Landing>,
+    /// Flights that came again after they had been dropped. They have their own bounds, so they displace no others.
+    late: Flights<Landing>,
     desk: Desk,
     distrusted: BTreeSet<PublicKey>,
     switch: Switch,
@@ -71,6 +80,7 @@ impl Collector {
     pub fn new(identity: &Identity, stream: StreamId) -> Self {
         Self {
             gate: Gate::new(identity, stream),
+            late: Flights::new(MAX_LATE_BYTES),
             flights: Flights::new(MAX_HELD_BYTES),
             desk: Desk::new(identity, stream),
             distrusted: BTreeSet::new(),
@@ -95,8 +105,17 @@ impl Collector {
             let (waited, progress) = (out.now + route.wait, self.gate.progress(&route));
             self.flights.insert(flight, Landing::new(terms, route, progress), waited);
         }
-        let collected = self.work(out, |flights, receiver| {
+        for arrival in passed.arrivals.iter().filter(|arrival| arrival.evidence.is_some()) {
+            if !(self.flights.contains(arrival.flight) || self.late.contains(arrival.flight))
+                && let Some((terms, route)) = self.gate.flight(&arrival.header)
+            {
+                let waited = out.now + route.wait;
+                self.late.insert(arrival.flight, Landing::late(terms, route), waited);
+            }
+        }
+        let collected = self.work(out, |flights, late, receiver| {
             for arrival in passed.arrivals {
+                let flights = if late.contains(arrival.flight) { &mut *late } else { &mut *flights };
                 flights.update(arrival.flight, |landing| landing.arrive(arrival, receiver));
             }
         });
@@ -106,23 +125,30 @@ impl Collector {
     fn work(
         &mut self,
         out: &mut Outbox,
-        work: impl FnOnce(&mut Flights<Landing>, &mut Receiver),
+        work: impl FnOnce(&mut Flights<Landing>, &mut Flights<Landing>, &mut Receiver),
     ) -> Collected {
-        let (Self { gate, flights, desk, distrusted, .. }, mut collected) = (self, Collected::default());
+        let (Self { gate, flights, late, desk, distrusted, .. }, mut collected) =
+            (self, Collected::default());
         let tallies = &mut gate.tallies;
-        work(flights, &mut Receiver { desk, distrusted, tallies, collected: &mut collected, out });
+        work(flights, late, &mut Receiver { desk, distrusted, tallies, collected: &mut collected, out });
         flights.sweep(out, |landing| landing.end(desk));
+        late.sweep(out, |landing| landing.end(desk));
         collected
     }
 
     /// Takes a batch that came by repair, to check the packets that came for it, or still will.
     pub fn repaired(&mut self, batch: &Batch, out: &mut Outbox) {
-        self.desk.learn(batch, out.now);
+        self.desk.learn(batch, self.switch.is_on(), out.now);
         // Learning a batch only starts timers, so nothing is collected before the next tick.
-        _ = self.work(out, |flights, receiver| {
+        _ = self.work(out, |flights, _, receiver| {
             let has_it = |landing: &Landing| landing.generation_of(batch).is_some();
             flights.update_where(has_it, |landing| landing.learn(batch, receiver));
         });
+    }
+
+    /// Takes a batch that came by repair, and had come before.
+    pub fn refetched(&mut self, batch: &Batch) {
+        self.desk.deferred.learn(batch);
     }
 
     /// Notes that the caller needs no batch below `next`. Flights sent again are then not decoded.
@@ -154,6 +180,7 @@ impl Collector {
 
     /// Moves to a newer topology, whose keys then vouch for headers.
     pub fn set_mesh(&mut self, mesh: Mesh) {
+        self.desk.retention = mesh.retention;
         self.gate.mesh = mesh;
     }
 
@@ -167,8 +194,10 @@ impl Collector {
     pub fn tick(&mut self, out: &mut Outbox) -> Collected {
         self.gate.tick(out);
         self.set_live(self.switch.is_on(), out);
-        let mut collected = self.work(out, |flights, receiver| {
-            flights.update_due(receiver.out.now, |landing| landing.tick(receiver))
+        let mut collected = self.work(out, |flights, late, receiver| {
+            for flights in [flights, late] {
+                flights.update_due(receiver.out.now, |landing| landing.tick(receiver));
+            }
         });
         collected.jobs.extend(self.desk.deferred.take_jobs());
         collected
@@ -177,7 +206,13 @@ impl Collector {
     /// When it next needs [`Collector::tick`].
     pub fn deadline(&self) -> Option<Time> {
         let audits = self.desk.deferred.has_jobs().then_some(Time(0));
-        earliest([self.flights.deadline(), self.gate.deadline(), self.switch.deadline(), audits])
+        earliest([
+            self.flights.deadline(),
+            self.late.deadline(),
+            self.gate.deadline(),
+            self.switch.deadline(),
+            audits,
+        ])
     }
 
     /// What came, beside what was planned.
@@ -187,6 +222,6 @@ impl Collector {
 
     /// The bytes of packets and evidence that it holds for open flights.
     pub fn held_bytes(&self) -> usize {
-        self.gate.held_bytes() + self.flights.held_bytes()
+        self.gate.held_bytes() + self.flights.held_bytes() + self.late.held_bytes()
     }
 }

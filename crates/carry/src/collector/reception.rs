@@ -14,7 +14,8 @@ use super::{
 /// A generation to audit, without its vouchers.
 #[derive(Debug)]
 pub struct Case {
-    pub batch: Batch,
+    /// None if it has to be fetched again.
+    pub batch: Option<Batch>,
     pub finding: Finding,
     pub packets: Vec<Held>,
 }
@@ -44,7 +45,7 @@ pub struct Reception {
 enum State {
     /// The batch is not known.
     Gathering(Gathering),
-    /// The batch is known, and all packets but those held were clean.
+    /// The batch is known or not needed, and all packets but those held were clean.
     Checking,
     /// It will be audited, once the rest of its packets have come.
     Auditing(Batch, Finding),
@@ -56,6 +57,11 @@ impl Reception {
     pub fn new(generation: u8, shape: Shape) -> Self {
         let state = State::Gathering(Gathering::new(generation, shape));
         Self { generation, shape, state, packets: Vec::new(), since: None }
+    }
+
+    /// Leaves decoding to others, and only checks what comes.
+    pub fn only_check(&mut self) {
+        self.state = State::Checking;
     }
 
     pub fn add(&mut self, packet: Held, now: Time) {
@@ -90,12 +96,13 @@ impl Reception {
 
     /// Does whatever can be done now.
     pub fn advance(&mut self, terms: &Terms, cue: Cue, receiver: &mut Receiver) -> Option<Case> {
+        let seq = terms.header().first + u64::from(self.generation);
         if let State::Gathering(gathering) = &mut self.state {
             if let Some(batch) = receiver.desk.truth(terms, self.generation).cloned() {
                 self.learn(batch, receiver);
-            } else if terms.header().first + u64::from(self.generation) < receiver.desk.next {
+            } else if seq < receiver.desk.next {
                 gathering.overtaken(receiver);
-                self.close();
+                self.only_check();
             } else {
                 match gathering.advance(terms, &mut self.packets, cue, receiver) {
                     Outcome::Waiting => {}
@@ -104,14 +111,21 @@ impl Reception {
                 }
             }
         }
+        if cue.exhausted {
+            receiver.desk.complete(seq);
+        }
         if matches!(self.state, State::Checking) && !self.packets.is_empty() && (cue.exhausted || cue.due) {
-            self.check(terms, receiver);
+            match receiver.desk.truth(terms, self.generation).cloned() {
+                Some(batch) => self.check(batch, receiver),
+                None => return self.check_without_batch(terms, receiver),
+            }
         }
         let State::Auditing(batch, finding) = &self.state else { return None };
         if !cue.due {
             return None;
         }
-        let case = Case { batch: batch.clone(), finding: *finding, packets: mem::take(&mut self.packets) };
+        let case =
+            Case { batch: Some(batch.clone()), finding: *finding, packets: mem::take(&mut self.packets) };
         self.since = None;
         self.state = if is_error(case.finding) { State::Closed } else { State::Checking };
         Some(case)
@@ -131,7 +145,7 @@ impl Reception {
 
     fn deliver(&mut self, batch: Batch, finding: Finding, receiver: &mut Receiver) {
         receiver.out.count(Counter::Handled, 1);
-        receiver.desk.learn(&batch, receiver.out.now);
+        receiver.desk.learn(&batch, true, receiver.out.now);
         receiver.collected.batches.push(batch.clone());
         self.find(batch, finding, receiver);
         if matches!(self.state, State::Checking) {
@@ -140,8 +154,7 @@ impl Reception {
     }
 
     /// Checks packets that took no part in a decode.
-    fn check(&mut self, terms: &Terms, receiver: &mut Receiver) {
-        let Some(batch) = receiver.desk.truth(terms, self.generation).cloned() else { return self.close() };
+    fn check(&mut self, batch: Batch, receiver: &mut Receiver) {
         let packets: Vec<_> = self.packets.iter().map(|held| &held.bytes[..]).collect();
         if self.packets.iter().all(|held| held.standing != Standing::False)
             && receiver.desk.judge.all_clean(self.shape, &batch, &packets)
@@ -150,6 +163,19 @@ impl Reception {
         } else {
             self.find(batch, Finding::Dirty, receiver);
         }
+    }
+
+    /// Checks them against checksums. Where there are none, only an audit can tell.
+    fn check_without_batch(&mut self, terms: &Terms, receiver: &mut Receiver) -> Option<Case> {
+        let packets = mem::take(&mut self.packets);
+        self.release();
+        let bytes: Vec<_> = packets.iter().map(|held| &held.bytes[..]).collect();
+        let finding = match receiver.desk.all_sum_up(terms, self.generation, &bytes, receiver.out.now) {
+            Some(true) => return None,
+            Some(false) => Finding::Dirty,
+            None => Finding::Clean,
+        };
+        Some(Case { batch: None, finding, packets })
     }
 
     /// Acts on a finding, as far as the budget for audits allows.

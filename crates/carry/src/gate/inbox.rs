@@ -6,6 +6,7 @@ use std::{
 };
 
 use rankcast_plan::TopUps;
+use rankcast_topology::Hash;
 use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
 use super::FlightId;
@@ -58,6 +59,7 @@ pub enum State {
 #[derive(Debug)]
 pub struct Place {
     pub flight: FlightId,
+    pub header: Hash,
     pub feed: usize,
     pub generations: Generations,
     /// The generations that count toward the link's tally once enough of them has come.
@@ -107,6 +109,8 @@ pub struct Inbox {
     pub asking: Asking,
     /// Headers that may still fail their check. It keeps forgeries from using up the core.
     pub forgeries: Budget,
+    /// Stale headers that may still be checked: a flight for each batch at full rate, in a tenth of a core.
+    pub stale: Budget,
     /// Times that the caller may be told of a missing plan.
     pub reminders: Budget,
 }
@@ -119,6 +123,7 @@ impl Default for Inbox {
             held_bytes: 0,
             asking: Asking::default(),
             forgeries: Budget::new(100.0, 16),
+            stale: Budget::new(2000.0, 2000),
             reminders: Budget::new(20.0, 2),
         }
     }

@@ -1,7 +1,8 @@
 //! The way in for frames, at relays and receivers alike.
 //!
-//! Packets pass only as part of a fresh flight whose header the source signed, and over a feed that the
-//! flight's plan gives this node. Nothing that one link sends can displace what another has sent.
+//! Packets pass only as part of a flight whose header the source signed, and over a feed that the flight's plan
+//! gives this node. Nothing that one link sends can displace what another has sent. A stale flight is never
+//! opened. A relay refuses its packets, and a receiver lets them pass to be checked.
 //!
 //! They also wait for the whole of their manifest. So the sender has sealed a voucher for every packet that
 //! passes, and one that sends no voucher has only withheld.
@@ -57,6 +58,8 @@ pub struct ParcelId {
 #[derive(Debug)]
 pub struct Arrival {
     pub flight: FlightId,
+    /// The hash of the flight's header.
+    pub header: Hash,
     pub parcel: ParcelId,
     /// The generations of the whole parcel.
     pub generations: Generations,
@@ -181,9 +184,17 @@ impl Gate {
         if evidence.is_some() || !packets.is_empty() {
             let (finished, came) = place.count(&packets);
             self.tallies.links.entry(link).or_default().came += came;
-            let Place { flight, feed, generations, .. } = *place;
+            let Place { flight, header, feed, generations, .. } = *place;
             let parcel = ParcelId { feed, serial: slot.serial };
-            passed.arrivals.push(Arrival { flight, parcel, generations, finished, evidence, packets });
+            passed.arrivals.push(Arrival {
+                flight,
+                header,
+                parcel,
+                generations,
+                finished,
+                evidence,
+                packets,
+            });
         }
     }
 
@@ -202,9 +213,12 @@ impl Gate {
             return Ok(hash);
         }
         let claimed = label.header.peek().map_err(|_| State::Refused)?;
-        let route = match self.window.standing(&claimed) {
-            Standing::New(route) if inbox.forgeries.has(out.now, 1) => route,
-            Standing::New(_) | Standing::Stale => return Err(State::Refused),
+        let (route, stale) = match self.window.standing(&claimed) {
+            Standing::New(route) => (route, false),
+            Standing::Stale(route) if route.stages.is_empty() && inbox.stale.take(out.now, 1) => {
+                (route, true)
+            }
+            Standing::Stale(_) => return Err(State::Refused),
             Standing::PlanMissing => {
                 if inbox.reminders.take(out.now, 1) {
                     passed.missing.push(MissingPlan { hash: claimed.plan, link });
@@ -212,15 +226,15 @@ impl Gate {
                 return Err(State::AwaitingPlan);
             }
         };
-        feed_of(&route, link, label).ok_or(State::Refused)?;
+        feed_of(&route, link, label).filter(|_| inbox.forgeries.has(out.now, 1)).ok_or(State::Refused)?;
         let header = FlightHeader::verify(label.header.clone(), &self.mesh, self.stream).ok();
         let Some(terms) = header.and_then(|header| Terms::new(header, route.plan.clone())) else {
             inbox.forgeries.take(out.now, 1);
             out.count(Counter::Malformed, 1);
             return Err(State::Refused);
         };
-        let flight = self.window.insert(terms.clone(), Arc::clone(&route), out.now);
-        passed.opened.push(Opened { flight, terms, route });
+        let flight = self.window.insert(terms.clone(), Arc::clone(&route), stale, out.now);
+        passed.opened.extend((!stale).then_some(Opened { flight, terms, route }));
         Ok(hash)
     }
 
@@ -239,12 +253,14 @@ impl Gate {
             let generations =
                 Generations(label.generations) & Generations::below(fresh.terms.header().batches.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
+            let untallied = if fresh.stale { Generations::NONE } else { untallied };
             unpacker.open(label, fresh.terms.header(), packets);
             let (slice_len, slice_end) = (label.packets.len(), label.packets.end.into());
             let (flight, counts) = (fresh.id, Default::default());
-            let top_ups = fresh.route.feeds[feed].has_top_ups();
+            let top_ups = fresh.route.feeds[feed].has_top_ups() && !fresh.stale;
             Some(Place {
                 flight,
+                header,
                 feed,
                 generations,
                 untallied,
@@ -266,6 +282,11 @@ impl Gate {
             self.down.insert(link);
             self.inboxes.remove(&link);
         }
+    }
+
+    /// The terms and route of a flight whose packets have just passed.
+    pub fn flight(&mut self, header: &Hash) -> Option<(Terms, Arc<Route>)> {
+        self.window.get(header).map(|fresh| (fresh.terms.clone(), Arc::clone(&fresh.route)))
     }
 
     pub fn newest_routes(&self) -> impl Iterator<Item = &Route> {

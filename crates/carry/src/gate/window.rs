@@ -16,7 +16,7 @@ use crate::{generations::Generations, route::Route};
 /// How long a flight is remembered by its hash. After that its number marks it as a replay.
 const FRESH: Duration = Duration::from_secs(1);
 const MAX_FRESH: usize = 4096;
-/// How long a plan still serves flights in transit after a newer one has come.
+/// How long a plan still serves flights in transit after a newer one has come. After that they are stale.
 const OVERLAP: Duration = Duration::from_secs(5);
 const MAX_ROTAS: usize = 4;
 
@@ -29,6 +29,8 @@ pub struct Fresh {
     pub id: FlightId,
     pub terms: Terms,
     pub route: Arc<Route>,
+    /// Whether it had had its turn when it came.
+    pub stale: bool,
     /// For each feed, the generations that have been offered at least once, and twice.
     offers: Vec<[Generations; 2]>,
 }
@@ -69,24 +71,25 @@ type Seniority = (u64, (u64, u32));
 /// What a header that is not in the window would be, if its signature held.
 pub enum Standing {
     New(Arc<Route>),
-    Stale,
+    Stale(Arc<Route>),
     PlanMissing,
 }
 
 #[derive(Debug, Default)]
 pub struct Window {
     rotas: BTreeMap<Seniority, HeldRota>,
-    /// The newest plan that was dropped. Taking it again would let its old flights be replayed.
-    dropped: Option<Seniority>,
+    /// The newest plan that no longer serves. Taking it again would let its old flights be replayed.
+    retired: Option<Seniority>,
     fresh: BTreeMap<Hash, Fresh>,
-    arrivals: VecDeque<(Time, Hash)>,
+    /// Those that came in time, and those that came stale, which must not displace them.
+    arrivals: [VecDeque<(Time, Hash)>; 2],
     count: FlightId,
 }
 
 impl Window {
     pub fn add_plan(&mut self, route: Route, now: Time) {
         let seniority = (route.plan.mesh.version, route.plan.plan.number);
-        if Some(seniority) > self.dropped {
+        if Some(seniority) > self.retired {
             let turn = self.rotas.entry(seniority).or_default().turns.entry(route.plan.plan.turn.place);
             turn.or_insert(HeldPlan { route: Arc::new(route), floor: 0 });
         }
@@ -102,7 +105,8 @@ impl Window {
 
     /// The timing of a link's top-ups, under the newest plan that gives it any.
     pub fn top_ups(&self, link: LinkId) -> Option<TopUps> {
-        let mut plans = self.rotas.values().rev().flat_map(|rota| rota.turns.values());
+        let serving = self.rotas.iter().rev().filter(|&(&seniority, _)| Some(seniority) > self.retired);
+        let mut plans = serving.flat_map(|(_, rota)| rota.turns.values());
         plans.find_map(|plan| plan.route.top_ups.get(&link).copied())
     }
 
@@ -111,38 +115,41 @@ impl Window {
     }
 
     pub fn standing(&self, header: &FlightHeader) -> Standing {
-        let mut plans = self.rotas.values().flat_map(|rota| rota.turns.values());
-        match plans.find(|plan| plan.route.plan.plan.hash() == header.plan) {
-            Some(plan) if header.first < plan.floor => Standing::Stale,
-            Some(plan) => Standing::New(Arc::clone(&plan.route)),
+        let mut plans =
+            self.rotas.iter().flat_map(|(&at, rota)| rota.turns.values().map(move |plan| (at, plan)));
+        match plans.find(|(_, plan)| plan.route.plan.plan.hash() == header.plan) {
+            Some((seniority, plan)) if header.first < plan.floor || Some(seniority) <= self.retired => {
+                Standing::Stale(Arc::clone(&plan.route))
+            }
+            Some((_, plan)) => Standing::New(Arc::clone(&plan.route)),
             None => Standing::PlanMissing,
         }
     }
 
-    pub fn insert(&mut self, terms: Terms, route: Arc<Route>, now: Time) -> FlightId {
+    pub fn insert(&mut self, terms: Terms, route: Arc<Route>, stale: bool, now: Time) -> FlightId {
         let (hash, offers) = (terms.header().hash(), vec![Default::default(); route.feeds.len()]);
         self.count += 1;
-        self.arrivals.push_back((now, hash));
-        self.fresh.insert(hash, Fresh { id: self.count, terms, route, offers });
+        self.arrivals[usize::from(stale)].push_back((now, hash));
+        self.fresh.insert(hash, Fresh { id: self.count, terms, route, stale, offers });
         self.count
     }
 
     pub fn sweep(&mut self, now: Time) {
-        while let Some((_, hash)) = {
-            let crowded = self.arrivals.len() > MAX_FRESH;
-            self.arrivals.pop_front_if(|(came, _)| crowded || now.since(*came) >= FRESH)
-        } {
+        while let Some((_, hash)) = self.arrivals.iter_mut().find_map(|arrivals| {
+            let crowded = arrivals.len() > MAX_FRESH;
+            arrivals.pop_front_if(|(came, _)| crowded || now.since(*came) >= FRESH)
+        }) {
             let Some(flight) = self.fresh.remove(&hash) else { continue };
             let mut plans = self.rotas.values_mut().flat_map(|rota| rota.turns.values_mut());
             if let Some(plan) = plans.find(|plan| Arc::ptr_eq(&plan.route, &flight.route)) {
                 plan.floor = plan.floor.max(flight.terms.header().seqs().end);
             }
         }
-        while let Some((&seniority, oldest)) = self.rotas.first_key_value()
-            && (self.rotas.len() > MAX_ROTAS || oldest.superseded.is_some_and(|at| now.since(at) >= OVERLAP))
-        {
-            self.rotas.remove(&seniority);
-            self.dropped = Some(seniority);
+        let over = |rota: &HeldRota| rota.superseded.is_some_and(|at| now.since(at) >= OVERLAP);
+        let retired = self.rotas.iter().take_while(|(_, rota)| over(rota)).last();
+        self.retired = self.retired.max(retired.map(|(&seniority, _)| seniority));
+        while self.rotas.len() > MAX_ROTAS {
+            self.retired = self.retired.max(self.rotas.pop_first().map(|(seniority, _)| seniority));
         }
     }
 }

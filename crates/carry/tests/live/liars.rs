@@ -26,7 +26,7 @@ fn alter(packets: &mut [Packet], mut change: impl FnMut(&mut [u8])) {
     }
 }
 
-fn random_error(rank: usize) -> impl FnMut(&mut Parcel) {
+pub fn random_error(rank: usize) -> impl FnMut(&mut Parcel) {
     let mut rng = ChaCha8Rng::seed_from_u64(rank as u64);
     move |parcel| {
         let error = RandomError::new(SHAPE, rank, &mut rng);

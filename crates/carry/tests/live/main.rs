@@ -2,6 +2,7 @@
 
 mod floods;
 mod format;
+mod late;
 mod liars;
 mod net;
 mod plans;

@@ -148,6 +148,7 @@ pub struct Node {
     pub events: Vec<Event>,
     pub batches: Vec<(Time, Batch)>,
     pub failed: Vec<(Time, Seq)>,
+    pub refetch: Vec<Seq>,
     pub jobs: Vec<Job>,
     pub missing: Vec<MissingPlan>,
     /// The real time that it has spent on its inputs.
@@ -213,6 +214,7 @@ impl Node {
         assert!(collected.proofs.is_empty(), "no relay here signs what is not admissible");
         self.batches.extend(collected.batches.into_iter().map(|batch| (out.now, batch)));
         self.failed.extend(collected.failed.into_iter().map(|seq| (out.now, seq)));
+        self.refetch.extend(collected.refetch);
         self.jobs.extend(collected.jobs);
         self.missing.extend(collected.missing);
     }
@@ -272,8 +274,8 @@ impl Net {
             _ => Part::Receiver(Box::new(Collector::new(&me, STREAM))),
         };
         let out = Outbox::new(Lane::Stream(STREAM));
-        let (events, batches, failed, jobs, missing, busy) = Default::default();
-        self.nodes.insert(node, Node { part, out, events, batches, failed, jobs, missing, busy });
+        let (events, batches, failed, refetch, jobs, missing, busy) = Default::default();
+        self.nodes.insert(node, Node { part, out, events, batches, failed, refetch, jobs, missing, busy });
     }
 
     pub fn id(&self, name: &str) -> NodeId {

@@ -110,8 +110,21 @@ impl Receiver {
         }
     }
 
-    /// Takes a message of [`Topic::Head`] or [`Topic::Repair`], and returns the batches that it repaired.
-    pub fn message(&mut self, link: LinkId, topic: Topic, bytes: &[u8], out: &mut Outbox) -> Vec<Batch> {
+    /// Fetches a batch for the caller's own use, even one that has come before, for as long as it is kept.
+    pub fn refetch(&mut self, seq: Seq, out: &mut Outbox) {
+        self.supply.fetcher.want(seq, Owner::Node, out.now + self.routes.mesh.retention);
+        self.tick(out);
+    }
+
+    /// Takes a message of [`Topic::Head`] or [`Topic::Repair`], and returns the batches that it repaired,
+    /// each with whether it is new to this receiver.
+    pub fn message(
+        &mut self,
+        link: LinkId,
+        topic: Topic,
+        bytes: &[u8],
+        out: &mut Outbox,
+    ) -> Vec<(Batch, bool)> {
         let mut repaired = Vec::new();
         if topic == Topic::Head {
             match self.heads.message(link, bytes, &mut self.routes, out) {
@@ -127,15 +140,13 @@ impl Receiver {
         repaired
     }
 
-    /// Returns the batches that are new to this receiver.
-    fn repaired(&mut self, arrivals: Vec<Arrival>, out: &mut Outbox) -> Vec<Batch> {
+    fn repaired(&mut self, arrivals: Vec<Arrival>, out: &mut Outbox) -> Vec<(Batch, bool)> {
         let mut repaired = Vec::new();
         for (batch, _) in arrivals {
             self.ripening.arrive(batch.seq(), false, out.now);
-            if self.accept(batch.clone(), out.now) {
-                out.count(Counter::Repaired, 1);
-                repaired.push(batch);
-            }
+            let new = self.accept(batch.clone(), out.now);
+            out.count(Counter::Repaired, new.into());
+            repaired.push((batch, new));
         }
         repaired
     }

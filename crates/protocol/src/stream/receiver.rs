@@ -35,20 +35,25 @@ impl Receiver {
     }
 
     fn collected(&mut self, collected: Collected, out: &mut Output) {
-        let Collected { batches, failed, jobs, missing, proofs } = collected;
+        let Collected { batches, failed, refetch, jobs, missing, proofs } = collected;
         for batch in batches {
             time(&batch, &mut out.io);
             self.order.live(batch, &mut out.io);
         }
         failed.into_iter().for_each(|seq| self.order.failed(seq, &mut out.io));
+        refetch.into_iter().for_each(|seq| self.order.refetch(seq, &mut out.io));
         self.plans.follow_up(missing, proofs, out);
         out.notes.extend(jobs.into_iter().map(|job| (Lane::Audit, Note::Audit(Box::new(job)))));
     }
 
-    fn repaired(&mut self, batches: Vec<Batch>, out: &mut Output) {
-        for batch in batches {
-            time(&batch, &mut out.io);
-            self.collector.repaired(&batch, &mut out.io);
+    fn repaired(&mut self, batches: Vec<(Batch, bool)>, out: &mut Output) {
+        for (batch, new) in batches {
+            if new {
+                time(&batch, &mut out.io);
+                self.collector.repaired(&batch, &mut out.io);
+            } else {
+                self.collector.refetched(&batch);
+            }
         }
         let distrust = self.order.next_false_link().and_then(|link| Note::distrust(&self.me, link));
         out.notes.extend(distrust.map(|note| (Lane::Mesh, note)));
