@@ -71,6 +71,7 @@ impl Deployment {
                 site: node.site.clone(),
                 position: node.position,
                 takes: node.takes.clone(),
+                store_mb: node.store_mb,
                 ..draft::Node::new(
                     &node.name,
                     node.role,

@@ -75,6 +75,7 @@ pub struct NodeTable {
     pub position: Option<[f32; 2]>,
     pub takes: Option<Vec<String>>,
     pub cpu_share: Option<f64>,
+    pub store_mb: Option<u32>,
     #[serde(default)]
     pub slow_readers: Vec<SlowReaderTable>,
 }

@@ -104,6 +104,7 @@ impl Builder<'_> {
             site: table.site.clone(),
             position: table.position,
             cpu_share: table.cpu_share.map(cpu_share).transpose()?,
+            store_mb: table.store_mb,
             slow_readers: slow_readers.collect::<Result<_, _>>()?,
             ..NodeSpec::new(&table.name, table.role)
         });

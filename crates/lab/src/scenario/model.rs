@@ -86,6 +86,9 @@ pub struct NodeSpec {
     /// The share of one core that it has while no fault starves it. With none, it has all that it needs.
     #[serde(default)]
     pub cpu_share: Option<f64>,
+    /// The size of its store, if not the default.
+    #[serde(default)]
+    pub store_mb: Option<u32>,
     /// A receiver's subscribers beside its prompt one. They are its readers 1, 2 and so on.
     #[serde(default)]
     pub slow_readers: Vec<SlowReader>,
@@ -112,8 +115,8 @@ impl SlowReader {
 impl NodeSpec {
     /// A node with nothing but a name and a role.
     pub fn new(name: &str, role: Role) -> Self {
-        let (site, position, takes, cpu_share, slow_readers) = Default::default();
-        Self { name: name.into(), role, site, position, takes, cpu_share, slow_readers }
+        let (site, position, takes, cpu_share, store_mb, slow_readers) = Default::default();
+        Self { name: name.into(), role, site, position, takes, cpu_share, store_mb, slow_readers }
     }
 
     /// A receiver's readers, by number. Reader 0 is the prompt one.
