@@ -11,7 +11,7 @@ pub struct Identity {
     pub key: SecretKey,
     /// The newest topology that it holds.
     pub mesh: Mesh,
-    /// Secret, and new at each start. All of the node's randomness comes from it.
+    /// Secret, and new at each start. All of the node's randomness comes from it, but for [`crate::Entropy`].
     pub entropy: [u8; 32],
 }
 

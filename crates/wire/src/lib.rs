@@ -5,6 +5,7 @@ pub mod api;
 mod budget;
 mod counter;
 pub mod disk;
+mod entropy;
 mod event;
 mod flight;
 mod identity;
@@ -14,6 +15,7 @@ mod time;
 
 pub use budget::Budget;
 pub use counter::{Counter, Counters};
+pub use entropy::Entropy;
 pub use event::{Event, LinkFault, Standing, State};
 pub use flight::{
     Batch, BatchInfo, Epoch, Extent, Flight, FlightHeader, Hashed, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh};
 use serde::Serialize;
 
-use crate::{Counter, Counters, Event, Lane, Time, Topic, api::Reply, disk, encode};
+use crate::{Counter, Counters, Entropy, Event, Lane, Time, Topic, api::Reply, disk, encode};
 
 /// Something that the runtime or the simulator does for a state machine.
 #[derive(Debug)]
@@ -44,6 +44,8 @@ pub struct Outbox {
     pub now: Time,
     /// The wall clock in Unix microseconds. It may step.
     pub wall: u64,
+    /// For nonces.
+    pub entropy: Entropy,
     /// The lane that writes here.
     pub lane: Lane,
     /// What to do, in order.
@@ -53,9 +55,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// An empty outbox at time zero.
+    /// An empty outbox at time zero, with no entropy until its driver gives it some.
     pub fn new(lane: Lane) -> Self {
-        Self { now: Time(0), wall: 0, lane, actions: Vec::new(), counters: Counters::default() }
+        let entropy = Entropy::new(|| 0);
+        Self { now: Time(0), wall: 0, entropy, lane, actions: Vec::new(), counters: Counters::default() }
     }
 
     /// Sends frames.

@@ -255,7 +255,8 @@ impl Replica {
 
     /// Ends the log before a damaged entry that is not known to be committed and that no peer has. They
     /// would wait for ever to merge it. This keeper has then lost part of its disk, and merges like any such.
-    pub fn drop_damaged_end(&mut self, group: &Group, now: Time) {
+    pub fn drop_damaged_end(&mut self, group: &Group, out: &mut Outbox) {
+        let now = out.now;
         let damaged = |at: &&Position| at.index > self.commit && self.store.index().holds(**at);
         let Some(&first) = self.catch_up.damaged.iter().find(damaged) else { return };
         let present =
@@ -267,7 +268,7 @@ impl Replica {
         {
             self.store.cut(first.index - 1);
             self.whole = false;
-            self.reincarnate(Incarnation::default(), group, now);
+            self.reincarnate(Incarnation::default(), group, out);
         }
     }
 

@@ -41,37 +41,37 @@ impl Merge {
 
 impl Replica {
     /// Follows the topology's list of keepers.
-    pub fn regroup(&mut self, group: &Group, now: Time) {
+    pub fn regroup(&mut self, group: &Group, out: &mut Outbox) {
         let keepers = &group.stream.keepers;
         // A majority of three need not overlap a majority of the five before.
         if keepers.len() < self.incarnations.len() {
-            self.merge = Some(Merge::new(now));
+            self.merge = Some(Merge::new(out.now));
         }
         let known = |keeper: &NodeId| (*keeper, self.incarnations.get(keeper).copied().unwrap_or_default());
         self.incarnations = keepers.iter().map(known).collect();
         self.peers.retain(|peer, _| keepers.contains(peer));
         if self.merge.as_ref().is_some_and(|merge| !merge.incarnated) {
-            self.reincarnate(Incarnation::default(), group, now);
+            self.reincarnate(Incarnation::default(), group, out);
         }
     }
 
     /// Starts a merge under an incarnation higher than `above` and than its own.
-    pub fn reincarnate(&mut self, above: Incarnation, group: &Group, now: Time) {
+    pub fn reincarnate(&mut self, above: Incarnation, group: &Group, out: &mut Outbox) {
         if let Some(mine) = self.incarnations.get_mut(&group.me) {
             *mine = Incarnation {
                 count: above.count.max(mine.count).saturating_add(1),
-                nonce: self.rng.random(),
+                nonce: self.rng.random::<u64>() ^ out.entropy.draw() as u64,
             };
         }
-        self.merge = Some(Merge { incarnated: true, ..Merge::new(now) });
+        self.merge = Some(Merge { incarnated: true, ..Merge::new(out.now) });
     }
 
     /// Takes a peer's state. This is how incarnations are registered, too.
-    pub fn gossip(&mut self, from: NodeId, state: State, group: &Group, now: Time) {
+    pub fn gossip(&mut self, from: NodeId, state: State, group: &Group, out: &mut Outbox) {
         for (&keeper, &theirs) in &state.incarnations {
             match self.incarnations.get_mut(&keeper) {
                 Some(ours) if *ours < theirs && keeper != group.me => *ours = theirs,
-                Some(ours) if *ours < theirs => self.reincarnate(theirs, group, now),
+                Some(ours) if *ours < theirs => self.reincarnate(theirs, group, out),
                 _ => {}
             }
         }
@@ -85,7 +85,7 @@ impl Replica {
                 merge.targets.insert(from, Target { of, tip: state.tip, commit: state.commit });
             }
         }
-        self.peers.insert(from, Peer { state, heard: now });
+        self.peers.insert(from, Peer { state, heard: out.now });
     }
 
     /// Whether `state` is from a peer's latest incarnation, and from after it registered this one's.

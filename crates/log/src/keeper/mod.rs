@@ -91,7 +91,7 @@ impl Keeper {
     /// Moves to a newer topology.
     pub fn set_mesh(&mut self, mesh: Mesh, out: &mut Outbox) {
         self.group.set_mesh(mesh);
-        self.run(out, |replica, group, out| replica.regroup(group, out.now));
+        self.run(out, |replica, group, out| replica.regroup(group, out));
     }
 
     /// Takes the result of a disk operation, which may answer a read.
@@ -205,6 +205,6 @@ impl Keeper {
         }
         let replica = Replica::new(self.label(), loaded, ChaCha8Rng::from_seed(self.seed), out.now);
         self.phase = Phase::Running(Box::new(replica));
-        self.run(out, |replica, group, out| replica.regroup(group, out.now));
+        self.run(out, |replica, group, out| replica.regroup(group, out));
     }
 }

@@ -145,7 +145,7 @@ impl Replica {
             Message::Mark(mark, bequest) => self.mark(from, mark, bequest, false, group, out),
             Message::Gossip(state) => {
                 decode(&rest).into_iter().for_each(|bequest| self.store.bequeath(bequest));
-                self.gossip(from, state, group, out.now);
+                self.gossip(from, state, group, out);
             }
             Message::Fetch { shape, bytes, label } => {
                 self.answer_fetch(from, &shape, bytes, label, group, out)
@@ -309,7 +309,7 @@ impl Replica {
         self.next_beat = out.now + BEAT;
         self.expire(group, out.now);
         self.give_up_damage(group, out);
-        self.drop_damaged_end(group, out.now);
+        self.drop_damaged_end(group, out);
         self.explain_merge(group, out);
         self.announce(group, out);
     }

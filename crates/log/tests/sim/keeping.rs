@@ -5,7 +5,7 @@ use rand::RngExt;
 use rankcast_log::Keeper;
 use rankcast_topology::{DeploymentId, Mesh, Sample, Topology, Verified};
 use rankcast_wire::{
-    Lane, Outbox, Time,
+    Action, Lane, Outbox, Time,
     api::{Publish, Request as Ask},
     disk::{MemoryDisk, Op, Outcome, Request},
     era_start,
@@ -543,4 +543,28 @@ fn garbage_from_a_member_causes_no_panic() {
         }
         assert!(out.counters[rankcast_wire::Counter::Malformed] > 0);
     }
+}
+
+#[test]
+fn a_keeper_whose_memory_is_restored_takes_no_incarnation_twice() {
+    // From one image, each run reads its disk and tells its peers of a new incarnation.
+    let announced = |run: u8| {
+        let world = &mut World::new(1, 3);
+        let identity = world.identity(KEEPER);
+        let mut keeper = rankcast_log::Keeper::new(&identity, STREAM);
+        let entropy = rankcast_wire::Entropy::seeded([run; 32]);
+        let (out, mut said) = (&mut Outbox { entropy, ..Outbox::new(Lane::Stream(STREAM)) }, Vec::new());
+        identity.mesh.neighbours(identity.node).iter().for_each(|far| keeper.link(far.link, true, out));
+        keeper.tick(out);
+        while !out.actions.is_empty() {
+            match out.actions.remove(0) {
+                Action::Disk(request) => drop(keeper.disk(world.hosts[KEEPER].disk.apply(request), out)),
+                Action::Message { bytes, .. } => said.push(bytes),
+                _ => {}
+            }
+        }
+        said
+    };
+    assert_eq!(announced(1), announced(1));
+    assert_ne!(announced(1), announced(2));
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_wire::{
-    Action, Counter, Counters, Lane, Time,
+    Action, Counter, Counters, Entropy, Lane, Time,
     api::{Answer, Reply, Request, Ticket},
     disk,
 };
@@ -34,10 +34,19 @@ pub(super) struct Running {
     credits: VecDeque<(Ticket, u32)>,
 }
 
+/// The same call gave the node its seed, and Linux does not fail it afterwards. Every nonce has that seed in it too.
+fn system_entropy() -> u128 {
+    let mut bytes = [0; 16];
+    _ = getrandom::fill(&mut bytes);
+    u128::from_le_bytes(bytes)
+}
+
 impl Running {
     pub(super) fn new(lane: Lane, machine: Box<dyn Machine>, start: u64) -> Self {
         let (callers, disk, credits) = Default::default();
-        Self { start, callers, machine, out: Output::new(lane), deadline: None, disk, credits }
+        let mut out = Output::new(lane);
+        out.io.entropy = Entropy::new(system_entropy);
+        Self { start, callers, machine, out, deadline: None, disk, credits }
     }
 
     pub(super) fn deadline(&self) -> Option<Time> {

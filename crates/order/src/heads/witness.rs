@@ -41,7 +41,7 @@ pub(crate) struct Witness {
     run: u64,
     waiting: Vec<(LinkId, Nonce)>,
     poll: Option<Poll>,
-    /// Starts at random, so that an answer to a poll from before a restart does not count.
+    /// The latest poll's number. It starts and moves at random, so that no answer from before a restart, or a restore, counts.
     polls: u64,
     next_poll: Time,
 }
@@ -102,7 +102,7 @@ impl Witness {
             refuse(poll.nonces, out);
         }
         if self.poll.is_none() && !self.waiting.is_empty() && out.now >= self.next_poll {
-            self.polls = self.polls.wrapping_add(1);
+            self.polls = self.polls.wrapping_add(1).wrapping_add(out.entropy.draw() as u64);
             for (link, _) in routes.peers().filter(|(_, peer)| peer.role == Role::Keeper) {
                 out.send(link, Topic::Head, &HeadMessage::Poll(self.polls));
             }

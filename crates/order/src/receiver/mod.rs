@@ -229,9 +229,9 @@ impl Receiver {
         self.nonces.heard(self.clock.observe(reading, now), now);
     }
 
-    fn ask_head(&mut self, now: Time) {
-        if let Some(nonce) = self.nonces.draw(now) {
-            self.heads.ask(nonce, now + ASK_LIFE);
+    fn ask_head(&mut self, out: &mut Outbox) {
+        if let Some(nonce) = self.nonces.draw(&mut out.entropy, out.now) {
+            self.heads.ask(nonce, out.now + ASK_LIFE);
         }
     }
 
@@ -260,7 +260,7 @@ impl Receiver {
         let unasked =
             self.subscriptions.awaited_nonce().is_some_and(|number| !self.nonces.is_open(number, now));
         if self.nonces.deadline().is_some_and(|due| due <= now) || (unasked && now < self.heard_until) {
-            self.ask_head(now);
+            self.ask_head(out);
         }
         self.heads.pump(None, &self.routes, out);
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use rankcast_topology::{NodeId, Role};
-use rankcast_wire::Time;
+use rankcast_wire::{Entropy, Time};
 
 use crate::{Head, Nonce, fetch::ASK_LIFE, routes::Routes};
 
@@ -74,7 +74,7 @@ impl Nonces {
     }
 
     /// A new nonce, unless too many are open.
-    pub fn draw(&mut self, now: Time) -> Option<Nonce> {
+    pub fn draw(&mut self, entropy: &mut Entropy, now: Time) -> Option<Nonce> {
         self.next_tie = now + RENEWAL;
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
@@ -83,6 +83,7 @@ impl Nonces {
         let mut nonce = Nonce::default();
         blake3::Hasher::new_keyed(&self.secret)
             .update(&self.drawn.to_le_bytes())
+            .update(&entropy.draw().to_le_bytes())
             .finalize_xof()
             .fill(&mut nonce);
         self.open.push(Drawn { nonce, number: self.drawn, at: now });

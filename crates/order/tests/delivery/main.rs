@@ -8,6 +8,7 @@ mod liar;
 mod log;
 mod node;
 mod repair;
+mod restored;
 mod storms;
 mod subscriptions;
 mod world;

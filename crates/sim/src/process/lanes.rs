@@ -7,7 +7,7 @@ use rand::RngExt;
 use rankcast_protocol::{Input, Machine, Output, lanes};
 use rankcast_topology::{Mesh, SecretKey};
 use rankcast_wire::{
-    Action, Counter, Counters, Lane, MAX_MESSAGE_BYTES, Time,
+    Action, Counter, Counters, Entropy, Lane, MAX_MESSAGE_BYTES, Time,
     api::{Answer, Delivery, Request},
     disk,
 };
@@ -66,7 +66,9 @@ impl Process {
             }
             self.lanes_started += 1;
             let (start, machine) = (self.lanes_started, (outside.factory)(&self.identity, lane));
-            self.lanes.insert(lane, Running { start, machine, out: Output::new(lane), deadline: None });
+            let mut out = Output::new(lane);
+            out.io.entropy = Entropy::seeded(self.identity.seed(&format!("entropy of lane {start}")));
+            self.lanes.insert(lane, Running { start, machine, out, deadline: None });
             self.input(lane, Input::Tick, outside);
             for link in self.net.links_up() {
                 self.input(lane, Input::Link { link, up: true }, outside);
