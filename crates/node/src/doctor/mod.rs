@@ -1,6 +1,7 @@
 //! Checks of a node's folder, machine and links before it starts.
 
 mod links;
+mod memory;
 mod storage;
 
 use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path};
@@ -50,6 +51,7 @@ pub fn examine(path: &Path) -> Vec<Finding> {
     findings.extend([KEY, NEXT_KEY, PREVIOUS_KEY].into_iter().filter_map(|name| key(path, name)));
     findings.extend(secrets(&folder).chain(foreign_files(path)));
     findings.push(storage::room(&folder));
+    findings.extend(memory::Memory::here().and_then(|memory| memory.judge(&folder.mesh, folder.node)));
     match folder.lock() {
         Ok(_lock) => {
             findings.extend(tcp_ports(&folder.config));

@@ -50,3 +50,14 @@ fn faults_of_the_machine_say_how_to_fix_them() {
     expect(&findings, "link r--s-k1", Verdict::Fault, "already in use");
     expect(&examine(&site.path("nowhere")), "configuration", Verdict::Fault, "not a node's folder");
 }
+
+#[test]
+fn a_store_of_a_terabyte_is_found_too_large() {
+    let site = Site::with(|sample| {
+        (sample.draft.streams[0].rate, sample.draft.retention_s) = (1_000_000, 3_600);
+        sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().store_mb = Some(1_000_000);
+    });
+    let findings = examine(&site.folder("x").path);
+    let memory = findings.iter().find(|finding| finding.subject == "memory").unwrap();
+    assert!(memory.verdict > Verdict::Good && memory.detail.contains("lower its `store_mb`"), "{memory:?}");
+}
