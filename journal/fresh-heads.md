@@ -22,6 +22,7 @@ defences. The signer gathers up to 64 into one head.
 
 That is affordable because a tie lasts. With a drift of 0.1% allowed for, heartbeats alone prove that the source is
 live, and a receiver needs a nonce only every 16 to 32 s: about 40 a second for each stream on the full grid.
+That proved unsafe: see [ages](ages.md).
 
 While the log has no quorum, every nonce would search the whole mesh. So a link that refuses one is taken to refuse
 all for 200 ms.

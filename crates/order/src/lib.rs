@@ -25,7 +25,7 @@ mod routes;
 mod source;
 mod store;
 
-pub use heads::{Head, Nonce, Reading, Stamp};
+pub use heads::{Head, Nonce, Reading, Stamp, Stop};
 pub use keeper::{Keeper, Read};
 pub use receiver::{Receiver, Status};
 pub use relay::Relay;

@@ -30,6 +30,8 @@ pub(crate) trait Key: Copy + Ord {
     const LEEWAY: Duration;
     /// Whether answers are large enough to queue on a link.
     const BULKY: bool;
+    /// A link's first suspension, after which one that had a bad moment has lost little.
+    const SUSPENSION: Duration = Duration::from_millis(500);
     /// How long a request waits for others to share its message.
     const GATHER: Duration = Duration::ZERO;
 
@@ -69,6 +71,8 @@ impl Key for Nonce {
     /// A signer polls its keepers first, and a detour that is not needed sends a nonce across the mesh.
     const LEEWAY: Duration = Duration::from_millis(330);
     const BULKY: bool = false;
+    /// Longer than a tie's life, so that a quick tie is current whenever the link gets another try.
+    const SUSPENSION: Duration = Duration::from_secs(4);
     /// Neighbours time their nonces to come together, and each hop's wait adds to every age.
     const GATHER: Duration = Duration::from_millis(1);
 

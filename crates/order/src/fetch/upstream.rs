@@ -10,8 +10,7 @@ use rankcast_wire::{MAX_FLIGHT_BATCHES, Time};
 use super::{ASK_LIFE, Key, Owner};
 use crate::routes::Route;
 
-/// The first suspension, after which a link that had a bad moment has lost little. Each further one is twice as long.
-const SUSPENSION: Duration = Duration::from_millis(500);
+/// Each suspension is twice as long as the last, up to this.
 const MAX_SUSPENSION: Duration = Duration::from_secs(32);
 /// How long a link took is remembered for a few windows' time, so that one which was slow gets another chance.
 const LATENCY_LIFE: Duration = Duration::from_secs(10);
@@ -164,7 +163,7 @@ impl<K: Key> Upstream<K> {
         if !self.is_suspended(now) {
             let forgiven = now.since(self.suspended_until) > 2 * MAX_SUSPENSION;
             self.suspension = if forgiven { Duration::ZERO } else { 2 * self.suspension };
-            self.suspension = self.suspension.clamp(SUSPENSION, MAX_SUSPENSION);
+            self.suspension = self.suspension.clamp(K::SUSPENSION, MAX_SUSPENSION);
             self.suspended_until = now + self.suspension;
         }
     }

@@ -1,5 +1,7 @@
 //! Heads: what a source or a keeper signs about the extent of its log.
 
+use std::time::Duration;
+
 use rankcast_topology::{DeploymentId, NodeId, Rejected, Signable, Signed, StreamId, Topology, Verified};
 use rankcast_wire::{Epoch, Extent, Time};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -9,6 +11,9 @@ pub type Nonce = [u8; 16];
 
 /// The most nonces in one head.
 pub(crate) const MAX_NONCES: usize = 64;
+
+/// A shorter stop of a clock is within what ages may be off by.
+pub(crate) const LEAST_STOP: Duration = Duration::from_millis(100);
 
 /// A heartbeat, a fresh head or an expiry notice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,9 +35,12 @@ pub struct Head {
     /// In a fresh head, the clocks of the keepers that were polled. Before topology format 3 the head ends without them.
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "unless_ended")]
     pub stamps: Vec<Stamp>,
+    /// After any stamps, where the writer's clock has lately stood still.
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "unless_ended")]
+    pub stops: Vec<Stop>,
 }
 
-fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<Vec<Stamp>, D::Error> {
+fn unless_ended<'a, D: Deserializer<'a>, T: Deserialize<'a>>(rest: D) -> Result<Vec<T>, D::Error> {
     Ok(Vec::deserialize(rest).unwrap_or_default())
 }
 
@@ -45,6 +53,21 @@ pub struct Stamp {
     pub time: Time,
     /// At most how long after the start of the poll that was. A head's own reading is of that start.
     pub within_us: u32,
+}
+
+impl Stamp {
+    pub(crate) fn within(&self) -> Duration {
+        Duration::from_micros(self.within_us.into())
+    }
+}
+
+/// A stop of a writer's clock, as when its virtual machine was paused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    /// It was before the clock showed this.
+    pub before: Time,
+    /// It was at most this long.
+    pub lost: Duration,
 }
 
 /// A time on the monotonic clock of one epoch's writer.

@@ -3,12 +3,14 @@
 
 mod board;
 mod head;
+mod stops;
 mod witness;
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use board::Board;
-pub use head::{Head, Nonce, Reading, Stamp};
+pub(crate) use head::LEAST_STOP;
+pub use head::{Head, Nonce, Reading, Stamp, Stop};
 use rankcast_topology::{LinkId, Mesh, Role, Signed, Verified};
 use rankcast_wire::{Counter, Extent, Outbox, Seq, Time, Topic, decode, earliest, encode};
 pub(crate) use witness::{View, Witness};

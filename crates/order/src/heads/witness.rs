@@ -12,7 +12,7 @@ use std::{
 use rankcast_topology::{Format, LinkId, NodeId, Role, SecretKey, Verified};
 use rankcast_wire::{Epoch, Extent, Identity, Outbox, Time, Topic, encode};
 
-use super::head::MAX_NONCES;
+use super::{head::MAX_NONCES, stops::Stops};
 use crate::{
     Head, Nonce, Reading, Stamp,
     fetch::{Asked, refuse},
@@ -39,6 +39,7 @@ pub(crate) struct Witness {
     key: SecretKey,
     /// Names its clock.
     run: u64,
+    stops: Stops,
     waiting: Vec<(LinkId, Nonce)>,
     poll: Option<Poll>,
     /// The latest poll's number. It starts and moves at random, so that no answer from before a restart, or a restore, counts.
@@ -58,6 +59,7 @@ impl Witness {
         Self {
             key: identity.key.clone(),
             run: polls,
+            stops: Stops::default(),
             waiting: Vec::new(),
             poll: None,
             polls,
@@ -119,7 +121,7 @@ impl Witness {
         }
     }
 
-    fn answer(&self, poll: Poll, view: View, routes: &Routes, out: &mut Outbox) {
+    fn answer(&mut self, poll: Poll, view: View, routes: &Routes, out: &mut Outbox) {
         // The earliest reading that follows every nonce gives receivers the tightest bound on ages.
         let mut merged = head(view, poll.started, routes);
         let mut stamps = Vec::from_iter(view.epoch.is_none().then(|| self.stamp(poll.started)));
@@ -132,6 +134,9 @@ impl Witness {
             }
         }
         if routes.mesh.format >= Format::Three {
+            if view.epoch.is_some() && !stamps.is_empty() {
+                merged.stops = self.stops.polled(&stamps, poll.started, routes.mesh.retention).into();
+            }
             merged.stamps = stamps;
         }
         for asked in poll.nonces.chunks(MAX_NONCES) {
@@ -155,5 +160,6 @@ fn head(view: View, time: Time, routes: &Routes) -> Head {
         extent: view.extent.clone(),
         nonces: Vec::new(),
         stamps: Vec::new(),
+        stops: Vec::new(),
     }
 }

@@ -18,14 +18,12 @@ use std::{
 use rankcast_wire::{Epoch, Time};
 
 use super::nonces::{RENEWAL, TIE_LIFE};
-use crate::{Reading, Stamp};
+use crate::{Reading, Stamp, Stop, heads::LEAST_STOP};
 
 /// Two clocks may differ in rate by one part in this many. Oscillators that nobody slews are within a tenth of that.
 const DRIFT: i128 = 1000;
 /// A source is silent when nothing provably this recent has come from it.
 const SILENCE: Duration = Duration::from_millis(3500);
-/// A shorter stop is within what ages may be off by, and is not worth recalling batches for.
-const LEAST_STOP: Duration = Duration::from_millis(100);
 /// The writers whose clocks are followed. More within one retention time are a crash loop.
 const EPOCHS: usize = 8;
 /// The keepers' runs that are remembered for each: five keepers, and a restart of every one.
@@ -57,6 +55,8 @@ struct Writer {
     ties: VecDeque<Tie>,
     /// Keepers' stamps, each with the most that the writer's clock showed then. Oldest first.
     stand_ins: VecDeque<(Stamp, Time)>,
+    /// Those that it has told of.
+    stops: Vec<Stop>,
 }
 
 impl Writer {
@@ -72,7 +72,7 @@ impl Writer {
     fn stand_in(&mut self, stamps: &[Stamp], source: Time) {
         for stamp in stamps {
             if self.stand_ins.iter().all(|(known, _)| known.run != stamp.run) {
-                self.stand_ins.push_back((*stamp, source + Duration::from_micros(stamp.within_us.into())));
+                self.stand_ins.push_back((*stamp, source + stamp.within()));
             }
         }
         self.stand_ins.drain(..self.stand_ins.len().saturating_sub(STAND_INS));
@@ -177,13 +177,21 @@ impl Clock {
         Some(expected.since(drawn))
     }
 
+    /// Takes the stops that a fresh head of this epoch lists.
+    pub fn stopped(&mut self, epoch: Epoch, stops: &[Stop]) {
+        self.writers.entry(epoch).and_modify(|writer| writer.stops = stops.into());
+    }
+
     /// An upper bound on the time since a reading.
     pub fn age(&self, reading: Reading, now: Time) -> Option<Duration> {
-        let (current, ties) = (self.current(reading, now)?, &self.writers.get(&reading.epoch)?.ties);
+        let (current, Writer { ties, stops, .. }) =
+            (self.current(reading, now)?, self.writers.get(&reading.epoch)?);
         // The tighter of two, so that one slow nonce does not age a second's batches. If no tie came before the
-        // reading, the first is the nearest.
+        // reading, the first does, with the stops between.
         let before = ties.range(..ties.partition_point(|tie| tie.source <= reading.time).max(1));
         let then = before.rev().take(2).map(|tie| tie.not_before(reading.time)).max()?;
+        let between = stops.iter().filter(|stop| reading.time < stop.before && stop.before <= ties[0].source);
+        let then = then - between.map(|stop| stop.lost.as_micros() as Local).sum::<Local>();
         let micros = (Local::from(now.0) - current.min(then)).max(0);
         u64::try_from(micros).ok().map(Duration::from_micros)
     }

@@ -212,6 +212,7 @@ impl Receiver {
             }
         }
         if let Some(reading) = head.clock {
+            self.clock.stopped(reading.epoch, &head.stops);
             self.observe(reading, out.now);
         }
         self.subscriptions.fresh(drawn.number, &head.extent, &self.horizon, out);

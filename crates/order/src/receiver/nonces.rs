@@ -18,7 +18,7 @@ use crate::{Head, Nonce, fetch::ASK_LIFE, routes::Routes};
 pub(super) const TIE_LIFE: Duration = Duration::from_secs(2);
 /// Half of a tie's life. The other half is for the next nonce's round trip, with any detours.
 pub(super) const RENEWAL: Duration = Duration::from_secs(1);
-/// The most that one renewal moves toward its phase, which bounds what a relay's delays can do to their rate.
+/// The most that a renewal is put off to meet its phase. It comes forward by twice that at most, which bounds what a relay's delays can do to their rate.
 const MAX_SHIFT: Duration = Duration::from_millis(100);
 /// The receivers that share a phase. Two groups' nonces fit in one head, and in a link's burst.
 const GROUP: usize = 32;
@@ -95,10 +95,11 @@ impl Nonces {
     pub fn answered(&mut self, head: &Head) -> Option<Drawn> {
         let drawn = self.open.extract_if(.., |drawn| head.nonces.contains(&drawn.nonce)).last()?;
         if let Some(reading) = head.clock.filter(|_| drawn.number + 1 == self.drawn) {
-            // From this arrival to the phase nearest to a second later.
+            // From this arrival to a phase about a second later. A nonce that was late brings the next one
+            // forward, so that it is answered before the last quick tie lapses.
             let (period, phase) = (RENEWAL.as_micros() as u64, self.phase.as_micros() as u64);
-            let wait = period / 2 + (phase + 3 * period / 2 - reading.time.0 % period) % period;
-            let wait = Duration::from_micros(wait).clamp(RENEWAL - MAX_SHIFT, RENEWAL + MAX_SHIFT);
+            let wait = period / 4 + (phase + 7 * period / 4 - reading.time.0 % period) % period;
+            let wait = Duration::from_micros(wait).clamp(RENEWAL - 2 * MAX_SHIFT, RENEWAL + MAX_SHIFT);
             self.next_tie = drawn.at + wait;
         }
         Some(drawn)

@@ -119,6 +119,21 @@ fn what_was_accepted_before_a_stop_keeps_its_age() {
 }
 
 #[test]
+fn a_receiver_that_starts_after_a_stop_of_the_source_counts_it() {
+    let mut world = World::new(&chain(), 1);
+    for _ in 0..2 {
+        world.load(50, 100, secs(3));
+        stop(&mut world, "s", secs(5));
+        world.run(secs(2));
+    }
+    world.load(50, 100, secs(3));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(4));
+    assert_tight(&world, x, 450);
+}
+
+#[test]
 fn a_dead_writers_batches_keep_their_ages_through_a_stop_and_new_keepers() {
     for (stopped, restarts) in ["x", "s-k1"].into_iter().flat_map(|name| [(name, false), (name, true)]) {
         let mut world = World::new(&chain(), 1);
@@ -174,6 +189,30 @@ fn nothing_goes_stale_when_the_uplink_that_takes_the_nonces_fails() {
         world.liars.insert(world.id(name), Liar::Withholds);
         world.load(50, 100, secs(20));
         assert!(world.clients[y].batches.iter().all(|got| !got.stale && got.latency < ms(10)));
+    }
+}
+
+#[test]
+fn a_relay_that_withholds_nonces_makes_nothing_stale_behind_it() {
+    let name = |at: usize| format!("g{}-{}", at / 4, at % 4);
+    let mut sample = Sample::new().stream("s", &["g0-0", "g0-1"]);
+    for at in 0..16 {
+        let earlier = [(at >= 4).then(|| at - 4), (at % 4 > 0).then(|| at - 1)];
+        sample =
+            earlier.into_iter().flatten().fold(sample, |sample, other| sample.link(&name(other), &name(at)));
+    }
+    let receivers: Vec<_> =
+        (0..48).map(|at| (format!("x{at}"), [name(at / 3), name((at / 3) ^ 1)])).collect();
+    sample =
+        receivers.iter().fold(sample, |sample, (name, [one, other])| sample.receiver(name, &[one, other]));
+    let mut world = World::new(&sample, 1);
+    receivers.iter().for_each(|(name, _)| _ = world.subscribe(name, Start::At(1)));
+    world.load(10, 100, secs(6));
+    world.liars.insert(world.id("g1-1"), Liar::Withholds);
+    world.load(10, 100, secs(20));
+    for client in &world.clients {
+        assert!(client.batches.len() == 260 && client.batches.iter().all(|got| !got.stale));
+        assert_eq!(client.states, [StreamState::Live]);
     }
 }
 
@@ -271,6 +310,7 @@ fn forged_heartbeats_change_nothing_and_do_not_shut_out_true_ones() {
         extent: Extent { oldest: 9000, next: 9000, voids: Vec::new() },
         nonces: Vec::new(),
         stamps: Vec::new(),
+        stops: Vec::new(),
     };
     for signer in [world.id("s"), liar].into_iter().cycle().take(400) {
         let head = Verified::sign(Head { signer, ..head.clone() }, &Sample::key("r4")).signed().clone();

@@ -47,7 +47,17 @@ fn a_recorded_head_does_not_tell_a_receiver_where_now_is() {
     let sign = |serial, nonces| {
         let (deployment, signer) = (me.mesh.deployment, me.mesh.node_named("s-k1").unwrap());
         let (clock, stamps) = Default::default();
-        let head = Head { deployment, stream: STREAM, signer, serial, clock, extent: EXTENT, nonces, stamps };
+        let head = Head {
+            deployment,
+            stream: STREAM,
+            signer,
+            serial,
+            clock,
+            extent: EXTENT,
+            nonces,
+            stamps,
+            stops: Vec::new(),
+        };
         Verified::sign(head, &Sample::key("s-k1")).signed().clone()
     };
     // Each run has a new subscriber, and gives the head that answers its own nonces.
