@@ -79,21 +79,19 @@ impl<T: InFlight> Flights<T> {
         ids.collect::<Vec<_>>().into_iter().for_each(|id| self.update(id, &mut work));
     }
 
-    /// Drops the flights that have lapsed, and the oldest of any that are over the bounds. One that
+    /// Takes out the oldest flight, if it has lapsed or the flights are over their bounds. One that
     /// still has work to do never lapses, so a pause loses nothing.
-    pub fn sweep(&mut self, out: &mut Outbox, mut dropped: impl FnMut(T)) {
-        loop {
-            let crowded = self.open.len() > MAX_FLIGHTS || self.held_bytes > self.max_bytes;
-            let lapsed = |entry: &Entry<T>| entry.lapses <= out.now && entry.due.is_none();
-            let oldest = self.open.first_entry().filter(|oldest| crowded || lapsed(oldest.get()));
-            let Some((id, entry)) = oldest.map(|oldest| oldest.remove_entry()) else { return };
-            self.held_bytes -= entry.held_bytes;
-            if let Some(due) = entry.due {
-                self.timers.remove(&(due, id));
-                out.count(Counter::FlightsShed, 1);
-            }
-            dropped(entry.state);
+    pub fn pop_spent(&mut self, out: &mut Outbox) -> Option<T> {
+        let crowded = self.open.len() > MAX_FLIGHTS || self.held_bytes > self.max_bytes;
+        let lapsed = |entry: &Entry<T>| entry.lapses <= out.now && entry.due.is_none();
+        let (id, entry) =
+            self.open.first_entry().filter(|oldest| crowded || lapsed(oldest.get()))?.remove_entry();
+        self.held_bytes -= entry.held_bytes;
+        if let Some(due) = entry.due {
+            self.timers.remove(&(due, id));
+            out.count(Counter::FlightsShed, 1);
         }
+        Some(entry.state)
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -8,7 +8,6 @@ use rankcast_wire::{Batch, Time};
 use super::{
     Receiver,
     deferred::Audit,
-    desk::Desk,
     gathering::{Held, Standing},
     reception::{Case, Cue, Reception},
 };
@@ -181,12 +180,24 @@ impl Landing {
     }
 
     /// Ends the flight. Audits that it is still owed stay with the desk.
-    pub fn end(mut self, desk: &mut Desk) {
-        for (generation, reception) in (0..).zip(mem::take(&mut self.receptions)) {
-            if let Some((finding, packets, batch)) = reception.into_unaudited() {
-                let batch = batch.or_else(|| desk.truth(&self.terms, generation).cloned());
-                let arrivals = self.arrivals(packets);
-                desk.deferred.add(Audit { terms: self.terms.clone(), generation, finding, arrivals }, batch);
+    pub fn end(mut self, receiver: &mut Receiver) {
+        for (generation, mut reception) in (0..).zip(mem::take(&mut self.receptions)) {
+            let cue = Cue { feed_finished: false, exhausted: false, due: true };
+            if reception.is_unchecked()
+                && let Some(case) = reception.advance(&self.terms, cue, receiver)
+            {
+                self.submit(generation, case, receiver);
+            }
+            let Some((finding, packets, batch)) = reception.into_unaudited() else { continue };
+            let batch = batch.or_else(|| receiver.desk.truth(&self.terms, generation).cloned());
+            let decodable = self.terms.shape(generation).is_some_and(|shape| packets.len() >= shape.k);
+            let audit =
+                Audit { terms: self.terms.clone(), generation, finding, arrivals: self.arrivals(packets) };
+            if decodable || batch.is_some() {
+                receiver.desk.deferred.add(audit, batch);
+            } else {
+                // It must not displace those that defeated the decoder. Delivery fetches its batch anyway.
+                _ = receiver.desk.deferred.refetch.add(audit, receiver.out);
             }
         }
     }

@@ -130,16 +130,21 @@ impl Collector {
         let (Self { gate, flights, late, desk, distrusted, .. }, mut collected) =
             (self, Collected::default());
         let tallies = &mut gate.tallies;
-        work(flights, late, &mut Receiver { desk, distrusted, tallies, collected: &mut collected, out });
-        flights.sweep(out, |landing| landing.end(desk));
-        late.sweep(out, |landing| landing.end(desk));
+        let mut receiver = Receiver { desk, distrusted, tallies, collected: &mut collected, out };
+        work(flights, late, &mut receiver);
+        for flights in [flights, late] {
+            while let Some(landing) = flights.pop_spent(receiver.out) {
+                landing.end(&mut receiver);
+            }
+        }
         collected
     }
 
     /// Takes a batch that came by repair, to check the packets that came for it, or still will.
     pub fn repaired(&mut self, batch: &Batch, out: &mut Outbox) {
         self.desk.learn(batch, self.switch.is_on(), out.now);
-        // Learning a batch only starts timers, so nothing is collected before the next tick.
+        // Learning a batch only starts timers, and a flight that lapses has nothing unchecked, so nothing is
+        // collected before the next tick.
         _ = self.work(out, |flights, _, receiver| {
             let has_it = |landing: &Landing| landing.generation_of(batch).is_some();
             flights.update_where(has_it, |landing| landing.learn(batch, receiver));

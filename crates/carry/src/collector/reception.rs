@@ -49,7 +49,7 @@ enum State {
     Checking,
     /// It will be audited, once the rest of its packets have come.
     Auditing(Batch, Finding),
-    /// Further packets would show nothing new.
+    /// It has an error, and the budget allowed no audit.
     Closed,
 }
 
@@ -82,12 +82,16 @@ impl Reception {
         self.packets.len() * self.shape.packet_len()
     }
 
+    /// Whether it holds packets that only wait for others to be checked with them.
+    pub fn is_unchecked(&self) -> bool {
+        matches!(self.state, State::Checking) && !self.packets.is_empty()
+    }
+
     /// The audit that it is still owed, if any: the finding, the packets, and the batch if that is known.
     pub fn into_unaudited(self) -> Option<(Finding, Vec<Held>, Option<Batch>)> {
         match self.state {
-            // Fewer packets never went into the decoder.
-            State::Gathering(gathering) if self.packets.len() >= self.shape.k => {
-                Some((gathering.amiss()?, self.packets, None))
+            State::Gathering(gathering) if !self.packets.is_empty() => {
+                Some((gathering.amiss().unwrap_or(Finding::Short), self.packets, None))
             }
             State::Auditing(batch, finding) => Some((finding, self.packets, Some(batch))),
             _ => None,
@@ -114,7 +118,7 @@ impl Reception {
         if cue.exhausted {
             receiver.desk.complete(seq);
         }
-        if matches!(self.state, State::Checking) && !self.packets.is_empty() && (cue.exhausted || cue.due) {
+        if self.is_unchecked() && (cue.exhausted || cue.due) {
             match receiver.desk.truth(terms, self.generation).cloned() {
                 Some(batch) => self.check(batch, receiver),
                 None => return self.check_without_batch(terms, receiver),
@@ -127,7 +131,8 @@ impl Reception {
         let case =
             Case { batch: Some(batch.clone()), finding: *finding, packets: mem::take(&mut self.packets) };
         self.since = None;
-        self.state = if is_error(case.finding) { State::Closed } else { State::Checking };
+        // Another liar may have held its packets back until now.
+        self.state = State::Checking;
         Some(case)
     }
 

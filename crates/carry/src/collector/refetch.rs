@@ -1,4 +1,4 @@
-//! Audits of packets that came after their batch was gone, which wait for it to be fetched again.
+//! Audits of packets that no decoder saw and whose batch is not at hand, which wait for it to be fetched.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -97,7 +97,7 @@ impl Mixer {
     fn work(&mut self, out: &mut Outbox, work: impl FnOnce(&mut Flights<Transit>, &mut Relay)) -> Noticed {
         let (Self { gate, flights, outlet, .. }, mut noticed) = (self, Noticed::default());
         work(flights, &mut Relay { outlet, tallies: &mut gate.tallies, noticed: &mut noticed, out });
-        flights.sweep(out, drop);
+        while flights.pop_spent(out).is_some() {}
         noticed
     }
 

@@ -21,7 +21,7 @@ fn first(parcel: &Parcel) -> Seq {
 /// Sends a flight of one batch each millisecond, which `y` delivers.
 fn stream(net: &mut Net, count: usize) -> Vec<Batch> {
     let send = |_| {
-        let flight = net.flight(&[2_000]);
+        let flight = net.flight(&[48_000]);
         net.send(&flight);
         net.run(HOP);
         let next = net.node("y").batches.len() as Seq + 1;
@@ -90,4 +90,48 @@ fn packets_of_a_batch_that_the_receiver_never_had_are_audited() {
     net.run(HOP);
     let [job] = &net.node("x").jobs[..] else { panic!("one audit is owed") };
     assert_eq!(job.arrivals[0].packets.len(), 50);
+}
+
+#[test]
+fn a_lie_that_follows_the_audit_of_another_is_audited_too() {
+    let mut net = Net::new(THIN);
+    net.rewrite(("b", "y"), HOP, random_error(2));
+    net.rewrite(("a", "y"), 10 * WAIT, random_error(1));
+    let batches = stream(&mut net, 1);
+    assert_eq!(audited(&mut net, &batches), [1]);
+    assert_eq!(net.node("y").jobs[0].finding, Finding::Corrected(2));
+}
+
+#[test]
+fn a_lie_in_too_few_packets_to_decode_is_audited_however_slow_the_repair() {
+    let mut net = Net::new(THIN);
+    net.cut(("b", "y"));
+    net.rewrite(("a", "y"), HOP, random_error(1));
+    let batches = stream(&mut net, 1);
+    net.settle();
+    net.with_collector("y", |collector, out| collector.repaired(&batches[0], out));
+    net.run(HOP);
+    let [job] = &net.node("y").jobs[..] else { panic!("one audit is owed") };
+    assert_eq!(job.arrivals[0].packets.len(), 5);
+}
+
+#[test]
+fn a_late_lie_survives_the_shedding_of_its_flight() {
+    let (mut net, mut lie) = (Net::new(THIN), random_error(1));
+    let framing = net.framing("a", "y");
+    net.tamper(("a", "y"), move |frames| {
+        let mut parcel = Parcel::parse(&frames).unwrap();
+        match first(&parcel) {
+            1 => lie(&mut parcel),
+            _ => parcel.voucher = vec![0; 3 << 20].into(),
+        }
+        // Without its last packet, a parcel waits to be checked.
+        let mut frames = parcel.frames(framing);
+        frames.remove(frames.iter().rposition(|frame| !Parcel::is_manifest(frame)).unwrap());
+        vec![(Duration::from_secs(2), frames)]
+    });
+    let batches = stream(&mut net, 6);
+    net.run(Duration::from_secs(3));
+    assert!(net.node("y").count(Counter::FlightsShed) > 0);
+    assert_eq!(audited(&mut net, &batches), [1]);
 }
