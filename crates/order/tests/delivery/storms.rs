@@ -137,14 +137,15 @@ fn a_feed_that_trails_heartbeats_by_a_second_is_learned_and_not_repaired() {
 
 #[test]
 fn a_sparse_stream_beats_once_a_second() {
-    let mut world = sparse(chain());
-    // Their nonces would be counted too.
-    ["x", "y"].into_iter().for_each(|name| world.kill(name));
-    trickle(&mut world, 5);
-    world.sent.clear();
-    trickle(&mut world, 10);
-    // The source has one relay and three keepers.
-    assert!(sent(&world, "s", Topic::Head) <= 4 * 11, "{}", sent(&world, "s", Topic::Head));
+    // The source has one relay and three keepers. Each receiver's nonces cost at most as much as the beats.
+    for (dead, most) in [(&["x", "y"][..], 4 * 11), (&[], 3 * 4 * 11)] {
+        let mut world = sparse(chain());
+        dead.iter().for_each(|name| world.kill(name));
+        trickle(&mut world, 5);
+        world.sent.clear();
+        trickle(&mut world, 10);
+        assert!(sent(&world, "s", Topic::Head) <= most, "{}", sent(&world, "s", Topic::Head));
+    }
 }
 
 #[test]

@@ -88,11 +88,17 @@ fn no_stage_within_reach_waits_for_a_link_that_is_down() {
 
 #[test]
 fn spares_follow_measured_loss_up_to_half_of_n_and_a_bad_link_gives_way_to_a_good_one() {
-    let mut sample = two_paths(PlanKind::Lean);
-    sample.draft.format = Some(Format::Two);
-    let mesh = sample.mesh();
-    let mild = Loss { permille: 20, burst: 2 };
-    for (loss, slice) in [(mild, 44 + mild.spares(44)), (Loss { permille: 800, burst: 9 }, 66)] {
+    let (mild, severe) = (Loss { permille: 20, burst: 2 }, Loss { permille: 800, burst: 9 });
+    for (format, loss, slice) in [
+        (Format::Two, mild, 44 + mild.spares(44)),
+        (Format::Two, severe, 66),
+        // Top-ups take the place of spares, unless too much is lost.
+        (Format::Three, mild, 45),
+        (Format::Three, severe, 66),
+    ] {
+        let mut sample = two_paths(PlanKind::Lean);
+        sample.draft.format = Some(format);
+        let mesh = sample.mesh();
         let lossy = ["x", "y"].map(|receiver| (direction(&mesh, "a", receiver), loss));
         let planning = plan_under(&mesh, &Conditions { loss: lossy.into(), ..Conditions::default() });
         let plan = only(&planning).clone();
