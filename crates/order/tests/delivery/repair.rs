@@ -114,10 +114,14 @@ fn repair_goes_the_long_way_round_a_liar_and_remembers_it() {
     }
 }
 
-/// A stream whose repairs come as frames, on a ring of long links. Returns the slowest delivery.
+/// Streams whose repairs come as messages and as frames, on a ring of long links. Returns the slowest delivery.
 fn slowest_round_a_wide_ring(liar: Liar, span: Duration) -> Duration {
+    slowest_with(8000, false, liar, span).max(slowest_with(48_000, true, liar, span))
+}
+
+fn slowest_with(batch_bytes: u32, framed: bool, liar: Liar, span: Duration) -> Duration {
     let mut sample = ring();
-    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (1000, 48_000);
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (1000, batch_bytes);
     sample.draft.links.iter_mut().for_each(|link| link.delay_ms = 15.0);
     let mut world = World::new(&sample, 1);
     world.liars.insert(world.id("r1"), liar);
@@ -128,7 +132,7 @@ fn slowest_round_a_wide_ring(liar: Liar, span: Duration) -> Duration {
     world.load(1000, 100, span);
     world.run(secs(10));
     world.assert_complete(x);
-    assert!(world.framed > 0);
+    assert_eq!(world.framed > 0, framed);
     world.clients[x].slowest(0)
 }
 
