@@ -77,7 +77,7 @@ pub fn judge(judge: &mut Judge) -> Verdicts {
     Verdicts { spoiled: lied.map(|(&relay, o)| (relay.to_owned(), o.spoiled.len() as u64)).collect(), named }
 }
 
-/// A lie, as its liar recorded it.
+/// A lie, and when it was sent.
 struct Told<'a> {
     at: Micros,
     liar: &'a Liar,
@@ -88,12 +88,27 @@ struct Told<'a> {
 fn lies<'a>(judge: &Judge<'a>) -> Vec<Told<'a>> {
     let liars = &judge.scenario().liars;
     let told = judge.records.seen.values().flatten().filter_map(|line| match &line.what {
-        Seen::Lie { liar, lie } => Some(Told { at: line.at, liar: liars.get(*liar)?, lie }),
+        Seen::Lie { liar, lie } => {
+            let liar = liars.get(*liar)?;
+            Some(Told { at: let_go(judge, &liar.relay, lie, line.at), liar, lie })
+        }
         Seen::Errors { .. } => None,
     });
     let mut lies: Vec<_> = told.collect();
     lies.sort_by_key(|told| told.at);
     lies
+}
+
+/// When a lie left a relay that may also delay its traffic.
+fn let_go(judge: &Judge, relay: &str, lie: &Lie, made: Micros) -> Micros {
+    let time = |seconds| judge.records.manifest.zero + micros(seconds);
+    let delays =
+        judge.scenario().liars.iter().filter(|liar| liar.relay == relay && liar.kind == LieKind::Delay);
+    let mut spans = delays.map(|liar| (liar, time(liar.from)..liar.until.map_or(Micros::MAX, time)));
+    spans
+        .find(|(_, span)| span.contains(&made))
+        .filter(|(liar, _)| liar.victims.is_empty() || lie.to.iter().all(|to| liar.victims.contains(to)))
+        .map_or(made, |(liar, span)| span.end.min(made + micros(liar.delay)))
 }
 
 fn offences(judge: &Judge, lies: &[Told], relay: &str) -> Offences {
