@@ -12,7 +12,7 @@ use rankcast_topology::{LinkId, NodeId, PlanKind, Stream, StreamId, Topology};
 use serde::Serialize;
 
 pub use self::{
-    catch_up::CatchUp,
+    catch_up::{CatchUp, Store},
     cover::{Cover, coverage},
 };
 use crate::{
@@ -37,6 +37,8 @@ pub struct Report {
     pub streams: Vec<StreamReport>,
     /// Each direction that plans use at the declared rates, the fullest first.
     pub loads: Vec<Load>,
+    /// Every source's, relay's and receiver's store.
+    pub stores: Vec<Store>,
 }
 
 /// One stream, from its first source.
@@ -62,7 +64,7 @@ pub struct StreamReport {
     pub delay_ms: f64,
     /// The most statements in a trail that reaches a receiver.
     pub ancestors: usize,
-    /// How long catching up after 29 s takes. None if caps limit nothing.
+    /// How long catching up after 30 s takes. None if caps limit nothing.
     pub catch_up: Option<CatchUp>,
     /// Receivers that cannot get all of it, from a standby too, and a keeper that commits would wait for.
     pub unserved: Vec<Shortfall>,
@@ -118,18 +120,16 @@ impl Report {
         let graph = &division.graph;
         let (scale, limits) = headroom::headroom(topology).unzip();
         let (mut streams, mut loads) = (Vec::new(), vec![Vec::new(); graph.ways.len()]);
-        let mut topped_up = BTreeSet::<WayId>::new();
+        let (mut topped_up, mut rotas) = (BTreeSet::<WayId>::new(), Vec::new());
         for &id in topology.streams.keys() {
             let (stream, rota) = StreamReport::new(topology, &division, id, scale);
             topped_up.extend(rota.turns.iter().flat_map(|(_, layout)| &layout.topped_up));
-            loads.iter_mut().zip(rota.loads).for_each(|(loads, load)| loads.push(load));
+            loads.iter_mut().zip(&rota.loads).for_each(|(loads, &load)| loads.push(load));
             streams.push(stream);
+            rotas.push(rota);
         }
-        let directions = graph.ways.iter().map(|way| (way.link, graph.nodes[way.head]));
-        let by_direction = directions.zip(loads.iter().map(|loads| loads.iter().sum())).collect();
-        for (stream, &id) in streams.iter_mut().zip(topology.streams.keys()) {
-            stream.catch_up = catch_up::catch_up(topology, id, &by_direction);
-        }
+        let (catch_ups, stores) = catch_up::catch_up(topology, graph, &rotas);
+        streams.iter_mut().zip(catch_ups).for_each(|(stream, catch_up)| stream.catch_up = catch_up);
         let used = loads.into_iter().enumerate().filter(|(_, loads)| loads.iter().any(|&bytes| bytes > 0.0));
         let mut loads: Vec<_> = used
             .map(|(way, loads)| Load::new(topology, graph, way, &loads, topped_up.contains(&way)))
@@ -140,7 +140,7 @@ impl Report {
         let multiple = |stream: &StreamReport| Some(stream.highest_rate? as f64 / f64::from(stream.rate));
         let headroom = streams.iter().filter_map(multiple).reduce(f64::min);
         let bottlenecks = link_names(topology, limits.unwrap_or_default());
-        Self { plan: topology.plan, headroom, bottlenecks, streams, loads }
+        Self { plan: topology.plan, headroom, bottlenecks, streams, loads, stores }
     }
 }
 

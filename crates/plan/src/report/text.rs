@@ -5,7 +5,7 @@ use std::{
     fmt::{Display, Formatter, Result},
 };
 
-use super::{CatchUp, Report, StreamReport, catch_up::OUTAGE_S};
+use super::{CatchUp, Report, Store, StreamReport, catch_up::OUTAGE_S};
 
 /// Lists stop here. The JSON form has everything.
 const MOST_LINES: usize = 8;
@@ -37,6 +37,8 @@ impl Display for Report {
             &format!("Catching up after {OUTAGE_S} s"),
             self.streams.iter().filter_map(catching_up).collect(),
         )?;
+        section(f, "Stores", self.stores())?;
+        section(f, "Stores that are too small for the links above them", self.small_stores())?;
         let rotas = self.streams.iter().filter(|stream| stream.turns > 1);
         section(
             f,
@@ -70,6 +72,29 @@ impl Report {
         Ok(())
     }
 
+    /// One line for each size and load, the shortest first.
+    fn stores(&self) -> Vec<String> {
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
+        for Store { node, mb, seconds, .. } in &self.stores {
+            nodes.entry(((seconds * 10.0) as u64, mb)).or_default().push(node);
+        }
+        let line = |((tenths, mb), nodes): ((u64, _), Vec<_>)| {
+            format!("{mb} MB hold {}.{} s of the load at {}", tenths / 10, tenths % 10, some(&nodes))
+        };
+        nodes.into_iter().map(line).collect()
+    }
+
+    fn small_stores(&self) -> Vec<String> {
+        let line = |Store { node, mb, seconds, needed_seconds }: &Store| {
+            // A fifth more covers the error of the estimate.
+            let advised = (1.2 * needed_seconds / seconds * *mb as f64).ceil();
+            format!(
+                "{node} holds {seconds:.1} s and needs {needed_seconds:.1} s: set its store_mb to {advised}"
+            )
+        };
+        self.stores.iter().filter(|store| store.seconds < store.needed_seconds).map(line).collect()
+    }
+
     /// One line for each relay or link, those with the most receivers first.
     fn hanging(&self) -> Vec<String> {
         let mut receivers = BTreeMap::<_, BTreeSet<_>>::new();
@@ -101,11 +126,11 @@ impl Report {
 }
 
 fn catching_up(stream: &StreamReport) -> Option<String> {
-    let CatchUp { receiver, seconds } = stream.catch_up.as_ref()?;
+    let CatchUp { receiver, seconds, unable } = stream.catch_up.as_ref()?;
     Some(match seconds {
         Some(seconds) => format!("{}: {seconds:.0} s, at {receiver}", stream.name),
         None => {
-            format!("{}: never, at {receiver}, as repair finds no path wider than the live rate", stream.name)
+            format!("{}: {} would lose batches, or stay behind", stream.name, some(unable))
         }
     })
 }

@@ -49,9 +49,9 @@ fn the_highest_rate_can_be_declared_and_a_higher_one_names_the_cut() {
         (&report.bottlenecks[..], &report.loads[0].link),
         (&["a--z".to_owned()][..], &"a--z".to_owned())
     );
-    // 100 Mbit/s fetch 38.4 × 1.08 Mbit/s of batches 2.4 times as fast as they come.
+    // 100 Mbit/s fetch 38.8 × 1.08 Mbit/s of batches 2.4 times as fast as they come.
     let catch_up = report.streams[0].catch_up.clone().unwrap();
-    assert_eq!((catch_up.receiver, catch_up.seconds.map(f64::round)), ("z".into(), Some(21.0)));
+    assert_eq!((catch_up.receiver, catch_up.seconds.map(f64::round)), ("z".into(), Some(22.0)));
 
     sample.draft.streams[0].rate = highest as u32;
     assert!(Report::new(&sample.mesh()).streams[0].unserved.is_empty());
@@ -80,4 +80,56 @@ fn the_links_to_most_keepers_limit_the_rate_too() {
     let report = Report::new(&sample.mesh());
     assert_eq!(report.streams[0].highest_rate, Some(72));
     assert!(report.to_string().contains("from s to s-k3: widen s--s-k3"));
+}
+
+/// The receivers that cannot make up an outage, and the nodes whose stores are too small.
+fn catching_up(sample: &Sample, stores: &[(&str, u32)]) -> (Vec<String>, Vec<String>) {
+    let mut sample = sample.clone();
+    sample.draft.streams[0].rate = 30;
+    sample.draft.links.iter_mut().for_each(|link| link.loss = 0.0);
+    for node in &mut sample.draft.nodes {
+        node.store_mb = stores.iter().find(|(name, _)| *name == node.name).map(|&(_, mb)| mb);
+    }
+    let report = Report::new(&sample.mesh());
+    let small = report.stores.iter().filter(|store| store.seconds < store.needed_seconds);
+    let small = Vec::from_iter(small.map(|store| store.node.clone()));
+    assert_eq!(report.to_string().contains("set its store_mb"), !small.is_empty());
+    (report.streams[0].catch_up.clone().map_or(Vec::new(), |catch_up| catch_up.unable), small)
+}
+
+fn names(names: &[&str]) -> Vec<String> {
+    names.iter().map(|&name| name.into()).collect()
+}
+
+// The simulator gives these verdicts too: see journal/stores.md.
+#[test]
+fn a_relay_below_a_tight_trunk_needs_a_store_for_the_outage() {
+    let mut sample =
+        Sample::new().stream("s", &["a"]).link("a", "b").receiver("x", &["b"]).receiver("y", &["b"]);
+    cap(&mut sample, 20.0, &[["a", "b"]]);
+    assert_eq!(catching_up(&sample, &[]), (names(&[]), names(&[])));
+    assert_eq!(catching_up(&sample, &[("b", 16)]), (names(&["x", "y"]), names(&["b"])));
+    assert_eq!(catching_up(&sample, &[("b", 30)]), (names(&[]), names(&[])));
+    assert_eq!(catching_up(&sample, &[("b", 30), ("y", 16)]), (names(&["y"]), names(&["y"])));
+    cap(&mut sample, 36.0, &[["a", "b"]]);
+    assert_eq!(catching_up(&sample, &[("b", 16), ("y", 16)]), (names(&[]), names(&[])));
+}
+
+#[test]
+fn a_trunk_that_feeds_one_receiver_is_free_while_it_catches_up() {
+    let mut sample =
+        Sample::new().stream("s", &["a"]).link("a", "b").receiver("x", &["a"]).receiver("y", &["b"]);
+    cap(&mut sample, 20.0, &[["a", "b"], ["b", "y"]]);
+    assert_eq!(catching_up(&sample, &[("b", 16), ("y", 16)]), (names(&[]), names(&[])));
+}
+
+#[test]
+fn relays_that_hold_only_parts_of_batches_keep_nothing() {
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("a", "c");
+    let mut sample = relays.receiver("x", &["b", "c"]).receiver("y", &["b", "c"]);
+    cap(&mut sample, 12.0, &[["a", "b"], ["a", "c"]]);
+    assert_eq!(catching_up(&sample, &[]), (names(&["x", "y"]), names(&[])));
+    cap(&mut sample, 16.0, &[["a", "b"], ["a", "c"]]);
+    assert_eq!(catching_up(&sample, &[]), (names(&[]), names(&[])));
+    assert_eq!(catching_up(&sample, &[("y", 16)]), (names(&["y"]), names(&["y"])));
 }
