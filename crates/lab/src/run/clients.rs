@@ -118,7 +118,10 @@ impl Clients {
                         stream.into_iter().for_each(|&(stream, _)| note(stream, got(&event.kind)));
                         if let (Kind::Batch(_), Some(slow), Some(zero)) = (&event.kind, slow, zero.get()) {
                             let ready = zero + micros(slow.ready_after(seconds(clock.now() - zero)));
-                            tokio::time::sleep(clock.until(ready)).await;
+                            // Even a sleep of no time lasts until the timer's next millisecond.
+                            if ready > clock.now() {
+                                tokio::time::sleep(clock.until(ready)).await;
+                            }
                         }
                     }
                     Err(error) => break error,
