@@ -39,7 +39,8 @@ impl Memory {
         }
         // No batch is held for more than twice the retention time, so a light load never fills the store.
         let store = (mesh.store_bytes(node) as u64).min(2 * mesh.retention.as_secs() * load);
-        let needed = store + BESIDE_STORE;
+        // Nodes with full stores of 100 and 400 MB took about a fifth more than the stores counted.
+        let needed = store + store / 5 + BESIDE_STORE;
         let [store, needed_mb, total, available] =
             [store, needed, self.total, self.available].map(|bytes| bytes / 1_000_000);
         let needs = format!("with {store} MB in its store, the node takes about {needed_mb} MB");
