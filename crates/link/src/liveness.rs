@@ -26,13 +26,12 @@ const ROUND: Duration = Duration::from_millis(18);
 /// 16 times. A neighbour that is only overloaded must not be given a handshake's work again and again.
 const RELAPSE: (Duration, u32) = (Duration::from_secs(30), 4);
 /// A neighbour that answers only after this many rounds has nearly lost its session, which counts the same.
-const NEAR_MISS: usize = 5;
-/// The asks in each round. They grow to outlast a burst of loss.
-const ASKS: [usize; 8] = [1, 1, 2, 2, 4, 4, 8, 8];
-/// Those 30 outlast 15 mean runs of this length. Where longer ones are declared, asks and answers go in more copies.
-const SHORT_BURST: u8 = 2;
-/// More would crowd a narrow link.
-const MOST_COPIES: u8 = 16;
+const NEAR_MISS: u8 = 5;
+/// An ask's flags have three bits for its round.
+const ROUNDS: u8 = 8;
+/// Copies double with each round, to outlast a burst of loss of any length that a link might have. More than
+/// this at once would crowd a narrow link.
+const MOST_COPIES: usize = 64;
 /// Beats with a full-size twin: all of the first few, then one in several.
 const TWINS: (u32, u32) = (16, 10);
 /// This many twins missing in a row, while their small siblings arrive, is no chance.
@@ -46,6 +45,8 @@ pub(crate) const PADDED: u8 = 2;
 const TWIN: u8 = 4;
 /// Says that a padded pulse has arrived.
 const GOT_PADDED: u8 = 8;
+/// Where an ask has its round.
+const ROUND_SHIFT: u8 = 4;
 
 /// Whether datagrams of the link's full MTU have been seen to cross it in this session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -79,14 +80,17 @@ pub(crate) struct Liveness {
     /// Whether rounds are at their longest from the start. Ending the session of a receiver that is only
     /// slow would lose its traffic, and cost it a handshake and every plan again.
     patient: bool,
+    /// The copies of the first round: half of the declared burst.
     copies: usize,
+    /// The round of the neighbour's last ask.
+    answered: u8,
     /// The flags of pulses to send.
     due: VecDeque<u8>,
     began: Time,
     beats: u32,
     last_beat: Time,
     /// The silence being asked about, the rounds so far, and when the last could first be answered.
-    asking: Option<(Time, usize, Time)>,
+    asking: Option<(Time, u8, Time)>,
     missing_twins: u32,
     pub(crate) full_size: FullSize,
 }
@@ -100,7 +104,8 @@ impl Liveness {
             node: terms.node,
             history,
             patient: terms.to_receiver,
-            copies: terms.burst.div_ceil(SHORT_BURST).clamp(1, MOST_COPIES).into(),
+            copies: terms.burst.div_ceil(2).max(1).into(),
+            answered: 0,
             due: VecDeque::new(),
             began: now,
             beats: 0,
@@ -115,8 +120,11 @@ impl Liveness {
 
     /// Takes a pulse. Returns true each time that the path proves narrower than its MTU.
     pub(crate) fn pulse(&mut self, flags: u8) -> bool {
-        if flags & ASK != 0 && self.due.len() < 8 * self.copies {
-            self.due.extend(std::iter::repeat_n(0, self.copies));
+        if flags & ASK != 0 && self.due.len() < MOST_COPIES {
+            // Whichever copy of a round gets through is answered for them all.
+            let round = flags >> ROUND_SHIFT & (ROUNDS - 1);
+            let again = std::mem::replace(&mut self.answered, round) == round;
+            self.due.extend(std::iter::repeat_n(0, if again { 1 } else { self.copies(round) }));
         }
         self.full_size.outbound |= flags & GOT_PADDED != 0;
         if flags & PADDED != 0 {
@@ -153,9 +161,11 @@ impl Liveness {
         if now < at {
             return true;
         }
-        let Some(&asks) = ASKS.get(round) else { return false };
-        self.due.extend(std::iter::repeat_n(ASK, asks * self.copies));
-        let travel = if round == 0 || round + 1 == ASKS.len() { round_trip } else { Duration::ZERO };
+        if round == ROUNDS {
+            return false;
+        }
+        self.due.extend(std::iter::repeat_n(ASK | round << ROUND_SHIFT, self.copies(round)));
+        let travel = if round == 0 || round + 1 == ROUNDS { round_trip } else { Duration::ZERO };
         self.asking = Some((heard, round + 1, now + travel));
         true
     }
@@ -167,6 +177,10 @@ impl Liveness {
 
     pub(crate) fn deadline(&self, gate: &Gate) -> Time {
         self.beat_at(gate).min(self.round(gate, gate.heard()).1)
+    }
+
+    fn copies(&self, round: u8) -> usize {
+        (self.copies << round).min(MOST_COPIES)
     }
 
     fn beat(&mut self, now: Time) {
@@ -181,7 +195,7 @@ impl Liveness {
     }
 
     /// The next round, and when it starts.
-    fn round(&self, gate: &Gate, heard: Time) -> (usize, Time) {
+    fn round(&self, gate: &Gate, heard: Time) -> (u8, Time) {
         match self.asking {
             Some((since, round, at)) if since == heard => {
                 // Nodes that start together are slow, and no traffic waits for them yet.

@@ -40,6 +40,17 @@ fn loss_alone_never_takes_a_link_down() {
 }
 
 #[test]
+fn bursts_of_loss_take_no_link_down_though_nobody_declared_them() {
+    for (loss, burst) in [(0.03, 12.0), (0.4, 12.0), (0.1, 20.0)] {
+        let mut pair = Pair::settled(|_| {});
+        (pair.loss, pair.burst) = ([loss; 2], Some(burst));
+        pair.run_busy(ms(120_000));
+        pair.run(ms(300_000));
+        pair.assert_never_down();
+    }
+}
+
+#[test]
 fn an_end_does_not_blame_its_neighbour_for_its_own_pause() {
     let mut pair = Pair::settled(|_| {});
     pair.run_busy(ms(500));

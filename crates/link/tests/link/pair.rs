@@ -133,12 +133,15 @@ pub struct Pair {
     pub duplicates: f64,
     /// For what each end sends.
     pub loss: [f64; 2],
+    /// The mean length of a run of losses, if they come in runs.
+    pub burst: Option<f64>,
     pub damage: f64,
     /// An undeclared bottleneck: the time that each datagram takes, and the queue before it.
     pub bottleneck: Duration,
     pub queue: Duration,
     pub max_datagram: usize,
     pub random: ChaCha8Rng,
+    losing: [bool; 2],
     carried: [usize; 2],
     /// When each end's last datagram left the bottleneck, and when it arrived unless it was late.
     last: [(Time, Time); 2],
@@ -164,6 +167,8 @@ impl Pair {
             late: (0.0, Duration::ZERO),
             duplicates: 0.0,
             loss: [0.0; 2],
+            burst: None,
+            losing: [false; 2],
             damage: 0.0,
             bottleneck: Duration::ZERO,
             queue: ms(10),
@@ -248,7 +253,7 @@ impl Pair {
             }
             let through = self.now.max(self.last[from].0 + self.bottleneck);
             let fits = datagram.len() <= self.max_datagram && through.since(self.now) <= self.queue;
-            if !self.random.random_bool(self.loss[from]) && fits {
+            if !self.loses(from) && fits {
                 self.last[from].0 = through;
                 if self.chance(self.duplicates) {
                     self.deliver(from, datagram.clone());
@@ -274,6 +279,14 @@ impl Pair {
         }
         let inbound = &mut self.ends[1 - from].inbound;
         inbound.insert(inbound.partition_point(|&(other, _)| other <= at), (at, datagram));
+    }
+
+    fn loses(&mut self, from: usize) -> bool {
+        let loss = self.loss[from];
+        let in_runs =
+            |burst| if self.losing[from] { 1.0 - 1.0 / burst } else { loss / (burst * (1.0 - loss)) };
+        self.losing[from] = self.random.random_bool(self.burst.map_or(loss, in_runs));
+        self.losing[from]
     }
 
     fn chance(&mut self, share: f64) -> bool {
