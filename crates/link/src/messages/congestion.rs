@@ -45,6 +45,10 @@ const FIRST: f64 = 40.0;
 const UNUSED: Duration = Duration::from_secs(2);
 /// Growth is gentle for this long after a cut.
 const WARY: Duration = Duration::from_millis(500);
+/// Gentle growth, which makes up for a cut of a tenth in three rounds.
+const LEAST_STEP: f64 = 0.04;
+/// Each packet waits for its own bits to be sent, and perhaps for one other's. No smaller window ends that.
+const UNQUEUED: f64 = 2.0;
 /// A queue that outlasts the smallest window by this long is part of the path.
 const LASTING: Duration = Duration::from_millis(500);
 
@@ -76,6 +80,10 @@ pub(super) struct Yielding {
     /// Half the queue at which the path last overflowed, and when.
     shallow: Option<(Duration, Instant)>,
     cut_at: Option<Instant>,
+    /// The window that the last cut left, unless that was the first.
+    held: Option<f64>,
+    /// What a trial of loss allows.
+    limit: Option<f64>,
     filled_at: Option<Instant>,
     /// Since when a queue has stood at the smallest window, and the least round trip since.
     stuck: Option<(Instant, Duration)>,
@@ -88,8 +96,7 @@ struct Round {
     /// The least sample, as one slow wake-up is no queue.
     round_trip: Option<Duration>,
     filled: bool,
-    /// The most that was in flight.
-    flight: f64,
+    fate: Tally,
 }
 
 impl Yielding {
@@ -116,6 +123,8 @@ impl Yielding {
             overflow: Duration::ZERO,
             shallow: None,
             cut_at: None,
+            held: None,
+            limit: None,
             filled_at: None,
             stuck: None,
         };
@@ -132,14 +141,15 @@ impl Yielding {
     }
 
     fn cut(&mut self, now: Instant, factor: f64) {
-        self.resize(self.window * factor.max(0.5));
-        self.cut_at = Some(now);
+        self.resize(self.window * factor);
+        // One cut may be for a fade or a stall, which will not come again at this window. A bottleneck will.
+        self.held = self.cut_at.replace(now).map(|_| self.window);
     }
 
     fn end_round(&mut self, now: Instant, round_trip: Duration) {
         self.read_reports(now);
         let ended = std::mem::replace(&mut self.round, Round { began: Some(now), ..Round::default() });
-        if ended.flight <= 2.0 * LEAST {
+        if ended.fate.flight <= 2.0 * LEAST {
             self.jitter.sample(round_trip.saturating_sub(self.base.unwrap_or(round_trip)));
         }
         self.last_round = ended;
@@ -148,7 +158,7 @@ impl Yielding {
         let queue = self.allowed_queue(now, round_trip.saturating_sub(empty));
         let allowed = empty + queue;
         let stuck = self.stuck.take();
-        if round_trip > allowed && self.window <= LEAST {
+        if round_trip > allowed && self.window.min(self.flight()) <= LEAST {
             let (since, least) =
                 stuck.map_or((now, round_trip), |(since, least)| (since, least.min(round_trip)));
             self.stuck = Some((since, least));
@@ -156,12 +166,30 @@ impl Yielding {
                 self.base = Some(least);
             }
         } else if round_trip > allowed {
-            self.cut(now, 0.9 * allowed.div_duration_f64(round_trip));
-        } else if self.last_round.filled && self.loss.limit().is_none() {
-            let wary = self.cut_at.is_some_and(|at| now - at < WARY) || self.queued > queue / 2;
-            self.resize(self.window * if wary { 1.04 } else { 1.5 });
+            let fits = allowed.div_duration_f64(round_trip) * (1.0 - self.last_round.fate.share());
+            self.cut(now, (0.9 * fits).max(0.5));
+        } else if self.last_round.filled && !self.loss.is_on_trial() {
+            self.resize(self.window * (1.0 + self.step(now, queue)));
+        }
+        if self.last_round.filled {
             self.filled_at = Some(now);
         }
+    }
+
+    /// The share by which the window grows. A step is judged two rounds later, so it doubles only while no
+    /// queue is near: none is building, and it has left the last one far behind.
+    fn step(&self, now: Instant, queue: Duration) -> f64 {
+        if self.cut_at.is_some_and(|at| now - at < WARY) || self.held.is_some() && self.loss.is_suspect() {
+            return LEAST_STEP;
+        }
+        let empty = 1.0 - self.queued.div_duration_f64(queue / 2);
+        let beyond = self.held.map_or(1.0, |held| (self.window / held - 1.0) / 2.0);
+        empty.min(beyond).max(LEAST_STEP)
+    }
+
+    /// The most that was in flight lately.
+    fn flight(&self) -> f64 {
+        self.round.fate.flight.max(self.last_round.fate.flight)
     }
 
     /// The queue that messages may cause, given the one that stands.
@@ -173,7 +201,9 @@ impl Yielding {
         {
             self.overflowed(now, standing);
         }
-        self.shallow.map_or(self.queue, |(shallow, _)| shallow.min(self.queue)).max(self.jitter.reach())
+        let sending = self.base.unwrap_or_default().mul_f64(UNQUEUED / self.window);
+        let queue = self.shallow.map_or(self.queue, |(shallow, _)| shallow.min(self.queue));
+        queue.max(self.jitter.reach()).max(sending)
     }
 
     fn overflowed(&mut self, now: Instant, queue: Duration) {
@@ -188,32 +218,36 @@ impl Yielding {
         // A neighbour that starts to hold longer has found that much of the loss and delay was reordering.
         if self.far.hold > before.hold * 17 / 16 {
             self.loss.dismiss(now);
-            self.cut_at = None;
+            (self.cut_at, self.held) = (None, None);
         }
     }
 
     fn count(&mut self, now: Instant, sent: Instant, acked: u64, lost: u64) {
-        if self.loss.limit().is_none() {
+        if !self.loss.is_on_trial() {
             self.overflow = self.queued;
         }
-        let flight = self.round.flight.max(self.last_round.flight);
+        let flight = self.flight();
         let fate = Tally { acked: acked as f64 / self.packet, lost: lost as f64 / self.packet, flight };
+        self.round.fate.add(Tally { flight: 0.0, ..fate });
         match self.loss.count(now, sent, fate, self.window) {
-            Some(Finding::Congestion) => {
+            Some(Finding::Congestion(lost)) => {
                 self.overflowed(now, self.overflow);
-                self.cut(now, 0.7);
+                self.cut(now, 0.7_f64.min(1.0 - lost));
             }
             Some(Finding::Unclear) => self.cut(now, 0.5),
             None => {}
         }
+        self.limit = self.loss.limit(now);
     }
 }
 
 impl Controller for Yielding {
     fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
         self.share.measure(now);
-        if self.filled_at.take_if(|at| now - *at > UNUSED).is_some() {
+        let unused = UNUSED + 2 * self.base.unwrap_or(self.declared_round_trip);
+        if self.filled_at.take_if(|at| now - *at > unused).is_some() {
             self.resize(self.first);
+            (self.cut_at, self.held) = (None, None);
         }
     }
 
@@ -232,7 +266,7 @@ impl Controller for Yielding {
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
-        self.round.flight = self.round.flight.max(in_flight as f64 / self.packet);
+        self.round.fate.flight = self.round.fate.flight.max(in_flight as f64 / self.packet);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost: u64) {
@@ -243,7 +277,7 @@ impl Controller for Yielding {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        let packets = self.loss.limit().map_or(self.window, |limit| limit.clamp(LEAST, self.window));
+        let packets = self.limit.map_or(self.window, |limit| limit.clamp(LEAST, self.window));
         let span = self.base.unwrap_or(self.declared_round_trip) + self.busy + HOST_DELAY;
         (packets * self.packet).max(self.share.of(self.rate) * span.as_secs_f64()) as u64
     }

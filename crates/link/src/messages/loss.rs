@@ -1,8 +1,9 @@
 //! Whether loss is of the window's making.
 //!
 //! A full path stops losing packets when it is sent less, and a lossy one does not. So heavy loss is put on
-//! trial: for a few hundred packets, messages send a quarter as much. Loss that goes on is the path's own,
-//! and from then on costs nothing but the packets.
+//! trial: for a moment, messages send a quarter as much. Loss that goes on is the path's own, and from then
+//! on costs nothing but the packets. A long, slow path may carry too few in that moment to show anything. The
+//! window then goes on growing, so the next trial has more to go by.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,11 @@ use std::time::{Duration, Instant};
 const JUDGED: f64 = 200.0;
 /// A trial may end sooner once it has lost this many, as a small window crawls through such loss.
 const PLAIN: f64 = 16.0;
+/// A trial holds messages back for no longer than this, or one round trip. It is [`JUDGED`] packets at the
+/// smallest window over 20 ms.
+const LONGEST: Duration = Duration::from_millis(500);
+/// A trial that loses none of its packets might, by chance, as well have lost this many.
+const LUCK: f64 = 2.0;
 /// Loss is heavy above this share plus twice the path's own.
 const EXCESS: f64 = 0.03;
 const MOST_OWN: f64 = 0.3;
@@ -19,8 +25,8 @@ const PRECEDENT: Duration = Duration::from_secs(2);
 /// What heavy loss has turned out to be.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Finding {
-    /// It ended when less was sent.
-    Congestion,
+    /// It ended when less was sent. This share had been lost.
+    Congestion(f64),
     /// It eased, but was still heavy. Either the window is far too large, or the path is lossy too.
     Unclear,
 }
@@ -35,7 +41,7 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, more: Self) {
+    pub(super) fn add(&mut self, more: Self) {
         self.acked += more.acked;
         self.lost += more.lost;
         self.flight = self.flight.max(more.flight);
@@ -45,14 +51,16 @@ impl Tally {
         self.acked + self.lost
     }
 
-    fn share(self) -> f64 {
-        self.lost / self.total()
+    pub(super) fn share(self) -> f64 {
+        self.lost / self.total().max(1.0)
     }
 }
 
 #[derive(Clone)]
 struct Trial {
     window: f64,
+    /// When it stops holding messages back. The fate of its last packets shows a round trip later.
+    until: Instant,
     /// What was sent before it began.
     before: Tally,
 }
@@ -67,19 +75,30 @@ pub(super) struct Loss {
     tally: Tally,
     /// Packets that were sent before this have been judged.
     since: Option<Instant>,
+    /// Whether the last sample's loss was heavy.
+    suspect: bool,
     trial: Option<Trial>,
     congested_at: Option<Instant>,
 }
 
 impl Loss {
     pub(super) fn new(declared: f64) -> Self {
-        let (tally, since, trial, congested_at) = Default::default();
-        Self { declared, own: declared, mean: declared, tally, since, trial, congested_at }
+        let (tally, since, suspect, trial, congested_at) = Default::default();
+        Self { declared, own: declared, mean: declared, tally, since, suspect, trial, congested_at }
     }
 
-    /// The window that a trial allows, while there is one.
-    pub(super) fn limit(&self) -> Option<f64> {
-        self.trial.as_ref().map(|trial| trial.window)
+    /// The window that a trial allows, while it holds messages back.
+    pub(super) fn limit(&self, now: Instant) -> Option<f64> {
+        self.trial.as_ref().filter(|trial| now < trial.until).map(|trial| trial.window)
+    }
+
+    /// Whether loss has been heavy, and is yet to be judged.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.suspect
+    }
+
+    pub(super) fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
     }
 
     /// Whether frames that lose this share fare far worse than messages do.
@@ -98,6 +117,9 @@ impl Loss {
             self.trial.iter_mut().for_each(|trial| trial.before.add(fate));
             return None;
         }
+        if let Some(trial) = self.trial.take_if(|trial| sent >= trial.until) {
+            return self.end(now, &trial);
+        }
         self.tally.add(fate);
         if self.trial.is_some() {
             let Tally { acked, lost, .. } = self.tally;
@@ -109,35 +131,45 @@ impl Loss {
         }
         let sample = window.max(JUDGED);
         if self.tally.lost > heavy(self.own) * sample {
-            return self.accuse(now);
+            return self.accuse(now, now - sent);
         }
         if self.tally.total() >= sample {
+            self.suspect = false;
             self.mean += 0.05 * (std::mem::take(&mut self.tally).share() - self.mean);
             self.own = self.own.min(1.5 * self.mean).max(self.declared);
         }
         None
     }
 
-    fn accuse(&mut self, now: Instant) -> Option<Finding> {
+    fn accuse(&mut self, now: Instant, round_trip: Duration) -> Option<Finding> {
         let before = std::mem::take(&mut self.tally);
         self.since = Some(now);
         if self.congested_at.is_some_and(|at| now - at < PRECEDENT) {
-            return Some(Finding::Congestion);
+            return Some(Finding::Congestion(0.0));
         }
-        self.trial = Some(Trial { window: before.flight / 4.0, before });
+        // Loss that is over within a round trip, as in a fade or when sending starts with a burst, needs no answer.
+        self.suspect = !self.suspect;
+        if self.suspect {
+            return None;
+        }
+        self.trial =
+            Some(Trial { window: before.flight / 4.0, until: now + round_trip.max(LONGEST), before });
         None
     }
 
     fn end(&mut self, now: Instant, trial: &Trial) -> Option<Finding> {
-        let own = std::mem::take(&mut self.tally).share().min(MOST_OWN).max(self.declared);
+        let tally = std::mem::take(&mut self.tally);
+        let own = tally.share().min(MOST_OWN).max(self.declared);
         if trial.before.share() <= heavy(own) {
             (self.own, self.mean) = (own, own);
+            None
+        } else if trial.before.share() <= heavy((tally.lost + LUCK) / tally.total()) {
             None
         } else if own > heavy(self.own) {
             Some(Finding::Unclear)
         } else {
             self.congested_at = Some(now);
-            Some(Finding::Congestion)
+            Some(Finding::Congestion(trial.before.share()))
         }
     }
 }

@@ -105,3 +105,62 @@ fn frames_that_are_lost_at_random_do_not_choke_repairs() {
         assert!(rate > 25.0, "{in_order}: {rate}");
     }
 }
+
+/// A settled link with a declared round trip of 700 ms.
+fn far() -> Pair {
+    let mut pair = Pair::new(|terms| terms.round_trip = ms(700));
+    pair.delay = ms(350);
+    pair.run(ms(5_000));
+    pair
+}
+
+/// Keeps repairs waiting for so many tenths of a second. Returns the kB that arrived, and the datagrams sent.
+fn trickle(pair: &mut Pair, tenths: usize) -> (usize, usize) {
+    let (message, sent) = (Bytes::from(vec![0; 10_000]), pair.ends[0].sent.len());
+    for _ in 0..tenths {
+        while pair.send(0, LANE, Topic::Repair, message.clone()) {}
+        pair.run(ms(100));
+    }
+    pair.assert_never_down();
+    (10 * pair.ends[1].messages.drain(..).count(), pair.ends[0].sent.len() - sent)
+}
+
+#[test]
+fn a_long_link_is_soon_up_to_speed_after_a_fade() {
+    for (loss, tenths) in [(0.2, 5), (0.2, 15), (0.4, 10), (0.4, 20), (0.4, 40)] {
+        let mut pair = far();
+        pair.loss = [loss; 2];
+        trickle(&mut pair, tenths);
+        pair.loss = [0.0; 2];
+        let (arrived, _) = trickle(&mut pair, 80);
+        assert!(arrived > 20_000, "{loss} for {tenths}: {arrived} kB");
+    }
+}
+
+#[test]
+fn lasting_loss_on_a_long_link_does_not_choke_repairs() {
+    let mut pair = far();
+    pair.loss = [0.1; 2];
+    let (arrived, _) = trickle(&mut pair, 150);
+    assert!(arrived > 10_000, "{arrived} kB");
+}
+
+#[test]
+fn a_slow_and_distant_bottleneck_is_kept_full_and_seldom_overflows() {
+    // 250 datagrams a second, of which pulses take 22. The rest hold 330 kB.
+    let mut pair = far();
+    (pair.bottleneck, pair.queue) = (ms(4), ms(50));
+    trickle(&mut pair, 150);
+    let (arrived, sent) = trickle(&mut pair, 600);
+    assert!(arrived > 60 * 300 && sent < 60 * 255, "{arrived} kB in {sent} datagrams");
+}
+
+#[test]
+fn repairs_yield_on_a_distant_bottleneck_whose_queue_is_too_short_to_see() {
+    let mut pair = far();
+    // 1,440 kB a second. At 1.2 kB for each datagram, a sixth would have been lost.
+    (pair.bottleneck, pair.queue) = (ms(1), ms(7));
+    trickle(&mut pair, 150);
+    let (arrived, sent) = trickle(&mut pair, 600);
+    assert!(arrived > 60 * 700 && arrived * 10 > sent * 12, "{arrived} kB in {sent} datagrams");
+}
