@@ -82,14 +82,14 @@ impl Wire {
     }
 
     /// Sends a batch of datagrams of `segment` bytes, to each of which IP and UDP add `headers`, and closes the
-    /// gaps that losses leave in it. A flipped bit is among its datagram's last `flippable` bytes.
+    /// gaps that losses leave in it. `flipped` picks a byte to damage, from a length and a random number.
     pub fn send(
         &mut self,
         now: Time,
         batch: &mut [u8],
         segment: usize,
         headers: usize,
-        flippable: usize,
+        flipped: fn(usize, usize) -> usize,
     ) -> Vec<Group> {
         let (mut groups, mut copies, mut first, mut end) = (Vec::<Group>::new(), Vec::new(), now, 0);
         for from in (0..batch.len()).step_by(segment) {
@@ -97,7 +97,7 @@ impl Wire {
             self.sent_bytes += (len + headers) as u64;
             let Fate::Arrives { at, flip } = self.pass(now, len + headers) else { continue };
             if let Some(bit) = flip {
-                batch[from + len - 1 - bit as usize / 8 % len.min(flippable)] ^= 1 << (bit % 8);
+                batch[from + flipped(len, bit as usize / 8)] ^= 1 << (bit % 8);
             }
             if from != end {
                 batch.copy_within(from..from + len, end);

@@ -93,7 +93,7 @@ impl Shaper for Delayed {
         socket: &mut Socket<'_>,
     ) {
         self.release(now, socket);
-        let groups = self.line.wire().send(now, batch, segment.max(1), self.headers, usize::MAX);
+        let groups = self.line.wire().send(now, batch, segment.max(1), self.headers, |len, any| any % len);
         for Group { at, span } in groups {
             let last = Time(at.0.saturating_sub(waited.as_micros() as u64));
             if last <= now {

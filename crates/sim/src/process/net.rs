@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -27,9 +28,8 @@ const SOCKET_BYTES: usize = 4 << 20;
 /// As in the runtime: how often links' health is reported, and how long a link that is removed or moved stays.
 const UPKEEP: Duration = Duration::from_millis(250);
 const LINGER: Duration = Duration::from_millis(500);
-/// Keys come from the system's randomness, so nothing may depend on what sealed bytes are. A bit that is flipped in
-/// a datagram's tag always has the same effect.
-const TAG_BYTES: usize = 8;
+/// The bytes of a QUIC packet from which its header's mask is drawn.
+const MASK_SAMPLE: Range<usize> = 13..29;
 
 thread_local! {
     /// Where frames are sealed.
@@ -146,6 +146,12 @@ impl Port {
     }
 }
 
+/// Keys come from the system's randomness, so nothing may depend on what sealed bytes are. A bit that is flipped in
+/// this byte of a datagram always has the same effect.
+fn flipped(len: usize, _: usize) -> usize {
+    if MASK_SAMPLE.contains(&(len - 1)) { MASK_SAMPLE.start - 1 } else { len - 1 }
+}
+
 /// Puts a batch on a link's wire.
 fn transmit(
     terms: &Terms,
@@ -157,7 +163,7 @@ fn transmit(
     processor.spend(Cost::SEND, 1, batch.len());
     let (wire, far) = outside.wires.get_mut(&(terms.link, terms.node)).expect("links stay laid");
     for Group { at, span } in
-        wire.send(processor.at(), batch, segment, terms.mtu - terms.max_datagram, TAG_BYTES)
+        wire.send(processor.at(), batch, segment, terms.mtu - terms.max_datagram, flipped)
     {
         let datagrams = Datagrams { link: terms.link, read: Read::copy(&batch[span]), segment };
         outside.agenda.add(at, Due::Arrival(*far, datagrams));
