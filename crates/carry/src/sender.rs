@@ -59,11 +59,6 @@ impl Sender {
         self.outlet.muted.message(link, bytes, out.now);
     }
 
-    /// See [`Mixer::set_starved`](crate::Mixer::set_starved).
-    pub fn set_starved(&mut self, links: Vec<LinkId>) {
-        self.outlet.muted.starved = links;
-    }
-
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {
         let terms = Terms::new(flight.header().clone(), plan.clone())?;
         let place = plan.plan.turn.place;

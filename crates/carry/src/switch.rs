@@ -3,6 +3,7 @@
 //! A receiver that is behind says so to its uplinks, and so does a relay whose children all have. A parent then leaves
 //! the feed out, and keeps the stream if it can. But while the child's requests wait on something further up,
 //! that would free nothing and add to them. So the feed stays on, and the receiver stores it.
+//! Only a child that is overloaded goes without it in any case, as it would have to drop it and then fetch it.
 //! What a child says lapses unless it is renewed, so a lost message or a restart never leaves a feed off.
 
 use std::{
@@ -10,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Outbox, Time, Topic};
@@ -20,14 +22,17 @@ use crate::route::Route;
 const RENEW: Duration = Duration::from_millis(500);
 const LAPSE: Duration = RENEW.saturating_mul(3);
 
-/// The whole of a message. Any but the first means that the child is current.
-const BEHIND: u8 = 0;
-const CURRENT: u8 = 2;
+/// Whole messages. Any other means that the child is current.
+const OVERLOADED: &[u8] = &[0];
+const BEHIND: &[u8] = &[0, 1];
+const CURRENT: &[u8] = &[2];
 
 /// The child's side: the links on which it has said that it is behind.
 #[derive(Debug, Default)]
 pub struct Switch {
     off: BTreeSet<LinkId>,
+    /// Whether it has said that it cannot take the feed at all.
+    pub overloaded: bool,
     renew_at: Time,
 }
 
@@ -37,13 +42,15 @@ impl Switch {
     }
 
     /// Tells parents of any change, and of all when a renewal is due.
-    pub fn set(&mut self, off: BTreeSet<LinkId>, out: &mut Outbox) {
-        self.off.difference(&off).for_each(|&link| out.send(link, Topic::Feed, &CURRENT));
-        if out.now >= self.renew_at {
+    pub fn set(&mut self, off: BTreeSet<LinkId>, overloaded: bool, out: &mut Outbox) {
+        let now = out.now;
+        let mut say = |link: &LinkId, word| out.send_bytes(*link, Topic::Feed, Bytes::from_static(word));
+        self.off.difference(&off).for_each(|link| say(link, CURRENT));
+        if std::mem::replace(&mut self.overloaded, overloaded) != overloaded || now >= self.renew_at {
             self.off.clear();
-            self.renew_at = out.now + RENEW;
+            self.renew_at = now + RENEW;
         }
-        off.difference(&self.off).for_each(|&link| out.send(link, Topic::Feed, &BEHIND));
+        off.difference(&self.off).for_each(|link| say(link, if overloaded { OVERLOADED } else { BEHIND }));
         self.off = off;
     }
 
@@ -55,15 +62,18 @@ impl Switch {
 /// The parent's side.
 #[derive(Debug, Default)]
 pub struct Muted {
-    /// The children that are behind, and until when that holds.
-    behind: BTreeMap<LinkId, Time>,
+    /// The children that are behind, until when that holds, and whether they are overloaded.
+    behind: BTreeMap<LinkId, (Time, bool)>,
     /// Those whose requests wait on something further up.
     pub starved: Vec<LinkId>,
 }
 
 impl Muted {
     pub fn message(&mut self, link: LinkId, bytes: &[u8], now: Time) {
-        self.behind.insert(link, if bytes == [BEHIND] { now + LAPSE } else { now });
+        self.behind.insert(
+            link,
+            (if [BEHIND, OVERLOADED].contains(&bytes) { now + LAPSE } else { now }, bytes == OVERLOADED),
+        );
     }
 
     pub fn forget(&mut self, link: LinkId) {
@@ -71,12 +81,12 @@ impl Muted {
     }
 
     pub fn is_behind(&self, link: LinkId, now: Time) -> bool {
-        self.behind.get(&link).is_some_and(|&until| now < until)
+        self.behind.get(&link).is_some_and(|&(until, _)| now < until)
     }
 
     /// Whether to leave a link's feed out.
     pub fn has(&self, link: LinkId, now: Time) -> bool {
-        self.is_behind(link, now) && !self.starved.contains(&link)
+        self.is_behind(link, now) && (self.behind[&link].1 || !self.starved.contains(&link))
     }
 
     pub fn behind(&self, now: Time) -> impl Iterator<Item = LinkId> {

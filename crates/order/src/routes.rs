@@ -120,6 +120,8 @@ pub(crate) struct Window {
     pub most: usize,
     /// Whether answers had better come as frames.
     pub framed: bool,
+    /// Whether the link's declared capacity is what limits it.
+    pub narrow: bool,
 }
 
 /// A link on which a request may be sent.
@@ -227,7 +229,7 @@ impl Routes {
         let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);
         let [least, most] =
             [held, most].map(|count| ((FIRST_WINDOW + count) as usize).min(self.most_wanted()));
-        Window { least, most, framed: self.load >= HEAVY_LOAD }
+        Window { least, most, framed: self.load >= HEAVY_LOAD, narrow: peer.capacity < self.top_speed() }
     }
 
     pub fn peer(&self, link: LinkId) -> Option<Peer> {

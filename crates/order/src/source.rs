@@ -173,11 +173,6 @@ impl Source {
         self.tick(out);
     }
 
-    /// The neighbours whose requests for batches wait on something further up. Read it after each input.
-    pub fn starved(&self) -> Vec<LinkId> {
-        self.depot.supply.fetcher.starved()
-    }
-
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         let writing = self.writing.as_ref().filter(|writing| out.now < writing.confirmed + CONFIRMATION_LIFE);

@@ -168,10 +168,12 @@ impl Collector {
     }
 
     /// Tells the uplinks whether it is current, or so far behind that they may leave the live feed out.
-    pub fn set_live(&mut self, on: bool, out: &mut Outbox) {
-        if on != self.switch.is_on() || self.switch.deadline().is_some_and(|at| at <= out.now) {
+    pub fn set_live(&mut self, on: bool, overloaded: bool, out: &mut Outbox) {
+        if (on, overloaded) != (self.switch.is_on(), self.switch.overloaded)
+            || self.switch.deadline().is_some_and(|at| at <= out.now)
+        {
             let uplinks = self.gate.mesh.neighbours(self.gate.node).iter().map(|uplink| uplink.link);
-            self.switch.set(uplinks.filter(|_| !on).collect(), out);
+            self.switch.set(uplinks.filter(|_| !on).collect(), overloaded, out);
         }
     }
 
@@ -198,7 +200,7 @@ impl Collector {
     /// Decodes, checks and hands over for audit what has waited long enough.
     pub fn tick(&mut self, out: &mut Outbox) -> Collected {
         self.gate.tick(out);
-        self.set_live(self.switch.is_on(), out);
+        self.set_live(self.switch.is_on(), self.switch.overloaded, out);
         let mut collected = self.work(out, |flights, late, receiver| {
             for flights in [flights, late] {
                 flights.update_due(receiver.out.now, |landing| landing.tick(receiver));

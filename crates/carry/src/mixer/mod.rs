@@ -50,6 +50,7 @@ pub struct Mixer {
     outlet: Outlet,
     switch: Switch,
     absent: Absent,
+    overloaded: bool,
 }
 
 impl Mixer {
@@ -61,6 +62,7 @@ impl Mixer {
             outlet: Outlet::new(identity),
             switch: Switch::default(),
             absent: Absent::default(),
+            overloaded: false,
         }
     }
 
@@ -113,14 +115,18 @@ impl Mixer {
         let children = feeds.filter_map(|feed| feed.link).filter(|link| !gate.down.contains(link));
         self.absent.update(children.collect(), gate.mesh.retention, now);
         // While all that are unfed are merely away, nothing needs the links, and the relay keeps the stream.
-        let routes = gate.newest_routes().filter(|_| muted.behind(now).next().is_some());
-        self.switch
-            .set(idle_links(routes, |link| muted.is_behind(link, now) || gate.down.contains(&link)), out);
+        let routes = gate.newest_routes().filter(|_| self.overloaded || muted.behind(now).next().is_some());
+        let unwanted = |link| self.overloaded || muted.is_behind(link, now) || gate.down.contains(&link);
+        self.switch.set(idle_links(routes, unwanted), self.overloaded, out);
     }
 
-    /// Notes the children whose requests wait on something further up. They are fed even if they are behind.
-    pub fn set_starved(&mut self, links: Vec<LinkId>) {
-        self.outlet.muted.starved = links;
+    /// Notes the children whose requests wait on something further up, which are fed even if they are behind, and
+    /// whether this relay is itself overloaded.
+    pub fn set_strain(&mut self, starved: Vec<LinkId>, overloaded: bool, out: &mut Outbox) {
+        self.outlet.muted.starved = starved;
+        if std::mem::replace(&mut self.overloaded, overloaded) != overloaded {
+            self.review_children(out);
+        }
     }
 
     /// The children that go without the live feed, and will ask for what they miss.

@@ -321,7 +321,12 @@ impl<K: Key> Fetcher<K> {
             let usable = |&(place, route): &(usize, &Route)| {
                 let begun = self.unsent.contains_key(&(route.link, false));
                 let upstream = self.upstreams.get(&route.link);
-                let spills = route.near || self.backlogged && !self.is_suspended(route.link, now);
+                // A second way costs its relays a copy, which is worth it only if the first is a bottleneck.
+                let spills = if route.near {
+                    self.backlogged || candidates[0].window.narrow
+                } else {
+                    self.backlogged && !self.is_suspended(route.link, now)
+                };
                 (place == 0 || spills && !want.askers().any(|link| link == route.link))
                     && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
             };

@@ -18,11 +18,12 @@ const LATENCY_LIFE: Duration = Duration::from_secs(10);
 const BACKLOG: Duration = Duration::from_millis(250);
 /// So many coded answers in a row with no error show that plain ones are worth another try.
 const TRUE_RUN: u32 = 64;
-/// Frames do not yield to other traffic as messages do. So a loss halves their window, which then grows by one in
-/// so many answers.
-const REGROWTH: usize = 16;
-/// Frames that are lost even with a window of one parcel are of no use, and the link gets messages for a while.
-const LEAST_FRAMED: usize = 4;
+/// Frames do not yield to other traffic as messages do. So their window starts small, a loss halves it, and it
+/// grows by one in so many answers. About one in as many is then lost to finding its limit.
+const GROWTH: usize = 32;
+/// It keeps a few parcels on their way. Frames that are lost again before even those have come are of no use, and the
+/// link gets messages for a while.
+const LEAST_FRAMED: usize = 16;
 const UNFRAMED: Duration = Duration::from_secs(20);
 
 pub(super) struct Upstream<K> {
@@ -41,8 +42,11 @@ pub(super) struct Upstream<K> {
     suspended_until: Time,
     /// How many more answers it is asked to code.
     coded: u32,
-    /// When frames were last lost, and [`REGROWTH`] times their window.
-    loss: Option<(Time, usize)>,
+    /// The window for frames when they were last lost, when that was, and the answers since.
+    framed: Option<usize>,
+    lost_at: Time,
+    since_loss: usize,
+    unframed_until: Time,
 }
 
 impl<K> Default for Upstream<K> {
@@ -57,7 +61,10 @@ impl<K> Default for Upstream<K> {
             suspension: Duration::ZERO,
             suspended_until: Time(0),
             coded: 0,
-            loss: None,
+            framed: None,
+            lost_at: Time(0),
+            since_loss: 0,
+            unframed_until: Time(0),
         }
     }
 }
@@ -68,21 +75,24 @@ impl<K: Key> Upstream<K> {
     fn window(&self, route: &Route, now: Time) -> usize {
         let window = route.window;
         let old = self.answers.partition_point(|&at| at + ASK_LIFE + route.round_trip() < now);
-        let most =
-            self.loss.filter(|_| self.is_framed(route, now)).map_or(window.most, |(_, most)| most / REGROWTH);
-        window.least.saturating_add(self.answers.len() - old).min(window.most).min(most.max(LEAST_FRAMED))
+        let framed = self.framed.unwrap_or(window.least.max(2 * LEAST_FRAMED)).max(LEAST_FRAMED)
+            + self.since_loss / GROWTH;
+        let most = if self.is_framed(route, now) { window.most.min(framed) } else { window.most };
+        window.least.saturating_add(self.answers.len() - old).min(most)
     }
 
     /// Whether to ask it for frames.
     pub fn is_framed(&self, route: &Route, now: Time) -> bool {
-        let useless = |(at, most): (Time, usize)| most / REGROWTH < LEAST_FRAMED && now < at + UNFRAMED;
-        K::BULKY && route.window.framed && !self.loss.is_some_and(useless)
+        K::BULKY && route.window.framed && now >= self.unframed_until
     }
 
     /// The answer to a request sent at `sent` was lost. All that were on their way together count once.
     pub fn lost(&mut self, sent: Time, route: &Route, now: Time) {
-        if self.is_framed(route, now) && self.loss.is_none_or(|(at, _)| at <= sent) {
-            self.loss = Some((now, self.window(route, now) / 2 * REGROWTH));
+        if self.is_framed(route, now) && self.lost_at <= sent {
+            if self.framed.is_some_and(|window| window <= LEAST_FRAMED) && self.since_loss < LEAST_FRAMED {
+                self.unframed_until = now + UNFRAMED;
+            }
+            (self.framed, self.lost_at, self.since_loss) = (Some(self.window(route, now) / 2), now, 0);
         }
     }
 
@@ -147,9 +157,7 @@ impl<K: Key> Upstream<K> {
         self.latency = (now.since(sent), now);
         self.answered_up_to = self.answered_up_to.max(sent);
         self.answers.push_back(now);
-        if self.is_framed(route, now) {
-            self.loss.iter_mut().for_each(|(_, most)| *most += 1);
-        }
+        self.since_loss += usize::from(self.is_framed(route, now));
         let kept = route.window.most;
         self.answers.drain(..self.answers.len().saturating_sub(kept));
     }

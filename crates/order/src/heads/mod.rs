@@ -3,6 +3,7 @@
 
 mod board;
 mod head;
+mod lateness;
 mod stops;
 mod witness;
 
@@ -40,6 +41,7 @@ pub(crate) enum Heard {
 /// A node's share in spreading heads.
 pub(crate) struct Heads {
     board: Board,
+    lateness: lateness::Lateness,
     quotas: Quotas<Nonce>,
     fetcher: Fetcher<Nonce>,
     forgeries: Forgeries,
@@ -49,6 +51,7 @@ impl Heads {
     pub fn new() -> Self {
         Self {
             board: Board::default(),
+            lateness: Default::default(),
             quotas: Quotas::new(),
             fetcher: Fetcher::new(),
             forgeries: Forgeries::default(),
@@ -70,7 +73,11 @@ impl Heads {
         match message {
             HeadMessage::Beat { head, distance_us } => {
                 let distance = Duration::from_micros(distance_us.into());
-                return self.board.take(link, head, distance, routes, out).map(Heard::Beat);
+                let head = self.board.take(link, head, distance, routes, out)?;
+                if let Some(reading) = head.clock {
+                    self.lateness.heard(reading, head.extent.next, routes.distance(), out.now);
+                }
+                return Some(Heard::Beat(head));
             }
             HeadMessage::Fresh(head) => return self.fresh(link, head, routes, out).map(Heard::Fresh),
             HeadMessage::Poll(number) => return Some(Heard::Poll(number)),
@@ -117,6 +124,11 @@ impl Heads {
             .into_iter()
             .for_each(|link| out.send_bytes(link, Topic::Head, bytes.clone()));
         Some(head)
+    }
+
+    /// Whether the live feed piles up, at this node or on the way to it.
+    pub fn is_overloaded(&self) -> bool {
+        self.lateness.overloaded
     }
 
     /// See [`Board::lately_expired`].

@@ -190,10 +190,7 @@ impl Receiver {
     fn heartbeat(&mut self, head: &Verified<Head>, now: Time) {
         self.heard_until = now + HEARD_FOR;
         match head.clock {
-            Some(reading) => {
-                self.observe(reading, now);
-                self.merge.heard(reading, head.extent.next, now);
-            }
+            Some(reading) => self.observe(reading, now),
             None => {
                 // Keepers have begun to answer for the source, whose last tie is about to lapse.
                 self.nonces.heard(now >= self.keeper_heard_until, now);
@@ -256,7 +253,7 @@ impl Receiver {
             self.advance(out);
         }
         let missing = |from| self.subscriptions.missing(from..ripe, &self.horizon);
-        self.merge.update(missing, self.horizon.next, &self.routes);
+        self.merge.update(missing, self.heads.is_overloaded(), self.horizon.next, &self.routes);
 
         let unasked =
             self.subscriptions.awaited_nonce().is_some_and(|number| !self.nonces.is_open(number, now));
@@ -300,6 +297,11 @@ impl Receiver {
     /// Whether it is near enough to the head to need its live feed. Read it after each input.
     pub fn wants_live(&self) -> bool {
         !self.merge.behind
+    }
+
+    /// Whether the live feed piles up, here or on the way here. Read it after each input.
+    pub fn is_overloaded(&self) -> bool {
+        self.heads.is_overloaded()
     }
 
     /// The live feed has nothing to add below this number: it has been received, has expired, or is

@@ -104,7 +104,7 @@ impl Machine for Receiver {
             _ => {}
         }
         self.collector.advance(self.order.settled());
-        self.collector.set_live(self.order.wants_live(), &mut out.io);
+        self.collector.set_live(self.order.wants_live(), self.order.is_overloaded(), &mut out.io);
         let now = out.io.now;
         self.bulletin.post(|| Some(standing(self.order.status(now))), Some(self.collector.tallies()), out);
     }

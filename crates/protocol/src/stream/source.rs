@@ -141,7 +141,6 @@ impl Machine for Source {
         }
         self.sign_plan(io);
         self.order.set_writing(self.writing(), io);
-        self.sender.set_starved(self.order.starved());
         let standing = || {
             let (state, newest) =
                 self.writer.extent().map_or((State::Standby, 0), |extent| (State::Live, extent.next - 1));

@@ -1,0 +1,67 @@
+//! Tells from heartbeats that the live feed is piling up in a queue, at this node or on the way to it.
+//!
+//! Heartbeats wait behind frames at every node. So an overloaded one sees each come later than the one before,
+//! long before it has to drop anything.
+
+use std::time::Duration;
+
+use rankcast_wire::{Epoch, Seq, Time};
+
+use crate::Reading;
+
+/// Five times the delay that the mesh aims for, so that no ordinary hiccup comes near it.
+const OVERLOAD: Duration = Duration::from_millis(250);
+/// A delay that lasts comes to count as the way's own, by this part of the time that passes.
+const FORGIVEN: i64 = 20;
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    pub overloaded: bool,
+    /// How much longer than usual the latest heartbeat took.
+    latest: Duration,
+    /// The usual offset from a writer's clock to this one's as a heartbeat comes, and when the last came.
+    usual: Option<(Epoch, i64, Time)>,
+    /// How far that one said the log reaches.
+    announced: Seq,
+}
+
+impl Lateness {
+    /// Takes a heartbeat that has just come over `distance`, and says that the log reaches `next`.
+    pub fn heard(&mut self, Reading { epoch, time }: Reading, next: Seq, distance: Duration, now: Time) {
+        let offset = now.0.wrapping_sub(time.0).cast_signed();
+        let usual = self.usual.filter(|&(known, ..)| known == epoch).map_or(offset, |(_, usual, at)| {
+            offset.min(usual.saturating_add(now.since(at).as_micros() as i64 / FORGIVEN))
+        });
+        self.usual = Some((epoch, usual, now));
+        // Relays hold back one that has no news, and a lost packet costs up to a round trip.
+        let news = std::mem::replace(&mut self.announced, next) < next;
+        let late =
+            Duration::from_micros(if news { offset.abs_diff(usual) } else { 0 }).saturating_sub(2 * distance);
+        let before = std::mem::replace(&mut self.latest, late);
+        // After a stall they come late too, but each less so than the one before.
+        let grows = late > OVERLOAD && (OVERLOAD / 4..late).contains(&before);
+        self.overloaded = grows || self.overloaded && late > OVERLOAD / 4;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether it is overloaded after each of some heartbeats, which are signed 100 ms apart and take so long.
+    fn verdicts(delays_ms: &[u64]) -> Vec<bool> {
+        let mut lateness = Lateness::default();
+        let hear = |(beat, delay): (u64, &u64)| {
+            let reading = Reading { epoch: 1, time: Time(beat * 100_000) };
+            lateness.heard(reading, beat, Duration::ZERO, Time(7_000_000 + beat * 100_000 + delay * 1000));
+            lateness.overloaded
+        };
+        (1..).zip(delays_ms).map(hear).collect()
+    }
+
+    #[test]
+    fn a_queue_that_grows_is_overload_until_it_has_drained_and_a_stall_is_not() {
+        assert_eq!(verdicts(&[5, 150, 300, 250, 160, 70]), [false, false, true, true, true, false]);
+        assert_eq!(verdicts(&[5, 900, 810, 720, 630]), [false; 5]);
+    }
+}
