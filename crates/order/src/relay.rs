@@ -80,7 +80,7 @@ impl Relay {
     /// Does what is due.
     pub fn tick(&mut self, out: &mut Outbox) {
         self.heads.pump(None, &self.routes, out);
-        self.depot.pump(self.heads.lately_expired(&self.routes), &self.routes, out);
+        self.depot.pump(&self.heads, &self.routes, out);
     }
 
     /// When [`Self::tick`] is next due.

@@ -73,6 +73,8 @@ pub(crate) struct Peer {
     pub cut: Cut,
     /// The declared batches a second that it can send here.
     capacity: u64,
+    /// Whether it has a way to the log that does not lead through this node.
+    leads_on: bool,
     /// The link's delay, plus the time that a parcel takes on it.
     cost: Duration,
     /// When it last brought a current heartbeat, and the distance that it claimed.
@@ -98,6 +100,7 @@ impl Peer {
             cost: link.delay + HOP + Duration::from_micros(sending),
             capacity: bytes_in(1_000_000, inbound.capacity) / batch_bytes,
             heard: None,
+            leads_on: true,
         })
     }
 }
@@ -128,6 +131,7 @@ pub(crate) struct Window {
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
     pub link: LinkId,
+    pub node: NodeId,
     /// Whether the far end is nearer to the log than this node.
     pub near: bool,
     /// How far the log is this way.
@@ -161,17 +165,30 @@ impl Routes {
 
     pub fn set_mesh(&mut self, mesh: Mesh) {
         self.mesh = mesh;
+        let upstream = self.reach_without_this_node();
         let neighbours = self.mesh.neighbours(self.node).iter();
         self.peers = neighbours
             .filter(|neighbour| self.mesh.carries(neighbour.node, self.stream))
             .filter_map(|neighbour| {
                 let peer = Peer::new(neighbour, self.mesh.links.get(&neighbour.link)?, self.declared()?)?;
                 let heard = self.peers.get(&neighbour.link).and_then(|peer| peer.heard);
-                Some((neighbour.link, Peer { heard, ..peer }))
+                Some((neighbour.link, Peer { heard, leads_on: upstream.contains(&neighbour.node), ..peer }))
             })
             .collect();
         let carried = self.mesh.streams.iter().filter(|&(&stream, _)| self.mesh.carries(self.node, stream));
         self.load = carried.map(|(_, stream)| load(stream)).sum();
+    }
+
+    fn reach_without_this_node(&self) -> BTreeSet<NodeId> {
+        let log = self.declared().into_iter().flat_map(|stream| stream.sources.iter().chain(&stream.keepers));
+        let (mut reached, mut next) = (BTreeSet::new(), Vec::from_iter(log.copied()));
+        while let Some(node) = next.pop() {
+            if node != self.node && reached.insert(node) {
+                let relays = self.mesh.neighbours(node).iter().filter(|far| far.role == Role::Relay);
+                next.extend(relays.map(|far| far.node));
+            }
+        }
+        reached
     }
 
     pub fn set_link(&mut self, link: LinkId, up: bool) {
@@ -275,7 +292,7 @@ impl Routes {
             // Other keepers can only pass a request on to a source.
             let near = if self.role == Role::Keeper { peer.role == Role::Source } else { near };
             let distance = (claim.unwrap_or(own + peer.cost)).min(DETOUR_TIMES * own + DETOUR) + peer.cost;
-            Route { link, near, distance, window: self.window(peer, 2 * distance) }
+            Route { link, node: peer.node, near, distance, window: self.window(peer, 2 * distance) }
         };
         self.upstream().map(route).collect()
     }
@@ -284,7 +301,7 @@ impl Routes {
         self.peers().filter(|(_, peer)| match self.role {
             Role::Source => peer.role == Role::Keeper,
             Role::Keeper => matches!(peer.role, Role::Source | Role::Keeper),
-            _ => peer.role != Role::Receiver,
+            _ => peer.leads_on,
         })
     }
 

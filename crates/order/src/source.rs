@@ -188,7 +188,7 @@ impl Source {
         }
         self.heads.pump(Some(&mut self.witness), &self.routes, out);
         self.witness.pump(view, &self.routes, out);
-        self.depot.pump(self.heads.lately_expired(&self.routes), &self.routes, out);
+        self.depot.pump(&self.heads, &self.routes, out);
     }
 
     /// When [`Self::tick`] is next due.

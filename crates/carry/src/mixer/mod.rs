@@ -129,10 +129,9 @@ impl Mixer {
         }
     }
 
-    /// The children that go without the live feed, and will ask for what they miss.
+    /// The children that are behind or away, and will ask for what they miss.
     pub fn unfed(&self, now: Time) -> Vec<LinkId> {
-        let muted = &self.outlet.muted;
-        muted.behind(now).filter(|&link| muted.has(link, now)).chain(self.absent.links(now)).collect()
+        self.outlet.muted.behind(now).chain(self.absent.links(now)).collect()
     }
 
     /// Notes that a link came up or went down. No stage waits for a link that is down.

@@ -1,7 +1,6 @@
 //! Asks for each wanted thing once, however many wait for it, and cancels what nobody waits for.
 //!
-//! Requests fill the window of the best link, and spill over to others that lead to the log. While they queue
-//! there, they go the long way round too. When a link is late,
+//! Requests fill the window of the best link, and spill over to others if that is a bottleneck. When a link is late,
 //! only its oldest request is tried elsewhere, as a probe. It is blamed in hindsight, if the probe wins.
 //! A request that comes round a ring joins the entry that is already there, so it cannot multiply.
 
@@ -12,7 +11,7 @@ use std::{
 };
 
 use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
+use rankcast_wire::{Budget, Counter, MAX_FLIGHT_BATCHES, Outbox, Time, earliest};
 
 use super::{
     ASK_LIFE, Asked, Key, MAX_KEYS, refuse,
@@ -42,12 +41,22 @@ pub(crate) struct Fetcher<K> {
     upstreams: BTreeMap<LinkId, Upstream<K>>,
     /// What the next pump sends, by link and by whether it is a reminder: keys with their lives.
     unsent: BTreeMap<(LinkId, bool), Vec<(K, u16)>>,
-    /// Keys below its end have expired, and are not asked for twice. Those below its start are not asked for at all.
-    expired: Option<Range<K>>,
+    known: Option<Known<K>>,
     sweep_at: Time,
     probe_at: Option<Time>,
-    /// Whether requests queue for any link.
+    /// Whether requests queue for any link, and for one whose declared capacity explains it. Elsewhere the cause
+    /// may be a busy processor, which longer ways or more traffic would only burden.
     backlogged: bool,
+    choked: bool,
+}
+
+/// Which keys the log holds, as far as a node knows.
+#[derive(Clone)]
+pub(crate) struct Known<K> {
+    /// Nobody has those below this one, so they are not asked for.
+    pub gone: K,
+    /// These are worth a search. Any other is given up at its first refusal, or whoever asked for them could clog the mesh.
+    pub held: Range<K>,
 }
 
 struct Account<K> {
@@ -65,10 +74,11 @@ impl<K: Key> Fetcher<K> {
             accounts,
             upstreams,
             unsent,
-            expired: None,
+            known: None,
             sweep_at: Time(0),
             probe_at: None,
             backlogged: false,
+            choked: false,
         }
     }
 
@@ -88,7 +98,7 @@ impl<K: Key> Fetcher<K> {
 
     /// The neighbours whose requests wait in a queue further up.
     pub fn starved(&self) -> Vec<LinkId> {
-        let waiting = self.accounts.iter().filter(|(_, account)| self.backlogged && account.wanted > 0);
+        let waiting = self.accounts.iter().filter(|(_, account)| self.choked && account.wanted > 0);
         waiting.filter_map(|(owner, _)| owner.link()).collect()
     }
 
@@ -159,12 +169,13 @@ impl<K: Key> Fetcher<K> {
             self.upstream(link).pardon(now);
             // What waits for a probe after a refusal need not any longer.
             self.sweep_at = self.sweep_at.min(now + K::LEEWAY / 2);
-            // What has waited twice as long as the winner took is worth asking for again.
-            let overdue = |&&(sent, _): &&(Time, K)| now.since(sent) >= 2 * now.since(tries[place].sent);
-            let open = self.upstream(outrun.link).open.iter().filter(|_| outrun.stand == Stand::Open);
-            Vec::from_iter(open.take_while(overdue).copied())
-                .into_iter()
-                .for_each(|(_, key)| self.doubt(key, outrun.link));
+            // A link that works through its queue may keep it. What it has passed over is asked for again, if that has
+            // waited twice as long as the winner took.
+            let late = routes.iter().filter(|route| route.link == outrun.link && outrun.stand == Stand::Open);
+            let overdue = |&(sent, _): &(Time, K)| now.since(sent) >= 2 * now.since(tries[place].sent);
+            let suspect =
+                late.flat_map(|route| self.upstreams[&route.link].suspect(route, now).take_while(overdue));
+            Vec::from_iter(suspect).into_iter().for_each(|(_, key)| self.doubt(key, outrun.link));
         }
         for probe in tries[place + 1..].iter().filter(|tried| tried.stand == Stand::Open) {
             self.upstream(probe.link).beaten(probe.sent, now);
@@ -224,9 +235,8 @@ impl<K: Key> Fetcher<K> {
         self.unsent.retain(|&(on, _), _| on != link);
     }
 
-    /// See [`Self::expired`].
-    pub fn expire(&mut self, expired: Range<K>) {
-        self.expired = Some(expired);
+    pub fn know(&mut self, known: Known<K>) {
+        self.known = Some(known);
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -243,10 +253,11 @@ impl<K: Key> Fetcher<K> {
             self.sweep_at = now.next_beat(SWEEP, routes.node);
             self.sweep(routes.distance(), now);
         }
-        let backlogged = |route: &Route| {
+        let backlogged = |route: &&Route| {
             self.upstreams.get(&route.link).is_some_and(|link| link.is_backlogged(route, now))
         };
-        self.backlogged = ways.iter().any(backlogged);
+        let queues = Vec::from_iter(ways.iter().filter(backlogged));
+        (self.backlogged, self.choked) = (!queues.is_empty(), queues.iter().any(|route| route.window.narrow));
         let mut lacks = Vec::new();
         for owner in Vec::from_iter(self.accounts.keys().copied()) {
             self.fill(owner, &ways, &mut lacks, now);
@@ -270,7 +281,7 @@ impl<K: Key> Fetcher<K> {
         let due = self.wants.iter().filter(|(_, want)| want.is_ready() || want.is_due(RENEWAL, now));
         Vec::from_iter(due.map(|(&key, _)| key)).into_iter().for_each(|key| self.review(key, RENEWAL, now));
         // An answer that is on its way is worth waiting for even after expiry.
-        for key in self.expired.as_ref().map_or(Vec::new(), |expired| self.keys(..expired.start)) {
+        for key in self.known.as_ref().map_or(Vec::new(), |known| self.keys(..known.gone)) {
             let awaited = |tried: &Try| {
                 now < tried.sent + 2 * (ASK_LIFE + distance)
                     || self.upstreams[&tried.link].may_hold(tried.sent, now)
@@ -302,12 +313,14 @@ impl<K: Key> Fetcher<K> {
     fn fill(&mut self, owner: Owner, routes: &[Route], lacks: &mut Vec<(LinkId, K)>, now: Time) {
         while let Some(&key) = self.accounts[&owner].ready.first() {
             let want = &self.wants[&key];
-            let (candidates, refused) = (self.candidates(key, routes, now), want.refusals > 0);
-            let dead = |expired: &Range<K>| key < if refused { expired.end } else { expired.start };
-            let dead = self.expired.as_ref().is_some_and(dead);
-            if dead || candidates.is_empty() {
+            let candidates = self.candidates(key, routes, now);
+            let known =
+                |test: fn(&Known<K>, &K) -> bool| self.known.as_ref().is_some_and(|known| test(known, &key));
+            let gone = known(|known, key| *key < known.gone);
+            let denied = want.refusals > 0 && known(|known, key| !known.held.contains(key));
+            if gone || denied || candidates.is_empty() {
                 // This node's own wants wait for a link to come up, or to think again. A neighbour may have another way.
-                if want.in_flight().next().is_none() && (dead || want.askers().next().is_some()) {
+                if denied || want.in_flight().next().is_none() && (gone || want.askers().next().is_some()) {
                     lacks.extend(self.forget(key).into_iter().map(|link| (link, key)));
                 }
                 self.account(owner).ready.remove(&key);
@@ -325,7 +338,7 @@ impl<K: Key> Fetcher<K> {
                 let spills = if route.near {
                     self.backlogged || candidates[0].window.narrow
                 } else {
-                    self.backlogged && !self.is_suspended(route.link, now)
+                    self.choked && !self.is_suspended(route.link, now)
                 };
                 (place == 0 || spills && !want.askers().any(|link| link == route.link))
                     && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
@@ -334,9 +347,21 @@ impl<K: Key> Fetcher<K> {
             if probes && !self.account(owner).probes.take(now, 1) {
                 self.account(owner).ready.remove(&key);
             } else {
-                self.ask(key, owner, route, now);
+                self.ask(self.striped(key, owner, &route, routes), owner, route, now);
             }
         }
+    }
+
+    /// The key to ask for on `route` in place of the `lowest`. Receivers that need the same two uplinks should want
+    /// the same batches of each, or the links into both would carry everything.
+    fn striped(&self, lowest: K, owner: Owner, route: &Route, routes: &[Route]) -> K {
+        let mut near = Vec::from_iter(routes.iter().filter(|route| route.near).map(|route| route.node));
+        near.sort_unstable();
+        let fresh = |key: &&K| self.wants[key].tries.is_empty() && self.wants[key].may_ask(route.link);
+        let keys =
+            self.accounts[&owner].ready.iter().take(near.len() * 2 * MAX_FLIGHT_BATCHES).take_while(fresh);
+        let mut own = keys.filter(|key| near[key.stripe() as usize % near.len()] == route.node);
+        own.next().filter(|_| self.backlogged || route.window.narrow).copied().unwrap_or(lowest)
     }
 
     /// Tries a late link's oldest request on the best other link that can be expected to take under half as long.
@@ -349,7 +374,7 @@ impl<K: Key> Fetcher<K> {
         // Nothing sends frames again, and only a reminder shows that they were lost.
         let upstream = &self.upstreams[&late.link];
         let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| K::BULKY && late.window.framed));
-        suspect.into_iter().for_each(|key| self.review(key, Duration::ZERO, now));
+        suspect.into_iter().for_each(|(_, key)| self.review(key, Duration::ZERO, now));
         let wait = self.upstreams[&late.link].wait(now);
         let quicker = |route: &Route| {
             self.upstreams.get(&route.link).is_none_or(|other| 2 * other.expected(now) < wait)
@@ -373,7 +398,11 @@ impl<K: Key> Fetcher<K> {
         let mut candidates = Vec::from_iter(open.copied());
         candidates.sort_by_key(|route| {
             let waits_here = want.askers().any(|link| link == route.link);
-            (self.is_suspended(route.link, now), waits_here, !route.near, route.distance)
+            let queues = self
+                .upstreams
+                .get(&route.link)
+                .is_some_and(|link| K::BULKY && link.is_backlogged(route, now));
+            (self.is_suspended(route.link, now), waits_here, !route.near, queues, route.distance)
         });
         candidates
     }

@@ -7,10 +7,10 @@ mod want;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub(crate) use fetcher::Fetcher;
+pub(crate) use fetcher::{Fetcher, Known};
 pub(crate) use quota::{Asked, Form, Quotas};
 use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{Outbox, Seq, Topic};
+use rankcast_wire::{MAX_FLIGHT_BATCHES, Outbox, Seq, Topic};
 pub(crate) use want::Owner;
 
 use crate::{
@@ -35,6 +35,8 @@ pub(crate) trait Key: Copy + Ord {
     /// How long a request waits for others to share its message.
     const GATHER: Duration = Duration::ZERO;
 
+    /// Keys of one stripe are asked for on the same link, where several are needed.
+    fn stripe(self) -> u64;
     /// The requests a second that a neighbour may make.
     fn quota(neighbour: Role, routes: &Routes) -> u64;
     /// The most requests that a neighbour may have standing.
@@ -47,6 +49,10 @@ impl Key for Seq {
     /// Room for a busy node, a disk read or a packet sent again.
     const LEEWAY: Duration = Duration::from_millis(30);
     const BULKY: bool = true;
+
+    fn stripe(self) -> u64 {
+        self / MAX_FLIGHT_BATCHES as u64
+    }
 
     fn quota(neighbour: Role, routes: &Routes) -> u64 {
         // A relay may ask for several receivers, each at its own position.
@@ -75,6 +81,10 @@ impl Key for Nonce {
     const SUSPENSION: Duration = Duration::from_secs(4);
     /// Neighbours time their nonces to come together, and each hop's wait adds to every age.
     const GATHER: Duration = Duration::from_millis(1);
+
+    fn stripe(self) -> u64 {
+        0
+    }
 
     fn quota(neighbour: Role, _: &Routes) -> u64 {
         if neighbour == Role::Receiver { 50 } else { 5000 }

@@ -130,6 +130,10 @@ impl Board {
         self.earlier_oldest.clamp(oldest.saturating_sub(routes.batches_in(2 * HEARTBEAT)), oldest)..oldest
     }
 
+    pub fn is_void(&self, seq: Seq) -> bool {
+        self.latest.values().flat_map(|head| &head.extent.voids).any(|void| void.contains(&seq))
+    }
+
     fn oldest(&self) -> Seq {
         self.latest.values().map(|head| head.extent.oldest).max().unwrap_or_default()
     }

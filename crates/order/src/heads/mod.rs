@@ -7,7 +7,7 @@ mod lateness;
 mod stops;
 mod witness;
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use board::Board;
 pub(crate) use head::LEAST_STOP;
@@ -17,7 +17,7 @@ use rankcast_wire::{Counter, Extent, Outbox, Seq, Time, Topic, decode, earliest,
 pub(crate) use witness::{View, Witness};
 
 use crate::{
-    fetch::{Fetcher, Owner, Quotas, refuse},
+    fetch::{Fetcher, Known, Owner, Quotas, refuse},
     forgeries::Forgeries,
     message::HeadMessage,
     routes::Routes,
@@ -131,9 +131,15 @@ impl Heads {
         self.lateness.overloaded
     }
 
-    /// See [`Board::lately_expired`].
-    pub fn lately_expired(&self, routes: &Routes) -> Range<Seq> {
-        self.board.lately_expired(routes)
+    /// What heartbeats have shown of the log.
+    pub fn known(&self, routes: &Routes) -> Known<Seq> {
+        let expired = self.board.lately_expired(routes);
+        Known { gone: expired.start, held: expired.end..self.board.next() }
+    }
+
+    /// Whether a restart of the log gave this number up.
+    pub fn is_void(&self, seq: Seq) -> bool {
+        self.board.is_void(seq)
     }
 
     /// A link came up or went down.

@@ -29,7 +29,7 @@ use subscriptions::Subscriptions;
 
 use crate::{
     Head, Reading,
-    fetch::{ASK_LIFE, Owner},
+    fetch::{ASK_LIFE, Known, Owner},
     heads::{Heads, Heard},
     repair::{self, Arrival, Supply},
     routes::Routes,
@@ -242,11 +242,12 @@ impl Receiver {
     pub fn tick(&mut self, out: &mut Outbox) {
         let now = out.now;
         self.advance(out);
-        let (ripe, expired) = (self.ripening.update(now), self.heads.lately_expired(&self.routes));
+        let (ripe, Known { gone, held }) = (self.ripening.update(now), self.heads.known(&self.routes));
         let fetcher = &mut self.supply.fetcher;
-        self.subscriptions.fetch(expired.clone(), ripe, &self.horizon, fetcher, &self.routes);
-        let awaited = fetcher.first_wanted(..expired.end);
-        fetcher.expire(expired);
+        self.subscriptions.fetch(gone..held.start, ripe, &self.horizon, fetcher, &self.routes);
+        let awaited = fetcher.first_wanted(..held.start);
+        // What this node wants of its own accord has been committed.
+        fetcher.know(Known { gone, held: held.start..Seq::MAX });
         fetcher.pump(&self.routes, out);
         if awaited.is_some() {
             // Subscriptions may have waited for something expired that has just been given up.

@@ -1,6 +1,6 @@
 //! A relay's or a source's answers: from its store, or fetched once for all who ask.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::{LinkId, Verified};
 use rankcast_wire::{Batch, Counter, FlightHeader, Identity, MAX_BATCH_BYTES, Outbox, Seq, Time, earliest};
@@ -8,6 +8,7 @@ use rankcast_wire::{Batch, Counter, FlightHeader, Identity, MAX_BATCH_BYTES, Out
 use super::{Arrival, Dispatch, Supply, deny, parse};
 use crate::{
     fetch::{ASK_LIFE, Quotas, refuse},
+    heads::Heads,
     message::RepairMessage,
     routes::Routes,
     store::Store,
@@ -114,20 +115,20 @@ impl Depot {
         self.supply.fetcher.link(link);
     }
 
-    /// Batches older than those `lately_expired` are served only from memory.
-    pub fn pump(&mut self, lately_expired: Range<Seq>, routes: &Routes, out: &mut Outbox) {
+    pub fn pump(&mut self, heads: &Heads, routes: &Routes, out: &mut Outbox) {
         let (mut answers, mut lacks) = (Vec::new(), Vec::new());
         for asked in self.quotas.admit(out.now) {
             match self.store.get(asked.key) {
                 Some(batch) => answers.push((asked.link, batch.clone())),
-                None if self.supply.fetcher.adopt(asked, routes) => {}
+                None if !heads.is_void(asked.key) && self.supply.fetcher.adopt(asked, routes) => {}
                 None => lacks.push((asked.link, asked.key)),
             }
         }
         self.dispatch.send(answers, &self.quotas, routes, out);
         refuse(lacks, out);
-        self.store.drop_below(lately_expired.start, Duration::ZERO, out.now);
-        self.supply.fetcher.expire(lately_expired);
+        let known = heads.known(routes);
+        self.store.drop_below(known.gone, Duration::ZERO, out.now);
+        self.supply.fetcher.know(known);
         self.supply.fetcher.pump(routes, out);
     }
 

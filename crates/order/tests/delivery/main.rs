@@ -4,6 +4,7 @@ mod catch_up;
 mod chaos;
 mod client;
 mod freshness;
+mod greed;
 mod liar;
 mod log;
 mod node;
