@@ -55,7 +55,7 @@ pub(crate) struct Fetcher<K> {
 pub(crate) struct Known<K> {
     /// Nobody has those below this one, so they are not asked for.
     pub gone: K,
-    /// These are worth a search. Any other is given up at its first refusal, or whoever asked for them could clog the mesh.
+    /// These are worth a search. Any other is tried on two links at most, or whoever asked for them could clog the mesh.
     pub held: Range<K>,
 }
 
@@ -160,28 +160,34 @@ impl<K: Key> Fetcher<K> {
 
     /// `link` brought a true answer. Returns the neighbours that wait for it.
     pub fn answered(&mut self, key: K, link: LinkId, routes: &[Route], now: Time) -> Vec<LinkId> {
-        let tries = self.wants.get(&key).map_or(Vec::new(), |want| want.tries.clone());
+        let Some(Want { tries, refuser, .. }) = self.wants.get(&key).cloned() else { return Vec::new() };
         self.change(key, |want| want.tries.retain(|tried| tried.link != link));
         let askers = self.forget(key);
         let Some(place) = tries.iter().position(|tried| tried.link == link) else { return askers };
-        for outrun in tries[..place].iter().filter(|tried| tried.stand != Stand::Doubted) {
-            self.upstream(outrun.link).suspend(now);
+        let (sent, earlier) = (tries[place].sent, tries[..place].iter());
+        let failed = earlier.clone().filter(|tried| tried.stand != Stand::Doubted).map(|tried| tried.link);
+        for failed in failed.chain(refuser).filter(|&failed| failed != link) {
+            self.upstream(failed).suspend(now);
             self.upstream(link).pardon(now);
             // What waits for a probe after a refusal need not any longer.
             self.sweep_at = self.sweep_at.min(now + K::LEEWAY / 2);
-            // A link that works through its queue may keep it. What it has passed over is asked for again, if that has
-            // waited twice as long as the winner took.
-            let late = routes.iter().filter(|route| route.link == outrun.link && outrun.stand == Stand::Open);
-            let overdue = |&(sent, _): &(Time, K)| now.since(sent) >= 2 * now.since(tries[place].sent);
-            let suspect =
-                late.flat_map(|route| self.upstreams[&route.link].suspect(route, now).take_while(overdue));
-            Vec::from_iter(suspect).into_iter().for_each(|(_, key)| self.doubt(key, outrun.link));
+        }
+        // A link that works through its queue may keep it. What it has passed over is asked for again, if that has
+        // waited twice as long as the winner took.
+        let outrun = |route: &&Route| {
+            earlier.clone().any(|tried| tried.link == route.link && tried.stand == Stand::Open)
+        };
+        for route in routes.iter().filter(outrun) {
+            let suspect = self.upstreams[&route.link].suspect(route, now);
+            let overdue =
+                Vec::from_iter(suspect.take_while(|&(since, _)| now.since(since) >= 2 * now.since(sent)));
+            overdue.into_iter().for_each(|(_, key)| self.doubt(key, route.link));
         }
         for probe in tries[place + 1..].iter().filter(|tried| tried.stand == Stand::Open) {
             self.upstream(probe.link).beaten(probe.sent, now);
         }
         if let Some(route) = routes.iter().find(|route| route.link == link) {
-            self.upstream(link).answered(tries[place].sent, route, now);
+            self.upstream(link).answered(sent, route, now);
         }
         askers
     }
@@ -197,6 +203,7 @@ impl<K: Key> Fetcher<K> {
             if let Some(tried) = want.on(link) {
                 (tried.stand, tried.until) = (Stand::Refused, now + (pause - SWEEP / 2));
                 want.refusals += 1;
+                want.refuser.get_or_insert(link);
             }
         });
     }
@@ -317,20 +324,23 @@ impl<K: Key> Fetcher<K> {
             let known =
                 |test: fn(&Known<K>, &K) -> bool| self.known.as_ref().is_some_and(|known| test(known, &key));
             let gone = known(|known, key| *key < known.gone);
-            let denied = want.refusals > 0 && known(|known, key| !known.held.contains(key));
-            if gone || denied || candidates.is_empty() {
-                // This node's own wants wait for a link to come up, or to think again. A neighbour may have another way.
-                if denied || want.in_flight().next().is_none() && (gone || want.askers().next().is_some()) {
-                    lacks.extend(self.forget(key).into_iter().map(|link| (link, key)));
-                }
-                self.account(owner).ready.remove(&key);
-                continue;
-            }
             // A search for what nobody has would flood the mesh, so until a refusal is shown wrong it is a probe.
             let trusted = |tried: &Try| {
                 tried.stand == Stand::Refused && tried.near && !self.is_suspended(tried.link, now)
             };
             let probes = want.tries.iter().any(trusted);
+            let affords = !probes || self.accounts[&owner].probes.has(now, 1);
+            let doubtful = want.refusals > 0 && known(|known, key| !known.held.contains(key));
+            let denied = doubtful && (!affords || want.refusals > 1 || want.tries.len() > 1);
+            if gone || denied || !affords || candidates.is_empty() {
+                // This node's own wants wait for a link to come up, or to think again. A neighbour may have another way.
+                let hopeless = gone || candidates.is_empty() && want.askers().next().is_some();
+                if denied || hopeless && want.in_flight().next().is_none() {
+                    lacks.extend(self.forget(key).into_iter().map(|link| (link, key)));
+                }
+                self.account(owner).ready.remove(&key);
+                continue;
+            }
             let usable = |&(place, route): &(usize, &Route)| {
                 let begun = self.unsent.contains_key(&(route.link, false));
                 let upstream = self.upstreams.get(&route.link);
@@ -344,11 +354,8 @@ impl<K: Key> Fetcher<K> {
                     && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
             };
             let Some((_, &route)) = candidates.iter().enumerate().find(usable) else { return };
-            if probes && !self.account(owner).probes.take(now, 1) {
-                self.account(owner).ready.remove(&key);
-            } else {
-                self.ask(self.striped(key, owner, &route, routes), owner, route, now);
-            }
+            self.account(owner).probes.take(now, probes.into());
+            self.ask(self.striped(key, owner, &route, routes), owner, route, now);
         }
     }
 

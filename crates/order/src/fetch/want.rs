@@ -27,14 +27,15 @@ impl Owner {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Want {
     /// Each with the time at which it stops waiting.
     pub owners: Vec<(Owner, Time)>,
     /// Oldest first. There is at most one for each link.
     pub tries: Vec<Try>,
-    /// How often it has been refused.
+    /// How often it has been refused, and by which link first. That one is to blame if another has it.
     pub refusals: u32,
+    pub refuser: Option<LinkId>,
 }
 
 /// A request on one link.

@@ -41,6 +41,8 @@ pub(crate) enum Heard {
 /// A node's share in spreading heads.
 pub(crate) struct Heads {
     board: Board,
+    /// The furthest that a fresh head has said the log reaches.
+    fresh_next: Seq,
     lateness: lateness::Lateness,
     quotas: Quotas<Nonce>,
     fetcher: Fetcher<Nonce>,
@@ -51,6 +53,7 @@ impl Heads {
     pub fn new() -> Self {
         Self {
             board: Board::default(),
+            fresh_next: 0,
             lateness: Default::default(),
             quotas: Quotas::new(),
             fetcher: Fetcher::new(),
@@ -116,6 +119,7 @@ impl Heads {
             nonces.into_iter().for_each(|nonce| self.fetcher.refused(nonce, link, out.now));
             return None;
         };
+        self.fresh_next = self.fresh_next.max(head.extent.next);
         let (ways, now) = (routes.routes(), out.now);
         let askers = nonces.into_iter().flat_map(|nonce| self.fetcher.answered(nonce, link, &ways, now));
         let bytes = encode(&HeadMessage::Fresh(head.signed().clone()));
@@ -131,10 +135,10 @@ impl Heads {
         self.lateness.overloaded
     }
 
-    /// What heartbeats have shown of the log.
+    /// What heads have shown of the log.
     pub fn known(&self, routes: &Routes) -> Known<Seq> {
         let expired = self.board.lately_expired(routes);
-        Known { gone: expired.start, held: expired.end..self.board.next() }
+        Known { gone: expired.start, held: expired.end..self.board.next().max(self.fresh_next) }
     }
 
     /// Whether a restart of the log gave this number up.
