@@ -14,11 +14,13 @@ use crate::routes::Route;
 const MAX_SUSPENSION: Duration = Duration::from_secs(32);
 /// How long a link took is remembered for a few windows' time, so that one which was slow gets another chance.
 const LATENCY_LIFE: Duration = Duration::from_secs(10);
+/// A link that lost a race may only have been cut off. So that holds probes back for no more than twice this.
+const MOST_BEATEN: Duration = Duration::from_millis(500);
 /// A full window at a bottleneck queues for twice this long, or more.
 const BACKLOG: Duration = Duration::from_millis(250);
 /// So many coded answers in a row with no error show that plain ones are worth another try.
 const TRUE_RUN: u32 = 64;
-/// Frames do not yield to other traffic as messages do. So their window starts small, a loss halves it, and it
+/// Frames do not yield to other traffic as messages do. So a loss halves their window, which then
 /// grows by one in so many answers. About one in as many is then lost to finding its limit.
 const GROWTH: usize = 32;
 /// It keeps a few parcels on their way. Frames that are lost again before even those have come are of no use, and the
@@ -36,7 +38,7 @@ pub(super) struct Upstream<K> {
     /// When the latest request that it has answered was sent.
     answered_up_to: Time,
     pub probed: Time,
-    /// How long its latest answer took, or more if it lost a race since, and when that was.
+    /// How long its latest answer took once the one before had come, or more if it lost a race since, and when that was.
     latency: (Duration, Time),
     suspension: Duration,
     suspended_until: Time,
@@ -75,9 +77,9 @@ impl<K: Key> Upstream<K> {
     fn window(&self, route: &Route, now: Time) -> usize {
         let window = route.window;
         let old = self.answers.partition_point(|&at| at + ASK_LIFE + route.round_trip() < now);
-        let framed = self.framed.unwrap_or(window.least.max(2 * LEAST_FRAMED)).max(LEAST_FRAMED)
-            + self.since_loss / GROWTH;
-        let most = if self.is_framed(route, now) { window.most.min(framed) } else { window.most };
+        let framed = self.framed.filter(|_| self.is_framed(route, now));
+        let most = framed
+            .map_or(window.most, |most| window.most.min(most.max(LEAST_FRAMED) + self.since_loss / GROWTH));
         window.least.saturating_add(self.answers.len() - old).min(most)
     }
 
@@ -131,8 +133,9 @@ impl<K: Key> Upstream<K> {
 
     /// Another link, which was asked before it, has answered what it was asked at `sent`.
     pub fn beaten(&mut self, sent: Time, now: Time) {
-        if now.since(sent) > self.expected(now) {
-            self.latency = (now.since(sent), now);
+        let took = now.since(sent).min(MOST_BEATEN);
+        if took > self.expected(now) {
+            self.latency = (took, now);
         }
     }
 
@@ -154,7 +157,10 @@ impl<K: Key> Upstream<K> {
 
     /// It was the first to answer a request that was sent at `sent`.
     pub fn answered(&mut self, sent: Time, route: &Route, now: Time) {
-        self.latency = (now.since(sent), now);
+        let free = self.answers.back().map_or(sent, |&answered| answered.max(sent));
+        if now > free {
+            self.latency = (now.since(free), now);
+        }
         self.answered_up_to = self.answered_up_to.max(sent);
         self.answers.push_back(now);
         self.since_loss += usize::from(self.is_framed(route, now));
