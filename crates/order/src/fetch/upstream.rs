@@ -38,7 +38,7 @@ pub(super) struct Upstream<K> {
     /// When the latest request that it has answered was sent.
     answered_up_to: Time,
     pub probed: Time,
-    /// How long its latest answer took once the one before had come, or more if it lost a race since, and when that was.
+    /// How long its latest answer took, or more if it lost a race since, and when that was.
     latency: (Duration, Time),
     suspension: Duration,
     suspended_until: Time,
@@ -159,7 +159,8 @@ impl<K: Key> Upstream<K> {
     pub fn answered(&mut self, sent: Time, route: &Route, now: Time) {
         let free = self.answers.back().map_or(sent, |&answered| answered.max(sent));
         if now > free {
-            self.latency = (now.since(free), now);
+            // An outage further up ends with answers in a rush, and says nothing of how long the next will take.
+            self.latency = (now.since(sent).min(now.since(free) * MAX_FLIGHT_BATCHES as u32), now);
         }
         self.answered_up_to = self.answered_up_to.max(sent);
         self.answers.push_back(now);
