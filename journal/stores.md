@@ -8,7 +8,7 @@ A store fills only during an outage. So one that is too small for its links, or 
 ## The estimate, against the simulator
 
 Thirty small meshes carried 30 batches of 48,000 B a second, which take about 17 Mbit/s live. One of two receivers was away for 30 s, and each ran for
-170 s in `rankcast lab sim`. These are the rows either side of each line. Stores are the default unless stated.
+170 s in `rankcast lab sim` at 52bb6e8. These are the rows either side of each line. Stores are the default unless stated.
 
 | mesh | `plan` | lost | current after |
 | --- | --- | --- | --- |
