@@ -71,7 +71,10 @@ counters! {
     // Order and repair.
     Repaired "repaired" "Batches fetched by repair",
     RepairsServed "repairs_served" "Batches sent to neighbours that asked for them",
-    Cancelled "cancelled" "Requests taken back, as their answers came another way or nobody waits for them",
+    Requested "requested" "Batches that this node asked a neighbour for",
+    OutOfCredit "out_of_credit" "Tenths of a second in which requests for batches waited for room in a window",
+    FellBehind "fell_behind" "Times that this receiver told its uplinks that it could do without the live feed",
+    Cancelled "cancelled" "Requests for batches taken back, as their answers came another way or nobody waits for them",
     Discarded "discarded" "Batches that came by repair when nobody waited for them any longer",
     Evicted "evicted" "Batches dropped from a full store before all had read them",
     FalseRepairs "false_repairs" "Repairs that failed their check against the source's signature",

@@ -254,7 +254,10 @@ impl Receiver {
             self.advance(out);
         }
         let missing = |from| self.subscriptions.missing(from..ripe, &self.horizon);
+        let current = self.wants_live();
         self.merge.update(missing, self.heads.is_overloaded(), self.horizon.next, &self.routes);
+
+        out.count(Counter::FellBehind, u64::from(current && !self.wants_live()));
 
         let unasked =
             self.subscriptions.awaited_nonce().is_some_and(|number| !self.nonces.is_open(number, now));

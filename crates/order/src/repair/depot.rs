@@ -79,7 +79,8 @@ impl Depot {
         self.dispatch.send(answers, &self.quotas, routes, out);
         let positions = self.positions(out.now);
         while self.store.weight() > budget {
-            out.count(Counter::Evicted, u64::from(!self.store.has_passed(&positions)));
+            let full = self.store.weight() > routes.store_bytes();
+            out.count(Counter::Evicted, u64::from(full && !self.store.has_passed(&positions)));
             self.store.evict(&positions);
         }
     }

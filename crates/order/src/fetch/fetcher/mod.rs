@@ -1,8 +1,9 @@
 //! Asks for each wanted thing once, however many wait for it, and cancels what nobody waits for.
 //!
-//! Requests fill the window of the best link, and spill over to others if that is a bottleneck. When a link is late,
-//! only its oldest request is tried elsewhere, as a probe. It is blamed in hindsight, if the probe wins.
 //! A request that comes round a ring joins the entry that is already there, so it cannot multiply.
+
+mod choice;
+mod index;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +12,7 @@ use std::{
 };
 
 use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{Budget, Counter, MAX_FLIGHT_BATCHES, Outbox, Time, earliest};
+use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
 use super::{
     ASK_LIFE, Asked, Key, MAX_KEYS, refuse,
@@ -29,10 +30,6 @@ const SWEEP: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_millis(800);
 /// A node's own requests are renewed this often. Those of neighbours are renewed as they are, at half the gain.
 const RENEWAL: Duration = Duration::from_secs(1);
-/// Each owner's probes a second. More would keep a slow mesh slow, and one that wins moves all requests.
-const PROBES: f64 = 2.0;
-/// When a relay dies, several ways may lead through it, and a few probes must be able to try them all.
-const PROBE_BURST: u64 = 16;
 
 /// What a node wants of its neighbours.
 pub(crate) struct Fetcher<K> {
@@ -102,8 +99,7 @@ impl<K: Key> Fetcher<K> {
         waiting.filter_map(|(owner, _)| owner.link()).collect()
     }
 
-    /// How many requests are in flight.
-    pub fn in_flight(&self) -> usize {
+    fn in_flight(&self) -> usize {
         self.upstreams.values().flat_map(|upstream| upstream.in_flight.values()).sum()
     }
 
@@ -120,6 +116,7 @@ impl<K: Key> Fetcher<K> {
         let fits = self.wanted(Owner::Link(link)) < K::limit(routes);
         if fits {
             self.want(key, Owner::Link(link), until);
+            debug_assert!(self.wanted(Owner::Link(link)) <= K::limit(routes));
             // This node's own request may have come back, from the link that it went on or round a ring.
             let passes_on = routes.peer(link).is_some_and(|peer| peer.role != Role::Receiver);
             let circling =
@@ -256,7 +253,8 @@ impl<K: Key> Fetcher<K> {
             return;
         }
         let (now, ways) = (out.now, routes.routes());
-        if now >= self.sweep_at {
+        let swept = now >= self.sweep_at;
+        if swept {
             self.sweep_at = now.next_beat(SWEEP, routes.node);
             self.sweep(routes.distance(), now);
         }
@@ -269,12 +267,15 @@ impl<K: Key> Fetcher<K> {
         for owner in Vec::from_iter(self.accounts.keys().copied()) {
             self.fill(owner, &ways, &mut lacks, now);
         }
+        let held_back = K::BULKY && self.accounts.values().any(|account| !account.ready.is_empty());
+        out.count(Counter::OutOfCredit, u64::from(held_back && swept));
         ways.iter().for_each(|route| self.probe(route, &ways, now));
         self.probe_at = earliest(ways.iter().map(|route| self.upstreams.get(&route.link)?.probe_at(route)));
         refuse(lacks, out);
         // Reminders go first, as a key may have been cancelled and then wanted again.
         for ((link, reminder), keys) in std::mem::take(&mut self.unsent).into_iter().rev() {
-            out.count(Counter::Cancelled, keys.iter().filter(|(_, life)| *life == 0).count() as u64);
+            let counted = keys.iter().filter(|(_, life)| K::BULKY && (!reminder || *life == 0)).count();
+            out.count(if reminder { Counter::Cancelled } else { Counter::Requested }, counted as u64);
             let upstream = self.upstream(link);
             let framed = ways.iter().any(|route| route.link == link && upstream.is_framed(route, now));
             let coded = upstream.is_coded();
@@ -298,6 +299,10 @@ impl<K: Key> Fetcher<K> {
             }
         }
         self.accounts.retain(|owner, account| account.wanted > 0 || !matches!(owner, Owner::Subscription(_)));
+        debug_assert_eq!(
+            self.wants.values().map(|want| want.owners.len()).sum::<usize>(),
+            self.accounts.values().map(|account| account.wanted).sum::<usize>()
+        );
         debug_assert_eq!(self.in_flight(), self.wants.values().flat_map(Want::in_flight).count());
     }
 
@@ -314,172 +319,5 @@ impl<K: Key> Fetcher<K> {
             }
         }
         self.put(key, want);
-    }
-
-    /// Asks for an owner's lowest keys, as far as its shares of the windows go.
-    fn fill(&mut self, owner: Owner, routes: &[Route], lacks: &mut Vec<(LinkId, K)>, now: Time) {
-        while let Some(&key) = self.accounts[&owner].ready.first() {
-            let want = &self.wants[&key];
-            let candidates = self.candidates(key, routes, now);
-            let known =
-                |test: fn(&Known<K>, &K) -> bool| self.known.as_ref().is_some_and(|known| test(known, &key));
-            let gone = known(|known, key| *key < known.gone);
-            // A search for what nobody has would flood the mesh, so until a refusal is shown wrong it is a probe.
-            let trusted = |tried: &Try| {
-                tried.stand == Stand::Refused && tried.near && !self.is_suspended(tried.link, now)
-            };
-            let probes = want.tries.iter().any(trusted);
-            let affords = !probes || self.accounts[&owner].probes.has(now, 1);
-            let doubtful = want.refusals > 0 && known(|known, key| !known.held.contains(key));
-            let denied = doubtful && (!affords || want.refusals > 1 || want.tries.len() > 1);
-            if gone || denied || !affords || candidates.is_empty() {
-                // This node's own wants wait for a link to come up, or to think again. A neighbour may have another way.
-                let hopeless = gone || candidates.is_empty() && want.askers().next().is_some();
-                if denied || hopeless && want.in_flight().next().is_none() {
-                    lacks.extend(self.forget(key).into_iter().map(|link| (link, key)));
-                }
-                self.account(owner).ready.remove(&key);
-                continue;
-            }
-            let usable = |&(place, route): &(usize, &Route)| {
-                let begun = self.unsent.contains_key(&(route.link, false));
-                let upstream = self.upstreams.get(&route.link);
-                // A second way costs its relays a copy, which is worth it only if the first is a bottleneck.
-                let spills = if route.near {
-                    self.backlogged || candidates[0].window.narrow
-                } else {
-                    self.choked && !self.is_suspended(route.link, now)
-                };
-                (place == 0 || spills && !want.askers().any(|link| link == route.link))
-                    && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
-            };
-            let Some((_, &route)) = candidates.iter().enumerate().find(usable) else { return };
-            self.account(owner).probes.take(now, probes.into());
-            self.ask(self.striped(key, owner, &route, routes), owner, route, now);
-        }
-    }
-
-    /// The key to ask for on `route` in place of the `lowest`. Receivers that need the same two uplinks should want
-    /// the same batches of each, or the links into both would carry everything.
-    fn striped(&self, lowest: K, owner: Owner, route: &Route, routes: &[Route]) -> K {
-        let mut near = Vec::from_iter(routes.iter().filter(|route| route.near).map(|route| route.node));
-        near.sort_unstable();
-        let fresh = |key: &&K| self.wants[key].tries.is_empty() && self.wants[key].may_ask(route.link);
-        let keys =
-            self.accounts[&owner].ready.iter().take(near.len() * 2 * MAX_FLIGHT_BATCHES).take_while(fresh);
-        let mut own = keys.filter(|key| near[key.stripe() as usize % near.len()] == route.node);
-        own.next().filter(|_| self.backlogged || route.window.narrow).copied().unwrap_or(lowest)
-    }
-
-    /// Tries a late link's oldest request on the best other link that can be expected to take under half as long.
-    /// A liar can slow only its own link, so it cannot teach a node to wait for it.
-    fn probe(&mut self, late: &Route, routes: &[Route], now: Time) {
-        if self.upstream(late.link).probe_at(late).is_none_or(|due| now < due) {
-            return;
-        }
-        self.upstream(late.link).probed = now;
-        // Nothing sends frames again, and only a reminder shows that they were lost.
-        let upstream = &self.upstreams[&late.link];
-        let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| K::BULKY && late.window.framed));
-        suspect.into_iter().for_each(|(_, key)| self.review(key, Duration::ZERO, now));
-        let wait = self.upstreams[&late.link].wait(now);
-        let quicker = |route: &Route| {
-            self.upstreams.get(&route.link).is_none_or(|other| 2 * other.expected(now) < wait)
-        };
-        let other_way =
-            |&(_, key): &(Time, K)| Some((key, self.candidates(key, routes, now).into_iter().find(quicker)?));
-        // The oldest may be one that nobody has, so each second of waiting admits one more.
-        let mut oldest = self.upstreams[&late.link].open.iter().take(1 + wait.as_secs() as usize);
-        if let Some((key, route)) = oldest.find_map(other_way) {
-            let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));
-            if let Some(owner) = owners.into_iter().find(|&owner| self.account(owner).probes.take(now, 1)) {
-                self.ask(key, owner, route, now);
-            }
-        }
-    }
-
-    /// The links that can be asked for a key, the best first.
-    fn candidates(&self, key: K, routes: &[Route], now: Time) -> Vec<Route> {
-        let want = &self.wants[&key];
-        let open = routes.iter().filter(|route| want.may_ask(route.link) && want.life(now) >= SWEEP);
-        let mut candidates = Vec::from_iter(open.copied());
-        candidates.sort_by_key(|route| {
-            let waits_here = want.askers().any(|link| link == route.link);
-            let queues = self
-                .upstreams
-                .get(&route.link)
-                .is_some_and(|link| K::BULKY && link.is_backlogged(route, now));
-            (self.is_suspended(route.link, now), waits_here, !route.near, queues, route.distance)
-        });
-        candidates
-    }
-
-    fn ask(&mut self, key: K, payer: Owner, Route { link, near, .. }: Route, now: Time) {
-        let (life, coded) = (self.wants[&key].life(now), self.upstream(link).is_coded());
-        let tried =
-            Try { link, near, payer, sent: now, resent: now, until: now + life, coded, stand: Stand::Open };
-        self.change(key, |want| want.tries.push(tried));
-        self.unsent.entry((link, false)).or_default().push((key, life.as_millis() as u16));
-    }
-
-    fn is_suspended(&self, link: LinkId, now: Time) -> bool {
-        self.upstreams.get(&link).is_some_and(|upstream| upstream.is_suspended(now))
-    }
-
-    fn upstream(&mut self, link: LinkId) -> &mut Upstream<K> {
-        self.upstreams.entry(link).or_default()
-    }
-
-    fn account(&mut self, owner: Owner) -> &mut Account<K> {
-        let new = || Account { wanted: 0, ready: BTreeSet::new(), probes: Budget::new(PROBES, PROBE_BURST) };
-        self.accounts.entry(owner).or_insert_with(new)
-    }
-
-    fn keys(&self, range: impl RangeBounds<K>) -> Vec<K> {
-        self.wants.range(range).map(|(&key, _)| key).collect()
-    }
-
-    fn change(&mut self, key: K, change: impl FnOnce(&mut Want)) {
-        if let Some(mut want) = self.take(key) {
-            change(&mut want);
-            self.put(key, want);
-        }
-    }
-
-    /// Removes a want from every index. It is changed only between this and [`Self::put`].
-    fn take(&mut self, key: K) -> Option<Want> {
-        let want = self.wants.remove(&key)?;
-        for tried in want.in_flight() {
-            let upstream = self.upstream(tried.link);
-            upstream.open.remove(&(tried.sent, key));
-            upstream.in_flight.entry(tried.payer).and_modify(|count| *count -= 1);
-            upstream.in_flight.retain(|_, count| *count > 0);
-        }
-        for &(owner, _) in &want.owners {
-            let account = self.account(owner);
-            account.wanted -= 1;
-            account.ready.remove(&key);
-        }
-        Some(want)
-    }
-
-    /// Files a want, or cancels its requests if nobody waits for it.
-    fn put(&mut self, key: K, want: Want) {
-        if want.owners.is_empty() {
-            return want
-                .in_flight()
-                .for_each(|tried| self.unsent.entry((tried.link, true)).or_default().push((key, 0)));
-        }
-        for tried in want.in_flight() {
-            let upstream = self.upstream(tried.link);
-            upstream.open.extend((tried.stand == Stand::Open).then_some((tried.sent, key)));
-            *upstream.in_flight.entry(tried.payer).or_default() += 1;
-        }
-        for &(owner, _) in &want.owners {
-            let account = self.account(owner);
-            account.wanted += 1;
-            account.ready.extend(want.is_ready().then_some(key));
-        }
-        self.wants.insert(key, want);
     }
 }

@@ -1,0 +1,130 @@
+//! Which link to ask for what.
+//!
+//! Requests fill the window of the best link, and spill over to others if that is a bottleneck. When a link is late,
+//! only its oldest request is tried elsewhere, as a probe. It is blamed in hindsight, if the probe wins.
+
+use std::time::Duration;
+
+use rankcast_topology::LinkId;
+use rankcast_wire::{MAX_FLIGHT_BATCHES, Time};
+
+use super::{Fetcher, Known, SWEEP};
+use crate::{
+    fetch::{
+        Key,
+        want::{Owner, Stand, Try},
+    },
+    routes::Route,
+};
+
+impl<K: Key> Fetcher<K> {
+    /// Asks for an owner's lowest keys, as far as its shares of the windows go.
+    pub(super) fn fill(&mut self, owner: Owner, routes: &[Route], lacks: &mut Vec<(LinkId, K)>, now: Time) {
+        while let Some(&key) = self.accounts[&owner].ready.first() {
+            let want = &self.wants[&key];
+            let candidates = self.candidates(key, routes, now);
+            let known =
+                |test: fn(&Known<K>, &K) -> bool| self.known.as_ref().is_some_and(|known| test(known, &key));
+            let gone = known(|known, key| *key < known.gone);
+            // A search for what nobody has would flood the mesh, so until a refusal is shown wrong it is a probe.
+            let trusted = |tried: &Try| {
+                tried.stand == Stand::Refused && tried.near && !self.is_suspended(tried.link, now)
+            };
+            let probes = want.tries.iter().any(trusted);
+            let affords = !probes || self.accounts[&owner].probes.has(now, 1);
+            let doubtful = want.refusals > 0 && known(|known, key| !known.held.contains(key));
+            let denied = doubtful && (!affords || want.refusals > 1 || want.tries.len() > 1);
+            if gone || denied || !affords || candidates.is_empty() {
+                // This node's own wants wait for a link to come up, or to think again. A neighbour may have another way.
+                let hopeless = gone || candidates.is_empty() && want.askers().next().is_some();
+                if denied || hopeless && want.in_flight().next().is_none() {
+                    lacks.extend(self.forget(key).into_iter().map(|link| (link, key)));
+                }
+                self.account(owner).ready.remove(&key);
+                continue;
+            }
+            let usable = |&(place, route): &(usize, &Route)| {
+                let begun = self.unsent.contains_key(&(route.link, false));
+                let upstream = self.upstreams.get(&route.link);
+                // A second way costs its relays a copy, which is worth it only if the first is a bottleneck.
+                let spills = if route.near {
+                    self.backlogged || candidates[0].window.narrow
+                } else {
+                    self.choked && !self.is_suspended(route.link, now)
+                };
+                (place == 0 || spills && !want.askers().any(|link| link == route.link))
+                    && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
+            };
+            let Some((_, &route)) = candidates.iter().enumerate().find(usable) else { return };
+            self.account(owner).probes.take(now, probes.into());
+            self.ask(self.striped(key, owner, &route, routes), owner, route, now);
+        }
+    }
+
+    /// The key to ask for on `route` in place of the `lowest`. Receivers that need the same two uplinks should want
+    /// the same batches of each, or the links into both would carry everything.
+    fn striped(&self, lowest: K, owner: Owner, route: &Route, routes: &[Route]) -> K {
+        let mut near = Vec::from_iter(routes.iter().filter(|route| route.near).map(|route| route.node));
+        near.sort_unstable();
+        let fresh = |key: &&K| self.wants[key].tries.is_empty() && self.wants[key].may_ask(route.link);
+        let keys =
+            self.accounts[&owner].ready.iter().take(near.len() * 2 * MAX_FLIGHT_BATCHES).take_while(fresh);
+        let mut own = keys.filter(|key| near[key.stripe() as usize % near.len()] == route.node);
+        own.next().filter(|_| self.backlogged || route.window.narrow).copied().unwrap_or(lowest)
+    }
+
+    /// Tries a late link's oldest request on the best other link that can be expected to take under half as long.
+    /// A liar can slow only its own link, so it cannot teach a node to wait for it.
+    pub(super) fn probe(&mut self, late: &Route, routes: &[Route], now: Time) {
+        if self.upstream(late.link).probe_at(late).is_none_or(|due| now < due) {
+            return;
+        }
+        self.upstream(late.link).probed = now;
+        // Nothing sends frames again, and only a reminder shows that they were lost.
+        let upstream = &self.upstreams[&late.link];
+        let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| K::BULKY && late.window.framed));
+        suspect.into_iter().for_each(|(_, key)| self.review(key, Duration::ZERO, now));
+        let wait = self.upstreams[&late.link].wait(now);
+        let quicker = |route: &Route| {
+            self.upstreams.get(&route.link).is_none_or(|other| 2 * other.expected(now) < wait)
+        };
+        let other_way =
+            |&(_, key): &(Time, K)| Some((key, self.candidates(key, routes, now).into_iter().find(quicker)?));
+        // The oldest may be one that nobody has, so each second of waiting admits one more.
+        let mut oldest = self.upstreams[&late.link].open.iter().take(1 + wait.as_secs() as usize);
+        if let Some((key, route)) = oldest.find_map(other_way) {
+            let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));
+            if let Some(owner) = owners.into_iter().find(|&owner| self.account(owner).probes.take(now, 1)) {
+                self.ask(key, owner, route, now);
+            }
+        }
+    }
+
+    /// The links that can be asked for a key, the best first.
+    fn candidates(&self, key: K, routes: &[Route], now: Time) -> Vec<Route> {
+        let want = &self.wants[&key];
+        let open = routes.iter().filter(|route| want.may_ask(route.link) && want.life(now) >= SWEEP);
+        let mut candidates = Vec::from_iter(open.copied());
+        candidates.sort_by_key(|route| {
+            let waits_here = want.askers().any(|link| link == route.link);
+            let queues = self
+                .upstreams
+                .get(&route.link)
+                .is_some_and(|link| K::BULKY && link.is_backlogged(route, now));
+            (self.is_suspended(route.link, now), waits_here, !route.near, queues, route.distance)
+        });
+        candidates
+    }
+
+    fn ask(&mut self, key: K, payer: Owner, Route { link, near, .. }: Route, now: Time) {
+        let (life, coded) = (self.wants[&key].life(now), self.upstream(link).is_coded());
+        let tried =
+            Try { link, near, payer, sent: now, resent: now, until: now + life, coded, stand: Stand::Open };
+        self.change(key, |want| want.tries.push(tried));
+        self.unsent.entry((link, false)).or_default().push((key, life.as_millis() as u16));
+    }
+
+    fn is_suspended(&self, link: LinkId, now: Time) -> bool {
+        self.upstreams.get(&link).is_some_and(|upstream| upstream.is_suspended(now))
+    }
+}
