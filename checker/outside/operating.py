@@ -18,8 +18,10 @@ KEPT = 2 * (RETENTION + 10)
 """The seconds of traffic that the manual tells an operator to make room for."""
 BESIDE_A_BATCH, PER_PUBLISHER, LEAST_ROOM = 700, 20, 200_000
 """The other terms of the manual's formula."""
-MEMORY = (20 + 96 + 32 + 64 + 48 + 128 + 2 * 48) * 2**20
-"""The manual's limits together: idle, batches, sockets, frames, messages, requests and evidence."""
+STORE = 500 * 10**6
+"""The default `store_mb`."""
+MEMORY = STORE + (20 + 32 + 64 + 48 + 128 + 2 * 48) * 2**20
+"""The manual's limits together: the store, idle, sockets, frames, messages, requests and evidence."""
 POSSIBLE_ALARMS = {
     *("not_connected", "falling_behind", "unserved", "cannot_commit", "fenced"),
     *("keeper_merging", "disk_torn", "disk_refilled", "socket_buffer"),
@@ -118,7 +120,7 @@ def disk_bounded(run: Run) -> Iterator[str]:
 
 
 def memory_bounded(run: Run) -> Iterator[str]:
-    """No backlog grows past the limits that the manual gives a node's queues and caches."""
+    """No backlog grows past the limits that the manual gives a node's queues and store."""
     for line in only(run.log, "memory"):
         if line["bytes"] > MEMORY:
             yield f"{line['node']} had {line['bytes']} B resident by {run.when(line['at'])}"

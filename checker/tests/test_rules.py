@@ -319,7 +319,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("alarms_true", lambda run: find_damage(run, "power", "backup", "old")),
     ("alarms_true", lambda run: find_damage(run, "backup", "old", "empty", "power")),
     ("expiry_reported", lambda run: expire(run, 10, at=50)),
-    ("memory_bounded", lambda run: run.log.append(line(60, "memory", node="sub-1", bytes=510_000_000))),
+    ("memory_bounded", lambda run: run.log.append(line(60, "memory", node="sub-1", bytes=910_000_000))),
     ("alarms_raised", lambda run: cut(run, "edge-1", "sub-1", until=59)),
     ("progress_holds", lambda run: next(only(run.log, "progress")).update(holds=False)),
     ("progress_holds", lambda run: next(only(run.log, "progress"))["by"].pop()),
