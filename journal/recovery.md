@@ -1,5 +1,7 @@
 # Recovering from a pause at a high rate
 
+This is the design up to 0.3.0. [Catching up](catching-up.md) has what replaced it.
+
 **The problem.** A receiver that took 4,000 batches a second on one core, and froze for 2 s, was still 2 s behind twelve seconds later. Repair over
 QUIC cost it more than the live feed, and a relay ran every link's QUIC on one thread. So whoever had fallen behind could not gain until the load fell.
 

@@ -1,5 +1,7 @@
 # How repairs find their way
 
+This is the design up to 0.3.0. [Catching up](catching-up.md) has what replaced it.
+
 ## The problem
 
 A request must reach the log past dead relays and liars, on rings, without loops, and 900 receivers that lack

@@ -1,0 +1,69 @@
+# Catching up, rebuilt
+
+**The problem.** In 0.3.0 one cut of 8 s on a long, honest path lost 8,772 of 12,000 batches, and 48 of 120 seeds of [the long campaign](simulator.md) failed. Repair's window
+shrank with delay, turning the live feed off was a trap, a relay's cache held a moment, and nothing was cancelled or bounded. [The old design](repair.md) and
+[its frames](recovery.md) have their own files.
+
+## Two designs
+
+Both stand on one new fetcher: a window from the rate and the round trip, leases that can be cancelled, and a store that evicts what will be needed last.
+
+- **A** (9e39a03): the receiver keeps its live feed and stores it, and fetches only the gap. The feed goes off when the store is full, or its own links cannot hold both.
+- **B** (02b96bf): whoever is behind turns its feed off, and reads from its parent. A relay decodes and keeps the stream for a child that goes without.
+
+Batches expired in the simulator, measured before those commits were rebased onto top-ups and the real link layer:
+
+| case | 0.3.0 | A | B |
+| --- | --- | --- | --- |
+| a long path, cut for 8 s | 8,772 | 0 | 0 |
+| five staggered outages behind one trunk | 1,245 | 0 | 0 |
+| 25 s away, below a trunk with room for half the stream | 997 | 130 | 0 |
+| a region cut off for 29 s, on links 88% full | 0 | 987 | 0 |
+
+B keeps batches and not emissions. Emissions would let a relay that holds half of each batch replay too, but they are 1.4 times as large, lapse with their plan, and
+go with a restart, so fetching from the keepers is needed anyway. That form was not built. Nor was a ring file: at the rates where 500 MB is too little, so is a disk's speed,
+and a relay that writes no traffic has no failing disk to mind.
+
+B alone has the old trap wherever the parent cannot keep the stream. So the two were joined, twice.
+
+## Who decides that the feed goes off
+
+| rule | result |
+| --- | --- |
+| The child, from the plan: off if every parent holds whole batches, or has room to fetch (69ba49f) | It passed the table above. A review then broke it five ways. It could not see that all of a relay's children were behind (564 and 1,757 lost, where 0.3.0 lost none), that the parent's store was short (951 lost of a gap of 600), or that the parent had restarted (526) |
+| **The parent, from its own queue: off unless the child's requests wait on a full link further up** (b0f5f7d) | 0, 0, 0 and 119, and less code |
+
+At first any queue further up kept the feed on. On four overloaded cores every queue is long, so live traffic came back and took the time. Now only a link whose declared capacity explains the queue does.
+
+## One transport was not enough
+
+The first build sent every repair over QUIC, and deleted the frames. On 8 virtual Zen 5 cores, a receiver of 4,000 a second that had frozen for 2 s was then normal after 8 s,
+against 4 s with 0.3.0, and four overloaded cores delivered about half of their limit. A relay spent about 160 µs on each batch for each child. Frames came back (14474cc) with one rule in place of five,
+and without timing their spread: 4 s again. Frames alone would need a congestion controller of their own on undeclared bottlenecks, and were not tried.
+
+## Overload
+
+A node's backlog is first in, first out, so a starved relay queued ten seconds of frames, and then dropped its links' own packets with the rest. Receivers learned that they were behind only when it had all drained.
+Credit on the live feed would mend that, at ten messages a second on every link, but a child could not then tell a parent's restraint from withholding. Heartbeats already wait in the same queues,
+so their lateness is the signal (1a10fac). It must be growing, since after a stall they are late too, and cutting the feed then would only add repairs.
+
+## Wrong guesses in the fetcher
+
+| first guess | what happened | now |
+| --- | --- | --- |
+| windows follow the declared rate | a stream that declared 2,000 and sent 30 overflowed a slow link's queue, and lost 1,663 | the rate that heartbeats show |
+| give up an expired request after 6 s | on a faded link every answer came just after that: the old blackout | it is awaited while the link answers in order |
+| a link's patience follows its own pace | a liar that dripped taught a node to wait for it | a probe goes when the *other* link can be expected to take half as long |
+| a probe that wins moves every request | slow links carried half of all batches twice | only those that were passed over |
+| a refused request waits for a probe | 30 requests for numbers beyond the head filled every window to the log, and stopped all repair | what the log is not known to hold is tried twice at most |
+| a refusal is forgotten after its pause | a liar that denied everything was never blamed, as the long way round took longer than the pause | the first to refuse is remembered |
+| each receiver fills its uplinks as they come free | two receivers split the stream differently, so both narrow trunks carried all of it | stripes by number |
+| any neighbour may have a way to the log | on a tree, 1,028 requests went down to children and came back | dead ends are known from the topology |
+
+## What is left
+
+- `order/src/fetch` is about as long as before. The windows and the feed switch are much shorter, but finding a way round liars and rings is most of it, and stayed.
+- A relay starts to keep the stream only when it finds the link down, so an outage's first 3 s cross the trunk again.
+- A receiver whose store is shorter than its lag, behind relays that hold half of each batch on full trunks, loses more than its gap: 841 for 750, with 16 MB. `rankcast plan` warns of it.
+- A receiver that is behind does not report an uplink that withholds its live feed, so the plan goes round that one only afterwards.
+- A repair for a current receiver can wait behind a neighbour's backlog on a shared, full link, for up to 3 s.
