@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from . import history
 from .delivery import PROMISED
@@ -62,17 +62,28 @@ class _Room:
         self._fed: Spans = []
         stretches = []
         ends = [*(state.at for state in past.states[1:]), past.states[-1].at + EVER]
-        for state, end in zip(past.states, ends, strict=True):
+        for index, (state, end) in enumerate(zip(past.states, ends, strict=True)):
             if not (flow := router.flow(stream, state)):
                 continue
             _extend(self.connected, state.at, end)
-            start = max(state.at, self.connected[-1][0] + ROUND_TRIPS * flow.round_trip)
-            if start < end:
-                paused = sum(max(min(b, end) - max(a, start), 0) for a, b in reader.pauses)
-                room = {on: rate * (1 - paused / (end - start)) for on, rate in flow.room.items()}
-                stretches.append(_Stretch(start, end, REACTION + ROUND_TRIPS * flow.round_trip, room))
-                if flow.fed and not reader.second:
-                    _extend(self._fed, start, end)
+            wait = ROUND_TRIPS * flow.round_trip
+            start = max(state.at, self.connected[-1][0] + wait)
+            if start < end and flow.fed and not reader.second:
+                _extend(self._fed, start, end)
+            # Nobody can use a limit's end before news of it has gone round, so it holds for `wait` longer.
+            parts = [
+                (ends[earlier] + wait, held.room)
+                for earlier in range(bisect.bisect(ends, start - wait), index)
+                if (cores := past.states[earlier].cores) != state.cores
+                and (held := router.flow(stream, replace(state, cores=cores)))
+            ] + [(end, flow.room)]
+            for first, (until, _) in enumerate(parts):
+                if start < (until := min(until, end)):
+                    paused = sum(max(min(b, until) - max(a, start), 0) for a, b in reader.pauses)
+                    least = {on: min(each[on] for _, each in parts[first:]) for on in flow.room}
+                    room = {on: rate * (1 - paused / (until - start)) for on, rate in least.items()}
+                    stretches.append(_Stretch(start, until, REACTION + wait, room))
+                    start = until
         self._reactions = _Sum(stretches, lambda each: 1 / each.reaction)
         self.bytes = {on: _Sum(stretches, lambda each: each.room[on]) for on in (True, False)}  # noqa: B023
 

@@ -60,7 +60,8 @@ def history(case: Case) -> History:
         up = frozenset().union(*renamed) - down
         near = {node: {end for ends in renamed if node in ends for end in ends & up} - {node} for node in up}
         errors = dict.fromkeys(case.get("liars", []), T)
-        states.append(State(second, second, up, near, errors, case.get("starved", {}) if second >= 0 else {}))
+        cores = case.get("starved", {}) if 0 <= second < case.get("starved_until", math.inf) else {}
+        states.append(State(second, second, up, near, errors, cores))
     readers = [reader(case, name, name, "stall" not in case) for name in receivers]
     readers += [reader(case, "sub.slow", "sub", True)] if "stall" in case else []
     relays = nodes - {"src", *receivers}

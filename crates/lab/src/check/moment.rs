@@ -36,13 +36,22 @@ pub fn harm(liar: &Liar) -> u32 {
 }
 
 /// One direction of a link.
+#[derive(Clone)]
 pub struct Hop {
     pub link: usize,
     pub side: usize,
     pub to: usize,
 }
 
+/// What each link's directions can carry, and each node's share of a core.
+#[derive(PartialEq)]
+pub struct Limits {
+    capacities: Vec<[[Option<f64>; 2]; 2]>,
+    cpu_shares: Vec<Option<f64>>,
+}
+
 /// The mesh at one moment.
+#[derive(Clone)]
 pub struct Moment<'a> {
     pub scenario: &'a Scenario,
     pub nodes: BTreeMap<&'a str, usize>,
@@ -122,6 +131,20 @@ impl<'a> Moment<'a> {
         if let Some(&node) = self.nodes.get(node.as_str()) {
             self.running[node] = running;
         }
+    }
+
+    pub fn limits(&self) -> Limits {
+        let capacities = self.conditions.iter().map(|both| both.map(|way| way.capacity_mbit)).collect();
+        Limits { capacities, cpu_shares: self.cpu_shares.clone() }
+    }
+
+    /// The same mesh under the limits of another moment.
+    pub fn under(&self, limits: &Limits) -> Self {
+        let mut mesh = Self { cpu_shares: limits.cpu_shares.clone(), ..self.clone() };
+        for (way, &capacity) in mesh.conditions.iter_mut().flatten().zip(limits.capacities.iter().flatten()) {
+            way.capacity_mbit = capacity;
+        }
+        mesh
     }
 
     /// What `from` is doing to the traffic that it sends `to`.

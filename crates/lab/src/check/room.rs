@@ -4,7 +4,7 @@ use super::{
     Judge,
     delivery::{Batch, Subscription},
     flow::{Feed, Router},
-    moment::Moment,
+    moment::{Limits, Moment},
     spans::Spans,
     traffic::Traffic,
 };
@@ -44,21 +44,40 @@ impl Room {
         let (mut router, busy) = (Router::new(subscription, own, traffic), subscription.busy(zero));
         let mut room = Self { stretches: Vec::new(), fed: Spans::default() };
         let ticks = (zero..=end + SECOND).step_by(SECOND as usize);
+        // The limits so far, each with when it ended, or will at the earliest.
+        let mut history: Vec<(Limits, Micros)> = Vec::new();
         Moment::replay(judge.records, ticks, |mesh, from, to| {
+            let limits = mesh.limits();
+            history.pop_if(|(last, _)| *last == limits);
+            history.push((limits, to));
             let Some((since, _)) = connected.iter().find(|&(since, until)| since <= from && from < until)
             else {
                 return;
             };
             let (from, to) = (from.max(zero - EVER), to.min(end + EVER));
             let Some(flow) = router.flow(mesh, from) else { return };
-            let from = from.max(since.saturating_add(ROUND_TRIPS * flow.round_trip));
-            if from < to {
-                let reading = 1.0 - busy.within(from, to) as f64 / (to - from) as f64;
-                let (reaction, rate) =
-                    (REACTION + ROUND_TRIPS * flow.round_trip, flow.room.map(|rate| rate * reading));
-                room.stretches.push(Stretch { from, to, reaction, rate });
-                if flow.fed && subscription.pace.is_none() {
-                    room.fed.push(from, to);
+            let wait = ROUND_TRIPS * flow.round_trip;
+            let mut start = from.max(since.saturating_add(wait));
+            if start < to && flow.fed && subscription.pace.is_none() {
+                room.fed.push(start, to);
+            }
+            // Nobody can use a limit's end before news of it has gone round, so it holds for `wait` longer.
+            let held = history[..history.len() - 1].iter().filter(|(_, ended)| ended + wait > start);
+            let mut parts: Vec<_> = held
+                .filter_map(|(limits, ended)| {
+                    Some((ended + wait, router.flow(&mesh.under(limits), from)?.room))
+                })
+                .collect();
+            parts.push((to, flow.room));
+            for (index, &(until, _)) in parts.iter().enumerate() {
+                let (from, to) = (start, until.min(to));
+                if from < to {
+                    let reading = 1.0 - busy.within(from, to) as f64 / (to - from) as f64;
+                    let least =
+                        |feed: usize| parts[index..].iter().map(|part| part.1[feed]).fold(f64::MAX, f64::min);
+                    let rate = [0, 1].map(|feed| least(feed) * reading);
+                    room.stretches.push(Stretch { from, to, reaction: REACTION + wait, rate });
+                    start = to;
                 }
             }
         });

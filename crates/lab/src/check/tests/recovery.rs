@@ -28,6 +28,7 @@ struct Case {
     liars: Vec<String>,
     outage: Vec<Outage>,
     starved: BTreeMap<String, f64>,
+    starved_until: Option<f64>,
     stall: Option<Stall>,
     late: BTreeMap<String, Vec<Late>>,
     lost: BTreeMap<String, Vec<Vec<u64>>>,
@@ -97,6 +98,8 @@ impl Case {
         records.published.insert("src".into(), published.collect());
         for (node, &share) in &self.starved {
             records.faults.push(at(0.0, Effect::Processor { node: node.clone(), cpu_share: Some(share) }));
+            let relief = |until| at(until, Effect::Processor { node: node.clone(), cpu_share: None });
+            records.faults.extend(self.starved_until.map(relief));
         }
         for outage in &self.outage {
             let node = || outage.node.clone();
