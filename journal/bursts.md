@@ -46,3 +46,21 @@ then loses none and repairs 2.4%. With top-ups it repairs none.
 
 **Congestion.** On an undeclared bottleneck just under the load, top-ups are no cure and little harm: 63% repaired against 76% with
 spares, and a p99 of 2.2 s against 1.5 s. Their quota is the half that spares were capped at.
+
+**Room for catching up.** On a capped link too long for top-ups, spares that fitted were all sent. In the long campaign they took
+2.85 times the stream's bytes, catching up lived on the pacer's floor of a tenth, and 164 batches expired on one seed. On another, two streams were each
+priced with all their spares, so the division gave the whole link to one, and the other lived on repair.
+
+Now the division prices no spares for bursts, and a feed covers shorter bursts until twice the stream can be fetched beside it.
+Top-ups on long links were not built: a parcel's state would have to outlive its second, in every node's tables and waits.
+Simulated, on the mesh of `outage-behind-a-long-bursty-trunk.toml`, a trunk of 250 ms:
+
+| | all spares that fit | room first |
+| --- | --- | --- |
+| that scenario | 1 expired, and the lag outlasts the run | none expired, and current again |
+| no fault for 300 s, 13 Mbit/s, 0.4% in bursts of 3: repaired of 6,000; p99; p99.9, ms | 0; 315; 318 | 6; 308; 844 |
+| the same, 1.6% in bursts of 8 | 4; 334; 881 | 80; 859; 1,113 |
+
+So the price is a round trip more for about one batch in a hundred on the worse link, also while nobody is behind. Spares that yield only while someone catches up
+would avoid that, but need a new plan for each outage, and come a reaction time late. Room for once the stream, and not twice,
+mended all but one of the seeds that twice did: 6 batches were lost there, behind 8.8 Mbit/s and 844 ms.

@@ -57,15 +57,15 @@ impl Graph {
         graph
     }
 
-    /// How a way carries a feed, if its link is as the topology declares.
+    /// How a way carries a feed, if its link is as the topology declares. Spares for bursts get only what room is
+    /// left over, so they are no claim on a link.
     pub fn declared(&self, topology: &Topology, way: &Way, trail: usize) -> Carriage {
-        Carriage::preferred(
-            topology,
-            way.link,
-            self.nodes[way.tail],
-            Loss::declared(topology, way.link),
-            trail,
-        )
+        let loss = Loss::declared(topology, way.link);
+        let mut carriage = Carriage::preferred(topology, way.link, self.nodes[way.tail], loss, trail);
+        if !carriage.top_ups {
+            carriage.loss.burst = 1;
+        }
+        carriage
     }
 
     pub fn vertex(&self, node: NodeId) -> Option<Vertex> {

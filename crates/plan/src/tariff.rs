@@ -22,6 +22,10 @@ const LEAF: usize = 32;
 const OPENING: usize = 8;
 /// The frames sent again for each that was lost: answers are padded, and one that is slow is asked for twice.
 const RESENT: f64 = 1.5;
+/// Wire bytes for each byte of a fetched batch: headers, seals and QUIC.
+pub(crate) const OVERHEAD: f64 = 1.08;
+/// What a batch takes beyond its bytes, on the wire and in a store: its share of a header.
+pub(crate) const HEADER_BYTES: f64 = 512.0;
 
 /// One stream's traffic.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +37,7 @@ pub struct Tariff {
     /// The code's n.
     pub n: usize,
     packet_len: usize,
+    batch_bytes: f64,
 }
 
 /// What the cost depends on in one direction of a link.
@@ -88,7 +93,13 @@ impl Tariff {
     pub fn new(code: Code, stream: &Stream, scale: f64) -> Self {
         let rate = (f64::from(stream.rate) * scale).floor().max(1.0);
         let flight = ((rate * FLIGHT_GAP) as usize).clamp(1, MOST_FLIGHT);
-        Self { rate, flight, n: code.n(), packet_len: code.packet_len(stream.batch_bytes as usize) }
+        let packet_len = code.packet_len(stream.batch_bytes as usize);
+        Self { rate, flight, n: code.n(), packet_len, batch_bytes: stream.batch_bytes.into() }
+    }
+
+    /// The bytes a second that fetching the stream takes, at its own pace.
+    pub(crate) fn fetched(&self) -> f64 {
+        OVERHEAD * self.rate * (self.batch_bytes + HEADER_BYTES)
     }
 
     /// The bytes a second of a feed, IP headers included.

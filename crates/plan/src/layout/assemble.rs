@@ -166,6 +166,8 @@ impl Assembly<'_> {
         let bytes = tariff.bytes(leg.flow, &carriage);
         self.layout.loads[leg.way] += bytes;
         self.layout.topped_up.extend(carriage.top_ups.then_some(leg.way));
+        let thinned = !carriage.top_ups && loss != footing.loss && loss.spares(tariff.n) < footing.spares;
+        self.layout.thinned.extend(thinned.then_some(leg.way));
         self.layout.trails[leg.way] = self.layout.trails[leg.way].max(carriage.trail);
 
         let flight = bytes / tariff.rate * tariff.flight as f64;

@@ -8,6 +8,10 @@ use crate::{
     tariff::{Carriage, Tariff},
 };
 
+/// The multiple of a stream that can be fetched beside its feed before anything goes to spares for bursts. At this
+/// pace a receiver gains a second in each second, which is all that is promised.
+const CATCH_UP_PACE: f64 = 2.0;
+
 /// Why to avoid a way, the mildest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
@@ -30,7 +34,7 @@ pub struct Footing {
     pub spares: usize,
     /// The timing of top-ups, if it can have them.
     pub top_ups: Option<TopUps>,
-    /// Whether it has given up spares for want of room, and has no top-ups in their place.
+    /// Whether it has given up spares that would not have fitted at all, and has no top-ups in their place.
     pub underprotected: bool,
     /// The largest flow of a single feed: n at most.
     pub widest: usize,
@@ -73,6 +77,7 @@ impl<'a> Ground<'a> {
                 footing.budget = 0.0;
             }
             footing.economise(&tariff);
+            footing.leave_room(&tariff);
         }
         let mut receivers = graph.receivers(topology, stream);
         let farthest = receivers.iter().filter_map(|&receiver| hops[receiver]).max().unwrap_or(0);
@@ -117,6 +122,21 @@ impl Footing {
         let idle = self.budget / (1.0 - RESERVED) - now;
         if cheaper.top_ups && now <= self.budget && now - then > idle / 2.0 {
             self.carriage = cheaper;
+        }
+    }
+
+    /// Covers shorter bursts, or none, until the way has room for catching up. A generation that falls short
+    /// costs one repair, and a way with no room loses batches.
+    fn leave_room(&mut self, tariff: &Tariff) {
+        if self.carriage.top_ups || self.budget == 0.0 {
+            return;
+        }
+        let most = self.budget / (1.0 - RESERVED) - CATCH_UP_PACE * tariff.fetched();
+        let fits = tariff.bytes(tariff.n, &self.carriage) <= self.budget;
+        while self.carriage.loss.burst > 1 && tariff.bytes(tariff.n, &self.carriage) > most {
+            // A quarter at a time, as each step works the spares out again.
+            self.carriage.loss.burst -= self.carriage.loss.burst.div_ceil(4);
+            self.underprotected = !fits;
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Layout {
     pub loads: Vec<f64>,
     /// The ways that have top-ups.
     pub topped_up: BTreeSet<WayId>,
+    /// The ways that have none, and fewer spares than their loss calls for.
+    pub thinned: BTreeSet<WayId>,
     /// For each way, the statements in its longest trail.
     trails: Vec<usize>,
     /// The ways whose load is beyond the stream's share.

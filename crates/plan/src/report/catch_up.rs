@@ -17,14 +17,11 @@ use crate::{
     graph::{Graph, RESERVED, Vertex, WayId},
     layout::Layout,
     rota::Rota,
+    tariff::{HEADER_BYTES, OVERHEAD},
 };
 
 /// The outage that the promise covers.
 pub const OUTAGE_S: f64 = 30.0;
-/// Wire bytes for each byte of a fetched batch: headers, seals and QUIC.
-pub const OVERHEAD: f64 = 1.08;
-/// What a batch takes beyond its bytes, on the wire and in a store: its share of a header.
-const HEADER_BYTES: f64 = 512.0;
 /// The time in which a link comes back and the fetching starts, as the rule for what is recoverable allows it.
 const REACTION_S: f64 = 3.0;
 /// Nodes serve no neighbour faster.

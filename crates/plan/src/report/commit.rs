@@ -2,7 +2,7 @@
 
 use rankcast_topology::{LinkId, NodeId, Stream, Topology};
 
-use super::catch_up::OVERHEAD;
+use crate::tariff::OVERHEAD;
 
 /// The highest multiple of the declared rate that the first source's links to its keepers carry, and
 /// the link that limits it. None if no cap does.

@@ -6,7 +6,7 @@ mod cover;
 mod headroom;
 mod text;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rankcast_topology::{LinkId, NodeId, PlanKind, Stream, StreamId, Topology};
 use serde::Serialize;
@@ -109,6 +109,8 @@ pub struct Load {
     pub share: Option<f64>,
     /// Whether top-ups cover its loss for some stream, in place of spares.
     pub top_ups: bool,
+    /// Whether some stream has fewer spares than its loss calls for, for want of room, and so repairs more.
+    pub fewer_spares: bool,
     /// Each stream's Mbit/s, in the order of [`Report::streams`].
     pub streams: Vec<f64>,
 }
@@ -120,10 +122,9 @@ impl Report {
         let graph = &division.graph;
         let (scale, limits) = headroom::headroom(topology).unzip();
         let (mut streams, mut loads) = (Vec::new(), vec![Vec::new(); graph.ways.len()]);
-        let (mut topped_up, mut rotas) = (BTreeSet::<WayId>::new(), Vec::new());
+        let mut rotas = Vec::new();
         for &id in topology.streams.keys() {
             let (stream, rota) = StreamReport::new(topology, &division, id, scale);
-            topped_up.extend(rota.turns.iter().flat_map(|(_, layout)| &layout.topped_up));
             loads.iter_mut().zip(&rota.loads).for_each(|(loads, &load)| loads.push(load));
             streams.push(stream);
             rotas.push(rota);
@@ -131,9 +132,8 @@ impl Report {
         let (catch_ups, stores) = catch_up::catch_up(topology, graph, &rotas);
         streams.iter_mut().zip(catch_ups).for_each(|(stream, catch_up)| stream.catch_up = catch_up);
         let used = loads.into_iter().enumerate().filter(|(_, loads)| loads.iter().any(|&bytes| bytes > 0.0));
-        let mut loads: Vec<_> = used
-            .map(|(way, loads)| Load::new(topology, graph, way, &loads, topped_up.contains(&way)))
-            .collect();
+        let mut loads: Vec<_> =
+            used.map(|(way, loads)| Load::new(topology, graph, way, &loads, &rotas)).collect();
         loads.sort_by(|a, b| {
             b.share.unwrap_or(0.0).total_cmp(&a.share.unwrap_or(0.0)).then(b.mbit.total_cmp(&a.mbit))
         });
@@ -204,13 +204,17 @@ impl Hanging {
 }
 
 impl Load {
-    fn new(topology: &Topology, graph: &Graph, way: WayId, loads: &[f64], top_ups: bool) -> Self {
+    fn new(topology: &Topology, graph: &Graph, way: WayId, loads: &[f64], rotas: &[Rota]) -> Self {
+        let layouts = || rotas.iter().flat_map(|rota| &rota.turns).map(|(_, layout)| layout);
+        let top_ups = layouts().any(|layout| layout.topped_up.contains(&way));
+        let fewer_spares = layouts().any(|layout| layout.thinned.contains(&way));
         let (way, bytes) = (&graph.ways[way], loads.iter().sum::<f64>());
         Self {
             link: topology.link_name(way.link),
             to: topology.node_name(graph.nodes[way.head]),
             mbit: bytes * 8e-6,
             top_ups,
+            fewer_spares,
             streams: loads.iter().map(|bytes| bytes * 8e-6).collect(),
             share: way.capacity.is_finite().then(|| bytes / way.capacity * (1.0 - RESERVED)),
         }

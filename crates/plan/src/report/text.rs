@@ -32,6 +32,9 @@ impl Display for Report {
             format!("{} toward {}: {:.1} Mbit/s{share}{cover}", load.link, load.to, load.mbit)
         });
         section(f, "Fullest links", loads.take(MOST_LINES / 2).collect())?;
+        let thinned = self.loads.iter().filter(|load| load.fewer_spares);
+        let thinned = thinned.map(|load| format!("{} toward {}", load.link, load.to));
+        section(f, "No room for all spares, so more is repaired behind", thinned.collect())?;
         section(
             f,
             &format!("Catching up after {OUTAGE_S} s"),

@@ -47,7 +47,8 @@ fn no_receiver_loses_its_feed_to_spares() {
         let loss = || Loss { permille: rng.random_range(5..40), burst: rng.random_range(1..=12) };
         let planning = plan_under(&mesh, &measured(&mesh, loss));
         for receiver in ["end", "split"] {
-            assert!(flow(&mesh, only(&planning), receiver) >= mesh.code.n(), "seed {seed}: {receiver}");
+            let least = planning.plans.iter().map(|plan| flow(&mesh, plan, receiver)).min();
+            assert!(least >= Some(mesh.code.n()), "seed {seed}: {receiver}");
         }
         assert!(fullest(&mesh, &planning.plans) <= 0.9, "seed {seed}");
         assert!(format == Format::Two || planning.unserved.is_empty(), "seed {seed}");
@@ -58,8 +59,44 @@ fn no_receiver_loses_its_feed_to_spares() {
 fn a_receiver_with_too_few_spares_and_no_top_ups_is_reported() {
     let mesh = chain(Format::Two, || 2.1).mesh();
     let planning = plan_under(&mesh, &measured(&mesh, || Loss { permille: 20, burst: 8 }));
-    assert_eq!((planning.unserved.len(), only(&planning).sinks.len()), (2, 2));
-    assert!(feeds(only(&planning)).all(|(_, feed)| !feed.has_top_ups()));
+    assert_eq!(planning.unserved.len(), 2);
+    assert!(planning.plans.iter().all(|plan| plan.sinks.len() == 2));
+    assert!(planning.plans.iter().flat_map(feeds).all(|(_, feed)| !feed.has_top_ups()));
+}
+
+/// Ends a sample in a receiver, behind a link of `times` the load that is too long for top-ups.
+fn long_link(sample: Sample, times: f64) -> Mesh {
+    let mut sample = sample.receiver("x", &["r"]);
+    let link = sample.draft.links.last_mut().unwrap();
+    (link.delay_ms, link.loss, link.burst) = (300.0, 0.016, Some(8.0));
+    link.capacity_mbit = Some(Capacity::Both(times * LOAD));
+    sample.mesh()
+}
+
+#[test]
+fn spares_for_bursts_get_only_what_catching_up_leaves() {
+    let trunk = |times: f64| {
+        let report = Report::new(&long_link(Sample::new().stream("s", &["r"]), times));
+        assert!(report.streams[0].unserved.is_empty());
+        let load = report.loads.iter().find(|load| load.to == "x").unwrap();
+        assert!(times - load.mbit / LOAD > 2.0, "{times}: {}", load.mbit);
+        assert_eq!(load.fewer_spares, report.to_string().contains("No room for all spares"));
+        (load.mbit, load.fewer_spares)
+    };
+    let [narrow, wider, ample] = [6.2, 7.0, 9.0].map(trunk);
+    assert!(narrow.0 < wider.0 && wider.0 < ample.0, "{narrow:?} {wider:?} {ample:?}");
+    assert_eq!([narrow.1, wider.1, ample.1], [true, true, false]);
+}
+
+#[test]
+fn one_streams_spares_for_bursts_cost_no_other_its_feed() {
+    let mut sample = Sample::new().stream("s", &["r"]).stream("t", &["r"]);
+    sample.draft.streams[1].rate = 70;
+    let mesh = long_link(sample, 3.6);
+    for (&id, stream) in &mesh.streams {
+        let planning = rankcast_plan::plan(&mesh, id, stream.sources[0], &Conditions::default());
+        assert_eq!(flow(&mesh, only(&planning), "x"), mesh.code.n());
+    }
 }
 
 #[test]
