@@ -62,5 +62,7 @@ Simulated, on the mesh of `outage-behind-a-long-bursty-trunk.toml`, a trunk of 2
 | the same, 1.6% in bursts of 8 | 4; 334; 881 | 80; 859; 1,113 |
 
 So the price is a round trip more for about one batch in a hundred on the worse link, also while nobody is behind. Spares that yield only while someone catches up
-would avoid that, but need a new plan for each outage, and come a reaction time late. Room for once the stream, and not twice,
-mended all but one of the seeds that twice did: 6 batches were lost there, behind 8.8 Mbit/s and 844 ms.
+would avoid that, but need a new plan for each outage, and come a reaction time late. Room for once the stream, and for twice, gave the same verdicts on
+six seeds that had failed. Twice is what a receiver whose own feed is off needs to gain a second in each second, so it stays.
+It is no full cure: two meshes with round trips of 1.7 s, each run with seven seeds, broke the rule in 11 runs before and in 4 after,
+with the rule's new wait for capacity that comes back.

@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The multiple of a stream that can be fetched beside its feed before anything goes to spares for bursts. At this
-/// pace a receiver gains a second in each second, which is all that is promised.
+/// pace a receiver whose own feed is off gains a second in each second, which is all that is promised.
 const CATCH_UP_PACE: f64 = 2.0;
 
 /// Why to avoid a way, the mildest first.

@@ -90,12 +90,14 @@ fn spares_for_bursts_get_only_what_catching_up_leaves() {
 
 #[test]
 fn one_streams_spares_for_bursts_cost_no_other_its_feed() {
-    let mut sample = Sample::new().stream("s", &["r"]).stream("t", &["r"]);
-    sample.draft.streams[1].rate = 70;
-    let mesh = long_link(sample, 3.6);
-    for (&id, stream) in &mesh.streams {
-        let planning = rankcast_plan::plan(&mesh, id, stream.sources[0], &Conditions::default());
-        assert_eq!(flow(&mesh, only(&planning), "x"), mesh.code.n());
+    for tenths in 32..60 {
+        let mut sample = Sample::new().stream("s", &["r"]).stream("t", &["r"]);
+        sample.draft.streams[1].rate = 70;
+        let mesh = long_link(sample, f64::from(tenths) / 10.0);
+        for (&id, stream) in &mesh.streams {
+            let planning = rankcast_plan::plan(&mesh, id, stream.sources[0], &Conditions::default());
+            assert_eq!(flow(&mesh, only(&planning), "x"), mesh.code.n(), "{tenths}");
+        }
     }
 }
 
