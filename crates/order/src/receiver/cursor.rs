@@ -21,7 +21,7 @@ const LEASE_STEP: Duration = Duration::from_millis(200);
 const LEASE_LOW: Duration = Duration::from_secs(2);
 /// A client that gives no credit for this long is slower than the mesh.
 const SATED: Duration = Duration::from_millis(50);
-/// How many batches are fetched for it beyond its credit.
+/// How many batches are fetched for it before its client has shown its pace.
 const LEAST_AHEAD: u64 = 16;
 
 /// A subscription that has begun.
@@ -173,10 +173,10 @@ impl Cursor {
         }
     }
 
-    /// How far ahead it is worth fetching. That follows the client's reading, or a slow one would take a quick
-    /// one's share of the links to fill memory.
+    /// How far ahead it is worth fetching. That follows what the client has taken, and not its credit, or a slow or
+    /// passing one would take a quick one's share of the links to fill memory.
     pub fn appetite(&self) -> u64 {
-        u64::from(self.credit) + LEAST_AHEAD + self.run / 2
+        LEAST_AHEAD + self.run / 2
     }
 
     /// When it must next [`Self::advance`], even if nothing arrives.

@@ -231,6 +231,21 @@ fn little_is_fetched_ahead_of_a_reader_that_is_slower_than_the_mesh() {
     [quick, slow].into_iter().for_each(|client| world.assert_complete(client));
 }
 
+#[test]
+fn credit_alone_fetches_little_for_a_reader_behind_another() {
+    let mut sample = chain();
+    sample.draft.streams[0].rate = 100;
+    let mut world = World::new(&sample, 1);
+    world.subscribe("x", Start::At(1));
+    cut_off(&mut world, 100, 48_000, 20);
+    world.load(100, 48_000, secs(2));
+    let before = world.counter("x", Counter::Requested);
+    world.subscribe("x", Start::At(1));
+    world.run(ms(1));
+    let asked = world.counter("x", Counter::Requested) - before;
+    assert!((1..32).contains(&asked), "{asked}");
+}
+
 /// How many seconds a receiver needs to make up 20 s of a running stream, while `each_second` acts on its way there.
 fn seconds_to_catch_up(mut each_second: impl FnMut(&mut World, u64)) -> u64 {
     let mut sample = chain();
