@@ -52,6 +52,8 @@ so their lateness is the signal (1a10fac). It must be growing, since after a sta
 | first guess | what happened | now |
 | --- | --- | --- |
 | windows follow the declared rate | a stream that declared 2,000 and sent 30 overflowed a slow link's queue, and lost 1,663 | the rate that heartbeats show |
+| a first window of twice the stream's round trip outruns it | on a lossy trunk of 1.75 s nearly every window waited for a retransmission, so repair only kept pace. Long seeds 932, 1332 and 1661 lost 39, 6 and 13. A higher ceiling changed nothing | four times. An undeclared fade to a quarter of the stream then loses 72 that the rule owes as it ends, up from 6 |
+| a reader's credit shows what it will read | in run I, subscribers that came for 50 old batches every 3 s each had 82 or more queued ahead of the one that was catching up | what it has read |
 | give up an expired request after 6 s | on a faded link every answer came just after that: the old blackout | it is awaited while the link answers in order |
 | a link's patience follows its own pace | a liar that dripped taught a node to wait for it | a probe goes when the *other* link can be expected to take half as long |
 | a probe that wins moves every request | slow links carried half of all batches twice | only those that were passed over |

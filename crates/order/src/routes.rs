@@ -118,7 +118,7 @@ fn count(rate: u64, time: Duration) -> u64 {
 /// The bounds on the requests that are in flight on one link.
 #[derive(Clone, Copy)]
 pub(crate) struct Window {
-    /// Enough to outrun the stream twofold at the declared round trip.
+    /// Enough to outrun the stream twofold, though a lost packet holds answers up for a second round trip.
     pub least: usize,
     pub most: usize,
     /// Whether answers had better come as frames.
@@ -241,7 +241,7 @@ impl Routes {
     }
 
     fn window(&self, peer: Peer, round_trip: Duration) -> Window {
-        let held = count(peer.capacity, round_trip).min(self.batches_in(2 * round_trip));
+        let held = count(peer.capacity, round_trip).min(self.batches_in(4 * round_trip));
         let queued = (self.share(QUEUED_BYTES) / self.batch_bytes()) as u64;
         let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);
         let [least, most] =
