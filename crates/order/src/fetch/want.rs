@@ -49,6 +49,8 @@ pub(super) struct Try {
     /// When it was first sent, and when last.
     pub sent: Time,
     pub resent: Time,
+    /// Until then, word that it was lost is taken to answer a reminder from before it was last sent.
+    pub echoes_until: Time,
     /// When it lapses. After a refusal, when the link may be asked again.
     pub until: Time,
     pub coded: bool,

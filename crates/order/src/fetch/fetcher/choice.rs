@@ -3,8 +3,6 @@
 //! Requests fill the window of the best link, and spill over to others if that is a bottleneck. When a link is late,
 //! only its oldest request is tried elsewhere, as a probe. It is blamed in hindsight, if the probe wins.
 
-use std::time::Duration;
-
 use rankcast_topology::LinkId;
 use rankcast_wire::{MAX_FLIGHT_BATCHES, Time};
 
@@ -80,10 +78,13 @@ impl<K: Key> Fetcher<K> {
             return;
         }
         self.upstream(late.link).probed = now;
-        // Nothing sends frames again, and only a reminder shows that they were lost.
+        // Nothing sends frames again, and only a reminder shows that they were lost. Each waits twice as long as the last.
         let upstream = &self.upstreams[&late.link];
         let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| K::BULKY && late.window.framed));
-        suspect.into_iter().for_each(|(_, key)| self.review(key, Duration::ZERO, now));
+        for (sent, key) in suspect {
+            let tried = self.wants[&key].in_flight().find(|tried| tried.link == late.link);
+            self.review(key, now.since(tried.map_or(sent, |tried| tried.resent)) / 2, now);
+        }
         let wait = self.upstreams[&late.link].wait(now);
         let quicker = |route: &Route| {
             self.upstreams.get(&route.link).is_none_or(|other| 2 * other.expected(now) < wait)
@@ -118,8 +119,17 @@ impl<K: Key> Fetcher<K> {
 
     fn ask(&mut self, key: K, payer: Owner, Route { link, near, .. }: Route, now: Time) {
         let (life, coded) = (self.wants[&key].life(now), self.upstream(link).is_coded());
-        let tried =
-            Try { link, near, payer, sent: now, resent: now, until: now + life, coded, stand: Stand::Open };
+        let tried = Try {
+            link,
+            near,
+            payer,
+            sent: now,
+            resent: now,
+            echoes_until: now,
+            until: now + life,
+            coded,
+            stand: Stand::Open,
+        };
         self.change(key, |want| want.tries.push(tried));
         self.unsent.entry((link, false)).or_default().push((key, life.as_millis() as u16));
     }

@@ -209,8 +209,9 @@ impl<K: Key> Fetcher<K> {
     pub fn lost(&mut self, key: K, route: &Route, now: Time) {
         let Some(want) = self.wants.get_mut(&key) else { return };
         let life = want.life(now);
-        if let Some(tried) = want.on(route.link) {
+        if let Some(tried) = want.on(route.link).filter(|tried| now >= tried.echoes_until) {
             let sent = std::mem::replace(&mut tried.resent, now);
+            tried.echoes_until = now + now.since(sent).min(ASK_LIFE) / 2;
             self.unsent.entry((route.link, false)).or_default().push((key, life.as_millis() as u16));
             self.upstream(route.link).lost(sent, route, now);
         }
