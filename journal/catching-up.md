@@ -54,6 +54,9 @@ so their lateness is the signal (1a10fac). It must be growing, since after a sta
 | windows follow the declared rate | a stream that declared 2,000 and sent 30 overflowed a slow link's queue, and lost 1,663 | the rate that heartbeats show |
 | a first window of twice the stream's round trip outruns it | on a lossy trunk of 1.75 s nearly every window waited for a retransmission, so repair only kept pace. Long seeds 932, 1332 and 1661 lost 39, 6 and 13. A higher ceiling changed nothing | four times. An undeclared fade to a quarter of the stream then loses 72 that the rule owes as it ends, up from 6 |
 | a reader's credit shows what it will read | in run I, subscribers that came for 50 old batches every 3 s each had 82 or more queued ahead of the one that was catching up | what it has read |
+| what is missing below the seam of a merge is the seam | a passing reader from `now` made the receiver current, and the older gap of 3,000 then never counted again. The feed stayed on, and repair got a quarter of the link (run I) | the seam is a range |
+| a reader past expiry reads on from the oldest batch | a slow reader fetched at the stream's whole rate as that edge moved, and evicted it all. A prompt one beside it got 650 a second, not 1,240 (run C) | from what it holds unread |
+| remind a late link of every suspect request, every 30 ms | overloaded, a round trip took 0.5 s, and each reminder brought its own word of loss and another copy. One receiver asked 21,649 times for 6,724 batches | reminders back off, and echoes are ignored: 1.05 requests a batch |
 | give up an expired request after 6 s | on a faded link every answer came just after that: the old blackout | it is awaited while the link answers in order |
 | a link's patience follows its own pace | a liar that dripped taught a node to wait for it | a probe goes when the *other* link can be expected to take half as long |
 | a probe that wins moves every request | slow links carried half of all batches twice | only those that were passed over |

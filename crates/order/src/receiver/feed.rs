@@ -3,7 +3,7 @@
 //! Behind a long gap, live batches only wait in the store, while their coded packets take the capacity and the
 //! time that the gap needs. The same batches cost less when they are fetched in their turn.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rankcast_wire::{MAX_FLIGHT_BATCHES, Seq};
 
@@ -16,21 +16,29 @@ const UNSEEN: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Merge {
     pub behind: bool,
-    /// A feed that comes back begins a little past the head that was known. What is missing below this number
-    /// lies in that seam.
-    seam: Seq,
+    /// A feed that comes back begins a little past the head that was known. What is missing in that seam
+    /// is no sign of falling behind again.
+    seam: Range<Seq>,
 }
 
 impl Merge {
-    /// Takes how many batches the foremost subscription is `missing` from a number on. The log is known to reach `next`.
-    pub fn update(&mut self, missing: impl Fn(Seq) -> u64, overloaded: bool, next: Seq, routes: &Routes) {
+    /// Takes how many batches the foremost subscription is `missing` from a number on. The `newest` ones that the
+    /// log is known to hold are not yet counted.
+    pub fn update(
+        &mut self,
+        missing: impl Fn(Seq) -> u64,
+        overloaded: bool,
+        newest: Range<Seq>,
+        routes: &Routes,
+    ) {
         // So much is on its way even to a receiver that keeps up by repair.
         let in_flight = routes.batches_in(2 * routes.distance());
         let unseen = routes.batches_in(UNSEEN) + MAX_FLIGHT_BATCHES as u64;
         if !self.behind {
-            self.behind = overloaded || missing(self.seam) > in_flight + unseen;
+            let outside_seam = missing(0) + missing(self.seam.end) - missing(self.seam.start);
+            self.behind = overloaded || outside_seam > in_flight + unseen;
         } else if missing(0) <= in_flight && !overloaded {
-            (self.behind, self.seam) = (false, next + in_flight + unseen);
+            (self.behind, self.seam) = (false, newest.start..newest.end + in_flight + unseen);
         }
     }
 }

@@ -255,7 +255,7 @@ impl Receiver {
         }
         let missing = |from| self.subscriptions.missing(from..ripe, &self.horizon);
         let current = self.wants_live();
-        self.merge.update(missing, self.heads.is_overloaded(), self.horizon.next, &self.routes);
+        self.merge.update(missing, self.heads.is_overloaded(), ripe..self.horizon.next, &self.routes);
 
         out.count(Counter::FellBehind, u64::from(current && !self.wants_live()));
 

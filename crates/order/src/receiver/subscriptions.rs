@@ -181,7 +181,9 @@ impl Subscriptions {
                 if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite() + in_flight) };
             let start = cursor.fetched_to.max(cursor.position);
             let start = if start < lately_expired.start { lately_expired.end } else { start };
-            let end = ripe.min(cursor.position.max(lately_expired.end) + reach);
+            // What it has yet to read counts even once expired, or a slow reader would fetch at the pace of expiry.
+            let held = self.store.first_from(cursor.position).unwrap_or(Seq::MAX);
+            let end = ripe.min(cursor.position.max(held.min(lately_expired.end)) + reach);
             let mut missing =
                 self.store.gaps(&(start..end)).into_iter().flatten().filter(|&seq| !horizon.is_void(seq));
             let free = most.saturating_sub(fetcher.wanted(owner));
@@ -204,7 +206,7 @@ impl Subscriptions {
 
     /// How many of these batches the foremost subscription still needs from the mesh.
     pub fn missing(&self, seqs: Range<Seq>, horizon: &Horizon) -> u64 {
-        let Some(front) = self.front().filter(|_| self.pending.is_empty()) else { return 0 };
+        let Some(front) = self.front() else { return 0 };
         let gaps = self.store.gaps(&(seqs.start.max(front.position)..seqs.end));
         gaps.into_iter().map(|gap| horizon.lag(gap.start) - horizon.lag(gap.end)).sum()
     }

@@ -3,7 +3,7 @@
 use rankcast_topology::{Sample, draft::Capacity};
 use rankcast_wire::{
     Counter,
-    api::{GapCause, Start, StreamState},
+    api::{GapCause, Request, Start, StreamState},
 };
 
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     client::Client,
     liar::Liar,
     small_store,
-    world::{World, ms, secs},
+    world::{Input, World, ms, secs},
 };
 
 /// Cuts `a--b` under load for so many seconds, and heals it.
@@ -229,6 +229,35 @@ fn little_is_fetched_ahead_of_a_reader_that_is_slower_than_the_mesh() {
     world.resume(slow);
     world.run(secs(3));
     [quick, slow].into_iter().for_each(|client| world.assert_complete(client));
+}
+
+#[test]
+fn a_stalled_reader_fetches_nothing_more_as_batches_expire() {
+    let mut world = World::new(&chain(), 1);
+    world.load(100, 1000, secs(10));
+    world.subscribe("x", Start::Now);
+    world.run(ms(100));
+    let stalled = world.subscribe("x", Start::At(1));
+    world.clients[stalled].reads = false;
+    world.run(secs(1));
+    let before = world.counter("x", Counter::Requested);
+    world.run(world.mesh.retention + secs(5));
+    assert_eq!(world.counter("x", Counter::Requested), before);
+}
+
+#[test]
+fn a_receiver_leaves_the_feed_again_when_its_only_current_reader_has_gone() {
+    let mut world = World::new(&capped(100, 48_000), 1);
+    world.subscribe("x", Start::At(1));
+    cut_off(&mut world, 100, 48_000, 20);
+    world.load(100, 48_000, secs(3));
+    assert!(!world.wants_live("x"));
+    let passing = world.subscribe("x", Start::Now);
+    world.load(100, 48_000, secs(3));
+    assert!(world.wants_live("x"));
+    world.input(world.id("x"), Input::Request(Request::Unsubscribe { ticket: passing as u64 }));
+    world.load(100, 48_000, secs(1));
+    assert!(!world.wants_live("x"));
 }
 
 #[test]
