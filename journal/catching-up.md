@@ -49,6 +49,7 @@ so their lateness is the signal (1a10fac). It must be growing, since after a sta
 
 The aim at 1.5 times the limit was 90% of it on average, and 70% in the worst second. At e979ca3 the mean was 88 to 107%, and the worst second 43 to 61%, so **that one is missed**.
 The dip comes as the mesh changes over. My guess is that live frames which have piled up are opened and then shed, while the relays' stores are still cold. It was not traced.
+One run at 1.8 times the limit was worse than 0.3.0's beside it: a mean of 443 against 485, and a worst second of 161 against 331.
 
 ## The full load, side by side
 
