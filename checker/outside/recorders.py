@@ -60,14 +60,15 @@ class _Offers:
         self.highest = max(self.highest, request)
         batch = {"hash": _hash(payload), "size": len(payload), "valid_for": valid_for}
         self.log.add("offer", request=request, attempt=attempt, **batch)
+        called = time.time()
         receipt = publisher.send(payload, valid_for=valid_for)
-        receipt.add_done_callback(partial(self._settle, receipt, _hash(payload)))
+        receipt.add_done_callback(partial(self._settle, receipt, _hash(payload), called))
         return receipt
 
-    def _settle(self, receipt: rankcast.Receipt, digest: str, _: object) -> None:
+    def _settle(self, receipt: rankcast.Receipt, digest: str, called: float, _: object) -> None:
         request, error = receipt.request, receipt.exception()
         if error is None:
-            self.log.add("ack", request=request, seq=receipt.result(), hash=digest)
+            self.log.add("ack", request=request, seq=receipt.result(), hash=digest, called=called)
         elif isinstance(error, rankcast.NotSent) and request not in self._in_doubt:
             self.log.add("not_sent", request=request, hash=digest, reason=str(error))
             self._tries[request] += 1
