@@ -122,3 +122,56 @@ J's seed 13, the emulated I above, now held. We changed no rule for the three th
 | J, seed 208 | `core-1` was paused from 101.2 to 108.6 s, and then spoiled 21 generations in 20 ms. Every receiver had delivered them by 106.7 s. It next lied at 123.3 s, and a monitor named it at 123.6 s | probably the rule's, which takes a path for proof that a receiver got the error. The records do not say whether those packets reached one |
 
 The first two seeds had held at 53dc7c1. A seed fixes the faults and not the timing, so one run of each cannot tell chance from a regression.
+
+## The table as it stood for 0.3.0
+
+These were of d1e5ad6, but for C on 8 cores and G, which were of 53dc7c1. The runs that the next section leaves out have not been repeated.
+
+| run | where | seeds; seconds each | declared rate | acknowledged, delivered | seeds that held |
+| --- | --- | --- | --- | --- | --- |
+| A | 4 cores | 1 to 6, 201 to 206; 90 | 100/s | 125,320, 912,650 | all 12. The slowest naming took 3.4 s |
+| A, short | 4 cores | 1 to 6; 25 | 10/s | 2,702, 25,057 | all 6 |
+| A, with a rota | 4 cores | 1 to 6, 8, 201; 90 | 100/s | 84,489, 614,696 | all 8 |
+| A, with 1% of packets damaged | 4 cores | 1 to 3, 201; 90 | 100/s | 40,976, 297,268 | all 4 |
+| B | 8 cores | 10, 201; 90 | 1,000/s | 178,027, 1,245,533 | both |
+| C | 32 cores, with disks in memory | 12, 201; 60 | 2,000/s | 274,506, 1,888,505 | both |
+| C, at 53dc7c1 | 8 cores, at a load average of 15 to 16 | 12, 201; 60 | 2,000/s | 260,535, 1,784,824 | **neither:** `decoded_within_t` broke in seed 12, and `recoverable` in 201 |
+| D | six 4-core machines, with 23 power cuts, three times of all six at once | 8; 360 | 100/s | 38,013, 278,121 | held |
+| E | the same with 8 power cuts, 2 to 4 ms of delay, 2% loss, 1% of packets 10 ms late and 1% repeated | 11; 180 | 100/s | 22,479, 161,747 | held |
+| F | all 27 nodes on one core, and the clients on three others | 1 to 4, 201, 202; 90 | 100/s | 60,670, 436,835 | **5 of 6:** `recoverable` broke in seed 201 |
+| G, at 53dc7c1 | 4 cores, beside 80 busy processes | 1 to 6; 90 | 100/s | 52,521, 349,283 | **none:** `recoverable` broke, and no other rule |
+| H | D's machines with 6 power cuts, twice of all six. The busier stream's keepers write directly to disk | 21; 120 | 1,000/s, a quarter of it offered | 30,774, 205,906 | held |
+| I | D's machines with no power cut, 2 to 12 ms of delay, 4% loss, 10% of packets 10 ms late and 5% repeated | 13; 180 | 100/s | 20,280, 143,785 | **`recoverable` broke** |
+| J | 8 cores, with I's links emulated | 13 to 15, 201 to 209; 180 | 100/s | 244,650, 1,776,719 | **11 of 12:** `named_in_time` broke in seed 208 |
+
+## The rebuilt catching up
+
+The machines were virtual AMD EPYCs (family 26), and slower than those above: C acknowledged 50,000 to 93,000 batches in a seed, against about 130,000.
+So we also ran 0.3.0 on them, under today's rules. It breaks `true_age` throughout, since its ages do not run from the call. Each cell is one run, and counts the losses that the rule does not excuse.
+
+| run and seed | 0.3.0 | near 471f3e6 | near f8aaadb | near a4adf25 and 92b2df5 |
+| --- | --- | --- | --- | --- |
+| J 201, 207, 209, 302 | 5,497, 1,972, no result, 2,114 | 2,257, 1,043, 1,061, 1,068 | 0, 0, 2,813, 1,218 | |
+| J, ten other seeds | | 48 in 205, 126 in 208 | | |
+| I on six machines, 13, 209, 302 | | 737 in 13 | | 274, 330, 1,189 |
+| C 12, 201, 301, 302 | 0 in 201 | 0, 0, 3,625, 0 | | 0, 0, 1,458, 6,033 |
+| F 2, 3, 302 | 0, 0, 244 | 0, 770, 14 | | 0, 0, 436 |
+| G 2, 4, 6 | 82, 1,479, 11,413 | 0, 0, 291 | | |
+
+The builds were of the working tree, shortly before or after those commits.
+
+**We first suspected the emulator.** Its three workers carry about 100,000 packets a second, and here they ran up to 8 s late, which the rule does not know of.
+Six workers lost 0, 0, 7,511 and 1,110 in J's four seeds, so we left it at three. I has no emulator, and it lost batches on machines with processors to spare.
+
+**In I the live feed stayed on.** We read the counters of `sub-1` and its only uplink, a liar, every 2 s. In seed 302, from 167 to 171 s, it was 3,000 batches behind and still took
+132 live batches a second. Repairs came at 50 a second, against 150 to 290 while the feed was off or idle. By 169 s the uplink had served about 1,160 answers, and about 460 had come. For 7 s no batch of the
+busier stream was delivered, although 570 were repaired. We think that the second request after a spoiled answer waits behind that queue, and have not shown it.
+
+**In C a receiver rode the edge of expiry on an idle machine.** Load and faults end at 60 s. In seed 302, `sub-1` got one batch from 66 to 74 s, and then about 100 a second of the quieter stream
+while 300 a second expired. It hit only the two receivers that have a slow second reader. We have not found the cause.
+
+**`true_age` can blame the system for the recorder.** The rule starts from the recorder's note of an offer, and excuses only waits of over 30 ms before the call. Five runs of A and C broke it, for one or two
+deliveries each, by up to 11 ms. We left the rule alone, and now record the time of the call too. In A's seed 4 the calls came 7 to 13 ms after the notes, and no age was too low from the call.
+In seed 3 one age was 0.4 ms too low even so. A recorder that lost its processor between its clock and the client's would explain that, which we have not shown.
+
+**G's late namings are not new.** In seed 2 a receiver had the proof at 62.8 s, and a monitor about 10 s later. 0.3.0 took 17.7 s from the 20th generation there.
