@@ -175,3 +175,21 @@ deliveries each, by up to 11 ms. We left the rule alone, and now record the time
 In seed 3 one age was 0.4 ms too low even so. A recorder that lost its processor between its clock and the client's would explain that, which we have not shown.
 
 **G's late namings are not new.** In seed 2 a receiver had the proof at 62.8 s, and a monitor about 10 s later. 0.3.0 took 17.7 s from the 20th generation there.
+
+Run E held near f8aaadb, with 11 power cuts, five of them at once: 21,510 acknowledged and 152,505 delivered.
+
+## Before and after e979ca3
+
+87a55e4 and e979ca3 answer those two findings: a passing `now` reader left the feed on for good, and a slow reader fetched at the pace of expiry. We changed no rule between these runs.
+
+| run | near b25015f | near e979ca3 |
+| --- | --- | --- |
+| A, six seeds | `true_age` in 1 and 3, by 0.04 and 1.1 ms from the note, and not at all from the call | not run |
+| C, four seeds | 4,055 lost in 302 | all held |
+| F, eight seeds | `cuts_reported` in 2, and `progress_holds` in 202 | `cuts_reported` in 201 |
+| G, eight seeds | 627 lost in 1 and 61 in 3. `named_in_time` in 3 and 4, and `cuts_reported` in 1, 3, 5 and 6 | not run |
+| I on six machines | 1,282 lost in 13 | 13, 209 and 302 held |
+| J | 6 of 14 lost batches: 309 in 13, 1,227 in 202, 2 in 204, 30 in 205, 76 in 208, 3,963 in 302 | 1,198 in 202, 67 in 205, 1,045 in 302. Seeds 204, 208 and 209 held, and the other eight were not run |
+
+J's emulator ran 1 to 2.6 s late at worst, in seeds that held too. Seeds 202 and 205 have not been tried on real links, which would tell its share.
+`progress_holds` broke in three runs of F on earlier builds, where a monitor ended with no word from a receiver. Nothing was changed for it, so it can come back.
