@@ -81,8 +81,9 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.relay }} lied ({{ $labels.evidence }})" }
       - alert: ErrorsWithoutAName
+        # Two minutes hold a step of the counter even if it is scraped only once a minute.
         expr: |
-          max by (node) (increase(rankcast:counter{counter="corrected"}[1m])) >= 20
+          max by (node) (increase(rankcast:counter{counter="corrected"}[2m])) >= 20
           unless on (node) label_replace(rankcast_errors_explained, "node", "$1", "subject", "(.*)")
         for: 30s
         labels: { severity: critical }

@@ -1,6 +1,8 @@
 # For `promtool test rules`: series that vanish or have holes, and faults that must not hide each other.
 rule_files: [../alerts.yml]
 evaluation_interval: 5s
+# Groups run in no fixed order. This is the worst one, in which each alert sees the counters a step late.
+group_eval_order: [rankcast-exact, rankcast-in-order, rankcast-recoverable, rankcast-liars, rankcast-health, rankcast-counters]
 tests:
   - name: a named relay explains only the errors that it can
     interval: 30s

@@ -1,6 +1,8 @@
 # For `promtool test rules`: a healthy mesh raises nothing, and each rule fires on its fault.
 rule_files: [../alerts.yml]
 evaluation_interval: 1m
+# Groups run in no fixed order. This is the worst one, in which each alert sees the counters a step late.
+group_eval_order: [rankcast-exact, rankcast-in-order, rankcast-recoverable, rankcast-liars, rankcast-health, rankcast-counters]
 tests:
   - name: healthy
     interval: 1m
