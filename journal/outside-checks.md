@@ -173,6 +173,8 @@ while 300 a second expired. It hit only the two receivers that have a slow secon
 **`true_age` can blame the system for the recorder.** The rule starts from the recorder's note of an offer, and excuses only waits of over 30 ms before the call. Five runs of A and C broke it, for one or two
 deliveries each, by up to 11 ms. We left the rule alone, and now record the time of the call too. In A's seed 4 the calls came 7 to 13 ms after the notes, and no age was too low from the call.
 In seed 3 one age was 0.4 ms too low even so. A recorder that lost its processor between its clock and the client's would explain that, which we have not shown.
+The rule now starts from the time of the call, and can still blame the system for such a wait if it is under 30 ms. It is stricter in three ways. A starved publisher is excused only until its call returned,
+and not until the acknowledgement. Offering a request again no longer moves the start of one that was acknowledged. Batches that stay in doubt are judged too.
 
 **G's late namings are not new.** In seed 2 a receiver had the proof at 62.8 s, and a monitor about 10 s later. 0.3.0 took 17.7 s from the 20th generation there.
 

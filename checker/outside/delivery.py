@@ -7,8 +7,8 @@ from collections.abc import Iterator
 
 from . import starving
 from .mesh import RETENTION, Stream
-from .records import only
-from .run import Run
+from .records import Line, only
+from .run import Request, Run
 from .timeline import Spans, Timeline, covers
 
 PROMISED = 30
@@ -123,13 +123,21 @@ def starts(run: Run) -> Iterator[str]:
                 yield f"{name} asked for {asked['start']} at {run.when(asked['at'])}, and began at {first}"
 
 
+def _calls(run: Run) -> dict[Request, Line]:
+    """The latest call that can have sent each request: the first to be acknowledged, or else the last."""
+    offered = {request: line["at"] for request, line in run.published("offer")}
+    doubts = {
+        request: line for request, line in run.published("unknown") if line["called"] >= offered[request]
+    }
+    return doubts | dict(reversed(run.published("ack")))
+
+
 def true_age(run: Run) -> Iterator[str]:
-    """Age runs from the publisher's call, which follows its last note of the offer as soon as it can run."""
-    offers = {request: line["at"] for request, line in run.published("offer")}
+    """Age runs from the publisher's call. The recorder makes it as soon as it can run after `called`."""
     called = {}
-    for request, ack in reversed(run.published("ack")):
-        noted, waits = offers[request], run.starved.get(f"{request[0]}.{request[1]}", [])
-        called[request] = min(noted + starving.between(waits, noted, ack["at"]), ack["at"])
+    for request, call in _calls(run).items():
+        waits = run.starved.get(f"{request[0]}.{request[1]}", [])
+        called[request] = call["called"] + starving.between(waits, call["called"], call["returned"])
     for name, request, batch in run.batches:
         born, age, valid_for = called.get(request, math.inf), batch["age"], batch["valid_for"]
         if age is not None and run.surely_after(name, batch, born + age):

@@ -62,19 +62,20 @@ class _Offers:
         self.log.add("offer", request=request, attempt=attempt, **batch)
         called = time.time()
         receipt = publisher.send(payload, valid_for=valid_for)
-        receipt.add_done_callback(partial(self._settle, receipt, _hash(payload), called))
+        call = {"called": called, "returned": time.time()}
+        receipt.add_done_callback(partial(self._settle, receipt, _hash(payload), call))
         return receipt
 
-    def _settle(self, receipt: rankcast.Receipt, digest: str, called: float, _: object) -> None:
+    def _settle(self, receipt: rankcast.Receipt, digest: str, call: Line, _: object) -> None:
         request, error = receipt.request, receipt.exception()
         if error is None:
-            self.log.add("ack", request=request, seq=receipt.result(), hash=digest, called=called)
+            self.log.add("ack", request=request, seq=receipt.result(), hash=digest, **call)
         elif isinstance(error, rankcast.NotSent) and request not in self._in_doubt:
             self.log.add("not_sent", request=request, hash=digest, reason=str(error))
             self._tries[request] += 1
         else:
             self._in_doubt.add(request)
-            self.log.add("unknown", request=request, reason=str(error))
+            self.log.add("unknown", request=request, reason=str(error), **call)
 
 
 def publish(mesh: Mesh, stream: Stream, publisher_id: str, work: Path, records: Path, zero: float) -> None:

@@ -28,13 +28,17 @@ def batch(stream: str, seq: int) -> Line:
     return line(seq + 0.02, "batch", stream=stream, seq=seq, age=0.03, stale=False, **sent)
 
 
+def call(request: int) -> Line:
+    return {"request": request, "called": request, "returned": request}
+
+
 def clean() -> Run:
     """Batch n of each stream is sent at second n. `edge-1` lies within t, and `edge-2` above it."""
     log = [line(-5, "begin", zero=0), *(line(-5, "up", node=node) for node in MESH.roles), line(140, "end")]
     publishers, streams = {}, [stream.name for stream in MESH.streams]
     for name in streams:
         offers = [line(seq, "offer", request=seq, hash=f"{name}{seq}", size=9, valid_for=2) for seq in SEQS]
-        acks = [line(seq + 0.01, "ack", request=seq, seq=seq, hash=f"{name}{seq}") for seq in SEQS]
+        acks = [line(seq + 0.01, "ack", **call(seq), seq=seq, hash=f"{name}{seq}") for seq in SEQS]
         publishers[f"{name}.bulk"] = [*offers, *acks, line(100, "done")]
     subscribers = {
         receiver: [
@@ -161,8 +165,34 @@ def starve_and_understate(run: Run) -> None:
     starve(run, 5, 6)
 
 
-def wait_in_the_client(run: Run) -> None:
-    next(each for each in only(run.publishers["north.bulk"], "offer") if each["request"] == 5)["at"] = 4.5
+def fifth(run: Run, what: str) -> Line:
+    return next(each for each in only(run.publishers["north.bulk"], what) if each["request"] == 5)
+
+
+def call_early(run: Run, noted: float, called: float, returned: float = 5) -> None:
+    """The ages of request 5 are true for a call at 4.99 s or later."""
+    fifth(run, "offer").update(at=noted)
+    fifth(run, "ack").update(called=called, returned=returned)
+
+
+def starve_publisher(run: Run, returned: float) -> None:
+    call_early(run, noted=4.5, called=4.5, returned=returned)
+    run.starved["north.bulk"] = [line(5, "starved", since=4.5, seconds=0.5)]
+
+
+def leave_in_doubt(run: Run) -> None:
+    call_early(run, noted=4.5, called=4.5)
+    fifth(run, "ack").update(what="unknown")
+
+
+def offer_again(run: Run) -> None:
+    run.publishers["north.bulk"].append(fifth(run, "offer") | {"at": 5})
+
+
+def offer_again_when_acknowledged(run: Run) -> None:
+    call_early(run, noted=4.5, called=4.5)
+    offer_again(run)
+    run.publishers["north.bulk"].append(fifth(run, "ack") | call(5))
 
 
 def starve_for_half_the_wait(run: Run) -> None:
@@ -260,7 +290,11 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("starts", lambda run: join(run, "now", 53)),
     ("true_age", lambda run: delivery(run, 5).update(at=5.3)),
     ("true_age", starve_and_understate),
-    ("true_age", wait_in_the_client),
+    ("true_age", lambda run: call_early(run, noted=4.5, called=4.5)),
+    ("true_age", lambda run: call_early(run, noted=4.983, called=4.9899)),
+    ("true_age", lambda run: starve_publisher(run, returned=4.501)),
+    ("true_age", leave_in_doubt),
+    ("true_age", offer_again_when_acknowledged),
     ("true_age", lambda run: delivery(run, 5).update(age=None)),
     ("falls_silent", lambda run: cut(run, "edge-1", "sub-1")),
     ("falls_silent", lambda run: cut(run, "sub-1", "edge-1", until=58)),
@@ -421,8 +455,20 @@ def test_a_starved_recorder_may_note_an_age_late() -> None:
 
 def test_a_starved_publisher_may_call_late() -> None:
     run = clean()
-    wait_in_the_client(run)
-    run.starved["north.bulk"] = [line(5, "starved", since=4.5, seconds=0.5)]
+    starve_publisher(run, returned=5)
+    assert "true_age" not in judge.breaches(run)
+
+
+def test_an_age_runs_from_the_call_and_not_from_the_note_of_it() -> None:
+    run = clean()
+    call_early(run, noted=4.983, called=4.9901)
+    assert "true_age" not in judge.breaches(run)
+
+
+def test_a_batch_in_doubt_may_be_from_a_later_call() -> None:
+    run = clean()
+    leave_in_doubt(run)
+    offer_again(run)
     assert "true_age" not in judge.breaches(run)
 
 
