@@ -284,9 +284,13 @@ fn a_liar_must_be_named_within_five_seconds() {
 
 #[test]
 fn the_five_seconds_run_from_when_a_held_lie_is_let_go() {
-    for (hold, deadline) in
-        [("delay = 8", 32.5), ("delay = 8, until = 22", 27.0), ("delay = 8, from = 20", 24.5)]
-    {
+    for (hold, deadline) in [
+        ("delay = 8", 32.5),
+        ("delay = 8, until = 22", 27.0),
+        ("delay = 8, from = 20", 24.5),
+        ("delay = 8, victims = ['far']", 32.5),
+        ("delay = 8, victims = ['near']", 24.5),
+    ] {
         let liars =
             format!("liar = [{{ relay = 'a', rank = 2 }}, {{ relay = 'a', kind = 'delay', {hold} }}]");
         let mut records = Records { seen: lying("far").seen, ..clean(&liars) };

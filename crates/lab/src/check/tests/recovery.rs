@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::{Rule, at, breaks, check, clean, cut_near, near};
 use crate::{
     records::{Effect, Got, Manifest, Published, Received, Records, micros},
-    scenario::{DiskState, Flags, Recipe, Scenario},
+    scenario::{Conditions, DiskState, Flags, Recipe, Scenario},
 };
 
 const CASES: &str = include_str!("../../../../../checker/tests/recoverable.toml");
@@ -160,6 +160,21 @@ fn the_shared_cases_get_their_verdicts() {
         (summary.missing != case.missing).then(|| format!("{}: {}", case.name, summary.missing))
     };
     assert_eq!(cases.iter().filter_map(verdict).collect::<Vec<_>>(), [""; 0]);
+}
+
+/// The second checker's links keep one capacity, so this case is not shared.
+#[test]
+fn a_links_capacity_that_comes_back_is_room_after_three_round_trips_and_no_later() {
+    let case = "link = [{ ends = ['src', 'oak'], delay_ms = 999 }, { ends = ['oak', 'sub'] }]\nlost.sub = [[1, 100]]";
+    let mut records = toml::from_str::<Case>(case).unwrap().records();
+    for (time, capacity) in [(0.0, Some(0.001)), (44.0, None)] {
+        let conditions = Conditions { capacity_mbit: [capacity; 2], ..Conditions::default() };
+        records
+            .faults
+            .push(at(time, Effect::Wire { link: "oak--sub".into(), from: "oak".into(), conditions }));
+    }
+    // Room begins at 50 s, when the first 50 have expired.
+    assert_eq!(breaks(&records, &[Rule::Missing]).missing, 50);
 }
 
 /// `near` is cut off for 20 s, and gets each batch at the time that `came` gives for its number.
