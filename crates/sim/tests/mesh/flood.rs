@@ -2,30 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankcast_lab::scenario::{Liar, LiarLog, Lie};
+use rankcast_lab::scenario::Liar;
 use rankcast_protocol::{Finding, Machine, MeshMessage, Output, Progress, machine};
 use rankcast_topology::{Hash, Role, Sample, Verified};
 use rankcast_wire::{Counter, Event, Identity, Lane, Topic, encode};
 
 use crate::{
     hostile::{Meddler, progress, report, tell_all, tell_monitor},
-    rig::Rig,
+    rig::{Always, Rig},
 };
-
-/// Lets a liar lie in every generation, and keeps no account.
-struct Always;
-
-impl LiarLog for Always {
-    fn now(&self) -> f64 {
-        0.0
-    }
-
-    fn claim(&self) -> bool {
-        true
-    }
-
-    fn record(&self, _: Lie) {}
-}
 
 /// Every kind of gossip, as fast as it can. The node's own honest words are dropped, so it passes no proof on.
 fn flood(me: &Identity, beat: Option<u64>, out: &mut Output) {

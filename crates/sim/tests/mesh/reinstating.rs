@@ -4,13 +4,13 @@ use std::sync::{Arc, Mutex};
 
 use rankcast_lab::{
     liar,
-    scenario::{Amount, Liar, LiarLog, Lie, LieKind},
+    scenario::{Amount, Liar, LieKind},
 };
 use rankcast_protocol::{Finding, Findings, Input, Machine, MeshMessage, Note, Output, Report, machine};
 use rankcast_topology::{Role, Sample, Verified};
 use rankcast_wire::{Action, Event, Identity, Lane, LinkFault, Time, Topic, decode, encode};
 
-use crate::rig::Rig;
+use crate::rig::{Always, Rig};
 
 /// The relay `liar` is the only uplink of `x` and `y`, which reach the monitor through it.
 fn sample(liars_key: &str) -> Sample {
@@ -20,20 +20,6 @@ fn sample(liars_key: &str) -> Sample {
     let liar = sample.draft.nodes.iter_mut().find(|node| node.name == "liar").unwrap();
     liar.key = Sample::key(liars_key).public().to_string();
     sample
-}
-
-pub struct Always;
-
-impl LiarLog for Always {
-    fn now(&self) -> f64 {
-        0.0
-    }
-
-    fn claim(&self) -> bool {
-        true
-    }
-
-    fn record(&self, _: Lie) {}
 }
 
 /// A lane, with a say in what it is given. The filter returns the inputs to hand over instead.

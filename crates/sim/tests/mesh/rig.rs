@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
+use rankcast_lab::scenario::{LiarLog, Lie};
 use rankcast_protocol::{machine, status::Status};
 use rankcast_sim::{Conditions, Factory, Happening, World};
 use rankcast_topology::{Mesh, NodeId, Role, Sample, StreamId};
@@ -13,6 +14,21 @@ use rankcast_wire::{
 };
 
 const STREAM: Lane = Lane::Stream(StreamId(0));
+
+/// Lets a liar lie in every generation, and keeps no account.
+pub struct Always;
+
+impl LiarLog for Always {
+    fn now(&self) -> f64 {
+        0.0
+    }
+
+    fn claim(&self) -> bool {
+        true
+    }
+
+    fn record(&self, _: Lie) {}
+}
 
 pub struct Rig {
     pub world: World,

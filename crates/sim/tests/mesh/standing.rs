@@ -11,10 +11,7 @@ use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample};
 use rankcast_wire::{Identity, Lane, Time};
 
-use crate::{
-    reinstating::Always,
-    rig::{Rig, two_paths},
-};
+use crate::rig::{Always, Rig, two_paths};
 
 fn status_of_x(rig: &mut Rig) -> NodeStatus {
     rig.status("m").nodes.into_iter().find(|node| node.name == "x").unwrap()
