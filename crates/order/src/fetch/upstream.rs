@@ -118,9 +118,9 @@ impl<K: Key> Upstream<K> {
     }
 
     /// The requests whose answers may have been lost: later ones have come, or none has for a while.
-    pub fn suspect(&self, route: &Route, now: Time) -> impl Iterator<Item = (Time, K)> {
+    pub fn suspect(&self, route: &Route, all: bool, now: Time) -> impl Iterator<Item = (Time, K)> {
         let late = move |since: Time| since + Self::patience(route) <= now;
-        let quiet = self.answers.back().is_none_or(|&answered| late(answered));
+        let quiet = all || self.answers.back().is_none_or(|&answered| late(answered));
         let suspect = move |&&(sent, _): &&(Time, K)| late(sent) && (quiet || sent < self.answered_up_to);
         self.open.iter().take_while(suspect).copied()
     }

@@ -80,7 +80,8 @@ impl<K: Key> Fetcher<K> {
         self.upstream(late.link).probed = now;
         // Nothing sends frames again, and only a reminder shows that they were lost. Each waits twice as long as the last.
         let upstream = &self.upstreams[&late.link];
-        let suspect = Vec::from_iter(upstream.suspect(late, now).filter(|_| K::BULKY && late.window.framed));
+        let suspect =
+            Vec::from_iter(upstream.suspect(late, false, now).filter(|_| K::BULKY && late.window.framed));
         for (sent, key) in suspect {
             let tried = self.wants[&key].in_flight().find(|tried| tried.link == late.link);
             self.review(key, now.since(tried.map_or(sent, |tried| tried.resent)) / 2, now);

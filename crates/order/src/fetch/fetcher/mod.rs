@@ -169,13 +169,14 @@ impl<K: Key> Fetcher<K> {
             // What waits for a probe after a refusal need not any longer.
             self.sweep_at = self.sweep_at.min(now + K::LEEWAY / 2);
         }
-        // A link that works through its queue may keep it. What it has passed over is asked for again, if that has
-        // waited twice as long as the winner took.
+        // A link that works through its queue may keep it, unless the winner has nothing else to do. What it has passed
+        // over is asked for again, if that has waited twice as long as the winner took.
         let outrun = |route: &&Route| {
             earlier.clone().any(|tried| tried.link == route.link && tried.stand == Stand::Open)
         };
         for route in routes.iter().filter(outrun) {
-            let suspect = self.upstreams[&route.link].suspect(route, now);
+            let (late, idle) = (&self.upstreams[&route.link], self.upstreams[&link].open.is_empty());
+            let suspect = late.suspect(route, idle, now);
             let overdue =
                 Vec::from_iter(suspect.take_while(|&(since, _)| now.since(since) >= 2 * now.since(sent)));
             overdue.into_iter().for_each(|(_, key)| self.doubt(key, route.link));
