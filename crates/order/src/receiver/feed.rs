@@ -5,40 +5,50 @@
 
 use std::{ops::Range, time::Duration};
 
-use rankcast_wire::{MAX_FLIGHT_BATCHES, Seq};
+use rankcast_wire::{Seq, Time};
 
-use crate::routes::Routes;
+use crate::{heads::HEARTBEAT, routes::Routes};
 
-/// A busy stream's heartbeat, and the time that its news gets to ripen, come to less than this.
+/// A busy stream's heartbeat, and the time that its news gets to ripen, come to less than this. So does the repair of
+/// a lost flight, unless the feed leaves it no room.
 const UNSEEN: Duration = Duration::from_millis(250);
 
 /// Decides when a receiver leaves the live feed, and when it merges into it again.
 #[derive(Default)]
 pub(super) struct Merge {
     pub behind: bool,
-    /// A feed that comes back begins a little past the head that was known. What is missing in that seam
+    /// A feed that comes back begins up to a heartbeat past the head that was known. What is missing in that seam
     /// is no sign of falling behind again.
     seam: Range<Seq>,
+    /// Since when it has lacked too much.
+    short_since: Option<Time>,
 }
 
 impl Merge {
-    /// Takes how many batches the foremost subscription is `missing` from a number on. The `newest` ones that the
-    /// log is known to hold are not yet counted.
+    /// Takes the runs that the foremost subscription is `missing`. They do not include the `newest` batches that the
+    /// log is known to hold, which are not yet asked for.
     pub fn update(
         &mut self,
-        missing: impl Fn(Seq) -> u64,
+        missing: impl Iterator<Item = Range<Seq>>,
         overloaded: bool,
         newest: Range<Seq>,
         routes: &Routes,
+        now: Time,
     ) {
         // So much is on its way even to a receiver that keeps up by repair.
         let in_flight = routes.batches_in(2 * routes.distance());
-        let unseen = routes.batches_in(UNSEEN) + MAX_FLIGHT_BATCHES as u64;
+        let unseen = routes.batches_in(UNSEEN);
+        let in_seam =
+            |run: &Range<Seq>| run.end.min(self.seam.end).saturating_sub(run.start.max(self.seam.start));
+        let lacks: u64 = missing.map(|run| run.end - run.start - in_seam(&run)).sum();
         if !self.behind {
-            let outside_seam = missing(0) + missing(self.seam.end) - missing(self.seam.start);
-            self.behind = overloaded || outside_seam > in_flight + unseen;
-        } else if missing(0) <= in_flight && !overloaded {
-            (self.behind, self.seam) = (false, newest.start..newest.end + in_flight + unseen);
+            self.short_since = self.short_since.or(Some(now)).filter(|_| lacks > in_flight + unseen);
+            if overloaded || self.short_since.is_some_and(|since| now >= since + UNSEEN) {
+                *self = Self { behind: true, ..Self::default() };
+            }
+        } else if lacks <= in_flight && newest.end <= newest.start + in_flight + unseen && !overloaded {
+            self.behind = false;
+            self.seam = newest.start..newest.end + in_flight + routes.batches_in(HEARTBEAT);
         }
     }
 }

@@ -242,7 +242,8 @@ impl Receiver {
     pub fn tick(&mut self, out: &mut Outbox) {
         let now = out.now;
         self.advance(out);
-        let (ripe, Known { gone, held }) = (self.ripening.update(now), self.heads.known(&self.routes));
+        let (ripe, Known { gone, held }) =
+            (self.ripening.update(self.merge.behind, now), self.heads.known(&self.routes));
         let fetcher = &mut self.supply.fetcher;
         self.subscriptions.fetch(gone..held.start, ripe, &self.horizon, fetcher, &self.routes);
         let awaited = fetcher.first_wanted(..held.start);
@@ -253,9 +254,9 @@ impl Receiver {
             // Subscriptions may have waited for something expired that has just been given up.
             self.advance(out);
         }
-        let missing = |from| self.subscriptions.missing(from..ripe, &self.horizon);
+        let missing = self.subscriptions.missing(ripe, &self.horizon);
         let current = self.wants_live();
-        self.merge.update(missing, self.heads.is_overloaded(), ripe..self.horizon.next, &self.routes);
+        self.merge.update(missing, self.heads.is_overloaded(), ripe..self.horizon.next, &self.routes, now);
 
         out.count(Counter::FellBehind, u64::from(current && !self.wants_live()));
 

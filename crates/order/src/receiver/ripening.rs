@@ -97,8 +97,9 @@ impl Ripening {
         }
     }
 
-    /// Moves the line as far as the time allows, and returns it.
-    pub fn update(&mut self, now: Time) -> Seq {
+    /// Moves the line as far as the time allows, and returns it. A receiver that is `behind` expects nothing of a feed
+    /// that already stands still.
+    pub fn update(&mut self, behind: bool, now: Time) -> Seq {
         loop {
             let overtaken = self.overtaken.from(self.ripe);
             self.ripe = self.ripe.max(overtaken.as_ref().map_or(self.front, |(run, _)| run.start));
@@ -106,7 +107,8 @@ impl Ripening {
                 overtaken.map(|(run, noticed)| (run.end, noticed + self.overtaken.grace(REORDER_GRACE, now)));
             let announced = self.announced.from(self.ripe).map(|(run, noticed)| {
                 let grace = self.announced.grace(HEAD_GRACE + 2 * self.distance, now);
-                (run.end, (noticed.max(self.advanced) + grace).min(noticed + LONGEST_TRAIL))
+                let expected = if behind { self.advanced } else { noticed.max(self.advanced) };
+                (run.end, (expected + grace).min(noticed + LONGEST_TRAIL))
             });
             let holes = [overtaken, announced];
             self.due = earliest(holes.map(|hole| hole.map(|(_, due)| due)));

@@ -204,11 +204,11 @@ impl Subscriptions {
         &self.cursors
     }
 
-    /// How many of these batches the foremost subscription still needs from the mesh.
-    pub fn missing(&self, seqs: Range<Seq>, horizon: &Horizon) -> u64 {
-        let Some(front) = self.front() else { return 0 };
-        let gaps = self.store.gaps(&(seqs.start.max(front.position)..seqs.end));
-        gaps.into_iter().map(|gap| horizon.lag(gap.start) - horizon.lag(gap.end)).sum()
+    /// The runs below `end` that the foremost subscription still needs from the mesh.
+    pub fn missing(&self, end: Seq, horizon: &Horizon) -> impl Iterator<Item = Range<Seq>> {
+        let gaps = self.store.gaps(&(self.front().map_or(end, |front| front.position)..end));
+        // Void numbers are not needed, so each run is shortened by as many as it has.
+        gaps.into_iter().map(|gap| gap.end - (horizon.lag(gap.start) - horizon.lag(gap.end))..gap.end)
     }
 }
 
