@@ -30,6 +30,8 @@ pub struct Overview {
     allowances: Allowances,
     recorder: Recorder,
     faults: BTreeSet<(Direction, LinkFault)>,
+    /// Those that stand, and have yet to be logged.
+    unlogged: BTreeSet<(Direction, LinkFault)>,
     /// For each relay, the receivers that got false bytes from it.
     witnesses: BTreeMap<NodeId, BTreeSet<NodeId>>,
     entries: Entries,
@@ -104,12 +106,14 @@ impl Overview {
         let withheld = withholding.into_iter().map(|(direction, _)| (direction, LinkFault::Withholding));
         let faults: BTreeSet<_> = found.chain(withheld).collect();
         let known = std::mem::take(&mut self.faults);
-        for &(direction, kind) in faults.difference(&known) {
+        self.unlogged.retain(|fault| faults.contains(fault));
+        self.unlogged.extend(faults.difference(&known));
+        let allowed = |&fault: &_| self.allowances.take_fault(fault, out.now);
+        for (direction, kind) in Vec::from_iter(self.unlogged.extract_if(.., allowed)) {
             let BadLink { link, ends, .. } = bad_link(mesh, direction, kind);
-            let event = Event::BadLink { link, ends, kind };
-            if self.allowances.take(direction.1, &event, out.now) {
-                out.event(event);
-            }
+            out.event(Event::BadLink { link, ends, kind });
+        }
+        for &(direction, kind) in faults.difference(&known) {
             if kind == LinkFault::FalsePackets && board.is_about_present_keys(mesh, direction.1) {
                 self.witness(me, direction, out);
             }

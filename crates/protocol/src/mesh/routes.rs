@@ -10,10 +10,14 @@ use rankcast_topology::{LinkId, Mesh, NodeId, Role};
 /// How many hops a path through a named relay counts as.
 const NAMED_HOPS: u32 = 100;
 
-/// For each monitor, this node's links that lead nearer to it.
+/// The links on a path that are reported down, and its hops. A link between relays may only be held down after
+/// it has flapped, so it is a last resort, and better than no path.
+type Distance = (u32, u32);
+
+/// For each monitor, this node's links that lead nearer to it, each with the links beyond it that are reported down.
 #[derive(Default)]
 pub struct Routes {
-    toward: BTreeMap<NodeId, Vec<LinkId>>,
+    toward: BTreeMap<NodeId, Vec<(LinkId, u32)>>,
 }
 
 impl Routes {
@@ -22,10 +26,13 @@ impl Routes {
         let links = |monitor| {
             let distances = distances(mesh, monitor, down, named);
             // Only relays forward, so any other node may use any of its uplinks without making a loop.
-            let own = distances.get(&me).filter(|_| relay).copied().unwrap_or(u32::MAX);
-            let nearer =
-                mesh.neighbours(me).iter().filter(|far| distances.get(&far.node).is_some_and(|&d| d < own));
-            nearer.map(|far| far.link).collect()
+            let own = distances.get(&me).filter(|_| relay);
+            let nearer = mesh.neighbours(me).iter().filter_map(|far| {
+                let distance =
+                    distances.get(&far.node).filter(|&distance| own.is_none_or(|own| distance < own))?;
+                Some((far.link, distance.0))
+            });
+            nearer.collect()
         };
         let monitors = mesh.nodes.iter().filter(|&(&id, node)| node.role == Role::Monitor && id != me);
         Self { toward: monitors.map(|(&id, _)| (id, links(id))).collect() }
@@ -37,29 +44,34 @@ impl Routes {
 
     /// The links take turns, so one relay that drops these cannot hide a node.
     pub fn next(&self, monitor: NodeId, turn: u64, is_up: impl Fn(LinkId) -> bool) -> Option<LinkId> {
-        let links: Vec<_> = self.toward.get(&monitor)?.iter().copied().filter(|&link| is_up(link)).collect();
-        links.get(turn.checked_rem(links.len() as u64)? as usize).copied()
+        let up = self.toward.get(&monitor)?.iter().filter(|&&(link, _)| is_up(link));
+        let fewest = up.clone().map(|&(_, down)| down).min()?;
+        let links: Vec<_> = up.filter(|&&(_, down)| down == fewest).collect();
+        Some(links[(turn % links.len() as u64) as usize].0)
     }
 }
 
-/// Hops from the monitor to itself and to each relay that can reach it.
+/// From the monitor to itself and to each relay that may reach it.
 fn distances(
     mesh: &Mesh,
     monitor: NodeId,
     down: &BTreeSet<LinkId>,
     named: &BTreeSet<NodeId>,
-) -> BTreeMap<NodeId, u32> {
+) -> BTreeMap<NodeId, Distance> {
     let mut distances = BTreeMap::new();
-    let mut heap = BinaryHeap::from([Reverse((0, monitor))]);
-    while let Some(Reverse((distance, node))) = heap.pop() {
+    let mut heap = BinaryHeap::from([Reverse(((0, 0), monitor))]);
+    while let Some(Reverse(((downs, hops), node))) = heap.pop() {
         if distances.contains_key(&node) {
             continue;
         }
-        distances.insert(node, distance);
-        for far in
-            mesh.neighbours(node).iter().filter(|far| far.role == Role::Relay && !down.contains(&far.link))
-        {
-            heap.push(Reverse((distance + if named.contains(&far.node) { NAMED_HOPS } else { 1 }, far.node)));
+        distances.insert(node, (downs, hops));
+        for far in mesh.neighbours(node).iter().filter(|far| far.role == Role::Relay) {
+            let is_down = down.contains(&far.link);
+            // A monitor's own links are never held down, so their reports are true.
+            if !(is_down && node == monitor) {
+                let hops = hops + if named.contains(&far.node) { NAMED_HOPS } else { 1 };
+                heap.push(Reverse(((downs + u32::from(is_down), hops), far.node)));
+            }
         }
     }
     distances

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_carry::Tallies;
 use rankcast_plan::Loss;
-use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, StreamId};
+use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
 use rankcast_wire::{LinkHealth, Time};
 
 use super::report::{Finding, Findings};
@@ -40,6 +40,8 @@ struct Seen {
     /// It counts as down from the first time until the second.
     down: (Time, Option<Time>),
     failures: u32,
+    /// Whether one of its ends is a monitor. No plan uses such a link, so it is not held down.
+    to_monitor: bool,
     loss_from: LinkHealth,
     loss: Option<(Loss, Time)>,
     damage_from: u64,
@@ -74,7 +76,8 @@ impl Watch {
         self.links.retain(|link, _| mesh.links.contains_key(link));
         let grace = START_GRACE.max(START_GRACE_EACH * mesh.nodes.len() as u32);
         for neighbour in mesh.neighbours(node) {
-            let unseen = Seen { down: (now + grace, None), ..Seen::default() };
+            let to_monitor = [node, neighbour.node].iter().any(|end| mesh.nodes[end].role == Role::Monitor);
+            let unseen = Seen { down: (now + grace, None), to_monitor, ..Seen::default() };
             let (seen, key) = (self.links.entry(neighbour.link).or_insert(unseen), mesh.key(neighbour.node));
             if seen.key != key {
                 (seen.key, seen.false_at) = (key, None);
@@ -91,7 +94,7 @@ impl Watch {
         (seen.up, seen.sampled, seen.suspected) = (up, None, None);
         if up {
             let hold = seen.failures.checked_sub(1).map(|more| FIRST_HOLD * (1 << more.min(MOST_DOUBLINGS)));
-            seen.down.1 = Some(now + hold.unwrap_or_default());
+            seen.down.1 = Some(now + hold.filter(|_| !seen.to_monitor).unwrap_or_default());
         } else {
             let forgiven = seen.down.1.is_some_and(|mended| now.since(mended) > MEMORY);
             seen.failures = if forgiven { 1 } else { seen.failures + 1 };
