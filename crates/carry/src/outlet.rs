@@ -50,13 +50,14 @@ impl Outlet {
     }
 
     /// Sends to those of `children` that lie across a link. Children with one slice share its frames.
-    pub fn send(&mut self, terms: &Terms, children: &[Feed], emitted: &Emitted, out: &mut Outbox) {
+    pub fn send(&mut self, terms: &Terms, children: Vec<&Feed>, emitted: &Emitted, out: &mut Outbox) {
         let mesh = &terms.plan().mesh;
         let mut parcels: Vec<(_, Packed)> = Vec::new();
         self.retained.sweep(out.now);
         for feed in children {
-            let link = feed.link.filter(|&link| !self.muted.has(link, out.now));
-            let Some((&id, link)) = link.and_then(|link| mesh.links.get_key_value(&link)) else { continue };
+            let Some((&id, link)) = feed.link.and_then(|link| mesh.links.get_key_value(&link)) else {
+                continue;
+            };
             let kind = (&feed.packets, Framing::new(link, feed));
             let at = parcels.iter().position(|(packed, _)| *packed == kind).unwrap_or_else(|| {
                 parcels.push((kind, parcel(terms, feed, emitted, kind.1)));

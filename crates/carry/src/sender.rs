@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rankcast_codec::Encoder;
 use rankcast_evidence::{Emitter, Terms};
-use rankcast_plan::{BoundPlan, Feed};
+use rankcast_plan::BoundPlan;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Event, Flight, Identity, Outbox};
 
@@ -65,8 +65,8 @@ impl Sender {
         self.routes.retain(|&at, route| at != place || route.plan.plan.hash() == plan.plan.hash());
         let route = self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node));
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
-        let muted = |feed: &Feed| feed.link.is_some_and(|link| self.outlet.muted.has(link, out.now));
-        if stage.children.iter().all(muted) {
+        let fed = self.outlet.muted.fed(stage.children.iter(), out.now);
+        if fed.is_empty() {
             return Some(());
         }
 
@@ -87,12 +87,7 @@ impl Sender {
             ));
         }
         out.count(Counter::Emissions, 1);
-        self.outlet.send(
-            &terms,
-            &stage.children,
-            &Emitted { serial, emission: emitter.sign()?, sheets },
-            out,
-        );
+        self.outlet.send(&terms, fed, &Emitted { serial, emission: emitter.sign()?, sheets }, out);
         Some(())
     }
 }

@@ -89,6 +89,11 @@ impl Muted {
         self.is_behind(link, now) && (self.behind[&link].1 || !self.starved.contains(&link))
     }
 
+    /// Those of `children` whose feed is not left out.
+    pub fn fed<'a>(&self, children: impl Iterator<Item = &'a Feed>, now: Time) -> Vec<&'a Feed> {
+        children.filter(|child| child.link.is_none_or(|link| !self.has(link, now))).collect()
+    }
+
     pub fn behind(&self, now: Time) -> impl Iterator<Item = LinkId> {
         self.behind.keys().copied().filter(move |&link| self.is_behind(link, now))
     }

@@ -4,7 +4,7 @@ mod checksums;
 mod deferred;
 mod desk;
 mod gathering;
-mod judge;
+pub(crate) mod judge;
 mod landing;
 mod reception;
 mod refetch;

@@ -2,6 +2,7 @@
 
 mod absent;
 mod pool;
+mod sampling;
 mod transit;
 mod vetting;
 
@@ -13,6 +14,7 @@ use rankcast_wire::{Identity, Outbox, Seq, Time, earliest};
 
 use self::{
     absent::Absent,
+    sampling::Sampling,
     transit::{Relay, Transit},
 };
 use crate::{
@@ -50,6 +52,7 @@ pub struct Mixer {
     outlet: Outlet,
     switch: Switch,
     absent: Absent,
+    sampling: Sampling,
     overloaded: bool,
 }
 
@@ -62,6 +65,7 @@ impl Mixer {
             outlet: Outlet::new(identity),
             switch: Switch::default(),
             absent: Absent::default(),
+            sampling: Sampling::new(identity),
             overloaded: false,
         }
     }
@@ -97,8 +101,9 @@ impl Mixer {
     }
 
     fn work(&mut self, out: &mut Outbox, work: impl FnOnce(&mut Flights<Transit>, &mut Relay)) -> Noticed {
-        let (Self { gate, flights, outlet, .. }, mut noticed) = (self, Noticed::default());
-        work(flights, &mut Relay { outlet, tallies: &mut gate.tallies, noticed: &mut noticed, out });
+        let (Self { gate, flights, outlet, sampling, .. }, mut noticed) = (self, Noticed::default());
+        let (down, tallies) = (&gate.down, &mut gate.tallies);
+        work(flights, &mut Relay { outlet, sampling, down, tallies, noticed: &mut noticed, out });
         while flights.pop_spent(out).is_some() {}
         noticed
     }

@@ -1,12 +1,13 @@
 //! One flight on its way through a relay.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_evidence::{Emitter, Flaw, Sent, Terms};
+use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Time};
 
-use super::{Noticed, pool::Pool, vetting::Vetting};
+use super::{Noticed, pool::Pool, sampling::Sampling, vetting::Vetting};
 use crate::{
     Tallies,
     flights::InFlight,
@@ -21,6 +22,8 @@ use crate::{
 /// What a flight needs of the relay around it.
 pub struct Relay<'a> {
     pub outlet: &'a mut Outlet,
+    pub sampling: &'a mut Sampling,
+    pub down: &'a BTreeSet<LinkId>,
     pub tallies: &'a mut Tallies,
     pub noticed: &'a mut Noticed,
     pub out: &'a mut Outbox,
@@ -153,7 +156,19 @@ impl Transit {
         let plan = &route.stages[stage];
         let emitted = self.mix(stage, generations, relay.outlet);
         if let Some(emitted) = &emitted {
-            relay.outlet.send(&self.terms, &plan.children, emitted, relay.out);
+            let now = relay.out.now;
+            let present = plan
+                .children
+                .iter()
+                .filter(|child| child.link.is_none_or(|link| !relay.down.contains(&link)));
+            let mut fed = relay.outlet.muted.fed(present.clone(), now);
+            if fed.is_empty()
+                && present.clone().next().is_some()
+                && relay.sampling.takes(&self.terms, &emitted.sheets, plan.width, now)
+            {
+                fed.extend(present);
+            }
+            relay.outlet.send(&self.terms, fed, emitted, relay.out);
             self.account(stage, emitted, relay);
         }
         // Even if nothing could be signed, or these generations would be due for ever.
