@@ -35,7 +35,7 @@ impl End {
                 match (kind, &mut self.channel) {
                     (Kind::Frames(lane), Some(channel)) => channel.open(now, lane, run, segment, &mut frames),
                     (Kind::Frames(_), None) => {}
-                    (Kind::Link, _) => {
+                    (Kind::Messages | Kind::Session, _) => {
                         run.chunks(segment).for_each(|one| _ = self.link.receive(now, now, one))
                     }
                 }

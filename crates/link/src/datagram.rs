@@ -49,12 +49,19 @@ pub(crate) fn slot_in(datagram: &[u8]) -> Option<Slot> {
 pub enum Kind {
     /// A lane, by way of [`crate::Channel::open`].
     Frames(Lane),
-    /// [`crate::Link::receive`].
-    Link,
+    /// [`crate::Link::receive`]: a session's messages, and their acknowledgements.
+    Messages,
+    /// The same, for what starts a session and keeps it alive: knocks, handshakes and pulses. They should not wait
+    /// behind the others, or a busy node loses its sessions and cannot start new ones.
+    Session,
 }
 
 fn kind(datagram: &[u8]) -> Kind {
-    slot_in(datagram).and_then(lane_of).map_or(Kind::Link, Kind::Frames)
+    // Only the handshake has long headers, which set the top bit (RFC 9000, section 17.2).
+    if datagram.first().is_some_and(|first| first & 0xc0 == 0x40) {
+        return Kind::Messages;
+    }
+    slot_in(datagram).and_then(lane_of).map_or(Kind::Session, Kind::Frames)
 }
 
 /// Splits a batch of `segment`-byte datagrams into runs of one kind. Receive offload may have

@@ -131,7 +131,7 @@ impl Link {
         std::mem::take(&mut self.skipped)
     }
 
-    /// Takes a datagram of [`crate::Kind::Link`], which `reached` the machine at or before `now`.
+    /// Takes a datagram that is no frame, which `reached` the machine at or before `now`.
     /// Returns false if it was of no use.
     pub fn receive(&mut self, now: Time, reached: Time, datagram: &[u8]) -> bool {
         let instant = self.instant(now);

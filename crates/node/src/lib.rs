@@ -33,8 +33,8 @@ mod worker;
 pub mod scheduling {
     pub use crate::{
         net::{
-            BACKLOG_BYTES, ROUND_READS, ROUND_RUNS,
-            backlog::{Backlog, Run},
+            BACKLOG_BYTES,
+            backlog::{Backlog, ROUND_WORK, Run, read_round},
             shelf::Read,
         },
         worker::{ROUND_MAIL, ticks::Ticks},

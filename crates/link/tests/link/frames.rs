@@ -23,8 +23,9 @@ fn frames_arrive_on_their_lane_and_the_largest_fills_the_mtu() {
 #[test]
 fn a_merged_batch_splits_by_lane() {
     let kinds: Vec<_> =
-        runs(b"\0\0a\0\0b\x01\0c\x40..\x01", 3).map(|(kind, run)| (kind, run.len())).collect();
-    assert_eq!(kinds, [(Kind::Frames(LANE), 6), (Kind::Frames(Lane::Mesh), 3), (Kind::Link, 4)]);
+        runs(b"\0\0a\0\0b\x01\0c\x40..\xc0..\x01", 3).map(|(kind, run)| (kind, run.len())).collect();
+    let frames = [(Kind::Frames(LANE), 6), (Kind::Frames(Lane::Mesh), 3)];
+    assert_eq!(kinds, [frames, [(Kind::Messages, 3), (Kind::Session, 4)]].concat());
 }
 
 #[test]

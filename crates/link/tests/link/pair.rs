@@ -68,7 +68,9 @@ impl End {
                     self.frames.extend(frames.into_iter().map(|frame| (now, lane, frame)));
                 }
                 (Kind::Frames(_), None) => {}
-                (Kind::Link, _) => _ = self.link.receive(now, Time(now.0 - self.lag.as_micros() as u64), run),
+                (Kind::Messages | Kind::Session, _) => {
+                    _ = self.link.receive(now, Time(now.0 - self.lag.as_micros() as u64), run)
+                }
             }
             self.take_events(now);
         }

@@ -2,7 +2,7 @@
 //!
 //! Reading is a tenth of a frame's cost, so the sockets are emptied first, and the kernel's small buffer
 //! has to cover only the time off the core. Messages wait their turn too. Their sender slows down once
-//! they wait long, so they take only the time that the live feed leaves.
+//! they wait long, so they take only the time that the live feed leaves. Pulses and handshakes never wait.
 
 use std::collections::VecDeque;
 
@@ -14,8 +14,23 @@ use super::shelf::Read;
 
 /// Runs are joined up to this size, which stays in the core's cache from its seals to its decodes.
 const JOINED_BYTES: usize = 200 << 10;
+/// What worker 0 works off in one round, by [`Run::work`]: about a millisecond.
+pub const ROUND_WORK: usize = 4 * JOINED_BYTES;
+/// What it reads from one socket in a round, so that the others, mail and timers get their turn: 64 full batches.
+const ROUND_READ: usize = 4 << 20;
+/// A lone datagram takes as long as so many more bytes would.
+const DATAGRAM_WORK: usize = 3 << 10;
 /// What a read costs beyond its bytes.
 const KEEPING_BYTES: usize = 256;
+
+/// Reads from a socket for one round, and returns whether that emptied it. `read` gives each batch's length.
+pub fn read_round(read: impl FnMut() -> Option<usize>) -> bool {
+    let mut work = 0;
+    std::iter::from_fn(read).all(|len| {
+        work += len + DATAGRAM_WORK;
+        work < ROUND_READ
+    })
+}
 
 /// Datagrams of `segment` bytes, from one or more reads.
 pub struct Run {
@@ -46,6 +61,12 @@ impl Run {
         self.reads.iter().map(|read| read.held + KEEPING_BYTES).sum()
     }
 
+    /// Its part of [`ROUND_WORK`]. Frames may complete a flight, however few they are. Acknowledgements must count
+    /// for little, or a round would read more of them than it takes, and spend its time on being a round.
+    pub fn work(&self) -> usize {
+        if self.kind == Kind::Messages { self.weight() + DATAGRAM_WORK } else { JOINED_BYTES }
+    }
+
     fn has_room_for(&self, next: &Self) -> bool {
         (self.link, self.kind, self.segment) == (next.link, next.kind, next.segment)
             && self.weight() + next.weight() <= JOINED_BYTES
@@ -63,6 +84,11 @@ impl Backlog {
     /// An empty one.
     pub fn new(budget: usize) -> Self {
         Self { runs: VecDeque::new(), weight: 0, budget }
+    }
+
+    /// Whether a link gets such datagrams at once.
+    pub fn is_passed_by(&self, kind: Kind) -> bool {
+        kind == Kind::Session || kind == Kind::Messages && self.is_empty()
     }
 
     /// Returns whether there was room.
@@ -87,6 +113,12 @@ impl Backlog {
         self.runs.pop_front().inspect(|run| self.weight -= run.weight())
     }
 
+    /// Drops a link's frames, as its new session's keys would take them for damage.
+    pub fn drop_frames(&mut self, link: LinkId) {
+        self.runs.retain(|run| run.link != link || run.kind == Kind::Messages);
+        self.weight = self.runs.iter().map(Run::weight).sum();
+    }
+
     /// Whether nothing waits.
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
@@ -100,7 +132,7 @@ mod tests {
     #[test]
     fn like_runs_are_joined_in_order_within_the_budget() {
         let run =
-            |link, byte| Run::new(LinkId(link), Kind::Link, Read::copy(&[byte; 10_000]), 1_000, Time(0));
+            |link, byte| Run::new(LinkId(link), Kind::Messages, Read::copy(&[byte; 10_000]), 1_000, Time(0));
         let mut backlog = Backlog::new(35_000);
         let taken =
             [(0, 1), (0, 2), (1, 3), (0, 4), (0, 5)].map(|(link, byte)| backlog.offer(run(link, byte)));

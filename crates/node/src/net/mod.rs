@@ -11,8 +11,8 @@ mod upkeep;
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
-use backlog::Backlog;
 pub(crate) use backlog::Run;
+use backlog::{Backlog, ROUND_WORK, read_round};
 pub(crate) use outlet::Outlet;
 use rankcast_link::{Event, Keyring, Kind, Link, runs};
 use rankcast_protocol::Input;
@@ -31,12 +31,8 @@ use crate::{
     worker::Worker,
 };
 
-/// The most batches from one socket in a round, so that the others, mail and timers get their turn.
-pub const ROUND_READS: usize = 64;
 /// What may wait for worker 0: 37 ms of the full load.
 pub const BACKLOG_BYTES: usize = 32 << 20;
-/// The most runs of the backlog in a round: about a millisecond of work.
-pub const ROUND_RUNS: usize = 4;
 
 pub(crate) struct Net {
     shared: Arc<Shared>,
@@ -115,21 +111,21 @@ impl Net {
     pub(crate) fn receive(&mut self, readable: &[usize], local: &mut Worker) -> bool {
         let mut drained = true;
         for &socket in readable {
-            drained &= (0..ROUND_READS).any(|_| !self.read(socket, local));
+            drained &= read_round(|| self.read(socket, local));
             self.pass_on();
         }
         self.work_off(local);
         drained && self.backlog.is_empty()
     }
 
-    /// Returns whether the socket had a batch.
-    fn read(&mut self, socket: usize, local: &mut Worker) -> bool {
+    /// Returns the length of the socket's next batch, if it had one.
+    fn read(&mut self, socket: usize, local: &mut Worker) -> Option<usize> {
         let near = self.sockets[socket].address;
         let batch = self.sockets[socket].receive(&mut self.shelf.buffer).unwrap_or_else(|error| {
             self.shared.events.log("receive_error", format!("cannot receive on {near}: {error}"));
             None
         });
-        let Some(Batch { from, bytes, segment, dropped, reached }) = batch else { return false };
+        let Batch { from, bytes, segment, dropped, reached } = batch?;
         let len = bytes.len();
         if dropped > 0 {
             self.drops.add(&self.sockets[socket], dropped);
@@ -142,7 +138,7 @@ impl Net {
             }
             None => self.shared.count(Counter::Stray, len.div_ceil(segment).max(1) as u64),
         }
-        true
+        Some(len)
     }
 
     fn sort(&mut self, link: LinkId, read: Read, segment: usize, reached: Time, local: &mut Worker) {
@@ -151,7 +147,7 @@ impl Net {
             let part = || if bytes.len() == read.bytes.len() { read.clone() } else { Read::copy(bytes) };
             let run = || Run::new(link, kind, part(), segment, reached);
             let taken = match kind {
-                Kind::Link if self.backlog.is_empty() => {
+                _ if self.backlog.is_passed_by(kind) => {
                     self.hear(link, reached, bytes.chunks(segment), local);
                     true
                 }
@@ -179,11 +175,14 @@ impl Net {
     }
 
     fn work_off(&mut self, local: &mut Worker) {
-        for _ in 0..ROUND_RUNS {
-            let Some(run) = self.backlog.next() else { return };
+        let mut work = 0;
+        while work < ROUND_WORK
+            && let Some(run) = self.backlog.next()
+        {
+            work += run.work();
             match run.kind {
                 Kind::Frames(lane) => local.open(lane, run),
-                Kind::Link => self.hear(run.link, run.reached, run.datagrams(), local),
+                Kind::Messages | Kind::Session => self.hear(run.link, run.reached, run.datagrams(), local),
             }
         }
     }
@@ -259,6 +258,7 @@ impl Net {
                 Event::Up(_) if !self.mesh.links.contains_key(&link) => {}
                 Event::Up(session) => {
                     let outlet = slot.outlet.clone();
+                    self.backlog.drop_frames(link);
                     self.broadcast(local, || Mail::Up(link, session.clone(), outlet.clone()));
                     self.report_state(link, true);
                 }

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use rand::RngExt;
 use rankcast_link::{Channel, Event, Keyring, Kind, Link, MAX_BATCH_BYTES, Terms, runs};
-use rankcast_node::scheduling::{BACKLOG_BYTES, Backlog, ROUND_READS, ROUND_RUNS, Read, Run};
+use rankcast_node::scheduling::{BACKLOG_BYTES, Backlog, ROUND_WORK, Read, Run, read_round};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Counter, Lane, LinkHealth, Time, Topic};
@@ -188,17 +188,22 @@ impl Process {
 
     /// Reads from the socket, and works on the backlog.
     pub(super) fn receive(&mut self, outside: &mut Outside) {
-        for _ in 0..ROUND_READS {
-            let Some((reached, datagrams)) = self.net.socket.pop_front() else { break };
-            self.net.socket_bytes -= datagrams.read.bytes.len();
-            self.processor.spend(Cost::READ, 1, datagrams.read.bytes.len());
+        read_round(|| {
+            let (reached, datagrams) = self.net.socket.pop_front()?;
+            let len = datagrams.read.bytes.len();
+            self.net.socket_bytes -= len;
+            self.processor.spend(Cost::READ, 1, len);
             self.sort(reached, datagrams, outside);
-        }
-        for _ in 0..ROUND_RUNS {
-            let Some(run) = self.net.backlog.next() else { break };
+            Some(len)
+        });
+        let mut work = 0;
+        while work < ROUND_WORK
+            && let Some(run) = self.net.backlog.next()
+        {
+            work += run.work();
             match run.kind {
                 Kind::Frames(lane) => self.open(lane, run, outside),
-                Kind::Link => self.hear(run.link, run.reached, run.datagrams(), outside),
+                Kind::Messages | Kind::Session => self.hear(run.link, run.reached, run.datagrams(), outside),
             }
         }
     }
@@ -211,7 +216,7 @@ impl Process {
         let (gate, mut dropped) = (port.link.gate().clone(), std::mem::take(&mut port.overflowed));
         for (kind, bytes) in runs(&read.bytes, segment) {
             let part = || if bytes.len() == read.bytes.len() { read.clone() } else { Read::copy(bytes) };
-            if kind == Kind::Link && self.net.backlog.is_empty() {
+            if self.net.backlog.is_passed_by(kind) {
                 self.hear(link, reached, bytes.chunks(segment), outside);
             } else if !self.net.backlog.offer(Run::new(link, kind, part(), segment, reached)) {
                 let shed = bytes.len().div_ceil(segment) as u64;
@@ -317,6 +322,7 @@ impl Process {
                 }
                 Event::Up(session) if self.identity.mesh.links.contains_key(&link) => {
                     port.channel = Some(Channel::new(session, port.link.gate().clone()));
+                    self.net.backlog.drop_frames(link);
                     self.tell_lanes(&Input::Link { link, up: true }, outside);
                 }
                 Event::Down => {

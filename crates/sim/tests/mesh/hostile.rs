@@ -81,11 +81,12 @@ fn rig(sample: &Sample, mischief: Mischief) -> (Rig, Arc<Mutex<Vec<Time>>>) {
     (Rig::with(sample, Box::new(factory)), plans)
 }
 
-struct Deaf(Box<dyn Machine>);
+/// A lane that ignores some inputs.
+pub struct Deaf(pub Box<dyn Machine>, pub fn(&Input) -> bool);
 
 impl Machine for Deaf {
     fn handle(&mut self, input: Input, out: &mut Output) {
-        if !matches!(input, Input::Frames { .. }) {
+        if !self.1(&input) {
             self.0.handle(input, out);
         }
     }
@@ -98,7 +99,9 @@ impl Machine for Deaf {
 /// One node's links lose all live traffic, and carry messages as usual.
 pub fn deaf_to_frames(name: &'static str) -> Factory {
     Box::new(move |me, lane| match machine(me, lane) {
-        honest if me.mesh.node_name(me.node) == name => Box::new(Deaf(honest)),
+        honest if me.mesh.node_name(me.node) == name => {
+            Box::new(Deaf(honest, |input| matches!(input, Input::Frames { .. })))
+        }
         honest => honest,
     })
 }

@@ -5,6 +5,7 @@ mod hostile;
 mod reinstating;
 mod rig;
 mod standing;
+mod starved;
 
 use std::time::Duration;
 

@@ -1,0 +1,154 @@
+//! Monitors have to hear in time from a mesh whose links flap, as they do when nodes lack processor time.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use rankcast_lab::{
+    liar,
+    scenario::{Liar, LiarLog, Lie},
+};
+use rankcast_protocol::{Input, Machine, machine, status::State};
+use rankcast_sim::Conditions;
+use rankcast_topology::{Role, Sample, draft::Capacity};
+use rankcast_wire::{Counter, Event, Identity, LinkFault, Topic};
+
+use crate::{hostile::Deaf, rig::Rig};
+
+fn cut(rig: &mut Rig, (a, b): (&str, &str), blocked: bool) {
+    rig.set(a, b, Conditions { blocked, ..Conditions::default() });
+}
+
+/// Leaves a link up, after it has failed so often that plans will avoid it for half a minute.
+fn flap(rig: &mut Rig, link: (&str, &str)) {
+    for _ in 0..7 {
+        let downs = |rig: &Rig| rig.world.counters(rig.id(link.1))[Counter::LinkDowns];
+        let before = downs(rig);
+        cut(rig, link, true);
+        while downs(rig) == before {
+            rig.wait(100);
+        }
+        cut(rig, link, false);
+        rig.wait(400);
+    }
+}
+
+/// The links that the monitor has logged as down.
+fn logged_down(rig: &Rig) -> Vec<&str> {
+    let links = rig.events.iter().filter_map(|(node, event)| match event {
+        Event::BadLink { link, kind: LinkFault::Down, .. } if node == "m" => Some(&link[..]),
+        _ => None,
+    });
+    links.collect()
+}
+
+/// Whether the monitor records a word of `x` soon after it has lost its disk.
+fn hears_x_afresh(rig: &mut Rig) -> bool {
+    let monitor = rig.id("m");
+    rig.world.kill(monitor);
+    *rig.world.disk(monitor) = Default::default();
+    rig.events.clear();
+    rig.world.start(monitor);
+    rig.wait(5000);
+    rig.events.iter().any(|(_, event)| matches!(event, Event::Progress { by, .. } if by == "x"))
+}
+
+/// The relay `a`, with so many receivers and the monitor.
+fn hub(receivers: usize) -> Sample {
+    let hub = Sample::new().stream("s", &["a"]).attach("m", Role::Monitor, &["a"]);
+    (0..receivers).fold(hub, |sample, number| sample.receiver(&format!("x{number}"), &["a"]))
+}
+
+#[test]
+fn a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones() {
+    let mut rig = Rig::new(&hub(12));
+    let (relay, monitor) = (rig.id("a"), rig.id("m"));
+    rig.world.set_cpu_share(relay, Some(0.012));
+    rig.load(10_000);
+    let downs = rig.world.counters(relay)[Counter::LinkDowns];
+    for restarts in 1..=3 {
+        rig.world.kill(monitor);
+        rig.world.start(monitor);
+        rig.load(4000);
+        assert!(rig.status("m").bad_links.iter().all(|bad| bad.kind != LinkFault::Down));
+        assert_eq!(rig.world.counters(relay)[Counter::LinkDowns], downs + restarts);
+    }
+    rig.world.set_cpu_share(relay, None);
+    assert!(rig.drain() > Duration::from_secs(3), "it was not starved");
+}
+
+#[test]
+fn a_monitor_logs_every_dead_link_of_a_relay_that_has_many() {
+    let mut rig = Rig::new(&hub(50));
+    (0..50).for_each(|number| rig.world.kill(rig.id(&format!("x{number}"))));
+    rig.wait(5000);
+    assert_eq!(logged_down(&rig).len(), 50);
+}
+
+#[test]
+fn progress_crosses_a_link_that_is_held_down_if_there_is_no_other_way() {
+    let chain = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c").receiver("x", &["a"]);
+    let mut rig = Rig::new(&chain.attach("m", Role::Monitor, &["c"]));
+    flap(&mut rig, ("b", "c"));
+    assert!(hears_x_afresh(&mut rig));
+}
+
+#[test]
+fn progress_takes_a_monitors_link_that_has_flapped_and_not_a_nearer_one_that_is_dead() {
+    let chain = Sample::new().stream("s", &["a"]).link("a", "b").receiver("x", &["a"]);
+    let mut rig = Rig::new(&chain.attach("m", Role::Monitor, &["a", "b"]));
+    cut(&mut rig, ("m", "a"), true);
+    flap(&mut rig, ("m", "b"));
+    assert!(hears_x_afresh(&mut rig));
+}
+
+/// Lets a liar lie in so many more generations.
+#[derive(Default)]
+struct Leave(AtomicU32);
+
+impl LiarLog for Leave {
+    fn now(&self) -> f64 {
+        0.0
+    }
+
+    fn claim(&self) -> bool {
+        self.0.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+    }
+
+    fn record(&self, _: Lie) {}
+}
+
+#[test]
+fn a_liar_is_named_while_every_receiver_behind_it_goes_without_the_live_feed() {
+    let chain = Sample::new().stream("s", &["h"]).link("h", "a").attach("m", Role::Monitor, &["a"]);
+    let mut sample = chain.receiver("x", &["a"]);
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 3000);
+    sample.draft.links.last_mut().unwrap().capacity_mbit = Some(Capacity::Both(5.0));
+    let leave = Arc::new(Leave::default());
+    let script = [(Liar::errors("h".into(), 4), leave.clone() as Arc<dyn LiarLog>)];
+    let factory = move |me: &Identity, lane| -> Box<dyn Machine> {
+        if me.mesh.node_name(me.node) != "h" {
+            return machine(me, lane);
+        }
+        // It goes on feeding a child that says that it is behind.
+        let says_so = |input: &Input| matches!(input, Input::Message { topic: Topic::Feed, .. });
+        Box::new(Deaf(liar::wrap(machine(me, lane), me, lane, 1, &script), says_so))
+    };
+    let mut rig = Rig::with(&sample, Box::new(factory));
+    rig.world.pause(rig.id("x"));
+    rig.load(20_000);
+    rig.world.resume(rig.id("x"));
+    rig.load(2000);
+    leave.0.store(20, Relaxed);
+    rig.load(1000);
+    assert_eq!(leave.0.load(Relaxed), 0);
+    assert_eq!(rig.status("x").nodes[0].streams["s"].state, State::Behind);
+    rig.load(4000);
+    assert!(matches!(&rig.status("m").named[..], [named] if named.relay == "h" && named.proof.is_some()));
+    rig.load(10_000);
+    rig.drain();
+}
