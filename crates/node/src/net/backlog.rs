@@ -4,7 +4,7 @@
 //! has to cover only the time off the core. Messages wait their turn too. Their sender slows down once
 //! they wait long, so they take only the time that the live feed leaves. Pulses and handshakes never wait.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use rankcast_link::Kind;
 use rankcast_topology::LinkId;
@@ -14,6 +14,8 @@ use super::shelf::Read;
 
 /// Runs are joined up to this size, which stays in the core's cache from its seals to its decodes.
 const JOINED_BYTES: usize = 200 << 10;
+/// Reads further apart than this are of different flights. Joined, small ones would make a run of many times the work.
+const JOINED_GAP: Duration = Duration::from_millis(2);
 /// What worker 0 works off in one round, by [`Run::work`]: about a millisecond.
 pub const ROUND_WORK: usize = 4 * JOINED_BYTES;
 /// What it reads from one socket in a round, so that the others, mail and timers get their turn: 64 full batches.
@@ -70,6 +72,7 @@ impl Run {
     fn has_room_for(&self, next: &Self) -> bool {
         (self.link, self.kind, self.segment) == (next.link, next.kind, next.segment)
             && self.weight() + next.weight() <= JOINED_BYTES
+            && next.reached.since(self.reached) <= JOINED_GAP
     }
 }
 
