@@ -20,8 +20,8 @@ const MOST_BEATEN: Duration = Duration::from_millis(500);
 const BACKLOG: Duration = Duration::from_millis(250);
 /// So many coded answers in a row with no error show that plain ones are worth another try.
 const TRUE_RUN: u32 = 64;
-/// Frames do not yield to other traffic as messages do. So a loss halves their window, which then
-/// grows by one in so many answers. About one in as many is then lost to finding its limit.
+/// Frames do not yield to other traffic as messages do, and a burst of them overflows a busy node's socket. So their window
+/// starts at the least, grows by one in so many answers, and halves at a loss. About one in as many is lost to finding its limit.
 const GROWTH: usize = 32;
 /// It keeps a few parcels on their way. Frames that are lost again before even those have come are of no use, and the
 /// link gets messages for a while.
@@ -77,7 +77,7 @@ impl<K: Key> Upstream<K> {
     fn window(&self, route: &Route, now: Time) -> usize {
         let window = route.window;
         let old = self.answers.partition_point(|&at| at + ASK_LIFE + route.round_trip() < now);
-        let framed = self.framed.filter(|_| self.is_framed(route, now));
+        let framed = self.is_framed(route, now).then(|| self.framed.unwrap_or(window.least));
         let most = framed
             .map_or(window.most, |most| window.most.min(most.max(LEAST_FRAMED) + self.since_loss / GROWTH));
         window.least.saturating_add(self.answers.len() - old).min(most)

@@ -98,7 +98,7 @@ impl Ripening {
     }
 
     /// Moves the line as far as the time allows, and returns it. A receiver that is `behind` expects nothing of a feed
-    /// that already stands still.
+    /// that already stands still, however late that feed was.
     pub fn update(&mut self, behind: bool, now: Time) -> Seq {
         loop {
             let overtaken = self.overtaken.from(self.ripe);
@@ -106,9 +106,9 @@ impl Ripening {
             let overtaken =
                 overtaken.map(|(run, noticed)| (run.end, noticed + self.overtaken.grace(REORDER_GRACE, now)));
             let announced = self.announced.from(self.ripe).map(|(run, noticed)| {
-                let grace = self.announced.grace(HEAD_GRACE + 2 * self.distance, now);
-                let expected = if behind { self.advanced } else { noticed.max(self.advanced) };
-                (run.end, (expected + grace).min(noticed + LONGEST_TRAIL))
+                let least = HEAD_GRACE + 2 * self.distance;
+                let usual = noticed.max(self.advanced) + self.announced.grace(least, now);
+                (run.end, (if behind { self.advanced + least } else { usual }).min(noticed + LONGEST_TRAIL))
             });
             let holes = [overtaken, announced];
             self.due = earliest(holes.map(|hole| hole.map(|(_, due)| due)));
