@@ -182,7 +182,7 @@ impl Link {
             // The smoothed round trip would stay high long after one stall.
             let round_trip = live.connection.quic.min_rtt().max(self.terms.round_trip);
             if read.is_ok() && live.liveness.tick(now, &self.gate, round_trip) {
-                live.outgoing.feed(&mut live.connection.quic);
+                live.outgoing.feed(&mut live.connection.quic, &self.gate);
             } else {
                 self.end(now, read.err().flatten());
             }

@@ -33,8 +33,10 @@ const LEAST_RATE: u64 = 100;
 const SLACK: Duration = Duration::from_millis(500);
 /// What may be asked of any link at once: a busy flight.
 const FIRST_WINDOW: u64 = 8;
-/// What all streams may ask of a link beyond what its distance holds. It must fit the link's queue of 32 MiB.
+/// What all streams may ask of a link beyond what its distance holds.
 const QUEUED_BYTES: usize = 24 << 20;
+/// What they may ask of it before it has shown its pace. A store answers all at once, so it must fit the link's queue of 64 MiB.
+const UNANSWERED_BYTES: usize = 48 << 20;
 /// A stream's share of any memory is at least a flight of the largest batches, four times over.
 const LEAST_SHARE: usize = 64 * MAX_BATCH_BYTES;
 /// Caps the requests that one neighbour has standing at a few megabytes, whatever the topology declares.
@@ -242,10 +244,11 @@ impl Routes {
 
     fn window(&self, peer: Peer, round_trip: Duration) -> Window {
         let held = count(peer.capacity, round_trip).min(self.batches_in(4 * round_trip));
-        let queued = (self.share(QUEUED_BYTES) / self.batch_bytes()) as u64;
+        let [queued, unanswered] =
+            [QUEUED_BYTES, UNANSWERED_BYTES].map(|bytes| (self.share(bytes) / self.batch_bytes()) as u64);
         let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);
-        let [least, most] =
-            [held, most].map(|count| ((FIRST_WINDOW + count) as usize).min(self.most_wanted()));
+        let [least, most] = [held.min(unanswered), most]
+            .map(|count| ((FIRST_WINDOW + count) as usize).min(self.most_wanted()));
         Window { least, most, framed: self.load >= HEAVY_LOAD, narrow: peer.capacity < self.top_speed() }
     }
 
@@ -292,7 +295,9 @@ impl Routes {
             // Other keepers can only pass a request on to a source.
             let near = if self.role == Role::Keeper { peer.role == Role::Source } else { near };
             let distance = (claim.unwrap_or(own + peer.cost)).min(DETOUR_TIMES * own + DETOUR) + peer.cost;
-            Route { link, node: peer.node, near, distance, window: self.window(peer, 2 * distance) }
+            // Until a heartbeat has come, nothing says that the way is longer than its first link.
+            let known = if own < MAX_DISTANCE || claim.is_some() { distance } else { peer.cost };
+            Route { link, node: peer.node, near, distance, window: self.window(peer, 2 * known) }
         };
         self.upstream().map(route).collect()
     }

@@ -28,7 +28,6 @@ use crate::{Gate, Terms};
 const UNCAPPED_RATE: f64 = 400e6;
 /// What the window allows beyond the round trip, for busy hosts at both ends.
 pub(super) const HOST_DELAY: Duration = Duration::from_millis(3);
-pub(super) const MAX_WINDOW: u32 = 8 << 20;
 /// The queue that messages may cause. The log may cause more, as no frame is sent without it.
 const QUEUE: Duration = Duration::from_millis(8);
 const LOG_QUEUE: Duration = Duration::from_millis(30);
@@ -136,7 +135,7 @@ impl Yielding {
     fn resize(&mut self, packets: f64) {
         let path = self.base.unwrap_or(self.declared_round_trip).mul_f64(1.25);
         let span = path + HOST_DELAY + self.jitter.reach() + self.far.wait() + self.near.wait();
-        let most = (self.rate * span.as_secs_f64()).min(MAX_WINDOW.into()) / self.packet;
+        let most = (self.rate * span.as_secs_f64()).min(self.far.most_unacked(path) as f64) / self.packet;
         self.window = packets.min(most.max(2.0 * LEAST)).max(LEAST);
     }
 
@@ -244,10 +243,15 @@ impl Yielding {
 impl Controller for Yielding {
     fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
         self.share.measure(now);
-        let unused = UNUSED + 2 * self.base.unwrap_or(self.declared_round_trip);
-        if self.filled_at.take_if(|at| now - *at > unused).is_some() {
+        let round_trip = self.base.unwrap_or(self.declared_round_trip);
+        if self.filled_at.take_if(|at| now - *at > UNUSED + 2 * round_trip).is_some() {
             self.resize(self.first);
             (self.cut_at, self.held) = (None, None);
+        }
+        // What the feed has ceased to send is known to fit. On a long path, doubling up to that would take many seconds.
+        let vacated = self.share.vacated() * round_trip.as_secs_f64() / self.packet;
+        if self.cut_at.is_none() && vacated > self.window {
+            self.resize(vacated);
         }
     }
 

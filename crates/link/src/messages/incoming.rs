@@ -9,7 +9,7 @@ use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionError, Dir, Event, StreamEvent, StreamId};
 use rankcast_wire::{Lane, MAX_MESSAGE_BYTES, Topic};
 
-use super::{FIRST_STREAMS, TOPICS};
+use super::{FIRST_STREAMS, TOPICS, reports::MOST_UNACKED};
 use crate::datagram::{PULSE, lane_of};
 
 /// A stream for each lane and topic.
@@ -17,8 +17,9 @@ const MAX_STREAMS: usize = PULSE as usize * TOPICS.len();
 /// The most that unfinished messages hold. One that would pass it is skipped, unless it is small.
 const PARTIAL_BYTES: usize = 3 * MAX_MESSAGE_BYTES;
 const SMALL_BYTES: usize = 2048;
-/// The most that waits behind gaps. An honest neighbour has under 10 MiB on its way.
-const EARLY_BYTES: usize = 16 << 20;
+/// The most that waits behind gaps. An honest neighbour needs an eighth more than it may send, for urgent
+/// topics and the pieces' cost.
+const EARLY_BYTES: usize = MOST_UNACKED + MOST_UNACKED / 4;
 /// What an early piece costs beyond its bytes.
 const PIECE_BYTES: usize = 64;
 /// The streams are emptied after this many packets at the latest.

@@ -7,10 +7,12 @@ use quinn_proto::{Connection, Dir, StreamId};
 use rankcast_wire::{Lane, MAX_MESSAGE_BYTES, Topic};
 
 use super::{TOPICS, number_of};
-use crate::{Terms, datagram::slot_of};
+use crate::{Gate, Terms, datagram::slot_of};
 
 /// The most that one topic holds, over all lanes.
 const TOPIC_BYTES: usize = 32 << 20;
+/// Repairs have room for all that a neighbour asks for at once, which a store may answer at once.
+const REPAIR_BYTES: usize = 64 << 20;
 /// The most that one lane holds of a topic. A capped link holds a second's worth, if that is less. Repairs have no
 /// such limit, as whoever asks for them keeps to a window.
 const LANE_BYTES: usize = 16 << 20;
@@ -54,9 +56,11 @@ impl Outgoing {
             queues.len() - 1
         });
         let queue = &mut queues[at];
-        let lane_full = topic != Topic::Repair && queue.bytes >= self.lane_bytes;
-        let full = queue.pieces.len() > 1 && (lane_full || held >= TOPIC_BYTES);
-        if full || message.len() > MAX_MESSAGE_BYTES {
+        let full = match topic {
+            Topic::Repair => held >= REPAIR_BYTES,
+            _ => queue.bytes >= self.lane_bytes || held >= TOPIC_BYTES,
+        };
+        if full && queue.pieces.len() > 1 || message.len() > MAX_MESSAGE_BYTES {
             return false;
         }
         queue.push(Bytes::copy_from_slice(&(message.len() as u32).to_be_bytes()));
@@ -65,9 +69,10 @@ impl Outgoing {
     }
 
     /// Moves what fits into the connection, the most urgent first.
-    pub(crate) fn feed(&mut self, connection: &mut Connection) {
+    pub(crate) fn feed(&mut self, connection: &mut Connection, gate: &Gate) {
         // Whatever follows a lost packet stays in the connection, so it needs several windows.
-        let room = (6 * connection.congestion_state().window()).clamp(SPARE_BYTES, LANE_BYTES as u64 / 2);
+        let most = gate.reports().far.most_unacked(connection.min_rtt());
+        let room = (6 * connection.congestion_state().window()).clamp(SPARE_BYTES, most as u64);
         for (queues, priority) in self.topics.iter_mut().zip((0..TOPICS.len() as i32).rev()) {
             connection.set_send_window(room + priority as u64 * SPARE_BYTES);
             let mut stalled = 0;

@@ -1,7 +1,7 @@
 //! What each end tells the other's window, in its pulses.
 //!
-//! After a pulse's flags come the hold and the lag in microseconds (4 B each), and the missing frames in
-//! percent (1 B).
+//! After a pulse's flags come the hold and the lag in microseconds (4 B each), the missing frames in
+//! percent (1 B), and the MiB that the sender lets wait behind lost packets (1 B, or none if it is 8).
 
 use std::time::Duration;
 
@@ -9,6 +9,12 @@ use rankcast_wire::{LinkHealth, Time};
 
 use super::sorter::MOST_HOLD;
 
+/// What a neighbour may have unacknowledged: on any path, and on the longest.
+const LEAST_UNACKED: usize = 8 << 20;
+pub(super) const MOST_UNACKED: usize = 64 << 20;
+/// In between it is this many bytes for each second of round trip. All that follows a lost packet stays for about
+/// three, so repairs still go at twice the load from which they are frames.
+const UNACKED_RATE: f64 = 120e6;
 /// A node that is further behind than this is overloaded, and should be sent less.
 pub(super) const MOST_LAG: Duration = Duration::from_millis(30);
 /// A lag is remembered for one or two of these.
@@ -28,9 +34,16 @@ pub(super) struct Report {
     pub(super) lag: Duration,
     /// The share of frames that are missing, in percent.
     pub(super) missing: u8,
+    /// The bytes that may wait behind lost packets.
+    room: usize,
 }
 
 impl Report {
+    /// The most bytes that this end may be sent beyond the first that it has not acknowledged.
+    pub(super) fn most_unacked(self, round_trip: Duration) -> usize {
+        ((UNACKED_RATE * round_trip.as_secs_f64()) as usize).min(self.room).max(LEAST_UNACKED)
+    }
+
     /// What the node adds to a round trip, which is no queue on the path.
     pub(super) fn wait(self) -> Duration {
         self.hold + self.lag
@@ -76,7 +89,7 @@ impl Reports {
         for wait in [self.near.hold, self.near.lag] {
             pulse.extend((wait.as_micros() as u32).to_be_bytes());
         }
-        pulse.push(self.near.missing);
+        pulse.extend([self.near.missing, (MOST_UNACKED >> 20) as u8]);
     }
 
     /// Takes what follows a pulse's flags.
@@ -84,6 +97,7 @@ impl Reports {
         let Some(&[h0, h1, h2, h3, l0, l1, l2, l3, missing]) = said.first_chunk() else { return };
         let wait = |bytes| Duration::from_micros(u32::from_be_bytes(bytes).into());
         let (hold, lag) = (wait([h0, h1, h2, h3]).min(MOST_HOLD), wait([l0, l1, l2, l3]).min(MOST_LAG));
-        self.far = Report { hold, lag, missing };
+        let room = said.get(9).map_or(0, |&mib| (usize::from(mib) << 20).min(MOST_UNACKED));
+        self.far = Report { hold, lag, missing, room };
     }
 }

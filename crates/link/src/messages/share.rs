@@ -21,11 +21,13 @@ pub(super) struct Share {
     /// When the spell began, and the gate's count then.
     mark: Option<(Instant, u64)>,
     rate: f64,
+    /// The highest rate of this session.
+    peak: f64,
 }
 
 impl Share {
     pub(super) fn new(gate: Arc<Gate>) -> Self {
-        Self { gate, mark: None, rate: 0.0 }
+        Self { gate, mark: None, rate: 0.0, peak: 0.0 }
     }
 
     pub(super) fn measure(&mut self, now: Instant) {
@@ -33,8 +35,13 @@ impl Share {
         let (began, before) = *self.mark.get_or_insert((now, framed));
         if now - began >= SPELL {
             self.rate = (framed - before) as f64 / (now - began).as_secs_f64();
-            self.mark = Some((now, framed));
+            (self.mark, self.peak) = (Some((now, framed)), self.peak.max(self.rate));
         }
+    }
+
+    /// The bytes a second that frames have taken, and no longer take.
+    pub(super) fn vacated(&self) -> f64 {
+        self.peak - self.rate
     }
 
     /// In bytes a second, on a link that carries `capacity` at most.

@@ -6,7 +6,8 @@ use quinn_proto::{AckFrequencyConfig, TransportConfig};
 
 use super::{
     FIRST_STREAMS,
-    congestion::{HOST_DELAY, MAX_WINDOW, Yielding},
+    congestion::{HOST_DELAY, Yielding},
+    reports::MOST_UNACKED,
 };
 use crate::{Gate, Terms};
 
@@ -19,8 +20,8 @@ pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
     config
         .max_concurrent_bidi_streams(0_u32.into())
         .max_concurrent_uni_streams(FIRST_STREAMS.into())
-        .receive_window((2 * MAX_WINDOW).into())
-        .stream_receive_window((2 * MAX_WINDOW).into())
+        .receive_window((2 * MOST_UNACKED as u32).into())
+        .stream_receive_window((2 * MOST_UNACKED as u32).into())
         .datagram_receive_buffer_size(None)
         .max_idle_timeout(None)
         // The sorter lets a few packets come late, so only time tells loss from reordering.
