@@ -242,8 +242,20 @@ impl Routes {
         count(self.top_speed(), 2 * MAX_DISTANCE + SLACK).min(MOST_WANTED) as usize
     }
 
+    /// The batches that are on their way when repair keeps up, as lost packets hold them up at each hop.
+    fn held(&self, capacity: u64, round_trip: Duration) -> u64 {
+        count(capacity, round_trip).min(self.batches_in(4 * round_trip))
+    }
+
+    /// As many of those as this node could still fetch beside its live feed, and at least a round trip's worth.
+    pub fn in_flight(&self) -> u64 {
+        let round_trip = 2 * self.distance();
+        let spare = self.upstream().map(|(_, peer)| peer.capacity.saturating_sub(self.rate())).max();
+        self.held(spare.unwrap_or(0), round_trip).max(self.batches_in(round_trip))
+    }
+
     fn window(&self, peer: Peer, round_trip: Duration) -> Window {
-        let held = count(peer.capacity, round_trip).min(self.batches_in(4 * round_trip));
+        let held = self.held(peer.capacity, round_trip);
         let [queued, unanswered] =
             [QUEUED_BYTES, UNANSWERED_BYTES].map(|bytes| (self.share(bytes) / self.batch_bytes()) as u64);
         let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);

@@ -40,12 +40,12 @@ fn the_largest_message_crosses_and_a_full_queue_or_a_down_link_refuses() {
     assert_eq!((accepted, pair.ends[1].messages.len()), (2, 4));
     assert!(pair.ends[1].messages[3].3 == largest);
     let repairs = (0..10).filter(|_| pair.send(0, LANE, Topic::Repair, largest.clone())).count();
-    assert_eq!(repairs, 4, "one lane's repairs may fill the whole topic's queue");
+    assert_eq!(repairs, 8, "one lane's repairs may fill the whole topic's queue");
     assert!(pair.send(0, Lane::Mesh, Topic::Repair, "another lane"));
     pair.run(ms(1000));
     let mut repairs = pair.ends[1].messages[4..].iter().map(|message| message.3.len());
     assert!(
-        repairs.clone().count() == 5 && repairs.next_back() == Some(MAX_MESSAGE_BYTES),
+        repairs.clone().count() == 9 && repairs.next_back() == Some(MAX_MESSAGE_BYTES),
         "it waits for none"
     );
 }

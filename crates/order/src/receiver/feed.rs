@@ -36,7 +36,7 @@ impl Merge {
         now: Time,
     ) {
         // So much is on its way even to a receiver that keeps up by repair.
-        let in_flight = routes.batches_in(2 * routes.distance());
+        let in_flight = routes.in_flight();
         let unseen = routes.batches_in(UNSEEN);
         let in_seam =
             |run: &Range<Seq>| run.end.min(self.seam.end).saturating_sub(run.start.max(self.seam.start));
