@@ -66,6 +66,7 @@ def _run(args: argparse.Namespace) -> bool:
             ]
             command += ["--work", folder / "work", "--out", out / str(seed)]
             command += ["--node-cores", args.node_cores] if args.node_cores else []
+            command += ["--link-cores", ",".join(map(str, args.link_cores))]
             isolated = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child"]
             hosts.append(subprocess.Popen(isolated + command))
         if any([host.wait() for host in hosts]):
@@ -82,7 +83,9 @@ def _host(args: argparse.Namespace) -> bool:
     if Mesh.load(args.deployment).isolated:
         wires.own_address(ADDRESS)
     logging.getLogger("rankcast").setLevel(logging.ERROR)  # Clients warn of every retry.
-    host = Host(args.binary, args.deployment, args.index, args.work, args.out, args.node_cores)
+    host = Host(
+        args.binary, args.deployment, args.index, args.work, args.out, args.node_cores, args.link_cores
+    )
     host.run(args.start or time.time() + WARM_UP)
     return True
 
@@ -95,6 +98,10 @@ def _deploy(args: argparse.Namespace) -> bool:
 
 def _path(text: str) -> Path:
     return Path(text).absolute()
+
+
+def _cores(text: str) -> list[int]:
+    return [int(core) for core in text.split(",") if core]
 
 
 def main() -> None:
@@ -131,6 +138,9 @@ def main() -> None:
     host.set_defaults(act=_host)
     for command in run, host:
         command.add_argument("--node-cores", help="confines the nodes, but not their clients, as taskset -c")
+        command.add_argument(
+            "--link-cores", type=_cores, default=[], help="cores of its own for the link emulator, as 8,9,10"
+        )
     check = commands.add_parser("judge", help="judge the records of one run, a folder for each host")
     check.add_argument("folders", type=_path, nargs="+")
     check.set_defaults(act=lambda args: _judge(args.folders))

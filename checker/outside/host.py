@@ -28,7 +28,14 @@ def _apart(recorder: Callable[..., None], *arguments: object) -> None:
 
 class Host:
     def __init__(
-        self, binary: Path, deployment: Path, index: int, work: Path, records: Path, node_cores: str | None
+        self,
+        binary: Path,
+        deployment: Path,
+        index: int,
+        work: Path,
+        records: Path,
+        node_cores: str | None,
+        link_cores: list[int],
     ) -> None:
         self.mesh = mesh = Mesh.load(deployment)
         self._binary, self._index, self._work, self._records = binary, index, work, records
@@ -46,7 +53,7 @@ class Host:
         self._nodes = {name: Node(name, program, deployment, work, records, self._log) for name in names}
         self._wires = wires.Wires(mesh)
         if mesh.emulated:
-            conditions.start(mesh.conditions, self._log)
+            conditions.start(mesh.conditions, link_cores, self._log)
             wires.divert(conditions.DEVICE)
         self._log.add("cuts", wires=[], host=index, since=time.time())
         self._faults, self._lies = schedule.faults(mesh), schedule.lies(mesh)
