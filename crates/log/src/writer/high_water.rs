@@ -3,6 +3,8 @@
 //!
 //! No commit waits for this file, and a source works without it.
 
+use std::time::Duration;
+
 use rankcast_topology::DeploymentId;
 use rankcast_wire::{
     Budget, Outbox, Seq, Time,
@@ -14,8 +16,8 @@ use crate::{
     group::{Group, SILENCE},
 };
 
-/// A busy stream is noted once a second, which spares a small disk. Shorter spells are noted at once.
-const SAVES_A_SECOND: f64 = 1.0;
+/// A busy stream is noted this often, which spares a small disk. Shorter spells are noted as soon as they end.
+const PERIOD: Duration = Duration::from_secs(1);
 const SAVES_AT_ONCE: u64 = 64;
 /// More than the file holds.
 const MAX_BYTES: usize = 64;
@@ -33,6 +35,7 @@ pub struct HighWater {
     phase: Phase,
     /// The file says that everything below this number has been used.
     saved: Seq,
+    saved_at: Time,
     saves: Budget,
 }
 
@@ -43,7 +46,8 @@ fn file(group: &Group) -> String {
 
 impl HighWater {
     pub fn new() -> Self {
-        Self { phase: Phase::Unread, saved: 1, saves: Budget::new(SAVES_A_SECOND, SAVES_AT_ONCE) }
+        let saves = Budget::new(1.0 / PERIOD.as_secs_f64(), SAVES_AT_ONCE);
+        Self { phase: Phase::Unread, saved: 1, saved_at: Time(0), saves }
     }
 
     /// Whether the file is still worth waiting for.
@@ -51,13 +55,15 @@ impl HighWater {
         matches!(self.phase, Phase::Reading(until) if now < until)
     }
 
-    /// Reads the file at first, and from then on keeps it up with `next`.
-    pub fn follow(&mut self, next: Seq, group: &Group, out: &mut Outbox) {
+    /// Reads the file at first, and from then on keeps it up with `next`. While more is `committing`, a save is
+    /// outdated before it ends, and only takes time from the commits.
+    pub fn follow(&mut self, next: Seq, committing: bool, group: &Group, out: &mut Outbox) {
+        let due = next > self.saved && (!committing || out.now >= self.saved_at + PERIOD);
         if self.phase == Phase::Unread {
             self.phase = Phase::Reading(out.now + SILENCE);
             out.disk(0, Op::Read { file: file(group), offset: 0, len: MAX_BYTES });
-        } else if self.phase == Phase::Idle && next > self.saved && self.saves.take(out.now, 1) {
-            self.phase = Phase::Saving(next);
+        } else if self.phase == Phase::Idle && due && self.saves.take(out.now, 1) {
+            (self.phase, self.saved_at) = (Phase::Saving(next), out.now);
             out.disk(0, Op::Replace { file: file(group), bytes: frame(&(group.mesh.deployment, next)) });
         }
     }

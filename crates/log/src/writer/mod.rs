@@ -317,7 +317,8 @@ impl Writer {
 
     /// Does whatever the last input has made possible.
     fn settle(&mut self, out: &mut Outbox) {
-        self.high_water.follow(self.used(), &self.group, out);
+        let committing = matches!(&self.role, Role::Leading(lead) if lead.pipeline.is_committing());
+        self.high_water.follow(self.used(), committing, &self.group, out);
         self.contend(out);
         self.admit(out);
         if let Role::Leading(lead) = &mut self.role {

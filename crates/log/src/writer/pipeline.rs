@@ -95,6 +95,11 @@ impl Pipeline {
         self.held.get((index - self.dropped) as usize).map_or(self.bytes, |next| next.start)
     }
 
+    /// Whether it holds entries that are not committed yet.
+    pub fn is_committing(&self) -> bool {
+        self.tip() > self.committed
+    }
+
     /// Whether another flight may be added.
     pub fn has_room(&self, group: &Group) -> bool {
         self.bytes - self.bytes_upto(self.committed) < 2 * window(group)

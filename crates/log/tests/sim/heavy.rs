@@ -38,6 +38,16 @@ fn offer(world: &mut World, requests: std::ops::Range<u64>) -> Duration {
 }
 
 #[test]
+fn the_start_of_a_load_does_not_keep_the_sources_disk_busy() {
+    let world = &mut heavy();
+    let before = world.hosts[SOURCE].disk_ops;
+    offer(world, 1..500);
+    world.run(ms(20));
+    // The high-water mark is noted when the load begins, and when it ends.
+    assert_eq!(world.hosts[SOURCE].disk_ops - before, 2);
+}
+
+#[test]
 fn groups_fill_whole_blocks_and_outlive_power_cuts() {
     let world = &mut heavy();
     for round in 0..4 {

@@ -44,6 +44,8 @@ pub struct Host {
     pub disk: MemoryDisk,
     /// The longest that a disk operation takes, in microseconds.
     pub disk_delay: u64,
+    /// How many disk operations it has asked for.
+    pub disk_ops: u64,
     pub process: Option<Process>,
     pub paused_until: Time,
     run: u64,
@@ -118,6 +120,7 @@ impl World {
             mesh: mesh.clone(),
             disk: MemoryDisk::default(),
             disk_delay: 1000,
+            disk_ops: 0,
             process: None,
             paused_until: Time(0),
             run: 0,
@@ -404,6 +407,7 @@ impl World {
             }
             Action::Disk(request) => {
                 let this = &mut self.hosts[host];
+                this.disk_ops += 1;
                 this.disk_free =
                     Time(this.disk_free.max(self.now).0 + self.rng.random_range(1..=this.disk_delay));
                 let (at, run) = (this.disk_free, this.run);
