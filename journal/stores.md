@@ -47,4 +47,4 @@ These are peaks with real processes, in a development build, while a receiver wa
 | 100 | 300 | 186 MB | 171 MB |
 | 400 | 600 | 531 MB | 493 MB |
 
-So `doctor` asks for the store, a fifth more, and 60 MB. The unit sets no `MemoryMax=`: the right value follows from the topology, which changes while the unit runs.
+So `doctor` asked for the store, a fifth more, and 60 MB, which [overload showed to be too little](starved-nodes.md#memory). The unit sets no `MemoryMax=`: the right value follows from the topology, which changes while the unit runs.

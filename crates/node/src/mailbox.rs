@@ -72,7 +72,7 @@ pub(crate) enum Class {
 const CLASSES: usize = 5;
 
 /// Each class's bytes. A relay has more room for frames, as all below it must repair what it sheds.
-fn budgets(role: Role) -> [usize; CLASSES] {
+pub(crate) fn budgets(role: Role) -> [usize; CLASSES] {
     [if role == Role::Relay { 64 << 20 } else { 32 << 20 }, 48 << 20, 16 << 20, 64 << 20, 128 << 20]
 }
 

@@ -19,7 +19,7 @@ const SECOND_PATH_LINKS: u64 = 5;
 /// The same for a source's hashing and cutting of batches for its log.
 const LOG_LINKS: u64 = 2;
 
-fn carried(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = (&StreamId, &Stream)> {
+pub(crate) fn carried(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = (&StreamId, &Stream)> {
     mesh.streams.iter().filter(move |&(&stream, _)| mesh.carries(node, stream))
 }
 

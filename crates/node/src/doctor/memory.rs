@@ -4,10 +4,16 @@ use rankcast_topology::{Mesh, NodeId, Role};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::{Finding, Verdict, finding};
-use crate::sizing::load;
+use crate::{
+    mailbox::{Class, budgets},
+    net::BACKLOG_BYTES,
+    sizing::{carried, load},
+};
 
-/// What a node takes beside its store: itself, and its queues to one neighbour that is catching up.
-const BESIDE_STORE: u64 = 60_000_000;
+/// What an idle node takes.
+const IDLE_BYTES: u64 = 20 << 20;
+/// What a stream's lane may hold beside its store, which is most at a relay: its evidence, while a liar is about.
+const STREAM_BYTES: u64 = 48 << 20;
 
 /// What this process may use, in bytes.
 pub(super) struct Memory {
@@ -33,17 +39,14 @@ impl Memory {
 
     /// Keepers and monitors have no store.
     pub fn judge(&self, mesh: &Mesh, node: NodeId) -> Option<Finding> {
-        let load = load(mesh, node);
-        if matches!(mesh.nodes[&node].role, Role::Keeper | Role::Monitor) || load == 0 {
+        if matches!(mesh.nodes[&node].role, Role::Keeper | Role::Monitor) || load(mesh, node) == 0 {
             return None;
         }
-        // No batch is held for more than twice the retention time, so a light load never fills the store.
-        let store = (mesh.store_bytes(node) as u64).min(2 * mesh.retention.as_secs() * load);
-        // Nodes with full stores of 100 and 400 MB took about a fifth more than the stores counted.
-        let needed = store + store / 5 + BESIDE_STORE;
+        let (store, needed) = needs(mesh, node);
         let [store, needed_mb, total, available] =
             [store, needed, self.total, self.available].map(|bytes| bytes / 1_000_000);
-        let needs = format!("with {store} MB in its store, the node takes about {needed_mb} MB");
+        let needs =
+            format!("with {store} MB in its store and full queues, the node takes about {needed_mb} MB");
         let fix = "Add memory, or lower its `store_mb` in the topology";
         let (verdict, detail) = if self.total < needed {
             let limit = format!("this machine or cgroup has {total} MB, so an outage could get it killed");
@@ -55,6 +58,24 @@ impl Memory {
         };
         Some(finding(verdict, "memory", detail))
     }
+}
+
+/// The bytes of a node's full store, and of the whole node then. Its queues count as full too, since a node that
+/// is overloaded is one that others fall behind.
+fn needs(mesh: &Mesh, node: NodeId) -> (u64, u64) {
+    let role = mesh.nodes[&node].role;
+    let classes = match role {
+        Role::Source => &[Class::Messages, Class::Calls][..],
+        Role::Receiver => &[Class::Messages, Class::Frames, Class::Audits],
+        _ => &[Class::Messages, Class::Frames],
+    };
+    let mail: usize = classes.iter().map(|&class| budgets(role)[class as usize]).sum();
+    let queues = (BACKLOG_BYTES + mail) as u64 + STREAM_BYTES * carried(mesh, node).count() as u64;
+    // No batch is held for more than twice the retention time, so a light load fills neither.
+    let most = 2 * mesh.retention.as_secs() * load(mesh, node);
+    let store = (mesh.store_bytes(node) as u64).min(most);
+    // The allocator has four sizes for each power of two, so it rounds a batch up by a quarter at most.
+    (store, store + store / 4 + queues.min(most) + IDLE_BYTES)
 }
 
 #[cfg(test)]
@@ -74,8 +95,19 @@ mod tests {
         };
         assert_eq!(verdict("r", 2000, None, [256, 200]), Some(Verdict::Fault));
         assert_eq!(verdict("x", 2000, None, [1024, 200]), Some(Verdict::Warning));
-        assert_eq!(verdict("r", 2000, Some(100), [256, 200]), Some(Verdict::Good));
+        assert_eq!(verdict("r", 2000, Some(100), [256, 200]), Some(Verdict::Fault));
+        assert_eq!(verdict("r", 2000, Some(100), [512, 400]), Some(Verdict::Good));
         assert_eq!(verdict("r", 10, None, [256, 200]), Some(Verdict::Good));
         assert_eq!(verdict("s-k1", 2000, None, [256, 200]), None);
+    }
+
+    #[test]
+    fn it_allows_for_the_most_that_overloaded_nodes_with_full_stores_were_seen_to_take() {
+        let mut sample = Sample::new().stream("s", &["r"]).stream("t", &["r"]).receiver("x", &["r"]);
+        (sample.draft.streams[0].rate, sample.draft.streams[1].rate) = (2000, 400);
+        let mesh = sample.mesh();
+        for name in ["r", "x"] {
+            assert!(needs(&mesh, mesh.node_named(name).unwrap()).1 > 853_000_000, "{name}");
+        }
     }
 }
