@@ -166,7 +166,10 @@ impl Liveness {
         }
         self.due.extend(std::iter::repeat_n(ASK | round << ROUND_SHIFT, self.copies(round)));
         let travel = if round == 0 || round + 1 == ROUNDS { round_trip } else { Duration::ZERO };
-        self.asking = Some((heard, round + 1, now + travel));
+        // A starved node is late for every round, which would add up. The neighbour still gets half of each.
+        let half = self.round_length(gate, heard, now) / 2;
+        let began = (at + half).max(now).0 - half.as_micros() as u64;
+        self.asking = Some((heard, round + 1, Time(began) + travel));
         true
     }
 
@@ -197,14 +200,15 @@ impl Liveness {
     /// The next round, and when it starts.
     fn round(&self, gate: &Gate, heard: Time) -> (u8, Time) {
         match self.asking {
-            Some((since, round, at)) if since == heard => {
-                // Nodes that start together are slow, and no traffic waits for them yet.
-                let young = heard < self.began + BUSY_FOR && gate.traffic() <= Some(self.began);
-                let doublings = if self.patient || young { RELAPSE.1 } else { self.history.doublings(at) };
-                (round, at + ROUND * (1 << doublings))
-            }
+            Some((since, round, at)) if since == heard => (round, at + self.round_length(gate, heard, at)),
             _ => (0, heard + watch(gate, heard).silence),
         }
+    }
+
+    fn round_length(&self, gate: &Gate, heard: Time, at: Time) -> Duration {
+        // Nodes that start together are slow, and no traffic waits for them yet.
+        let young = heard < self.began + BUSY_FOR && gate.traffic() <= Some(self.began);
+        ROUND * (1 << if self.patient || young { RELAPSE.1 } else { self.history.doublings(at) })
     }
 }
 

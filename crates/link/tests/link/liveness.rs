@@ -206,3 +206,17 @@ fn a_neighbour_that_is_slow_just_after_its_start_keeps_its_session() {
     assert_eq!(pair.up(), [true; 2]);
     pair.assert_never_down();
 }
+
+#[test]
+fn an_end_that_seldom_gets_a_processor_finds_a_receiver_dead_in_about_three_seconds() {
+    let mut pair = Pair::settled(|terms| terms.to_receiver = terms.dials);
+    let cut = pair.now;
+    pair.loss = [1.0; 2];
+    for _ in 0..40 {
+        pair.ends[0].paused = true;
+        pair.run(ms(140));
+        pair.ends[0].paused = false;
+        pair.run(ms(0));
+    }
+    assert!(pair.changed(0, false, cut) < ms(3_200), "{:?}", pair.changed(0, false, cut));
+}
