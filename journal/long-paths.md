@@ -1,0 +1,36 @@
+# Catching up on long paths
+
+**The problem.** The rebuilt catching up passed its cases, whose long path carries small batches. A reviewer then wrote 80 more, and 18 failed. On one uncapped link of 300 ms with 1% loss,
+a receiver of 200 full batches a second that was away for 25 s lost 6,863, where 0.3.0 lost none. Real processes lost 4,670. The feed had gone off, and repair was slower than the stream: the old trap.
+
+| cause | how we knew | change |
+| --- | --- | --- |
+| QUIC could have 8 MiB unacknowledged, whatever the round trip | repair levelled off at 135 a second on a lossless trunk of 1.2 s, which is 8 MiB a round | the limit follows the round trip, up to 64 MiB. Pulses say so, since 0.3.0 ends a session beyond 16 |
+| its window began at 40 packets | at 2.8 s a round it took 30 s to reach the stream's rate | it takes the room that the feed has left |
+| a store answered a whole window at once, into a queue of 32 MiB | 16,219 messages dropped | the queue holds 64 MiB, and a first window 48 |
+| each lossy hop holds answers up, so repair ran 5 to 7 s behind, and a receiver merged only within one round trip | 96% repaired, for good | it merges within four, where its links have room for both |
+| before its first heartbeat, a receiver took its way to be the longest there can be | in run J it asked for 1,321 batches at once on a path of 6 ms, and the oldest waited 12 s behind the rest | the window is then that of the first link |
+
+Batches lost in the simulator, before and after (7a91969):
+
+| link, batches a second, outage | before | after |
+| --- | --- | --- |
+| 300 ms with 1% loss, 200, 25 s | 6,863 | 0 |
+| 600 ms, 200, 20 s | 5,778 | 0 |
+| 1,400 ms, 50, 25 s | 1,427 | 0 |
+| a region behind 400 ms with 0.5% loss, 150, 20 s | 5,812 | 0 |
+
+## Not built, or taken out
+
+- **Keeping the feed on wherever no link is full.** It would close the trap for any slow repair. But on an overloaded machine no link is full, and live traffic then takes the processor from catching up.
+  Trying the feed now and then costs room on a faded link, where the rule allows none.
+- **Letting the link pull answers from the store.** The queue would hold numbers and not bytes, and the oldest would always go first. It needs a way back from the link's thread to each lane.
+- **Frames for repair on long links.** Nothing paces them on an uncapped link, and a window there is tens of megabytes.
+- **Regrowing faster after a cut on long paths,** by 4% for each 100 ms of a round. After a fade it cut the loss from 1,108 to 782. But it overflowed distant bottlenecks, and failed two of the link's tests.
+
+## What is left
+
+- A trunk of 700 ms and 40 Mbit/s that fades to 1 Mbit/s for a minute costs each of two receivers about 550 of 2,200 batches. About 240 could not have been saved. The window fills about 70% of the faded link,
+  as loss trials take whole rounds, and it needs 15 rounds to regrow where the rule allows three.
+- Merging goes by declared delays. With 300 ms that the topology did not declare, a receiver lost nothing but lived on repair, 1 s late.
+- With 40 ms of jitter on each of three hops, relays mix before their packets have come, and a third of all batches are repaired. None is lost.
