@@ -35,7 +35,7 @@ const SLACK: Duration = Duration::from_millis(500);
 const FIRST_WINDOW: u64 = 8;
 /// What all streams may ask of a link beyond what its distance holds.
 const QUEUED_BYTES: usize = 24 << 20;
-/// What they may ask of it before it has shown its pace. A store answers all at once, so it must fit the link's queue of 64 MiB.
+/// The messages that they may ask of it before it has shown its pace. A store answers all at once, so it must fit the link's queue of 64 MiB.
 const UNANSWERED_BYTES: usize = 48 << 20;
 /// A stream's share of any memory is at least a flight of the largest batches, four times over.
 const LEAST_SHARE: usize = 64 * MAX_BATCH_BYTES;
@@ -122,8 +122,10 @@ fn count(rate: u64, time: Duration) -> u64 {
 pub(crate) struct Window {
     /// Enough to outrun the stream twofold, though a lost packet holds answers up for a second round trip.
     pub least: usize,
+    /// The messages that the link's queue holds. A way that needs more is too long for messages to outrun the stream.
+    pub queue: usize,
     pub most: usize,
-    /// Whether answers had better come as frames.
+    /// Whether answers had better come as frames, which take less time and wait in no queue.
     pub framed: bool,
     /// Whether the link's declared capacity is what limits it.
     pub narrow: bool,
@@ -259,9 +261,10 @@ impl Routes {
         let [queued, unanswered] =
             [QUEUED_BYTES, UNANSWERED_BYTES].map(|bytes| (self.share(bytes) / self.batch_bytes()) as u64);
         let most = count(peer.capacity.min(self.top_speed()), round_trip + SLACK).min(held + queued);
-        let [least, most] = [held.min(unanswered), most]
-            .map(|count| ((FIRST_WINDOW + count) as usize).min(self.most_wanted()));
-        Window { least, most, framed: self.load >= HEAVY_LOAD, narrow: peer.capacity < self.top_speed() }
+        let [least, queue, most] =
+            [held, unanswered, most].map(|count| ((FIRST_WINDOW + count) as usize).min(self.most_wanted()));
+        let framed = self.load >= HEAVY_LOAD || least > queue;
+        Window { least, queue, most, framed, narrow: peer.capacity < self.top_speed() }
     }
 
     pub fn peer(&self, link: LinkId) -> Option<Peer> {

@@ -22,10 +22,12 @@ const BACKLOG: Duration = Duration::from_millis(250);
 const TRUE_RUN: u32 = 64;
 /// Frames do not yield to other traffic as messages do, and a burst of them overflows a busy node's socket. So their window
 /// starts at the least, grows by one in so many answers, and halves at a loss. About one in as many is lost to finding its limit.
+/// It never falls below the least, or chance losses on a long way would leave repair slower than the stream.
 const GROWTH: usize = 32;
-/// It keeps a few parcels on their way. Frames that are lost again before even those have come are of no use, and the
-/// link gets messages for a while.
+/// It keeps a few parcels on their way. Frames are of no use if they are lost again before even those have come, or
+/// before so many have for each that was lost. The link then gets messages for a while.
 const LEAST_FRAMED: usize = 16;
+const ANSWERS_PER_LOSS: usize = 4;
 const UNFRAMED: Duration = Duration::from_secs(20);
 
 pub(super) struct Upstream<K> {
@@ -44,10 +46,11 @@ pub(super) struct Upstream<K> {
     suspended_until: Time,
     /// How many more answers it is asked to code.
     coded: u32,
-    /// The window for frames when they were last lost, when that was, and the answers since.
+    /// The window for frames when they were last lost, when that was, and the answers and losses since.
     framed: Option<usize>,
     lost_at: Time,
     since_loss: usize,
+    losses: usize,
     unframed_until: Time,
 }
 
@@ -66,6 +69,7 @@ impl<K> Default for Upstream<K> {
             framed: None,
             lost_at: Time(0),
             since_loss: 0,
+            losses: 0,
             unframed_until: Time(0),
         }
     }
@@ -77,10 +81,13 @@ impl<K: Key> Upstream<K> {
     fn window(&self, route: &Route, now: Time) -> usize {
         let window = route.window;
         let old = self.answers.partition_point(|&at| at + ASK_LIFE + route.round_trip() < now);
-        let framed = self.is_framed(route, now).then(|| self.framed.unwrap_or(window.least));
-        let most = framed
-            .map_or(window.most, |most| window.most.min(most.max(LEAST_FRAMED) + self.since_loss / GROWTH));
-        window.least.saturating_add(self.answers.len() - old).min(most)
+        let (least, most) = if self.is_framed(route, now) {
+            let framed = self.framed.unwrap_or(0).max(window.least).max(LEAST_FRAMED);
+            (window.least, window.most.min(framed + self.since_loss / GROWTH))
+        } else {
+            (window.least.min(window.queue), window.most)
+        };
+        least.saturating_add(self.answers.len() - old).min(most)
     }
 
     /// Whether to ask it for frames.
@@ -91,11 +98,15 @@ impl<K: Key> Upstream<K> {
     /// The answer to a request sent at `sent` was lost. All that were on their way together count once.
     pub fn lost(&mut self, sent: Time, route: &Route, now: Time) {
         if self.is_framed(route, now) && self.lost_at <= sent {
-            if self.framed.is_some_and(|window| window <= LEAST_FRAMED) && self.since_loss < LEAST_FRAMED {
+            if self.framed.is_some_and(|window| window <= route.window.least.max(LEAST_FRAMED))
+                && self.since_loss < LEAST_FRAMED.max(ANSWERS_PER_LOSS * self.losses)
+            {
                 self.unframed_until = now + UNFRAMED;
             }
-            (self.framed, self.lost_at, self.since_loss) = (Some(self.window(route, now) / 2), now, 0);
+            (self.framed, self.lost_at) = (Some(self.window(route, now) / 2), now);
+            (self.since_loss, self.losses) = (0, 0);
         }
+        self.losses += 1;
     }
 
     /// Whether `owner` may ask for more. A run begins only with room for several, or flights would be cut into
