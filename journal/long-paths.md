@@ -10,8 +10,9 @@ a receiver of 200 full batches a second that was away for 25 s lost 6,863, where
 | a store answered a whole window at once, into a queue of 32 MiB | 16,219 messages dropped | the queue holds 64 MiB, and a first window 48 |
 | each lossy hop holds answers up, so repair ran 5 to 7 s behind, and a receiver merged only within one round trip | 96% repaired, for good | it merges within four, where its links have room for both |
 | before its first heartbeat, a receiver took its way to be the longest there can be | in run J it asked for 1,321 batches at once on a path of 6 ms, and the oldest waited 12 s behind the rest | the window is then that of the first link |
+| a window of frames halved at each burst that beat the spares, down to 16 batches | 50 a second for good, of 300, over a round trip of 0.3 s | it never falls below the first window. Messages take over if a fifth are lost |
 
-Batches lost in the simulator, before and after (7a91969):
+Batches lost in the simulator, before and after:
 
 | link, batches a second, outage | before | after |
 | --- | --- | --- |
@@ -19,18 +20,31 @@ Batches lost in the simulator, before and after (7a91969):
 | 600 ms, 200, 20 s | 5,778 | 0 |
 | 1,400 ms, 50, 25 s | 1,427 | 0 |
 | a region behind 400 ms with 0.5% loss, 150, 20 s | 5,812 | 0 |
+| 150 ms with 1% loss in bursts of 4, 300, 20 s | 13,806 | 0 |
+
+## Beyond 64 MiB
+
+Messages still could not outrun 400 a second over 700 ms, or 200 over 1,400. We built two ways out, for a receiver whose first window would pass 48 MB. Each cell is the batches lost after 25 s away, and the lag a minute after the return.
+
+| link, batches a second | messages alone | the feed stays on | **frames** |
+| --- | --- | --- | --- |
+| 1,400 ms with 1% loss, 200 | 194, 50 s | 0, 4 s | 0, none |
+| 1,400 ms, 400 | 264, 46 s | 483, 23 s | 0, none |
+| 700 ms with 1% loss, 400 | 228, 47 s | 0, 24 s | 0, none |
+
+With the feed on, QUIC has no room to inherit and starts slowly, and a store of 500 MB overflows. That design was a few lines, and was not committed.
 
 ## Not built, or taken out
 
 - **Keeping the feed on wherever no link is full.** It would close the trap for any slow repair. But on an overloaded machine no link is full, and live traffic then takes the processor from catching up.
   Trying the feed now and then costs room on a faded link, where the rule allows none.
 - **Letting the link pull answers from the store.** The queue would hold numbers and not bytes, and the oldest would always go first. It needs a way back from the link's thread to each lane.
-- **Frames for repair on long links.** Nothing paces them on an uncapped link, and a window there is tens of megabytes.
 - **Regrowing faster after a cut on long paths,** by 4% for each 100 ms of a round. After a fade it cut the loss from 1,108 to 782. But it overflowed distant bottlenecks, and failed two of the link's tests.
 
 ## What is left
 
 - A trunk of 700 ms and 40 Mbit/s that fades to 1 Mbit/s for a minute costs each of two receivers about 550 of 2,200 batches. About 240 could not have been saved. The window fills about 70% of the faded link,
   as loss trials take whole rounds, and it needs 15 rounds to regrow where the rule allows three.
+- A coded repair takes at least 4,600 B. So a link too narrow for the live feed of 1,000 B batches, behind an only uplink that lies in repairs, carried 81 a second where the rule counts 184.
 - Merging goes by declared delays. With 300 ms that the topology did not declare, a receiver lost nothing but lived on repair, 1 s late.
 - With 40 ms of jitter on each of three hops, relays mix before their packets have come, and a third of all batches are repaired. None is lost.
