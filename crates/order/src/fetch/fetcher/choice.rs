@@ -94,7 +94,13 @@ impl<K: Key> Fetcher<K> {
             |&(_, key): &(Time, K)| Some((key, self.candidates(key, routes, now).into_iter().find(quicker)?));
         // The oldest may be one that nobody has, so each second of waiting admits one more.
         let mut oldest = self.upstreams[&late.link].open.iter().take(1 + wait.as_secs() as usize);
-        if let Some((key, route)) = oldest.find_map(other_way) {
+        let first = oldest.find_map(other_way);
+        // A link that works through its queue wins the race for the oldest. So an idle one tries the far end too.
+        let idle = |route: &Route| self.upstreams.get(&route.link).is_none_or(|other| other.open.is_empty());
+        let last = self.upstreams[&late.link].suspect(late, true, now).last().as_ref().and_then(other_way);
+        let last = last
+            .filter(|(key, route)| K::BULKY && idle(route) && first.is_none_or(|(first, _)| first != *key));
+        for (key, route) in first.into_iter().chain(last) {
             let owners = Vec::from_iter(self.wants[&key].owners.iter().map(|&(owner, _)| owner));
             if let Some(owner) = owners.into_iter().find(|&owner| self.account(owner).probes.take(now, 1)) {
                 self.ask(key, owner, route, now);
