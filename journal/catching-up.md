@@ -64,7 +64,5 @@ and without timing their spread: 4 s again. Frames alone would need a congestion
 ## What is left
 
 - `order/src/fetch` is about as long as before. The windows and the feed switch are much shorter, but finding a way round liars and rings is most of it, and stayed.
-- A relay starts to keep the stream only when it finds the link down, so an outage's first 3 s cross the trunk again.
-- A receiver whose store is shorter than its lag, behind relays that hold half of each batch on full trunks, loses more than its gap: 841 for 750, with 16 MB. `rankcast plan` warns of it.
-- A receiver that is behind does not report an uplink that withholds its live feed, so the plan goes round that one only afterwards.
+- A receiver whose store is shorter than its lag, behind relays that hold half of each batch on full trunks, is still not current again if its own links are narrow too. `rankcast plan` warns of it. See [what relays keep](what-relays-keep.md).
 - A repair for a current receiver can wait behind a neighbour's backlog on a shared, full link, for up to 3 s.

@@ -30,7 +30,7 @@ const CURRENT: &[u8] = &[2];
 /// The child's side: the links on which it has said that it is behind.
 #[derive(Debug, Default)]
 pub struct Switch {
-    off: BTreeSet<LinkId>,
+    pub off: BTreeSet<LinkId>,
     /// Whether it has said that it cannot take the feed at all.
     pub overloaded: bool,
     renew_at: Time,

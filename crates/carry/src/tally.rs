@@ -41,8 +41,8 @@ pub struct Tally {
 }
 
 impl Tallies {
-    /// Expects each turn's share of some batches.
-    pub(crate) fn expect(&mut self, routes: &[&Route], batches: Range<Seq>) {
+    /// Expects each turn's share of some batches, of the links that `owe` them.
+    pub(crate) fn expect(&mut self, routes: &[&Route], batches: Range<Seq>, owe: impl Fn(LinkId) -> bool) {
         let (mut weight, mut least) = (0, Turn::WHOLE);
         for route in routes {
             let (turn, stages) = (route.plan.plan.turn, route.stages.len().max(1) as u64);
@@ -50,7 +50,7 @@ impl Tallies {
                 |seq: Seq| (u128::from(seq) * u128::from(turn.parts) / u128::from(Turn::WHOLE)) as u64;
             let news = share(batches.end) - share(batches.start);
             self.expected += news * stages;
-            for link in route.feeds.iter().filter_map(|feed| feed.link) {
+            for link in route.feeds.iter().filter_map(|feed| feed.link).filter(|&link| owe(link)) {
                 self.links.entry(link).or_default().expected += news;
             }
             (weight, least) = (weight + stages * u64::from(turn.parts), least.min(turn.parts));

@@ -71,4 +71,7 @@ pub enum Body {
     Plain(Bytes),
     /// Its n lifted packets back to back, in the shape that the header's code gives for its length.
     Coded(Bytes),
+    /// Packets of that shape which a relay mixed, and which were too few for it to decode. Whoever asks it again gets
+    /// the whole. It needs topology format 3.
+    Part(Bytes),
 }

@@ -1,9 +1,14 @@
 //! A relay's side.
 
+use bytes::Bytes;
 use rankcast_topology::{LinkId, Mesh, Role, StreamId, Verified};
 use rankcast_wire::{FlightHeader, Identity, Outbox, Seq, Time, Topic, earliest};
 
-use crate::{heads::Heads, repair::Depot, routes::Routes};
+use crate::{
+    heads::Heads,
+    repair::{Depot, Packets},
+    routes::Routes,
+};
 
 /// Passes on heads, and answers repairs from its store or by fetching once for all who ask.
 pub struct Relay {
@@ -28,20 +33,27 @@ impl Relay {
         self.tick(out);
     }
 
-    /// Keeps what it can decode of an emission, for the `unfed` children that will ask for it.
-    pub fn mixed<'a>(
+    /// Takes each generation of an emission: its place in the flight, a buffer of packets, and their stride.
+    pub fn mixed(
         &mut self,
         header: &Verified<FlightHeader>,
-        generations: impl Iterator<Item = (u8, Vec<&'a [u8]>)>,
-        unfed: &[LinkId],
-        out: &mut Outbox,
+        generations: impl Iterator<Item = (u8, (Bytes, usize))>,
+        now: Time,
     ) {
-        self.depot.expect(unfed, header.first, out.now);
-        let decode = |(generation, packets): (u8, Vec<_>)| {
-            self.depot.decode(header, generation, &packets, &self.routes, out.now)
-        };
-        let batches = Vec::from_iter(generations.filter_map(decode));
-        self.depot.stock(batches, self.routes.store_bytes(), &self.routes, out);
+        for (generation, (buffer, stride)) in generations {
+            self.depot.mixed(
+                Packets { header: header.clone(), generation, buffer, stride },
+                &self.routes,
+                now,
+            );
+        }
+    }
+
+    /// Stores what it has lately mixed, if there are `unfed` children that will ask for it.
+    pub fn keep_for(&mut self, unfed: &[LinkId], out: &mut Outbox) {
+        if !unfed.is_empty() {
+            self.depot.keep_for(unfed, &self.routes, out);
+        }
     }
 
     /// A link came up or went down.
@@ -69,7 +81,7 @@ impl Relay {
 
     /// The neighbours whose requests for batches wait on something further up. Read it after each input.
     pub fn starved(&self) -> Vec<LinkId> {
-        self.depot.supply.fetcher.starved()
+        self.depot.starved()
     }
 
     /// Whether the live feed piles up, here or on the way here. Read it after each input.

@@ -10,6 +10,7 @@ use crate::{
     heads::{HEARTBEAT, Heads, Heard, View, Witness},
     repair::Depot,
     routes::Routes,
+    store::newest_bytes,
 };
 
 /// A writer that no quorum has confirmed for this long may have been fenced, so it falls silent.
@@ -24,9 +25,6 @@ const LEAST_PAUSE: Duration = Duration::from_millis(20);
 const SPARSE: Duration = Duration::from_millis(60);
 /// Heartbeats after a last flight come at most this many at once, then one in each [`HEARTBEAT`].
 const TAIL_BURST: u64 = 3;
-/// A source uses only this part of its store, as its keepers serve the rest. By default that is a
-/// third of a second at the full rate.
-const RECENT_PART: usize = 16;
 
 /// What the stream's writer knows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,7 +129,7 @@ impl Source {
 
     /// Takes a flight that has just been committed.
     pub fn committed(&mut self, flight: &Flight, out: &mut Outbox) {
-        self.depot.stock(flight.batches(), self.routes.store_bytes() / RECENT_PART, &self.routes, out);
+        self.depot.stock(flight.batches(), newest_bytes(&self.routes), &self.routes, out);
         self.pulse.flight(out.now);
     }
 

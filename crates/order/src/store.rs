@@ -5,21 +5,54 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rangemap::RangeSet;
 use rankcast_wire::{Batch, Seq, Time};
 
+use crate::routes::Routes;
+
+/// The memory for the newest batches, which nobody is yet known to lack. By default, that is a third of a second at
+/// the full rate.
+pub(crate) fn newest_bytes(routes: &Routes) -> usize {
+    routes.store_bytes() / 16
+}
+
 /// The memory that holding a batch takes, with its share of the header and of indexes.
-fn weight(len: usize) -> usize {
+pub(crate) fn weight(len: usize) -> usize {
     len + 512
 }
 
+/// What is kept of one batch.
+pub(crate) trait Stored {
+    fn seq(&self) -> Seq;
+    fn bytes(&self) -> usize;
+}
+
+impl Stored for Batch {
+    fn seq(&self) -> Seq {
+        Batch::seq(self)
+    }
+
+    fn bytes(&self) -> usize {
+        self.payload().len()
+    }
+}
+
 /// One stream's batches, each with the time at which it came.
-#[derive(Default)]
-pub(crate) struct Store {
-    batches: BTreeMap<Seq, (Batch, Time)>,
+pub(crate) struct Store<T = Batch> {
+    batches: BTreeMap<Seq, (T, Time)>,
     held: RangeSet<Seq>,
     weight: usize,
 }
 
-impl Store {
-    pub fn get(&self, seq: Seq) -> Option<&Batch> {
+impl<T> Default for Store<T> {
+    fn default() -> Self {
+        Self { batches: BTreeMap::new(), held: RangeSet::new(), weight: 0 }
+    }
+}
+
+impl<T: Stored> Store<T> {
+    pub fn get_mut(&mut self, seq: Seq) -> Option<&mut T> {
+        self.batches.get_mut(&seq).map(|(batch, _)| batch)
+    }
+
+    pub fn get(&self, seq: Seq) -> Option<&T> {
         self.batches.get(&seq).map(|(batch, _)| batch)
     }
 
@@ -42,18 +75,19 @@ impl Store {
         (budget / weight(declared).max(self.weight / self.batches.len().max(1))) as u64
     }
 
-    pub fn insert(&mut self, batch: Batch, now: Time) {
-        let (seq, len) = (batch.seq(), batch.payload().len());
-        if self.batches.insert(seq, (batch, now)).is_none() {
-            self.held.insert(seq..seq + 1);
-            self.weight += weight(len);
+    pub fn insert(&mut self, batch: T, now: Time) {
+        let seq = batch.seq();
+        self.weight += weight(batch.bytes());
+        match self.batches.insert(seq, (batch, now)) {
+            Some((replaced, _)) => self.weight -= weight(replaced.bytes()),
+            None => self.held.insert(seq..seq + 1),
         }
     }
 
     fn remove(&mut self, seq: Seq) {
         if let Some((batch, _)) = self.batches.remove(&seq) {
             self.held.remove(seq..seq + 1);
-            self.weight -= weight(batch.payload().len());
+            self.weight -= weight(batch.bytes());
         }
     }
 

@@ -167,14 +167,10 @@ impl Collector {
         self.distrusted.insert(key);
     }
 
-    /// Tells the uplinks whether it is current, or so far behind that they may leave the live feed out.
-    pub fn set_live(&mut self, on: bool, overloaded: bool, out: &mut Outbox) {
-        if (on, overloaded) != (self.switch.is_on(), self.switch.overloaded)
-            || self.switch.deadline().is_some_and(|at| at <= out.now)
-        {
-            let uplinks = self.gate.mesh.neighbours(self.gate.node).iter().map(|uplink| uplink.link);
-            self.switch.set(uplinks.filter(|_| !on).collect(), overloaded, out);
-        }
+    /// Tells the `excused` uplinks that it is so far behind that they may leave the live feed out.
+    pub fn excuse(&mut self, excused: impl Fn(LinkId) -> bool, overloaded: bool, out: &mut Outbox) {
+        let uplinks = self.gate.mesh.neighbours(self.gate.node).iter().map(|uplink| uplink.link);
+        self.switch.set(uplinks.filter(|&link| excused(link)).collect(), overloaded, out);
     }
 
     /// Notes that a link came up or went down. No reception waits for a link that is down.
@@ -192,15 +188,15 @@ impl Collector {
     }
 
     /// Notes that the log has committed everything below `next`, for [`Collector::tallies`]. Nothing is
-    /// expected while the live feed is off.
+    /// expected of an uplink that it has excused.
     pub fn committed(&mut self, next: Seq) {
-        self.gate.committed(next, self.switch.is_on());
+        self.gate.committed(next, |link| !self.switch.off.contains(&link));
     }
 
     /// Decodes, checks and hands over for audit what has waited long enough.
     pub fn tick(&mut self, out: &mut Outbox) -> Collected {
         self.gate.tick(out);
-        self.set_live(self.switch.is_on(), self.switch.overloaded, out);
+        self.switch.set(self.switch.off.clone(), self.switch.overloaded, out);
         let mut collected = self.work(out, |flights, late, receiver| {
             for flights in [flights, late] {
                 flights.update_due(receiver.out.now, |landing| landing.tick(receiver));

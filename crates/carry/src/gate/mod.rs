@@ -300,13 +300,13 @@ impl Gate {
         progress
     }
 
-    /// Notes that the log has committed everything below `next`, and expects it if `live`.
-    pub fn committed(&mut self, next: Seq, live: bool) {
+    /// Notes that the log has committed everything below `next`, and expects it of the links that `owe` it.
+    pub fn committed(&mut self, next: Seq, owe: impl Fn(LinkId) -> bool) {
         let news = self.committed.map_or(0, |known| next.saturating_sub(known).min(MAX_EXPECTED));
         self.committed = self.committed.max(Some(next));
-        let routes: Vec<_> =
-            self.window.newest_routes().filter(|route| live && !route.feeds.is_empty()).collect();
-        self.tallies.expect(&routes, next - news..next);
+        let fed = |route: &&Route| route.feeds.iter().filter_map(|feed| feed.link).any(&owe);
+        let routes = Vec::from_iter(self.window.newest_routes().filter(fed));
+        self.tallies.expect(&routes, next - news..next, owe);
     }
 
     pub fn tick(&mut self, out: &mut Outbox) {

@@ -23,6 +23,11 @@ impl Absent {
         self.children = children;
     }
 
+    /// A receiver's link went down. It may come back and ask here, even if the plan fed it by another uplink.
+    pub fn lost(&mut self, link: LinkId, retention: Duration, now: Time) {
+        self.until.insert(link, now + retention);
+    }
+
     pub fn links(&self, now: Time) -> impl Iterator<Item = LinkId> {
         self.until.iter().filter(move |&(_, &until)| now < until).map(|(&link, _)| link)
     }

@@ -9,7 +9,7 @@ mod vetting;
 use bytes::Bytes;
 use rankcast_evidence::{Proof, Sent};
 use rankcast_plan::BoundPlan;
-use rankcast_topology::{LinkId, Mesh, StreamId};
+use rankcast_topology::{LinkId, Mesh, Role, StreamId};
 use rankcast_wire::{Identity, Outbox, Seq, Time, earliest};
 
 use self::{
@@ -144,6 +144,11 @@ impl Mixer {
         self.gate.link(link, up);
         if !up {
             self.outlet.muted.forget(link);
+            let (mesh, stream) = (&self.gate.mesh, self.gate.stream);
+            let far = mesh.neighbour(self.gate.node, link);
+            if far.is_some_and(|far| far.role == Role::Receiver && mesh.carries(far.node, stream)) {
+                self.absent.lost(link, mesh.retention, out.now);
+            }
             self.flights.update_where(|_| true, |transit| transit.progress.give_up(&transit.route, link));
         }
         self.review_children(out);
@@ -156,7 +161,7 @@ impl Mixer {
 
     /// Notes that the log has committed everything below `next`, for [`Mixer::tallies`].
     pub fn committed(&mut self, next: Seq) {
-        self.gate.committed(next, self.switch.is_on());
+        self.gate.committed(next, |_| self.switch.is_on());
     }
 
     /// Emits what has waited long enough.

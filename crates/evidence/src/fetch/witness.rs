@@ -36,17 +36,10 @@ pub struct Sent {
 }
 
 impl Sent {
-    /// Each generation's packets.
-    pub fn generations(&self) -> impl Iterator<Item = (u8, Vec<&[u8]>)> {
-        self.emission.statement().generations.iter().zip(&self.packets).filter_map(
-            |(mixed, (buffer, stride))| {
-                let len = self.terms.shape(mixed.generation)?.packet_len();
-                Some((
-                    mixed.generation,
-                    buffer.chunks(*stride).filter_map(|packet| packet.get(..len)).collect(),
-                ))
-            },
-        )
+    /// Each generation, with its packets.
+    pub fn generations(&self) -> impl Iterator<Item = (u8, (Bytes, usize))> {
+        let generations = self.emission.statement().generations.iter();
+        generations.map(|mixed| mixed.generation).zip(self.packets.iter().cloned())
     }
 
     fn size(&self) -> usize {

@@ -40,6 +40,8 @@ pub(super) struct Upstream<K> {
     /// When the latest request that it has answered was sent.
     answered_up_to: Time,
     pub probed: Time,
+    /// Whether its latest answer was a whole batch, and not a part.
+    pub whole: bool,
     /// How long its latest answer took, or more if it lost a race since, and when that was.
     latency: (Duration, Time),
     suspension: Duration,
@@ -62,6 +64,7 @@ impl<K> Default for Upstream<K> {
             answers: VecDeque::new(),
             answered_up_to: Time(0),
             probed: Time(0),
+            whole: false,
             latency: Default::default(),
             suspension: Duration::ZERO,
             suspended_until: Time(0),
@@ -178,6 +181,11 @@ impl<K: Key> Upstream<K> {
         self.since_loss += usize::from(self.is_framed(route, now));
         let kept = route.window.most;
         self.answers.drain(..self.answers.len().saturating_sub(kept));
+    }
+
+    /// Whether it has answered anything within a request's life.
+    pub fn is_answering(&self, now: Time) -> bool {
+        self.answers.back().is_some_and(|&answered| now < answered + ASK_LIFE)
     }
 
     pub fn is_suspended(&self, now: Time) -> bool {

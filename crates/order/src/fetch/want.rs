@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Time, api::Ticket};
 
@@ -36,6 +37,8 @@ pub(super) struct Want {
     /// How often it has been refused, and by which link first. That one is to blame if another has it.
     pub refusals: u32,
     pub refuser: Option<LinkId>,
+    /// What links have answered that was not enough alone.
+    pub parts: Vec<(LinkId, Bytes)>,
 }
 
 /// A request on one link.
@@ -89,6 +92,10 @@ impl Want {
 
     pub fn on(&mut self, link: LinkId) -> Option<&mut Try> {
         self.tries.iter_mut().find(|tried| tried.link == link && tried.stand != Stand::Refused)
+    }
+
+    pub fn has_part_from(&self, link: LinkId) -> bool {
+        self.parts.iter().any(|&(from, _)| from == link)
     }
 
     /// The neighbours that wait for it.

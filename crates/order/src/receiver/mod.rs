@@ -304,6 +304,12 @@ impl Receiver {
         !self.merge.behind
     }
 
+    /// Whether an uplink may leave the live feed out. One that fails to answer in its place owes it all the same, and
+    /// so is reported if it withholds that too. Read it after each input.
+    pub fn excuses(&self, uplink: LinkId, now: Time) -> bool {
+        self.merge.behind && (self.is_overloaded() || !self.supply.fetcher.withholds(uplink, now))
+    }
+
     /// Whether the live feed piles up, here or on the way here. Read it after each input.
     pub fn is_overloaded(&self) -> bool {
         self.heads.is_overloaded()

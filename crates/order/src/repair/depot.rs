@@ -1,23 +1,35 @@
 //! A relay's or a source's answers: from its store, or fetched once for all who ask.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use rankcast_topology::{LinkId, Verified};
-use rankcast_wire::{Batch, Counter, FlightHeader, Identity, MAX_BATCH_BYTES, Outbox, Seq, Time, earliest};
+use rankcast_topology::{Format, LinkId};
+use rankcast_wire::{Batch, Counter, Identity, MAX_BATCH_BYTES, Outbox, Seq, Time, Topic, earliest};
 
-use super::{Arrival, Dispatch, Supply, deny, parse};
+use super::{
+    Arrival, Dispatch, Supply, deny,
+    held::{Held, Packets, Recent},
+    parse,
+};
 use crate::{
-    fetch::{ASK_LIFE, Quotas, refuse},
+    fetch::{ASK_LIFE, Owner, Quotas, refuse},
     heads::Heads,
     message::RepairMessage,
     routes::Routes,
-    store::Store,
+    store::{Store, newest_bytes},
 };
 
 pub(crate) struct Depot {
     quotas: Quotas<Seq>,
     dispatch: Dispatch,
-    store: Store,
+    store: Store<Held>,
+    recent: Recent,
+    /// The requests that a stored part could answer, should they have to wait for a full link.
+    offers: BTreeSet<(Seq, LinkId)>,
+    /// Until when each counts as starved. A queue empties for moments, and a feed that went off for each would be of no use.
+    starved: BTreeMap<LinkId, Time>,
     /// Where the neighbours that have lately asked are reading, and until when that counts.
     readers: BTreeMap<LinkId, (Seq, Time)>,
     pub supply: Supply,
@@ -25,35 +37,53 @@ pub(crate) struct Depot {
 
 impl Depot {
     pub fn new(identity: &Identity) -> Self {
-        let (dispatch, store, readers) = Default::default();
-        Self { quotas: Quotas::new(), dispatch, store, readers, supply: Supply::new(identity) }
+        let (dispatch, store, recent, offers, starved, readers) = Default::default();
+        Self {
+            quotas: Quotas::new(),
+            dispatch,
+            store,
+            recent,
+            offers,
+            starved,
+            readers,
+            supply: Supply::new(identity),
+        }
     }
 
-    /// Notes that these children go without the live feed, and so will read from `seq` on unless they are further back.
-    pub fn expect(&mut self, unfed: &[LinkId], seq: Seq, now: Time) {
-        self.readers.retain(|_, (_, until)| now < *until);
-        unfed.iter().for_each(|&link| self.readers.entry(link).or_insert((seq, now)).1 = now + ASK_LIFE);
+    /// Takes packets that this relay has just sent. They cost nothing more unless a child turns out to lack them.
+    pub fn mixed(&mut self, packets: Packets, routes: &Routes, now: Time) {
+        self.recent.push(packets, now);
+        self.recent.trim(newest_bytes(routes), now);
     }
 
-    /// The batch that some live packets hold, unless it would not be kept.
-    pub fn decode(
-        &mut self,
-        header: &Verified<FlightHeader>,
-        generation: u8,
-        packets: &[&[u8]],
-        routes: &Routes,
-        now: Time,
-    ) -> Option<Batch> {
-        let index = usize::from(generation);
+    /// Stores what was lately mixed, for children that go without the live feed.
+    pub fn keep_for(&mut self, unfed: &[LinkId], routes: &Routes, out: &mut Outbox) {
+        let now = out.now;
+        for packets in self.recent.take() {
+            self.readers.retain(|_, (_, until)| now < *until);
+            // They will read from here on, unless they are further back.
+            for &link in unfed {
+                self.readers.entry(link).or_insert((packets.seq(), now)).1 = now + ASK_LIFE;
+            }
+            let batch = self.keep(packets, routes, now);
+            self.stock(batch, routes.store_bytes(), routes, out);
+        }
+    }
+
+    /// Returns the batch that some packets hold, or else stores them as they are. It does neither if that would be evicted.
+    fn keep(&mut self, packets: Packets, routes: &Routes, now: Time) -> Option<Batch> {
         let full =
             self.store.room(routes.store_bytes().saturating_sub(self.store.weight()), MAX_BATCH_BYTES) == 0;
         if full && !self.store.has_passed(&self.positions(now))
-            || self.store.get(header.first + index as u64).is_some()
-            || packets.len() < header.code.k.into()
+            || matches!(self.store.get(packets.seq()), Some(Held::Whole(_)))
         {
             return None;
         }
-        Batch::verify(header, index, self.supply.checker.decode(header, index, packets)?.0)
+        let batch = self.supply.checker.combine(&packets.header, packets.generation.into(), &packets.each());
+        if batch.is_none() && routes.mesh.format >= Format::Three {
+            self.store.insert(Held::Part(packets, Vec::new()), now);
+        }
+        batch
     }
 
     /// Keeps batches that came unasked, within `budget` bytes.
@@ -74,7 +104,7 @@ impl Depot {
         let mut answers = Vec::new();
         for (batch, askers) in arrivals {
             answers.extend(askers.into_iter().map(|asker| (asker, batch.clone())));
-            self.store.insert(batch, out.now);
+            self.store.insert(Held::Whole(batch), out.now);
         }
         self.dispatch.send(answers, &self.quotas, routes, out);
         let positions = self.positions(out.now);
@@ -120,9 +150,12 @@ impl Depot {
         let (mut answers, mut lacks) = (Vec::new(), Vec::new());
         for asked in self.quotas.admit(out.now) {
             match self.store.get(asked.key) {
-                Some(batch) => answers.push((asked.link, batch.clone())),
-                None if !heads.is_void(asked.key) && self.supply.fetcher.adopt(asked, routes) => {}
-                None => lacks.push((asked.link, asked.key)),
+                Some(Held::Whole(batch)) => answers.push((asked.link, batch.clone())),
+                part if !heads.is_void(asked.key) && self.supply.fetcher.adopt(asked, routes) => {
+                    let offered = part.is_some() && has_room_for_parts(asked.link, routes);
+                    self.offers.extend(offered.then_some((asked.key, asked.link)));
+                }
+                _ => lacks.push((asked.link, asked.key)),
             }
         }
         self.dispatch.send(answers, &self.quotas, routes, out);
@@ -131,9 +164,51 @@ impl Depot {
         self.store.drop_below(known.gone, Duration::ZERO, out.now);
         self.supply.fetcher.know(known);
         self.supply.fetcher.pump(routes, out);
+        self.starved.retain(|_, until| out.now < *until);
+        self.starved.extend(self.supply.fetcher.starved().into_iter().map(|link| (link, out.now + ASK_LIFE)));
+        self.send_parts(out);
+        self.recent.trim(newest_bytes(routes), out.now);
+    }
+
+    /// Answers with its own packets what a full link has no room to fetch. The child adds those of its other uplinks.
+    fn send_parts(&mut self, out: &mut Outbox) {
+        let fetcher = &mut self.supply.fetcher;
+        while let Some(&(seq, link)) = self.offers.first() {
+            if fetcher.wants(&seq) && !fetcher.is_choked() {
+                return;
+            }
+            if let Some(Held::Part(packets, sent)) = self.store.get_mut(seq)
+                && fetcher.wants(&seq)
+                && !sent.contains(&link)
+            {
+                sent.push(link);
+                out.send(link, Topic::Repair, &packets.message());
+                out.count(Counter::RepairsServed, 1);
+                // A request that has gone up keeps its place in the window, since its answer is queued already.
+                if !fetcher.holds_back(seq, link) {
+                    fetcher.want(seq, Owner::Node, out.now + ASK_LIFE);
+                }
+                fetcher.release(Owner::Link(link), seq..=seq);
+            }
+            self.offers.pop_first();
+        }
+    }
+
+    /// The neighbours whose requests have lately waited on a full link further up.
+    pub fn starved(&self) -> Vec<LinkId> {
+        self.starved.keys().copied().collect()
     }
 
     pub fn deadline(&self) -> Option<Time> {
         earliest([self.quotas.deadline(), self.supply.fetcher.deadline()])
     }
+}
+
+/// Parts are larger than the batch that they add up to, and some are of no use. So they go only on a link that can
+/// carry twice as much as any that they spare.
+fn has_room_for_parts(link: LinkId, routes: &Routes) -> bool {
+    let ends = |link| routes.mesh.links.get(&link)?.seen_from(routes.node);
+    let down = ends(link).and_then(|(near, _)| near.capacity).unwrap_or(u64::MAX);
+    let near = routes.routes().into_iter().filter(|route| route.near);
+    near.filter_map(|route| ends(route.link)?.1.capacity).all(|up| up <= down / 2)
 }

@@ -1,10 +1,12 @@
 //! [`rankcast_wire::Topic::Repair`]: fetching verified batches, and serving them from memory.
 
 mod depot;
+mod held;
 mod parcel;
 mod supply;
 
 pub(crate) use depot::Depot;
+pub(crate) use held::Packets;
 pub(crate) use parcel::Dispatch;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Seq, Topic, decode};

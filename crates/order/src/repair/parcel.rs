@@ -86,7 +86,7 @@ impl Dispatch {
     }
 }
 
-fn shape(header: &FlightHeader, index: usize) -> Option<Shape> {
+pub(super) fn shape(header: &FlightHeader, index: usize) -> Option<Shape> {
     let len = header.batches.get(index)?.len as usize;
     Shape::for_len(header.code.k.into(), header.code.t.into(), len).ok()
 }
@@ -131,7 +131,7 @@ impl Checker {
     ) -> (Option<Batch>, bool) {
         let decoded = match body {
             Body::Plain(payload) => Some((payload, true)),
-            Body::Coded(packets) => shape(header, index).and_then(|shape| {
+            Body::Coded(packets) | Body::Part(packets) => shape(header, index).and_then(|shape| {
                 self.decode(header, index, &Vec::from_iter(packets.chunks(shape.packet_len()).take(shape.n)))
             }),
         };
@@ -141,13 +141,19 @@ impl Checker {
         (batch, honest)
     }
 
-    /// The bytes that some packets decode to, and whether they held no error.
-    pub fn decode(
+    /// The batch, if these packets are enough and their errors are within the bound.
+    pub fn combine(
         &mut self,
-        header: &FlightHeader,
+        header: &Verified<FlightHeader>,
         index: usize,
         packets: &[&[u8]],
-    ) -> Option<(Bytes, bool)> {
+    ) -> Option<Batch> {
+        let packets = Some(packets).filter(|packets| packets.len() >= header.code.k.into())?;
+        Batch::verify(header, index, self.decode(header, index, packets)?.0)
+    }
+
+    /// The bytes that some packets decode to, and whether they held no error.
+    fn decode(&mut self, header: &FlightHeader, index: usize, packets: &[&[u8]]) -> Option<(Bytes, bool)> {
         let shape = shape(header, index)?;
         let mut payload = vec![0; shape.capacity()];
         let decoder = self.decoder.get_or_insert_with(|| Box::new(Decoder::new(self.secret)));

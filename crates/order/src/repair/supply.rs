@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use rankcast_topology::{LinkId, Signed};
+use bytes::Bytes;
+use rankcast_topology::{LinkId, Signed, Verified};
 use rankcast_wire::{Batch, Budget, Counter, Event, FlightHeader, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq};
 
-use super::parcel::Checker;
+use super::parcel::{Checker, shape};
 use crate::{
     fetch::Fetcher,
     message::{Body, RepairMessage},
@@ -82,6 +83,10 @@ impl Supply {
         let (header, ways) = (self.checker.header(link, signed, routes, out), routes.routes());
         for (index, body) in bodies {
             let (seq, coded) = (seq(index), matches!(body, Body::Coded(_)));
+            if let (Body::Part(packets), Some(header)) = (&body, &header) {
+                arrivals.extend(self.add_part(link, header, index, packets));
+                continue;
+            }
             let checked = header.as_ref().map(|header| self.checker.batch(header, index.into(), body));
             // A header that fails proves nothing: the sender may hold another version of the topology.
             self.false_links.extend(matches!(checked, Some((_, false))).then_some(link));
@@ -98,6 +103,23 @@ impl Supply {
             }
         }
         arrivals
+    }
+
+    /// Pools a part with those of other links. One that is of no use shows nothing, as no relay could check its own.
+    fn add_part(
+        &mut self,
+        link: LinkId,
+        header: &Verified<FlightHeader>,
+        index: u8,
+        packets: &[u8],
+    ) -> Option<Arrival> {
+        let (seq, shape) = (header.first + Seq::from(index), shape(header, index.into())?);
+        // A copy, so that a short part does not keep a long message in memory.
+        let packets = Bytes::copy_from_slice(&packets[..packets.len().min(shape.n * shape.packet_len())]);
+        let parts = self.fetcher.part(seq, link, packets)?;
+        let packets = Vec::from_iter(parts.iter().flat_map(|(_, part)| part.chunks(shape.packet_len())));
+        let batch = self.checker.combine(header, index.into(), &packets)?;
+        Some((batch, self.fetcher.forget(seq)))
     }
 
     fn refuse(&mut self, seq: Seq, routes: &Routes, out: &mut Outbox) {

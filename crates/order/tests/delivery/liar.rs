@@ -68,7 +68,7 @@ impl Liar {
         for (index, body) in &mut batches {
             match body {
                 Body::Plain(payload) => *payload = flip(payload, rng),
-                Body::Coded(packets) => {
+                Body::Coded(packets) | Body::Part(packets) => {
                     let len = flight.batches[usize::from(*index)].len as usize;
                     let shape = Shape::for_len(flight.code.k.into(), flight.code.t.into(), len).unwrap();
                     let (error, mut spoiled) = (RandomError::new(shape, rank, rng), packets.to_vec());

@@ -104,8 +104,12 @@ impl Machine for Receiver {
             _ => {}
         }
         self.collector.advance(self.order.settled());
-        self.collector.set_live(self.order.wants_live(), self.order.is_overloaded(), &mut out.io);
         let now = out.io.now;
+        self.collector.excuse(
+            |uplink| self.order.excuses(uplink, now),
+            self.order.is_overloaded(),
+            &mut out.io,
+        );
         self.bulletin.post(|| Some(standing(self.order.status(now))), Some(self.collector.tallies()), out);
     }
 

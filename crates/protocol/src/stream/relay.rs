@@ -32,13 +32,11 @@ impl Relay {
 
     fn noticed(&mut self, Noticed { missing, proofs, sent }: Noticed, out: &mut Output) {
         self.plans.follow_up(missing, proofs, out);
-        let unfed = self.mixer.unfed(out.io.now);
         for sent in sent {
-            if !unfed.is_empty() {
-                self.order.mixed(sent.terms.header(), sent.generations(), &unfed, &mut out.io);
-            }
+            self.order.mixed(sent.terms.header(), sent.generations(), out.io.now);
             self.witness.keep(sent, &mut out.io);
         }
+        self.order.keep_for(&self.mixer.unfed(out.io.now), &mut out.io);
     }
 
     fn add_plans(&mut self, plans: impl IntoIterator<Item = BoundPlan>, out: &mut Output) {

@@ -41,6 +41,8 @@ impl<K: Key> Fetcher<K> {
                 self.account(owner).ready.remove(&key);
                 continue;
             }
+            // A link that has sent its part fetches the whole only if the best one has no part to add.
+            let adds = self.upstreams.get(&candidates[0].link).is_none_or(|best| !best.whole);
             let usable = |&(place, route): &(usize, &Route)| {
                 let begun = self.unsent.contains_key(&(route.link, false));
                 let upstream = self.upstreams.get(&route.link);
@@ -50,7 +52,10 @@ impl<K: Key> Fetcher<K> {
                 } else {
                     self.choked && !self.is_suspended(route.link, now)
                 };
-                (place == 0 || spills && !want.askers().any(|link| link == route.link))
+                (place == 0
+                    || spills
+                        && !(adds && want.has_part_from(route.link))
+                        && !want.askers().any(|link| link == route.link))
                     && upstream.is_none_or(|upstream| upstream.has_room(owner, begun, route, now))
             };
             let Some((_, &route)) = candidates.iter().enumerate().find(usable) else { return };
@@ -64,7 +69,11 @@ impl<K: Key> Fetcher<K> {
     fn striped(&self, lowest: K, owner: Owner, route: &Route, routes: &[Route]) -> K {
         let mut near = Vec::from_iter(routes.iter().filter(|route| route.near).map(|route| route.node));
         near.sort_unstable();
-        let fresh = |key: &&K| self.wants[key].tries.is_empty() && self.wants[key].may_ask(route.link);
+        let fresh = |key: &&K| {
+            self.wants[key].tries.is_empty()
+                && self.wants[key].parts.is_empty()
+                && self.wants[key].may_ask(route.link)
+        };
         let keys =
             self.accounts[&owner].ready.iter().take(near.len() * 2 * MAX_FLIGHT_BATCHES).take_while(fresh);
         let mut own = keys.filter(|key| near[key.stripe() as usize % near.len()] == route.node);
@@ -119,7 +128,14 @@ impl<K: Key> Fetcher<K> {
                 .upstreams
                 .get(&route.link)
                 .is_some_and(|link| K::BULKY && link.is_backlogged(route, now));
-            (self.is_suspended(route.link, now), waits_here, !route.near, queues, route.distance)
+            (
+                self.is_suspended(route.link, now),
+                waits_here,
+                !route.near,
+                want.has_part_from(route.link),
+                queues,
+                route.distance,
+            )
         });
         candidates
     }

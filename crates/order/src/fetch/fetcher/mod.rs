@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
 
@@ -97,6 +98,22 @@ impl<K: Key> Fetcher<K> {
     pub fn starved(&self) -> Vec<LinkId> {
         let waiting = self.accounts.iter().filter(|(_, account)| self.choked && account.wanted > 0);
         waiting.filter_map(|(owner, _)| owner.link()).collect()
+    }
+
+    /// Whether a link has been asked and has answered nothing for a request's life, while another has.
+    pub fn withholds(&self, link: LinkId, now: Time) -> bool {
+        self.upstreams.get(&link).is_some_and(|asked| asked.wait(now) >= ASK_LIFE && !asked.is_answering(now))
+            && self.upstreams.values().any(|other| other.is_answering(now))
+    }
+
+    /// Whether requests queue for a link whose declared capacity explains it.
+    pub fn is_choked(&self) -> bool {
+        self.choked
+    }
+
+    /// Whether a neighbour's request waits here for room in a window.
+    pub fn holds_back(&self, key: K, asker: LinkId) -> bool {
+        self.accounts.get(&Owner::Link(asker)).is_some_and(|account| account.ready.contains(&key))
     }
 
     fn in_flight(&self) -> usize {
@@ -186,8 +203,21 @@ impl<K: Key> Fetcher<K> {
         }
         if let Some(route) = routes.iter().find(|route| route.link == link) {
             self.upstream(link).answered(sent, route, now);
+            self.upstream(link).whole = true;
         }
         askers
+    }
+
+    /// A link answered with a part, as it may once. Other links are now asked before it. Returns all parts so far.
+    /// It earns no window, since it may be of no use.
+    pub fn part(&mut self, key: K, link: LinkId, part: Bytes) -> Option<&[(LinkId, Bytes)]> {
+        self.wants.get_mut(&key).filter(|want| !want.has_part_from(link))?.on(link)?;
+        self.change(key, |want| {
+            want.tries.retain(|tried| tried.link != link);
+            want.parts.push((link, part));
+        });
+        self.upstream(link).whole = false;
+        Some(&self.wants.get(&key)?.parts)
     }
 
     fn doubt(&mut self, key: K, link: LinkId) {

@@ -1,0 +1,91 @@
+//! What a relay holds of a batch: the whole, or packets that it has mixed.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use rankcast_topology::{LinkId, Verified};
+use rankcast_wire::{Batch, FlightHeader, Seq, Time};
+
+use super::parcel::shape;
+use crate::{
+    message::{Body, RepairMessage},
+    store::{Stored, weight},
+};
+
+/// A link is found down within 3 s, and the flights that were on it are a little older.
+const RECENT: Duration = Duration::from_secs(4);
+
+/// One generation of an emission.
+pub(crate) struct Packets {
+    pub header: Verified<FlightHeader>,
+    pub generation: u8,
+    pub buffer: Bytes,
+    /// From one packet's start to the next.
+    pub stride: usize,
+}
+
+impl Packets {
+    pub(super) fn seq(&self) -> Seq {
+        self.header.first + Seq::from(self.generation)
+    }
+
+    pub(super) fn each(&self) -> Vec<&[u8]> {
+        let len = shape(&self.header, self.generation.into()).map(|shape| shape.packet_len());
+        self.buffer.chunks(self.stride).filter_map(|packet| packet.get(..len?)).collect()
+    }
+
+    pub(super) fn message(&self) -> RepairMessage {
+        let batches = vec![(self.generation, Body::Part(self.each().concat().into()))];
+        RepairMessage::Batches { header: self.header.signed().clone(), batches }
+    }
+}
+
+pub(super) enum Held {
+    Whole(Batch),
+    /// Packets that do not decode, and the links that they have been sent on in answer.
+    Part(Packets, Vec<LinkId>),
+}
+
+impl Stored for Held {
+    fn seq(&self) -> Seq {
+        match self {
+            Self::Whole(batch) => batch.seq(),
+            Self::Part(packets, _) => packets.seq(),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Whole(batch) => batch.bytes(),
+            Self::Part(packets, _) => packets.buffer.len(),
+        }
+    }
+}
+
+/// The newest emissions, as they were sent. A child may have missed them, though it is not yet known to be away.
+#[derive(Default)]
+pub(super) struct Recent {
+    packets: VecDeque<(Time, Packets)>,
+    bytes: usize,
+}
+
+impl Recent {
+    pub fn push(&mut self, packets: Packets, now: Time) {
+        self.bytes += weight(packets.buffer.len());
+        self.packets.push_back((now, packets));
+    }
+
+    /// Lets go of what is too old, or does not fit in `budget`.
+    pub fn trim(&mut self, budget: usize, now: Time) {
+        while let Some((_, old)) =
+            self.packets.pop_front_if(|(at, _)| self.bytes > budget || *at + RECENT <= now)
+        {
+            self.bytes -= weight(old.buffer.len());
+        }
+    }
+
+    pub fn take(&mut self) -> Vec<Packets> {
+        self.bytes = 0;
+        self.packets.drain(..).map(|(_, packets)| packets).collect()
+    }
+}
