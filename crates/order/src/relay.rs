@@ -51,9 +51,7 @@ impl Relay {
 
     /// Stores what it has lately mixed, if there are `unfed` children that will ask for it.
     pub fn keep_for(&mut self, unfed: &[LinkId], out: &mut Outbox) {
-        if !unfed.is_empty() {
-            self.depot.keep_for(unfed, &self.routes, out);
-        }
+        self.depot.keep_for(unfed, &self.routes, out);
     }
 
     /// A link came up or went down.

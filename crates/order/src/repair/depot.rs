@@ -56,9 +56,12 @@ impl Depot {
         self.recent.trim(newest_bytes(routes), now);
     }
 
-    /// Stores what was lately mixed, for children that go without the live feed.
+    /// Stores what was lately mixed, for children that go without the live feed. With none, it only makes room for it.
     pub fn keep_for(&mut self, unfed: &[LinkId], routes: &Routes, out: &mut Outbox) {
         let now = out.now;
+        if unfed.is_empty() {
+            return self.shrink(routes.store_bytes(), routes, out);
+        }
         for packets in self.recent.take() {
             self.readers.retain(|_, (_, until)| now < *until);
             // They will read from here on, unless they are further back.
@@ -107,8 +110,13 @@ impl Depot {
             self.store.insert(Held::Whole(batch), out.now);
         }
         self.dispatch.send(answers, &self.quotas, routes, out);
-        let positions = self.positions(out.now);
-        while self.store.weight() > budget {
+        self.shrink(budget, routes, out);
+    }
+
+    /// Evicts until the store and the recent packets together fit in `budget`.
+    fn shrink(&mut self, budget: usize, routes: &Routes, out: &mut Outbox) {
+        while self.store.weight() > budget.saturating_sub(self.recent.bytes) {
+            let positions = self.positions(out.now);
             let full = self.store.weight() > routes.store_bytes();
             out.count(Counter::Evicted, u64::from(full && !self.store.has_passed(&positions)));
             self.store.evict(&positions);

@@ -66,7 +66,7 @@ impl Stored for Held {
 #[derive(Default)]
 pub(super) struct Recent {
     packets: VecDeque<(Time, Packets)>,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl Recent {
