@@ -35,6 +35,7 @@ A probe of the oldest request races the very answer that the slow link sends nex
 
 A relay finds a receiver's link down after nearly 3 s. Eight outages of 6 s below a full trunk left batches 48 s late, and 4 expired. The witness holds emissions for only 1 s.
 Now the relay holds the last 4 s as they were sent, and decodes them only if a child turns out to be away or behind. The slowest batch takes 6.1 s.
+At 1,500 a second with real processes, a relay grew from 32 to 70 MB. Four relays took 6.8, 8.7 and 8.3 s of processor time, against 8.4, 8.6 and 8.5 s, on a busy host.
 Starting at the link's first silence was not built: a busy node is silent for 65 ms often, and would be given decoding to do.
 
 ## An uplink that withholds
@@ -72,8 +73,10 @@ That leaves the second column, where 287 were owed. A receiver that told its upl
 Wrong guesses:
 
 - A part counted as an answer, and so widened the window. With one relay restarted, 250 requests then queued behind a trunk until they expired: 379 lost, against 241.
+- A link was taken to have no parts if its latest answer was whole. So the other was asked for wholes too, which kept both so. With real processes and a liar, that was still 33 s behind after 13 s. Now any part in the last 3 s counts.
 - A relay's queue empties for moments, and each time its half of the feed went off. A child now counts as starved for 3 s.
 
-Where plans take turns, each relay holds whole flights and no parts, and the receiver does not know which to ask. At 300 a second it lost 256 of a gap of 7,500, against 1,350.
+Where plans take turns, each relay holds whole flights and no parts, and the receiver does not know which to ask. At 300 a second it lost 265 of a gap of 7,500, against 1,350.
 
-One case is worse. When a relay restarts during the outage, the other receiver used to stay behind for over a minute, which freed both trunks, and nothing was lost. It is now current at once, and the one that was away loses 241, as the rule allows.
+When a relay restarts during the outage, both receivers fall behind, which frees both trunks, and nothing is lost. With parts, the one that missed a second is in some runs current at once.
+Its feed then fills the trunks, and the other loses 241 to 304, as the rule allows.

@@ -40,8 +40,8 @@ pub(super) struct Upstream<K> {
     /// When the latest request that it has answered was sent.
     answered_up_to: Time,
     pub probed: Time,
-    /// Whether its latest answer was a whole batch, and not a part.
-    pub whole: bool,
+    /// Until when it counts as holding parts, having sent one.
+    pub parts_until: Time,
     /// How long its latest answer took, or more if it lost a race since, and when that was.
     latency: (Duration, Time),
     suspension: Duration,
@@ -64,7 +64,7 @@ impl<K> Default for Upstream<K> {
             answers: VecDeque::new(),
             answered_up_to: Time(0),
             probed: Time(0),
-            whole: false,
+            parts_until: Time(0),
             latency: Default::default(),
             suspension: Duration::ZERO,
             suspended_until: Time(0),

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rankcast_topology::{LinkId, Signed, Verified};
-use rankcast_wire::{Batch, Budget, Counter, Event, FlightHeader, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq};
+use rankcast_wire::{
+    Batch, Budget, Counter, Event, FlightHeader, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
+};
 
 use super::parcel::{Checker, shape};
 use crate::{
@@ -84,7 +86,7 @@ impl Supply {
         for (index, body) in bodies {
             let (seq, coded) = (seq(index), matches!(body, Body::Coded(_)));
             if let (Body::Part(packets), Some(header)) = (&body, &header) {
-                arrivals.extend(self.add_part(link, header, index, packets));
+                arrivals.extend(self.add_part(link, header, index, packets, out.now));
                 continue;
             }
             let checked = header.as_ref().map(|header| self.checker.batch(header, index.into(), body));
@@ -112,11 +114,12 @@ impl Supply {
         header: &Verified<FlightHeader>,
         index: u8,
         packets: &[u8],
+        now: Time,
     ) -> Option<Arrival> {
         let (seq, shape) = (header.first + Seq::from(index), shape(header, index.into())?);
         // A copy, so that a short part does not keep a long message in memory.
         let packets = Bytes::copy_from_slice(&packets[..packets.len().min(shape.n * shape.packet_len())]);
-        let parts = self.fetcher.part(seq, link, packets)?;
+        let parts = self.fetcher.part(seq, link, packets, now)?;
         let packets = Vec::from_iter(parts.iter().flat_map(|(_, part)| part.chunks(shape.packet_len())));
         let batch = self.checker.combine(header, index.into(), &packets)?;
         Some((batch, self.fetcher.forget(seq)))

@@ -42,7 +42,10 @@ impl<K: Key> Fetcher<K> {
                 continue;
             }
             // A link that has sent its part fetches the whole only if the best one has no part to add.
-            let adds = self.upstreams.get(&candidates[0].link).is_none_or(|best| !best.whole);
+            let adds = self
+                .upstreams
+                .get(&candidates[0].link)
+                .is_none_or(|best| now < best.parts_until || !best.is_answering(now));
             let usable = |&(place, route): &(usize, &Route)| {
                 let begun = self.unsent.contains_key(&(route.link, false));
                 let upstream = self.upstreams.get(&route.link);

@@ -203,20 +203,19 @@ impl<K: Key> Fetcher<K> {
         }
         if let Some(route) = routes.iter().find(|route| route.link == link) {
             self.upstream(link).answered(sent, route, now);
-            self.upstream(link).whole = true;
         }
         askers
     }
 
     /// A link answered with a part, as it may once. Other links are now asked before it. Returns all parts so far.
     /// It earns no window, since it may be of no use.
-    pub fn part(&mut self, key: K, link: LinkId, part: Bytes) -> Option<&[(LinkId, Bytes)]> {
+    pub fn part(&mut self, key: K, link: LinkId, part: Bytes, now: Time) -> Option<&[(LinkId, Bytes)]> {
         self.wants.get_mut(&key).filter(|want| !want.has_part_from(link))?.on(link)?;
         self.change(key, |want| {
             want.tries.retain(|tried| tried.link != link);
             want.parts.push((link, part));
         });
-        self.upstream(link).whole = false;
+        self.upstream(link).parts_until = now + ASK_LIFE;
         Some(&self.wants.get(&key)?.parts)
     }
 
