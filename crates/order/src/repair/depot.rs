@@ -117,7 +117,7 @@ impl Depot {
     fn shrink(&mut self, budget: usize, routes: &Routes, out: &mut Outbox) {
         while self.store.weight() > budget.saturating_sub(self.recent.bytes) {
             let positions = self.positions(out.now);
-            let full = self.store.weight() > routes.store_bytes();
+            let full = budget >= routes.store_bytes();
             out.count(Counter::Evicted, u64::from(full && !self.store.has_passed(&positions)));
             self.store.evict(&positions);
         }
