@@ -64,3 +64,30 @@ In C's seed 302, a build counted the bytes that were allocated. The store's own 
 So queues held up to 75 MB more under load, where `doctor` allowed 60 for them and the program together, and the allocator and the program added 28%, where it allowed 20.
 It now adds up the queues' limits. Counting the allocator's rounding inside `store_mb` would have made every store shorter than `plan` says.
 The 853 MB of an earlier run did not come back, so its parts are not known. Queues to each neighbour, of up to 32 MiB, are not in the sum.
+
+## Runs
+
+All were on 4 or 8 cores of a 32-core machine that other work kept at a load average of 50 to 180, so a core's speed varied from run to run. Each cell is one run. Patched builds printed measurements, which costs time.
+
+| build | held | broke |
+| --- | --- | --- |
+| before | G 1 and 6; F 202 twice | G 3: `cuts_reported` 13 times, and `named_in_time` at 12.8 s. G 4: `core-1` was never named |
+| the same, patched | | G 3: `cuts_reported`, `named_in_time`, and 3 lost |
+| sessions skip the backlog, patched | G 1 | G 3: `named_in_time` at 16.9 s |
+| near 4b41737, patched to count allocations too, in the busiest hour | C 302 | G 3 and 4: 3,450 and 1,669 lost, and `cuts_reported`. G 1 and 5 were stopped |
+| near af26a32 | F 201, 2, and 202 beside the old build | F 202: 794 lost, with 4,691 acknowledged where the seed's other runs had 6,700 to 8,400. G 3, patched: 1,569 lost, and `cuts_reported` |
+| two trials below, patched | G 3 with a longer lapse | G 3 with links kept off: `decoded_within_t` |
+| all of the above fixes | F 1 to 4, 202, 301, 302; G 1, 2, 4, 301 | F 201: `goes_on`. G 3, 6 and 302: `decoded_within_t`. G 5 and 302: `named_in_time`, at 5.7 and 6.6 s |
+
+The last row broke neither `cuts_reported`, `progress_holds` nor `recoverable`. Nothing was changed for `recoverable` but the sessions, and it broke on slower cores, so it is not shown to be mended.
+
+- **`goes_on`.** A keeper came back with a copy of its disk from the middle of a refill, just after another had restarted. Refilling about 80 MB on 5.6% of a core took 7.3 s of the 8.
+- **`decoded_within_t`.** `sub-1` left the live feed in the first seconds, before any fault, and so repaired more batches than it corrected. The rule applies only if `status` answers in time, which it seldom did in earlier runs.
+- **`named_in_time`.** Most lies went to `edge-3`, two of whose three receivers were paused or deaf. It probably fed only those, so that nothing was sampled. Then in seed 5 the proof took 4.2 s over four hops.
+  Only an audit at the relay would name such a liar at once.
+
+## What was left
+
+An edge relay still got 55 to 85% of its frames while it had asked to go without them, and mixing them took up to half of its time. Its word waits behind frames in its parent's backlog, for 1 to 3 s at the 90th percentile, and so does gossip.
+Keeping a link off when a plan drops it, and letting that word lapse after 10 s in place of 1.5, were each tried once. Neither clearly changed the share, and both were dropped.
+Letting gossip pass would mean that QUIC takes its datagrams at once, and then messages would no longer yield to the live feed.
