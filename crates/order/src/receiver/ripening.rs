@@ -129,3 +129,19 @@ impl Ripening {
         self.due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receiver_that_is_behind_does_not_wait_for_a_feed_that_was_late_and_has_stopped() {
+        let ripe = |behind| {
+            let (ms, mut ripening) = (|ms: u64| Time(ms * 1000), Ripening::default());
+            ripening.announce(1..500, Duration::ZERO, ms(0));
+            ripening.arrive(1, true, ms(900));
+            ripening.update(behind, ms(1000))
+        };
+        assert_eq!([false, true].map(ripe), [2, 500]);
+    }
+}

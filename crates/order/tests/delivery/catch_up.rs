@@ -177,6 +177,24 @@ fn what_a_full_store_cannot_hold_is_fetched_again() {
 }
 
 #[test]
+fn catching_up_by_frames_does_not_begin_with_more_than_a_socket_holds() {
+    let mut sample = chain();
+    sample.draft.streams[0].rate = 1000;
+    let mut world = World::new(&sample, 1);
+    let x = world.subscribe("x", Start::At(1));
+    cut_off(&mut world, 300, 48_000, 4);
+    let mut most = 0;
+    for _ in 0..3000 {
+        world.run(ms(1));
+        let [asked, had, cancelled] =
+            [Counter::Requested, Counter::Repaired, Counter::Cancelled].map(|it| world.counter("x", it));
+        most = most.max(asked - had - cancelled);
+    }
+    world.assert_complete(x);
+    assert!(most * 48_000 < 4 << 20, "{most} batches were on their way at once");
+}
+
+#[test]
 fn frames_that_are_lost_are_asked_for_again() {
     let mut world = fast();
     let x = world.subscribe("x", Start::At(1));
