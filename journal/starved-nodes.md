@@ -28,6 +28,9 @@ Now pulses, knocks and handshakes skip the backlog, and a round reads and works 
 
 At 0.7% it still failed, as one round took seconds. Pulses had also been what kept small flights from being joined into one long run, so only reads within 2 ms of each other are joined now.
 
+The test at 1.2% then failed after an unrelated change to repairs. Reading 1,300 acknowledgements took 360 ms of a round, and neighbours gave up after 760. Over seven shares from 1.0 to 1.4%, other sessions were lost in four.
+Ending a round's work by the clock did not help. Counting a lone datagram as 12 KB, and not 3, lost none. The new session still takes over 4 s at times below 1.2%, so the test is near the limit.
+
 ## A dead receiver was found late
 
 Eight rounds of 288 ms each began at a late wake-up, so `edge-3` gave up `sub-3` after 3.6 to 4.1 s. A late round is now shortened by up to half. With a wake-up every 140 ms, 4.06 s became under 3.2.

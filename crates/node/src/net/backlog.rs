@@ -20,8 +20,8 @@ const JOINED_GAP: Duration = Duration::from_millis(2);
 pub const ROUND_WORK: usize = 4 * JOINED_BYTES;
 /// What it reads from one socket in a round, so that the others, mail and timers get their turn: 64 full batches.
 const ROUND_READ: usize = 4 << 20;
-/// A lone datagram takes as long as so many more bytes would.
-const DATAGRAM_WORK: usize = 3 << 10;
+/// A lone datagram takes as long as so many more bytes would, with the packets that an acknowledgement releases.
+const DATAGRAM_WORK: usize = 12 << 10;
 /// What a read costs beyond its bytes.
 const KEEPING_BYTES: usize = 256;
 
