@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterator
 
 from .mesh import DECLARED_LOSS, MONITORS, UPLINKS
@@ -125,6 +126,8 @@ def decoded_within_t(run: Run) -> Iterator[str]:
                 yield f"{node} refused {number} at {run.when(line['at'])}, when errors were within t"
     # These were read before the first fault. Loss that no plan has spares for yet also needs repair.
     for line in only(run.log, "counters") if run.mesh.conditions.loss <= DECLARED_LOSS else []:
-        repaired, corrected = (line["counters"].get(name, 0) for name in ("repaired", "corrected"))
-        if repaired >= GENERATIONS and repaired > corrected:
+        counted = Counter(line["counters"])
+        # One that has fallen behind also fetches what it was never sent, so there only failed receptions count.
+        repaired = counted["short"] + counted["refused"] if counted["fell_behind"] else counted["repaired"]
+        if repaired >= GENERATIONS and repaired > (corrected := counted["corrected"]):
             yield f"{line['node']} repaired {repaired} batches behind a liar, and corrected {corrected}"

@@ -338,6 +338,12 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
         "decoded_within_t",
         lambda run: run.log.append(line(4, "counters", node="sub-1", counters={"repaired": 20})),
     ),
+    (
+        "decoded_within_t",
+        lambda run: run.log.append(
+            line(4, "counters", node="sub-1", counters={"fell_behind": 1, "short": 20})
+        ),
+    ),
     ("conditions_reported", lambda run: impose(run, Conditions(loss=0.02))),
     ("conditions_reported", lambda run: impose(run, Conditions(damaged=0.01))),
     ("conditions_reported", lambda run: impose(run, Conditions(flipped=0.005))),
