@@ -127,7 +127,10 @@ def decoded_within_t(run: Run) -> Iterator[str]:
     # These were read before the first fault. Loss that no plan has spares for yet also needs repair.
     for line in only(run.log, "counters") if run.mesh.conditions.loss <= DECLARED_LOSS else []:
         counted = Counter(line["counters"])
-        # One that has fallen behind also fetches what it was never sent, so there only failed receptions count.
-        repaired = counted["short"] + counted["refused"] if counted["fell_behind"] else counted["repaired"]
+        own = (it for it in only(run.log, "processor") if it["node"] == line["node"])
+        calm = [it for it in own if run.zero < it["at"] <= line["at"]]
+        # One that fell behind for want of a processor also fetches what it was never sent.
+        overloaded = counted["fell_behind"] and sum(it["waited"] - it["idle"] for it in calm) > 0
+        repaired = counted["short"] + counted["refused"] if overloaded else counted["repaired"]
         if repaired >= GENERATIONS and repaired > (corrected := counted["corrected"]):
             yield f"{line['node']} repaired {repaired} batches behind a liar, and corrected {corrected}"

@@ -338,12 +338,6 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
         "decoded_within_t",
         lambda run: run.log.append(line(4, "counters", node="sub-1", counters={"repaired": 20})),
     ),
-    (
-        "decoded_within_t",
-        lambda run: run.log.append(
-            line(4, "counters", node="sub-1", counters={"fell_behind": 1, "short": 20})
-        ),
-    ),
     ("conditions_reported", lambda run: impose(run, Conditions(loss=0.02))),
     ("conditions_reported", lambda run: impose(run, Conditions(damaged=0.01))),
     ("conditions_reported", lambda run: impose(run, Conditions(flipped=0.005))),
@@ -431,6 +425,16 @@ def test_only_a_measured_lack_of_processors_excuses_a_loss(ran: float, idle: flo
     expire(run, 10, at=50)
     starve_uplinks(run, ran, idle)
     assert ("recoverable" in judge.breaches(run)) == breaks
+
+
+@pytest.mark.parametrize(
+    ("counter", "waited", "breaks"), [("repaired", 0, True), ("repaired", 1, False), ("short", 1, True)]
+)
+def test_only_a_lack_of_processors_excuses_fetching(counter: str, waited: float, breaks: bool) -> None:
+    run = clean()
+    run.log.append(line(3, "processor", node="sub-1", since=2, ran=0.1, waited=waited, idle=0))
+    run.log.append(line(4, "counters", node="sub-1", counters={"fell_behind": 1, counter: 20}))
+    assert ("decoded_within_t" in judge.breaches(run)) == breaks
 
 
 def test_a_majority_of_keepers_is_enough() -> None:
