@@ -22,6 +22,8 @@ pub struct Gate {
     heard: AtomicU64,
     traffic: AtomicU64,
     excusable: AtomicU64,
+    /// The bytes that QUIC has lost while its window had room, until the link takes them.
+    pub(crate) idle_loss: AtomicU64,
     reports: Mutex<Reports>,
 }
 
@@ -37,6 +39,7 @@ impl Gate {
             heard: AtomicU64::new(0),
             traffic: AtomicU64::new(0),
             excusable: AtomicU64::new(0),
+            idle_loss: AtomicU64::new(0),
             reports: Mutex::default(),
         }
     }

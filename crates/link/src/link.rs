@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -15,7 +15,7 @@ use crate::{
     Channel, FullSize, Gate, Keyring, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, Session, Terms,
     datagram::{KNOCK, PULSE, is_quic, slot_in},
     liveness::{History, Liveness, PADDED},
-    messages::{Arrival, Connection, Endpoint, Outgoing},
+    messages::{Arrival, Connection, Endpoint, Outgoing, Repeats},
 };
 
 /// How often an end with no session says so.
@@ -70,6 +70,7 @@ struct Live {
     pulses: Channel,
     liveness: Liveness,
     outgoing: Outgoing,
+    repeats: Repeats,
     /// Whether a ping should follow what is being sent.
     chase: bool,
 }
@@ -234,7 +235,7 @@ impl Link {
         self.wake.map_or(own, |wake| wake.min(own))
     }
 
-    /// The session's next batch, or else when the pacer will allow one.
+    /// The session's next batch, or else when the pacer will allow one, or a copy is due.
     fn transmit_live(&mut self, now: Time, buffer: &mut Vec<u8>) -> Result<usize, Option<Time>> {
         let (instant, most) = (self.instant(now), self.terms.max_datagram);
         let live = self.live.as_mut().ok_or(None)?;
@@ -245,10 +246,15 @@ impl Link {
         if let (Ok(bytes), None) = (allowance, news) {
             let datagrams = bytes.div_ceil(most).min(MAX_BATCH_BYTES / most).min(MAX_BATCH_DATAGRAMS);
             if let Some(segment) = live.transmit(instant, datagrams, buffer) {
+                let lost = self.gate.idle_loss.swap(0, Relaxed);
+                live.repeats.sent(now, lost, live.connection.quic.min_rtt(), buffer, segment);
+                return Ok(segment);
+            }
+            if let Some(segment) = live.repeats.take(now, buffer) {
                 return Ok(segment);
             }
         }
-        let flags = live.liveness.next_pulse().or(news).ok_or(allowance.err())?;
+        let flags = live.liveness.next_pulse().or(news).ok_or(allowance.err().or(live.repeats.deadline()))?;
         let mut pulse = vec![flags];
         let health = *self.gate.health();
         self.gate.reports().tell(health, &mut pulse);
@@ -272,6 +278,7 @@ impl Link {
             unannounced: Some(session),
             liveness: Liveness::new(now, &self.terms, &self.gate, self.history),
             outgoing: Outgoing::new(&self.terms),
+            repeats: Repeats::default(),
             chase: false,
         });
         if !self.terms.dials {

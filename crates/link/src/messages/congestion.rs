@@ -7,7 +7,7 @@
 
 use std::{
     any::Any,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -275,6 +275,10 @@ impl Controller for Yielding {
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost: u64) {
         self.read_reports(now);
+        // Where packets queue, the path is full, and copies would only add to its loss.
+        if 2.0 * self.flight() < self.window && self.busy < QUEUE {
+            self.gate.idle_loss.fetch_add(lost, Relaxed);
+        }
         self.count(now, sent, 0, lost);
     }
 

@@ -9,6 +9,7 @@ mod jitter;
 mod loss;
 mod numbering;
 mod outgoing;
+mod repeats;
 mod reports;
 mod share;
 mod sorter;
@@ -20,6 +21,7 @@ pub(crate) use endpoint::Endpoint;
 use incoming::Incoming;
 pub(crate) use outgoing::Outgoing;
 use rankcast_wire::Topic;
+pub(crate) use repeats::Repeats;
 pub(crate) use reports::Reports;
 pub use tls::Keyring;
 

@@ -1,0 +1,58 @@
+//! Sends copies of what QUIC resends, where the link has room.
+//!
+//! Each loss of a packet holds up its stream for another round trip. On a long and very lossy path, some packet
+//! is always being lost for the third or fourth time. A copy costs only the share that is lost, and squares that chance.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use rankcast_wire::Time;
+
+/// The last copy waits for this part of a round trip, to get clear of a burst. QUIC gives its original up after an eighth.
+const SPACING: u32 = 16;
+/// A resending on a longer path costs more of the 3 s that a repair may take. So each such part of a round trip adds
+/// a copy, and copies as many bytes again of what follows.
+const LONG: Duration = Duration::from_millis(400);
+/// These leave one in a thousand of what a path that loses a quarter has to resend.
+const MOST_COPIES: u128 = 4;
+/// So that copying ends soon after the loss does.
+const MOST_OWED: u64 = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct Repeats {
+    /// The bytes that are yet to be copied.
+    owed: u64,
+    /// Each batch with its segment size, and when it is due.
+    waiting: VecDeque<(Time, Bytes, usize)>,
+}
+
+impl Repeats {
+    /// Notes a batch that was sent after so many more bytes were `lost`. QUIC resends before it sends anything new.
+    pub(crate) fn sent(&mut self, now: Time, lost: u64, round_trip: Duration, batch: &[u8], segment: usize) {
+        // Those that the link has had no room for are too late by now.
+        while self.waiting.pop_front_if(|(due, ..)| *due + round_trip < now).is_some() {}
+        let copies = 1 + (round_trip.as_millis() / LONG.as_millis()).min(MOST_COPIES - 1) as u32;
+        self.owed = (self.owed + lost * u64::from(copies)).min(MOST_OWED);
+        if self.owed > 0 {
+            let len = batch.len().min((self.owed as usize).next_multiple_of(segment));
+            self.owed = self.owed.saturating_sub(len as u64);
+            let batch = Bytes::copy_from_slice(&batch[..len]);
+            for copy in 1..=copies {
+                let due = now + round_trip / SPACING * copy / copies;
+                let at = self.waiting.partition_point(|&(other, ..)| other <= due);
+                self.waiting.insert(at, (due, batch.clone(), segment));
+            }
+        }
+    }
+
+    /// Puts a batch that is due in `buffer`, and returns its segment size.
+    pub(crate) fn take(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<usize> {
+        let (_, batch, segment) = self.waiting.pop_front_if(|(due, ..)| *due <= now)?;
+        buffer.extend_from_slice(&batch);
+        Some(segment)
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        self.waiting.front().map(|&(due, ..)| due)
+    }
+}
