@@ -61,10 +61,12 @@ mod tests {
     #[test]
     fn room_is_freed_as_the_folders_fill() {
         let root = tempfile::tempdir().unwrap();
-        let is_piece =
-            |fd: &fs::DirEntry| fs::read_link(fd.path()).is_ok_and(|to| to.parent() == Some(root.path()));
-        let pieces = || fs::read_dir("/proc/self/fd").unwrap().flatten().filter(is_piece).count();
         let log = root.path().join("log");
+        // The reserve's thread has the log's folder open at times.
+        let is_piece = |fd: &fs::DirEntry| {
+            fs::read_link(fd.path()).is_ok_and(|to| to.parent() == Some(root.path()) && to != log)
+        };
+        let pieces = || fs::read_dir("/proc/self/fd").unwrap().flatten().filter(is_piece).count();
         let _reserve = Reserve::take(root.path(), vec![log.clone()], 2 * PIECE_BYTES, PIECE_BYTES).unwrap();
         assert_eq!(pieces(), 2);
         fs::create_dir(&log).unwrap();
