@@ -128,7 +128,7 @@ def decoded_within_t(run: Run) -> Iterator[str]:
     for line in only(run.log, "counters") if run.mesh.conditions.loss <= DECLARED_LOSS else []:
         counted = Counter(line["counters"])
         own = (it for it in only(run.log, "processor") if it["node"] == line["node"])
-        calm = [it for it in own if run.zero < it["at"] <= line["at"]]
+        calm = [it for it in own if run.zero <= it["since"] and it["at"] <= line["at"]]
         # One that fell behind for want of a processor also fetches what it was never sent.
         overloaded = counted["fell_behind"] and sum(it["waited"] - it["idle"] for it in calm) > 0
         repaired = counted["short"] + counted["refused"] if overloaded else counted["repaired"]
