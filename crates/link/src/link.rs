@@ -278,7 +278,7 @@ impl Link {
             unannounced: Some(session),
             liveness: Liveness::new(now, &self.terms, &self.gate, self.history),
             outgoing: Outgoing::new(&self.terms),
-            repeats: Repeats::default(),
+            repeats: Repeats::new(self.terms.round_trip),
             chase: false,
         });
         if !self.terms.dials {

@@ -29,6 +29,8 @@ const RELAPSE: (Duration, u32) = (Duration::from_secs(30), 4);
 const NEAR_MISS: u8 = 5;
 /// An ask's flags have three bits for its round.
 const ROUNDS: u8 = 8;
+/// What the rounds take at their shortest, beyond the round trips.
+pub(crate) const LEAST_PATIENCE: Duration = ROUND.saturating_mul(ROUNDS as u32);
 /// Copies double with each round, to outlast a burst of loss of any length that a link might have. More than
 /// this at once would crowd a narrow link.
 const MOST_COPIES: usize = 64;

@@ -8,6 +8,8 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use rankcast_wire::Time;
 
+use crate::liveness::LEAST_PATIENCE;
+
 /// The last copy waits for this part of a round trip, to get clear of a burst. QUIC gives its original up after an eighth.
 const SPACING: u32 = 16;
 /// A resending on a longer path costs more of the 3 s that a repair may take. So each such part of a round trip adds
@@ -18,7 +20,6 @@ const MOST_COPIES: u128 = 4;
 /// So that copying ends soon after the loss does.
 const MOST_OWED: u64 = 256 << 10;
 
-#[derive(Default)]
 pub(crate) struct Repeats {
     /// The bytes that are yet to be copied.
     owed: u64,
@@ -27,6 +28,12 @@ pub(crate) struct Repeats {
 }
 
 impl Repeats {
+    /// A session's first datagram may end the handshake. QUIC resends it after three round trips, and a silent neighbour
+    /// is given up after two and some time. So it is copied too, where that time is under a round trip.
+    pub(crate) fn new(round_trip: Duration) -> Self {
+        Self { owed: (round_trip > LEAST_PATIENCE).into(), waiting: VecDeque::new() }
+    }
+
     /// Notes a batch that was sent after so many more bytes were `lost`. QUIC resends before it sends anything new.
     pub(crate) fn sent(&mut self, now: Time, lost: u64, round_trip: Duration, batch: &[u8], segment: usize) {
         // Those that the link has had no room for are too late by now.

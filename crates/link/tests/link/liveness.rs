@@ -220,3 +220,16 @@ fn an_end_that_seldom_gets_a_processor_finds_a_receiver_dead_in_about_three_seco
     }
     assert!(pair.changed(0, false, cut) < ms(3_200), "{:?}", pair.changed(0, false, cut));
 }
+
+#[test]
+fn the_loss_of_a_handshakes_last_datagram_does_not_cost_a_long_link_its_session() {
+    let mut pair = Pair::new(|terms| terms.round_trip = ms(500));
+    pair.delay = ms(250);
+    // The dialer sends it one round trip after its first datagram.
+    pair.run(ms(495));
+    pair.loss = [1.0; 2];
+    pair.run(ms(10));
+    pair.loss = [0.0; 2];
+    pair.run(ms(700));
+    assert_eq!(pair.up(), [true; 2]);
+}
