@@ -1,6 +1,6 @@
 # Catching up on long paths
 
-**The problem.** The rebuilt catching up passed its cases, whose long path carries small batches. A reviewer then wrote 80 more, and 18 failed. On one uncapped link of 300 ms with 1% loss,
+**The problem.** The rebuilt catching up passed its cases, whose long path carries small batches. A model that had not written it then wrote 80 more, and 18 failed. On one uncapped link of 300 ms with 1% loss,
 a receiver of 200 full batches a second that was away for 25 s lost 6,863, where 0.3.0 lost none. Real processes lost 4,670. The feed had gone off, and repair was slower than the stream: the old trap.
 
 | cause | how we knew | change |
@@ -34,6 +34,24 @@ Messages still could not outrun 400 a second over 700 ms, or 200 over 1,400. We 
 
 With the feed on, QUIC has no room to inherit and starts slowly, and a store of 500 MB overflows. That design was a few lines, and was not committed.
 
+## A quarter lost on a long trunk
+
+Long seed 1661 lost one batch, and we took it for chance. Under other seeds its scenario lost up to 70, in four of eight. Each resending took 1.3 s and held up every answer behind it, so repair ran 4 to 7 s late when the trunk was cut.
+We cut that down to `heavy-loss-on-a-long-trunk.toml`, and copied what QUIC resends.
+
+| copies | seeds that lose owed batches |
+| --- | --- |
+| none | 24 of 64 |
+| one, while under half of the window is in use | 14 of 128. It also made long seeds 1775, 1871 and 1964 lose batches, by adding to the loss of faded links |
+| up to four, by round trip | 3 of 256 |
+| **the same, only where packets do not queue** (cf14997) | 8 of 256, and those three seeds hold |
+| three, of twenty times what was lost | 0 of 128, at many times the bytes on any lossy link |
+
+QUIC's own word on whether the window is filled was no use, as it counts waiting for the pacer.
+
+Seed 230 then lost 32. The dialer's last datagram of a handshake was lost twice running, and each time it gave the neighbour up before QUIC had resent it. That datagram is now copied on long links (2453461).
+Copying it on all links shifted the random losses in `thousands_of_gaps_do_not_end_the_session`, which fell from over 20 MB/s to 4. So at 30% loss, the window's first two seconds are a matter of luck.
+
 ## Not built, or taken out
 
 - **Keeping the feed on wherever no link is full.** It would close the trap for any slow repair. But on an overloaded machine no link is full, and live traffic then takes the processor from catching up.
@@ -43,7 +61,7 @@ With the feed on, QUIC has no room to inherit and starts slowly, and a store of 
 
 ## What is left
 
-- A trunk of 700 ms and 40 Mbit/s that fades to 1 Mbit/s for a minute costs each of two receivers about 550 of 2,200 batches. About 240 could not have been saved. The window fills about 70% of the faded link,
+- A trunk of 700 ms and 40 Mbit/s that fades to 1 Mbit/s for a minute costs each of two receivers about 460 of 2,200 batches. About 240 could not have been saved. The window fills about 70% of the faded link,
   as loss trials take whole rounds, and it needs 15 rounds to regrow where the rule allows three.
 - A coded repair takes at least 4,600 B. So a link too narrow for the live feed of 1,000 B batches, behind an only uplink that lies in repairs, carried 81 a second where the rule counts 184.
 - Merging goes by declared delays. With 300 ms that the topology did not declare, a receiver lost nothing but lived on repair, 1 s late.

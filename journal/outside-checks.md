@@ -195,3 +195,24 @@ Run E held near f8aaadb, with 11 power cuts, five of them at once: 21,510 acknow
 
 J's emulator ran 1 to 2.6 s late at worst, in seeds that held too. Seeds 202 and 205 have not been tried on real links, which would tell its share.
 `progress_holds` broke in three runs of F on earlier builds, where a monitor ended with no word from a receiver. Nothing was changed for it, so it can come back.
+
+## The emulator's share in J
+
+With three workers on the nodes' 8 cores, the emulator carried 80,000 to 120,000 packets a second, and ran 0.1 to 1 s late for most of a run. Two thirds of its time was the kernel's, so another language would have gained little.
+Traces from it also showed a fault of ours, [a first window of 1,321 batches](long-paths.md).
+
+| emulator | build | held | broke |
+| --- | --- | --- | --- |
+| three workers, shared cores | 652bfe9 | 202, 205, 209 | 202 again (1,136 lost), 302 (608) |
+| six workers, shared cores | 652bfe9 | 202, 205, 302 | 209 (19) |
+| three workers, shared cores | near 7a91969 | 13, 202, 209, 302 | 202 again (636), 302 again (1,759), 205 (2,031), 208 (91, and a naming after 7.5 s) |
+| eight cores of its own, which other work disturbed: up to 1.9 s late at times | near 7a91969, and 986b30d | 202, 205, 302; 201, 207, 208, 209, 302 | none |
+| the same, undisturbed: at most 0.14 s late | 56ce464 | 13, 202, 205, 208, 302 | none |
+
+So J now gives it those cores (5dd8112). A model that had not written the change agreed that the old run was wrong, and found the new one less strict in one way: nodes no longer meet a shared queue of seconds. Under such a queue they can still lose batches.
+
+## Overload is not a failure to decode
+
+Once a receiver left its feed sooner under overload, `decoded_within_t` broke in C 12 and 302, F 2, and G 2, 4, 5 and 302. It compared all repairs with corrections, though only 1 to 9 receptions had failed where we read the counters.
+Our first replacement trusted the receiver's word that it was behind, and a model that checked it showed that a product which dropped spoiled generations would pass. It now takes the kernel's figures too.
+That broke C 12 once more, as the idle half second before the load outweighed three with none. Only samples within the load count now (f7b2517), which another model checked, and that record was judged again.

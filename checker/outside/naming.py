@@ -126,7 +126,7 @@ def decoded_within_t(run: Run) -> Iterator[str]:
                 yield f"{node} refused {number} at {run.when(line['at'])}, when errors were within t"
     # These were read before the first fault. Loss that no plan has spares for yet also needs repair.
     for line in only(run.log, "counters") if run.mesh.conditions.loss <= DECLARED_LOSS else []:
-        counted = Counter(line["counters"])
+        counted: Counter[str] = Counter(line["counters"])
         own = (it for it in only(run.log, "processor") if it["node"] == line["node"])
         calm = [it for it in own if run.zero <= it["since"] and it["at"] <= line["at"]]
         # One that fell behind for want of a processor also fetches what it was never sent.

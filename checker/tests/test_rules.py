@@ -428,11 +428,12 @@ def test_only_a_measured_lack_of_processors_excuses_a_loss(ran: float, idle: flo
 
 
 @pytest.mark.parametrize(
-    ("counter", "waited", "breaks"), [("repaired", 0, True), ("repaired", 1, False), ("short", 1, True)]
+    ("counter", "idle", "breaks"), [("repaired", 2, True), ("repaired", 0, False), ("short", 0, True)]
 )
-def test_only_a_lack_of_processors_excuses_fetching(counter: str, waited: float, breaks: bool) -> None:
+def test_only_a_lack_of_processors_excuses_fetching(counter: str, idle: float, breaks: bool) -> None:
     run = clean()
-    run.log.append(line(3, "processor", node="sub-1", since=2, ran=0.1, waited=waited, idle=0))
+    run.log.append(line(0.5, "processor", node="sub-1", since=-0.5, ran=0.1, waited=0, idle=4))
+    run.log.append(line(3, "processor", node="sub-1", since=2, ran=0.1, waited=1, idle=idle))
     run.log.append(line(4, "counters", node="sub-1", counters={"fell_behind": 1, counter: 20}))
     assert ("decoded_within_t" in judge.breaches(run)) == breaks
 
