@@ -42,7 +42,7 @@ We cut that down to `heavy-loss-on-a-long-trunk.toml`, and copied what QUIC rese
 | copies | seeds that lose owed batches |
 | --- | --- |
 | none | 24 of 64 |
-| one, while under half of the window is in use | 14 of 128. It also made long seeds 1775, 1871 and 1964 lose batches, by adding to the loss of faded links |
+| one, while under half of the window is in use | 14 of 128. It also made long seeds 1775, 1871 and 1964 lose batches, probably by adding to full links |
 | up to four, by round trip | 3 of 256 |
 | **the same, only where packets do not queue** (cf14997) | 8 of 256, and those three seeds hold |
 | three, of twenty times what was lost | 0 of 128, at many times the bytes on any lossy link |
