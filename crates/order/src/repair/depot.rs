@@ -62,8 +62,8 @@ impl Depot {
         if unfed.is_empty() {
             return self.shrink(routes.store_bytes(), routes, out);
         }
+        self.readers.retain(|_, (_, until)| now < *until);
         for packets in self.recent.take() {
-            self.readers.retain(|_, (_, until)| now < *until);
             // They will read from here on, unless they are further back.
             for &link in unfed {
                 self.readers.entry(link).or_insert((packets.seq(), now)).1 = now + ASK_LIFE;
@@ -115,9 +115,12 @@ impl Depot {
 
     /// Evicts until the store and the recent packets together fit in `budget`.
     fn shrink(&mut self, budget: usize, routes: &Routes, out: &mut Outbox) {
-        while self.store.weight() > budget.saturating_sub(self.recent.bytes) {
-            let positions = self.positions(out.now);
-            let full = budget >= routes.store_bytes();
+        let room = budget.saturating_sub(self.recent.bytes);
+        if self.store.weight() <= room {
+            return;
+        }
+        let (positions, full) = (self.positions(out.now), budget >= routes.store_bytes());
+        while self.store.weight() > room {
             out.count(Counter::Evicted, u64::from(full && !self.store.has_passed(&positions)));
             self.store.evict(&positions);
         }
