@@ -72,3 +72,16 @@ gap between flights follows the commit time, gave 56, 46 and 124 on 4.2.
 - Striping one stream over many TCP connections, and putting it back in order in the application. It would raise CUBIC's rate.
 - BBRv3, whose probe only halves the window. The kernel lacks it. It could bring the peers much closer at 0.1%.
 - NATS with `sync_interval: always`, and TLS for the TCP peers. Both would match rankcast's promises better, and slow the peers.
+
+## A later build, alone
+
+The manual's runs are of `21b954c`, beside the peers. These are of `b3b6b04` alone, on two other machines of the same kind, whose hosts took 1 to 4% of
+their cores' time. The cells are each run's p99.9 in ms, and a semicolon parts the machines.
+
+| loss | 500 | 750 | 1,000 | 1,500 | 2,000 |
+| --- | --- | --- | --- | --- | --- |
+| 1% | ; 73, 26, 90 | 22, 15, 72 | 15, 45, 22; 36, 68, 21 | 78, 22, 128; 85, 42, 40 | 54, 44, 78; 56, 214, 62 |
+| 0.1% | | 15, 24, 17 | 19, 25, 20 | 27, 42, 71 | 50, 81, 43 |
+| none | | 15, 51, 16 | 56, 25, 16 | 23, 52, 56 | 44, 77, 121 |
+
+At 1% loss, 1,000 a second held three runs of three on the quieter machine, on 2.9 cores. No rate held on both: stray stalls fail runs at every rate.

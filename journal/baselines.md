@@ -43,3 +43,15 @@ One source, two relays and two receivers, with the same command, on a 32-core Ze
 | µs a batch at 1,000: source, keeper, relay, receiver | 1,020, 321, 699, 441 | 766, 242, 432, 341 | 1,084, 307, 554, 410 | 805, 258, 458, 357 |
 
 In these coarse steps, the median highest rate within 50 ms is 1.5 times `baseline`'s, and the same as that of `all-promises`.
+
+## Runs of earlier builds
+
+| run | command | result |
+| --- | --- | --- |
+| 10,080 seeds of kills, pauses, restarts and partitions, at d1e5ad6 | `rankcast lab sim --sources 2 --relays 12 --receivers 24 --rate 50 --duration 20 --loss 0.01 --chaos --seeds 10080` | every promise held, over 480 million deliveries |
+| 10,080 seeds of random meshes, faults, liars and key rotations, at d1e5ad6 | `rankcast lab sim --random --seeds 10080` | every promise held, and no honest relay was named |
+| the whole grid on 100 machines of two cores, with a liar, three power cuts and a partition, at 35f09d4 | `rankcast lab run scenarios/bench/grid-on-hosts.toml --hosts ...`, then `lab check` | every promise held. All 1,528,200 deliveries came, 3.7% of them by repair |
+| one mesh for an hour, with a liar and a fault every 30 s, on 8 cores, at 7057894 | `scripts/soak.py target/release/rankcast` | every promise held, over 3.5 million deliveries |
+
+In [the manual's figures](../docs/performance.md), twelve hops, the fed receiver and the fed relay are of 7057894, and rates up to 10 on 240 machines are of 9a7e323.
+At 7dc6a0a, three runs of the whole grid on one Zen 3 machine at a rate of 3 gave the worst receiver a median of 6.9, 7.3 and 0.18 s, and a slowest batch of 15.6, 15.4 and 3.7 s.
