@@ -17,11 +17,13 @@ pub enum Format {
     Two = 2,
     /// Every node knows what releases after 0.3.0 say to each other, and the topology's newer keys.
     Three = 3,
+    /// Every node knows what release 0.4.0 says to its peers, and the topology's keys of that release.
+    Four = 4,
 }
 
 impl Format {
     /// What a new deployment gets.
-    pub const NEWEST: Self = Self::Three;
+    pub const NEWEST: Self = Self::Four;
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::One
@@ -74,7 +76,8 @@ impl TryFrom<u8> for Format {
             1 => Ok(Self::One),
             2 => Ok(Self::Two),
             3 => Ok(Self::Three),
-            _ => Err(format!("format is {number}, and this release knows 1 to 3")),
+            4 => Ok(Self::Four),
+            _ => Err(format!("format is {number}, and this release knows 1 to 4")),
         }
     }
 }
@@ -90,6 +93,6 @@ mod tests {
         let old = Topology { format: Format::One, ..new.clone() };
         let bytes = postcard::to_stdvec(&old).unwrap();
         let read = |end: &[u8]| postcard::from_bytes::<Topology>(&[&bytes, end].concat()).ok();
-        assert_eq!([read(&[]), read(&[3]), read(&[4])], [Some(old), Some(new), None]);
+        assert_eq!([read(&[]), read(&[4]), read(&[5])], [Some(old), Some(new), None]);
     }
 }
