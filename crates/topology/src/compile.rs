@@ -6,7 +6,7 @@ use crate::{
     Additions, Code, Draft, End, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey, Stream,
     StreamId, Topology, Verified,
     draft::{self, Mistake},
-    era, handover, validate,
+    era, handover, lineage, validate,
 };
 
 const MAX_NODES: usize = 30_000;
@@ -48,7 +48,8 @@ impl Draft {
         let keys = |key, list: &[String]| -> Result<Vec<PublicKey>, _> {
             list.iter().map(|text| text.parse().map_err(Mistake::at(key, None))).collect()
         };
-        let revoked = keys("revoked", &self.revoked)?;
+        let mut revoked = keys("revoked", &self.revoked)?;
+        revoked.extend(previous.iter().flat_map(|previous| &previous.additions.past.revoked));
         let bursts = links.entries(&self.links, LinkId, |link| {
             Ok(within("burst", link.burst.unwrap_or(1.0), 1.0, u8::MAX.into())?.round() as u8)
         })?;
@@ -88,6 +89,7 @@ impl Draft {
                 topology.additions.handovers.clone_from(&previous.additions.handovers);
             }
         }
+        lineage::record(&mut topology, previous, &revoked);
         validate::check(&topology, previous, &revoked).map_err(|(place, cause)| match place {
             validate::Place::Key(key) => Mistake::at(key, None)(cause),
             validate::Place::Node(id) => nodes.mistake(id.0, cause),

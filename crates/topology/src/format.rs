@@ -1,10 +1,10 @@
 //! What all nodes of a deployment must agree on, and cannot settle link by link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{LinkId, NodeId, Signed, StreamId, handover::Handover};
+use crate::{Hash, LinkId, NodeId, PublicKey, Signed, StreamId, handover::Handover};
 
 /// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
 /// A node of an earlier release cannot read such a topology, so it never judges by the wrong rules.
@@ -50,16 +50,31 @@ pub struct Additions {
     pub handovers: Vec<Signed<Handover>>,
     /// The nodes whose stores are not of the default size, each with its megabytes.
     pub stores: BTreeMap<NodeId, u32>,
+    /// What only format 4 can say.
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "default_at_end")]
+    pub past: Past,
 }
 
-impl Additions {
-    pub(crate) fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
+/// What a version of format 4 remembers of those before it. Under earlier formats it is empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Past {
+    /// Every key that this version or an earlier one has revoked.
+    pub revoked: BTreeSet<PublicKey>,
+    /// The keys that were operators' and no longer are, except the revoked ones.
+    pub former_operators: BTreeSet<PublicKey>,
+    /// The latest versions that it was made from, each with a hash of its contents.
+    pub ancestors: BTreeSet<(u64, Hash)>,
+}
 
-    pub(crate) fn at_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
-        Ok(Self::deserialize(rest).unwrap_or_default())
-    }
+pub(crate) fn is_default<T: Default + PartialEq>(fields: &T) -> bool {
+    *fields == T::default()
+}
+
+/// Reads fields that end a topology, and are left out while they have their defaults.
+pub(crate) fn default_at_end<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl From<Format> for u8 {

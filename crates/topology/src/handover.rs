@@ -27,6 +27,13 @@ pub fn record(topology: &mut Topology, previous: &Topology, operator: &SecretKey
     }
 }
 
+/// Every key that `topology` shows to have been an operator's.
+pub fn all_operators(topology: &Topology) -> impl Iterator<Item = PublicKey> {
+    let handovers = topology.additions.handovers.iter().filter_map(|signed| signed.peek().ok());
+    let recorded = topology.operators.iter().chain(&topology.additions.past.former_operators).copied();
+    handovers.flat_map(|it| it.operators.into_iter().chain([it.signer])).chain(recorded)
+}
+
 /// Who may have signed `next`, going by `known` and the handovers between the two.
 pub fn operators_before(next: &Topology, known: &Topology) -> Vec<PublicKey> {
     let (mut version, mut operators) = (known.version, known.operators.clone());

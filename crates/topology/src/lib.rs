@@ -16,7 +16,7 @@ pub mod text;
 mod validate;
 
 pub use draft::Draft;
-pub use format::{Additions, Format};
+pub use format::{Additions, Format, Past};
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
 pub use model::{

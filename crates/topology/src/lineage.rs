@@ -3,11 +3,33 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Topology, era};
+use crate::{Format, Hash, Past, PublicKey, Topology, era, handover};
+
+/// Far more versions than anybody signs without applying one, in about a kilobyte.
+const MAX_ANCESTORS: usize = 32;
+
+/// Fills in what `topology` remembers of `previous`, if its format has room.
+pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[PublicKey]) {
+    if topology.format < Format::Four {
+        return;
+    }
+    let mut past = Past { revoked: revoked.iter().copied().collect(), ..Past::default() };
+    if let Some(previous) = previous {
+        let is_former = |key: &PublicKey| !topology.operators.contains(key) && !revoked.contains(key);
+        past.former_operators = handover::all_operators(previous).filter(is_former).collect();
+        let ancestors = previous.additions.past.ancestors.iter().copied().chain([previous.as_ancestor()]);
+        past.ancestors = ancestors.rev().take(MAX_ANCESTORS).collect();
+    }
+    topology.additions.past = past;
+}
 
 impl Topology {
-    /// Checks that this version keeps the ids and eras of an `earlier` one, over any number of versions between.
+    /// Checks that this version keeps the revocations, ids and eras of an `earlier` one, over any number of
+    /// versions between.
     pub fn descends_from(&self, earlier: &Self) -> Result<(), String> {
+        if let Some(key) = earlier.additions.past.revoked.iter().find(|&&key| !self.is_revoked(key)) {
+            return Err(format!("key {key} would no longer be revoked"));
+        }
         let unused = earlier.unused;
         keeps_ids("node", [&self.nodes, &earlier.nodes], unused.0, |node| &node.name)?;
         keeps_ids("link", [&self.links, &earlier.links], unused.1, |link| &link.name)?;
@@ -23,6 +45,24 @@ impl Topology {
             return Err("it does not know of all that was deleted".into());
         }
         Ok(())
+    }
+
+    /// Whether this version was made from `earlier`, if it remembers that far back.
+    pub fn was_made_from(&self, earlier: &Self) -> Option<bool> {
+        let ancestors = &self.additions.past.ancestors;
+        (ancestors.first()?.0 <= earlier.version).then(|| ancestors.contains(&earlier.as_ancestor()))
+    }
+
+    /// Whether the two differ in nothing but their places in the line of versions.
+    pub fn says_the_same_as(&self, other: &Self) -> bool {
+        let mut this = Self { version: other.version, ..self.clone() };
+        this.additions.past.ancestors.clone_from(&other.additions.past.ancestors);
+        this == *other
+    }
+
+    fn as_ancestor(&self) -> (u64, Hash) {
+        let contents = postcard::to_stdvec(self).expect("a topology always encodes");
+        (self.version, blake3::hash(&contents).into())
     }
 }
 

@@ -240,6 +240,11 @@ fn change(topology: &Topology, previous: &Topology) -> Checked {
         "the version in force belongs to deployment {}",
         previous.deployment
     );
+    require!(
+        topology.format >= Format::Four || previous.additions.past.revoked.is_empty(),
+        Place::Key("format"),
+        "format cannot go below 4 once a key has been revoked, as earlier ones would forget that"
+    );
     for (id, node) in &topology.nodes {
         require!(
             previous.nodes.get(id).is_none_or(|before| before.role == node.role),

@@ -96,7 +96,7 @@ impl Desk {
     /// The last signed version, if the file still says the same.
     pub fn unchanged(&self) -> Result<Option<&Mesh>> {
         let next = self.compile(self.signed.as_ref())?;
-        Ok(self.signed.as_ref().filter(|signed| Topology { version: signed.version, ..next } == ****signed))
+        Ok(self.signed.as_ref().filter(|signed| next.says_the_same_as(signed)))
     }
 
     /// Signs the file as the next version.
