@@ -4,8 +4,7 @@ use std::{
     fs,
     path::Path,
     process::{Child, Command, Output, Stdio},
-    thread::sleep,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use rankcast_lab::records::{Got, Records};
@@ -180,10 +179,12 @@ fn hosts_merge_their_records_although_one_is_killed_and_started_again() {
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 3;
     // Block 255 of loopback is one that labs on a single host never take.
     let own = std::process::id() % 250;
-    let host = |host| {
+    let homes = [0, 1].map(|host| folder.path().join(format!("host{host}")));
+    homes.iter().for_each(|home| fs::create_dir(home).unwrap());
+    let host = |host: usize| {
         let hosts =
             format!("--hosts 127.255.{own}.1,127.255.{own}.2 --host {host} --start {start_at} --drain 12");
-        start(folder.path(), &format!("run {SMALL} --duration 3 {hosts} --out out/{host}"))
+        start(&homes[host], &format!("run {SMALL} --duration 3 {hosts} --out ../out/{host}"))
     };
     let (steady, mut doomed) = (host(0), host(1));
     eventually("an acknowledgement", || {
@@ -191,7 +192,9 @@ fn hosts_merge_their_records_although_one_is_killed_and_started_again() {
     });
     doomed.kill().unwrap();
     doomed.wait().unwrap();
-    sleep(Duration::from_secs(1));
+    // A process has left its folder a moment before its sockets close.
+    let bound = format!(" {:08X}:", u32::from_ne_bytes([127, 255, own as u8, 2]));
+    eventually("its nodes to go", || processes(&homes[1]) == 0 && !has(Path::new("/proc/net/udp"), &bound));
     for lab in [host(1), steady] {
         let output = lab.wait_with_output().unwrap();
         assert!(output.status.success(), "{output:?}");
