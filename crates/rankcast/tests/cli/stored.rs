@@ -4,11 +4,22 @@ use std::{fs, path::Path};
 
 use crate::grid::{Grid, NODES, copy, eventually};
 
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e"];
 
 fn left_by(release: &str) -> Grid {
     let grid = Grid::empty();
     copy(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release), &grid.path(""));
+    grid
+}
+
+/// Only the addresses change, so that tests can run side by side.
+fn ready_to_start(release: &str) -> Grid {
+    let grid = left_by(release);
+    grid.write("topology.toml", grid.read("topology.toml").replace("127.77.0.1", &grid.address));
+    grid.ok("topology sign");
+    for node in NODES.split(' ') {
+        fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
+    }
     grid
 }
 
@@ -44,19 +55,14 @@ fn signed_progress_opens() {
     for grid in RELEASES[1..].iter().copied().map(left_by) {
         let events = grid.pipe("events monitor", b"");
         let verdict = String::from_utf8(grid.pipe("proof progress", &events)).unwrap();
-        assert!(verdict.starts_with("verified: 2 lines"), "{verdict}");
+        let lines = grid.read("monitor/progress.jsonl").lines().count();
+        assert!(lines >= 2 && verdict.starts_with(&format!("verified: {lines} lines")), "{verdict}");
     }
 }
 
 #[test]
 fn a_mesh_goes_on_from_its_folders() {
-    for mut grid in RELEASES.map(left_by) {
-        // Only the addresses change, so that tests can run side by side.
-        grid.write("topology.toml", grid.read("topology.toml").replace("127.77.0.1", &grid.address));
-        grid.ok("topology sign");
-        for node in NODES.split(' ') {
-            fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
-        }
+    for mut grid in RELEASES.map(ready_to_start) {
         let events = grid.read("monitor/events.jsonl");
 
         // With no neighbour up, the conviction can only come from its own disk.
@@ -76,5 +82,27 @@ fn a_mesh_goes_on_from_its_folders() {
             let events = grid.ok(&format!("events {node}"));
             assert!(!events.contains(r#""kind":"disk"#), "{node} found fault with its files: {events}");
         }
+    }
+}
+
+#[test]
+fn a_stored_digest_refuses_a_job_that_began_otherwise() {
+    // Earlier releases kept none.
+    for mut grid in RELEASES[3..].iter().copied().map(ready_to_start) {
+        grid.start_all();
+        let run = grid.run("publish standby-1 --format lines --id job --resume --timeout 50s", b"x\ne\nh\n");
+        assert!(run.status.code() == Some(1) && run.err.contains("nothing was sent"), "{}", run.err);
+    }
+}
+
+#[test]
+fn a_stored_high_water_mark_shows_that_the_keepers_have_lost_the_log() {
+    // Earlier releases kept none.
+    for mut grid in RELEASES[3..].iter().copied().map(ready_to_start) {
+        for keeper in 1..=3 {
+            fs::remove_dir_all(grid.path(&format!("keeper-{keeper}/data"))).unwrap();
+        }
+        grid.start("keeper-1 keeper-2 keeper-3 source-1");
+        eventually("the alarm", || grid.ok("events source-1").contains("log_diverged"));
     }
 }

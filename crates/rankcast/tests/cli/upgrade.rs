@@ -1,4 +1,4 @@
-//! The last release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
+//! An earlier release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
 
 use std::{env, mem, path::PathBuf};
 
