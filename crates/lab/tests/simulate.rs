@@ -10,7 +10,7 @@ use rankcast_lab::{
     scenario::{CampaignKind, Flags, Recipe, Scenario},
     sim::{campaign, simulate},
 };
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
 fn entries(folder: &Path) -> Vec<PathBuf> {
     fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
@@ -20,11 +20,16 @@ fn scenarios() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
 }
 
+fn recipe(path: &Path) -> Recipe {
+    let mut flags = Flags::default();
+    flags.scenario = Some(path.into());
+    Recipe::new(flags).unwrap()
+}
+
 fn read(path: PathBuf) -> Option<(PathBuf, Scenario)> {
     path.extension().filter(|&extension| extension == "toml")?;
-    let mut flags = Flags::default();
-    flags.scenario = Some(path.clone());
-    Some((path, Recipe::new(flags).and_then(|recipe| recipe.scenario(recipe.seed())).unwrap()))
+    let recipe = recipe(&path);
+    Some((path, recipe.scenario(recipe.seed()).unwrap()))
 }
 
 fn random() -> Recipe {
@@ -43,13 +48,34 @@ fn every_scenario_keeps_the_promises() {
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
+/// Each breach must hold the words of one of the file's `# Known bug:` lines. With `# Seeds: N`, the first of that
+/// many seeds to break a rule is judged.
+#[test]
+#[ignore = "takes minutes on two cores, so .ci/known-bugs runs it"]
+fn every_failing_scenario_shows_its_known_bug_and_no_other() {
+    let judge = |path: PathBuf| {
+        let (text, recipe) = (fs::read_to_string(&path).unwrap(), recipe(&path));
+        let marked = |mark| text.lines().filter_map(move |line| line.strip_prefix(mark));
+        let seeds: usize = marked("# Seeds: ").next().map_or(1, |count| count.parse().unwrap());
+        let run = |nth| check(&simulate(&recipe.scenario(recipe.seed() + nth as u64).unwrap()).unwrap());
+        let runs = (0..seeds).into_par_iter().map(run).by_exponential_blocks();
+        let Some(summary) = runs.find_first(|summary| !summary.ok) else {
+            return Some(format!("{} holds. If its bug is fixed, move it to scenarios/", path.display()));
+        };
+        let breaches: Vec<_> = summary.broken.values().flat_map(|breaches| &breaches.examples).collect();
+        println!("{}, seed {}: {}", path.file_name().unwrap().display(), summary.seed, breaches[0]);
+        let known = |breach: &&String| marked("# Known bug: ").any(|words| breach.contains(words));
+        (!breaches.iter().all(known)).then(|| format!("{} fails in another way\n{summary}", path.display()))
+    };
+    let failures: Vec<_> = entries(&scenarios().join("failing")).into_par_iter().filter_map(judge).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
 /// An orphaned relay's only way to the log is a neighbour that asked it first (26), or such a neighbour
 /// only seems to have a way (72). Either search costs over 450 ms if it ends in a ring.
 #[test]
 fn a_relay_death_leaves_slack_when_repairs_must_turn_round() {
-    let mut flags = Flags::default();
-    flags.scenario = Some(scenarios().join("relay-death-lean.toml"));
-    let recipe = Recipe::new(flags).unwrap();
+    let recipe = recipe(&scenarios().join("relay-death-lean.toml"));
     for seed in [26, 72] {
         let summary = check(&simulate(&recipe.scenario(seed).unwrap()).unwrap());
         assert!(summary.ok && summary.latency_ms.max < 400.0, "seed {seed}\n{summary}");

@@ -1,0 +1,420 @@
+//! What monitors should learn, and do not yet. See "Known bugs" in `docs/testing.md`.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use rankcast_lab::{
+    liar,
+    scenario::{Liar, LieKind},
+};
+use rankcast_protocol::{Findings, Input, Machine, MeshMessage, Note, Output, Report, machine};
+use rankcast_sim::Conditions;
+use rankcast_topology::{Role, Sample, StreamId, Verified};
+use rankcast_wire::{Action, Counter, Event, Identity, Lane, Time, Topic, decode};
+
+use crate::{
+    hostile::Deaf,
+    rig::{Always, Rig, two_paths},
+};
+
+/// A lane whose inputs go through a function, which passes on what it likes and may change the output.
+struct Tampered<F>(Box<dyn Machine>, F);
+
+impl<F: FnMut(&mut dyn Machine, Input, &mut Output) + Send> Machine for Tampered<F> {
+    fn handle(&mut self, input: Input, out: &mut Output) {
+        (self.1)(&mut *self.0, input, out);
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.0.deadline()
+    }
+}
+
+fn tampered(
+    lane: Box<dyn Machine>,
+    handle: impl FnMut(&mut dyn Machine, Input, &mut Output) + Send + 'static,
+) -> Box<dyn Machine> {
+    Box::new(Tampered(lane, handle))
+}
+
+/// A rig in which the lanes of these nodes are wrapped.
+fn rig_with(
+    sample: &Sample,
+    names: &'static [&str],
+    wrap: impl Fn(Box<dyn Machine>, &Identity, Lane) -> Box<dyn Machine> + Send + Sync + 'static,
+) -> Rig {
+    let factory = move |me: &Identity, lane| match machine(me, lane) {
+        honest if names.contains(&&*me.mesh.node_name(me.node)) => wrap(honest, me, lane),
+        honest => honest,
+    };
+    Rig::with(sample, Box::new(factory))
+}
+
+fn lying(honest: Box<dyn Machine>, me: &Identity, lane: Lane, kind: LieKind) -> Box<dyn Machine> {
+    let script = Liar { kind, ..Liar::errors(me.mesh.node_name(me.node), 2) };
+    liar::wrap(honest, me, lane, 1, &[(script, Arc::new(Always))])
+}
+
+fn named(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").named.into_iter().map(|named| named.relay).collect()
+}
+
+fn bad_links(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").bad_links.into_iter().map(|bad| bad.link).collect()
+}
+
+fn unheard(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").nodes.into_iter().filter(|node| node.unheard).map(|node| node.name).collect()
+}
+
+fn alarms(rig: &mut Rig, name: &str) -> Vec<String> {
+    rig.status("m").nodes.into_iter().find(|node| node.name == name).unwrap().alarms
+}
+
+/// An honest relay lies between two liars, and no plan can avoid the first.
+fn two_liars() -> Sample {
+    let relays = Sample::new().stream("s", &["first"]).link("first", "honest").link("honest", "second");
+    relays.link("second", "edge").receiver("x", &["edge"]).attach("m", Role::Monitor, &["edge"])
+}
+
+/// A way round `second` through these relays. Plans do not use it.
+fn detour(mut sample: Sample, relays: &[&str]) -> Sample {
+    for ends in [&["honest"], relays, &["edge"]].concat().windows(2) {
+        sample = sample.link(ends[0], ends[1]);
+        sample.draft.links.last_mut().unwrap().drained = true;
+    }
+    sample
+}
+
+fn second_liar_is_named(sample: &Sample, drops_requests: bool, dead: &[&str]) -> bool {
+    let mut rig = rig_with(sample, &["first", "second"], move |honest, me, lane| {
+        let liar = lying(honest, me, lane, LieKind::Error);
+        if drops_requests && me.mesh.node_name(me.node) == "second" {
+            return Box::new(Deaf(liar, |input| {
+                matches!(input, Input::Message { topic: Topic::Evidence, .. })
+            }));
+        }
+        liar
+    });
+    dead.iter().for_each(|name| rig.world.kill(rig.id(name)));
+    rig.wait(5000);
+    rig.load(6000);
+    let named = named(&mut rig);
+    if named == ["first", "second"] {
+        return true;
+    }
+    assert_eq!(named, ["first"]);
+    assert!(rig.world.counters(rig.id("x"))[Counter::CorrectedAtT] > 100, "the second liar did not lie");
+    false
+}
+
+#[test]
+fn a_second_liar_is_named_if_auditors_can_ask_through_it_or_round_it() {
+    assert!(second_liar_is_named(&two_liars(), false, &[]));
+    assert!(second_liar_is_named(&detour(two_liars(), &["detour"]), true, &[]));
+}
+
+#[test]
+#[should_panic(expected = "known bug: the second liar is not named")]
+fn a_second_liar_that_drops_auditors_requests_is_named_with_no_way_round_it() {
+    assert!(second_liar_is_named(&two_liars(), true, &[]), "known bug: the second liar is not named");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the second liar is not named")]
+fn a_second_liar_is_named_while_the_shortest_way_round_it_is_down() {
+    let sample = detour(detour(two_liars(), &["detour"]), &["far1", "far2"]);
+    assert!(second_liar_is_named(&sample, false, &["detour"]), "known bug: the second liar is not named");
+}
+
+fn two_witnesses() -> Sample {
+    let relays = Sample::new().stream("s", &["liar"]).link("liar", "a");
+    relays.receiver("x", &["liar"]).receiver("y", &["liar"]).attach("m", Role::Monitor, &["a"])
+}
+
+/// `liar` seals bytes that it has not signed.
+fn false_bytes(sample: &Sample) -> Rig {
+    rig_with(sample, &["liar"], |honest, me, lane| lying(honest, me, lane, LieKind::FalseBytes))
+}
+
+#[test]
+#[should_panic(expected = "known bug: the naming is lost")]
+fn a_naming_by_two_witnesses_outlasts_a_monitors_restart() {
+    let mut rig = false_bytes(&two_witnesses());
+    rig.load(1000);
+    rig.wait(70_000);
+    assert_eq!(named(&mut rig), ["liar"]);
+    rig.world.kill(rig.id("m"));
+    rig.world.start(rig.id("m"));
+    rig.wait(30_000);
+    assert_eq!(named(&mut rig), ["liar"], "known bug: the naming is lost");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the naming is lost")]
+fn a_naming_by_two_witnesses_reaches_a_monitor_that_was_down_for_over_a_minute() {
+    let mut rig = false_bytes(&two_witnesses());
+    rig.world.kill(rig.id("m"));
+    rig.load(1000);
+    rig.wait(70_000);
+    rig.world.start(rig.id("m"));
+    rig.wait(30_000);
+    assert!(!unheard(&mut rig).contains(&"x".into()));
+    assert_eq!(named(&mut rig), ["liar"], "known bug: the naming is lost");
+}
+
+/// Each witness has a thousandth of the mesh's links, as a substation of the whole grid has.
+#[test]
+#[should_panic(expected = "known bug: the naming is late")]
+fn two_witnesses_name_a_liar_in_time_after_their_links_flapped_in_a_large_mesh() {
+    let mut sample = two_witnesses().link("a", "hub0");
+    for hub in 1..46 {
+        sample =
+            (0..hub).fold(sample, |sample, other| sample.link(&format!("hub{other}"), &format!("hub{hub}")));
+    }
+    let mut rig = false_bytes(&sample);
+    for _ in 0..2 {
+        rig.world.kill(rig.id("liar"));
+        rig.wait(4000);
+        rig.world.start(rig.id("liar"));
+        rig.wait(2000);
+    }
+    rig.load(400);
+    let twentieth = rig.world.now();
+    let names = |(node, event): &(String, Event)| node == "m" && matches!(event, Event::Named { .. });
+    while !rig.events.iter().any(names) {
+        assert!(rig.world.now().since(twentieth).as_secs() < 60, "it is never named");
+        rig.load(200);
+    }
+    let took = rig.world.now().since(twentieth);
+    assert!(took <= Duration::from_secs(5), "known bug: the naming is late, at {took:?}");
+}
+
+/// What the monitor names, 5 s after the liar's 20th false generation. It must show one of these links by then.
+fn named_for_false_bytes(sample: &Sample, links: &[&str]) -> Vec<String> {
+    let mut rig = false_bytes(sample);
+    rig.load(5400);
+    let shown = bad_links(&mut rig);
+    assert!(links.iter().any(|link| shown.iter().any(|shown| shown == link)), "{shown:?}");
+    named(&mut rig)
+}
+
+#[test]
+#[should_panic(expected = "known bug: the monitor names nobody")]
+fn a_monitor_names_a_relay_that_seals_false_bytes_to_one_receiver() {
+    let sample =
+        Sample::new().stream("s", &["liar"]).receiver("x", &["liar"]).attach("m", Role::Monitor, &["liar"]);
+    let named = named_for_false_bytes(&sample, &["liar--x"]);
+    assert!(!named.is_empty(), "known bug: the monitor names nobody");
+    assert_eq!(named, ["liar"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the monitor names nobody")]
+fn a_monitor_names_a_relay_that_seals_false_bytes_to_relays() {
+    let relays = Sample::new().stream("s", &["liar"]).link("liar", "a").link("liar", "b");
+    let sample = relays.receiver("x", &["a"]).receiver("y", &["b"]).attach("m", Role::Monitor, &["a", "b"]);
+    let named = named_for_false_bytes(&sample, &["liar--a", "liar--b"]);
+    assert!(!named.is_empty(), "known bug: the monitor names nobody");
+    assert_eq!(named, ["liar"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: an honest relay is named")]
+fn two_lying_receivers_do_not_get_their_honest_uplink_named() {
+    let sample = Sample::new().stream("s", &["honest"]).attach("m", Role::Monitor, &["honest"]);
+    let sample = sample.receiver("h1", &["honest"]).receiver("h2", &["honest"]);
+    let mut rig = rig_with(&sample, &["h1", "h2"], |honest, me, lane| {
+        let me = me.clone();
+        tampered(honest, move |honest, input, out| {
+            if let (Lane::Mesh, Input::Link { link, up: true }) = (lane, &input) {
+                honest.handle(Input::Note(Note::distrust(&me, *link).unwrap()), out);
+            }
+            honest.handle(input, out);
+        })
+    });
+    rig.wait(10_000);
+    assert_eq!(named(&mut rig), [""; 0], "known bug: an honest relay is named");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the dead link is not shown")]
+fn a_monitor_that_missed_a_version_learns_of_a_new_relays_dead_link() {
+    let mut sample = two_paths();
+    // As large as the whole grid's topology, so that reports overtake it.
+    sample.draft.nodes[0].site = Some("x".repeat(200_000));
+    let mut rig = Rig::new(&sample);
+    rig.world.kill(rig.id("m"));
+    rig.mesh = sample.link("d", "new").receiver("y", &["new"]).after(&rig.mesh);
+    rig.apply("b", &rig.mesh.clone());
+    ["new", "y"].into_iter().for_each(|name| rig.start(name));
+    rig.wait(5000);
+    rig.world.kill(rig.id("y"));
+    rig.wait(10_000);
+    rig.world.start(rig.id("m"));
+    rig.wait(120_000);
+    assert_eq!(rig.status("m").version, 2);
+    assert_eq!(bad_links(&mut rig), ["new--y"], "known bug: the dead link is not shown");
+}
+
+fn one_relay() -> Sample {
+    Sample::new().stream("s", &["a"]).receiver("x", &["a"]).attach("m", Role::Monitor, &["a"])
+}
+
+#[test]
+#[should_panic(expected = "known bug: a sound link is shown as bad")]
+fn a_link_report_that_was_shed_comes_again() {
+    // The monitor loses the report that clears the link, as a full mailbox would.
+    let to_shed = Arc::new(AtomicU32::new(0));
+    let left = Arc::clone(&to_shed);
+    let mut rig = rig_with(&one_relay(), &["m"], move |honest, _, _| {
+        let left = Arc::clone(&left);
+        tampered(honest, move |honest, input, out| {
+            let is_report = matches!(&input, Input::Message { bytes, .. }
+                if matches!(decode(bytes), Some(MeshMessage::Report(_))));
+            if !(is_report && left.swap(0, Ordering::Relaxed) > 0) {
+                honest.handle(input, out);
+            }
+        })
+    });
+    rig.world.kill(rig.id("x"));
+    rig.wait(10_000);
+    assert_eq!(bad_links(&mut rig), ["a--x"]);
+    to_shed.store(1, Ordering::Relaxed);
+    rig.world.start(rig.id("x"));
+    rig.wait(120_000);
+    assert_eq!(to_shed.load(Ordering::Relaxed), 0);
+    assert_eq!(bad_links(&mut rig), [""; 0], "known bug: a sound link is shown as bad");
+}
+
+fn is_progress_of_another(bytes: &bytes::Bytes, me: &Identity) -> bool {
+    matches!(decode(bytes), Some(MeshMessage::Progress { progress, .. }) if progress.peek().unwrap().node != me.node)
+}
+
+#[test]
+#[should_panic(expected = "known bug: running nodes are unheard")]
+fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
+    // From `a`, the monitor is two hops away by `h`, and three by `b` and `c`.
+    let relays = Sample::new().stream("s", &["a"]).link("a", "h").link("a", "b").link("b", "c");
+    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h"]);
+    let mut rig = rig_with(&sample, &["h"], |honest, me, _| {
+        let me = me.clone();
+        tampered(honest, move |honest, input, out| {
+            honest.handle(input, out);
+            let hidden = |action: &Action| matches!(action, Action::Message { bytes, .. } if is_progress_of_another(bytes, &me));
+            out.io.actions.retain(|action| !hidden(action));
+        })
+    });
+    rig.wait(60_000);
+    assert_eq!(unheard(&mut rig), [""; 0], "known bug: running nodes are unheard");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a dead node is shown as heard")]
+fn a_sole_uplink_cannot_show_a_nodes_past_as_its_present() {
+    let mut rig = rig_with(&one_relay(), &["a"], |honest, me, _| {
+        let (me, mut held, mut words) = (me.clone(), VecDeque::new(), 0);
+        let x = me.mesh.node_named("x").unwrap();
+        // For each word of the source's, it passes on a third of one of the receiver's.
+        tampered(honest, move |honest, input, out| {
+            let speaker = match &input {
+                Input::Message { bytes, .. } => match decode(bytes) {
+                    Some(MeshMessage::Progress { progress, .. }) => Some(progress.peek().unwrap().node),
+                    _ => None,
+                },
+                _ => None,
+            };
+            if speaker == Some(x) {
+                return held.push_back(input);
+            }
+            honest.handle(input, out);
+            if speaker == me.mesh.node_named("s") {
+                words += 1;
+                if let Some(old) = held.pop_front_if(|_| words % 3 == 0) {
+                    honest.handle(old, out);
+                }
+            }
+        })
+    });
+    rig.wait(60_000);
+    rig.world.kill(rig.id("x"));
+    rig.wait(30_000);
+    assert!(unheard(&mut rig).contains(&"x".into()), "known bug: a dead node is shown as heard");
+}
+
+fn a_trunk() -> Rig {
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b");
+    Rig::new(&relays.receiver("x", &["b"]).attach("m", Role::Monitor, &["a"]))
+}
+
+fn raised(rig: &Rig, name: &str, alarm: &str) -> bool {
+    let mut own = rig.events.iter().filter(|(node, _)| node == name);
+    own.any(|(_, event)| matches!(event, Event::Alarm { kind, .. } if kind == alarm))
+}
+
+#[test]
+#[should_panic(expected = "known bug: the alarm never arrives")]
+fn an_alarm_that_is_raised_behind_a_cut_trunk_reaches_the_monitor_afterwards() {
+    let mut rig = a_trunk();
+    for blocked in [true, false] {
+        for (from, to) in [("a", "b"), ("b", "a")] {
+            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+        }
+        rig.wait(30_000);
+    }
+    assert!(raised(&rig, "x", "not_connected"));
+    assert_eq!(alarms(&mut rig, "x"), ["not_connected"], "known bug: the alarm never arrives");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the alarm never arrives")]
+fn a_keepers_alarm_outlasts_a_monitors_restart() {
+    let mut rig = a_trunk();
+    rig.load(1000);
+    ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    *rig.world.disk(rig.id("s-k1")) = Default::default();
+    rig.world.start(rig.id("s-k1"));
+    rig.load(15_000);
+    rig.world.start(rig.id("m"));
+    rig.wait(30_000);
+    assert!(raised(&rig, "s-k1", "disk_refilled"));
+    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"], "known bug: the alarm never arrives");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the withholder stays in the plan")]
+fn a_relay_that_sends_nothing_and_says_it_is_starved_is_planned_around() {
+    let mut rig = rig_with(&two_paths(), &["a"], |honest, me, _| {
+        // It names no inbound link that starves it.
+        let findings = Findings { links: Vec::new(), starved: vec![StreamId(0)] };
+        let report = Report { deployment: me.mesh.deployment, node: me.node, number: u64::MAX, findings };
+        let excuse = MeshMessage::Report(Verified::sign(report, &me.key).signed().clone());
+        let neighbours = me.mesh.neighbours(me.node).to_vec();
+        tampered(honest, move |honest, input, out| {
+            honest.handle(input, out);
+            if out
+                .io
+                .actions
+                .iter()
+                .any(|action| matches!(action, Action::Message { topic: Topic::Gossip, .. }))
+            {
+                neighbours.iter().for_each(|far| out.io.send(far.link, Topic::Gossip, &excuse));
+            }
+            out.io.actions.retain(|action| !matches!(action, Action::Frames { .. }));
+        })
+    });
+    rig.load(25_000);
+    let counters = rig.world.counters(rig.id("x"));
+    let (repaired, all) = (counters[Counter::Repaired], counters[Counter::Timed]);
+    assert!(all > 1000, "{all} were delivered");
+    assert!(
+        repaired < all / 4,
+        "known bug: the withholder stays in the plan, and {repaired} of {all} were repaired"
+    );
+}
