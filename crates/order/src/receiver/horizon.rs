@@ -42,7 +42,8 @@ impl Horizon {
         self.expiry.as_ref().map_or(1, |head| head.extent.oldest)
     }
 
-    fn voids(&self) -> &[Range<Seq>] {
+    /// The numbers that restarts of the log have given up.
+    pub fn voids(&self) -> &[Range<Seq>] {
         self.voids.as_ref().map_or(&[], |head| &head.extent.voids)
     }
 

@@ -120,6 +120,31 @@ fn a_restarted_log_gives_a_notice_and_carries_on() {
 }
 
 #[test]
+fn requests_for_void_numbers_end_and_hold_up_no_later_repair() {
+    let mut world = World::new(&chain(), 1);
+    let x = world.subscribe("x", Start::At(1));
+    world.load(100, 100, secs(1));
+    // The live feed shows the new era before any heartbeat does.
+    world.set_cut("a--b", true);
+    world.log.restart(1);
+    world.load(100, 100, ms(200));
+    world.input(world.id("x"), Input::Failed(world.log.extent.voids[0].end - 1));
+    world.set_cut("a--b", false);
+    world.load(100, 100, secs(1));
+
+    let asked = |world: &World| ["x", "b", "a"].map(|name| world.counter(name, Counter::Requested));
+    let before = asked(&world);
+    assert!(before[0] > 0);
+    world.load(100, 100, secs(2));
+    assert_eq!(asked(&world), before);
+
+    world.live.loss = 1.0;
+    world.load(100, 100, ms(500));
+    world.run(ms(500));
+    assert_eq!(world.clients[x].next, world.log.extent.next);
+}
+
+#[test]
 fn links_far_slower_than_declared_carry_each_batch_once() {
     let sample = Sample::new().stream("s", &["a", "b"]).receiver("x", &["a", "b"]);
     let mut world = World::new(&sample, 1);
