@@ -26,9 +26,11 @@ pub struct Merge {
 }
 
 /// What a peer held once it had registered this incarnation. Its log may grow meanwhile, and need
-/// not be chased.
+/// not be chased, unless the peer was itself still merging.
 struct Target {
     of: Incarnation,
+    whole: bool,
+    counts: bool,
     tip: Position,
     commit: Position,
 }
@@ -81,8 +83,11 @@ impl Replica {
         if let Some(merge) = &mut self.merge {
             self.fence = self.fence.max(state.fence);
             let of = self.incarnations.get(&from).copied().unwrap_or_default();
-            if registered && merge.targets.get(&from).is_none_or(|old| old.of != of || state.tip < old.tip) {
-                merge.targets.insert(from, Target { of, tip: state.tip, commit: state.commit });
+            let State { whole, counts, tip, commit, .. } = state;
+            let outdated =
+                |old: &Target| old.of != of || tip < old.tip || (whole, counts) > (old.whole, old.counts);
+            if registered && merge.targets.get(&from).is_none_or(outdated) {
+                merge.targets.insert(from, Target { of, whole, counts, tip, commit });
             }
         }
         self.peers.insert(from, Peer { state, heard: out.now });
@@ -110,15 +115,18 @@ impl Replica {
         let (tip, era) = (self.store.index().tip().min(synced), group.stream.era);
         let (keepers, quorum) = (group.stream.keepers.len(), group.quorum());
         let merged: Vec<_> = self.answers(group).filter(|(_, _, target)| target.tip <= tip).collect();
-        let whole = merged.iter().filter(|(_, state, _)| state.whole).count();
-        // Every majority that counted an earlier run holds one of these peers.
-        let covered = whole > keepers - quorum;
+        let whole = merged.iter().filter(|(_, _, target)| target.whole).count();
+        let counting = merged.iter().filter(|(_, _, target)| target.counts).count();
+        let everyone = merged.len() + 1 == keepers;
+        // Every majority that counted an earlier run holds one of these peers. But the disk of one that does not count
+        // may be old and seem whole, so those are enough only when no peer is left out.
+        let covered = if everyone { whole } else { counting } > keepers - quorum;
         // Until a source has claimed an epoch in this era, there is nothing of it to have lost. All
         // keepers together can tell that. So can a majority that kept its disks, if an operator
         // has given up on the rest.
         let by_order =
             era > 0 && whole + usize::from(self.whole) >= quorum && out.now.since(began) >= SILENCE;
-        let founding = !self.fence.reached(era) && (merged.len() + 1 == keepers || by_order);
+        let founding = !self.fence.reached(era) && (everyone || by_order);
         if !covered && !founding {
             return;
         }
@@ -149,7 +157,8 @@ impl Replica {
             Some(format!("{} {why}", group.mesh.node_name(peer)))
         };
         let obstacles: Vec<_> = group.peers().filter_map(obstacle).collect();
-        let why = if obstacles.len() + 1 < group.quorum() {
+        let counting = self.answers(group).filter(|(_, _, target)| target.counts).count();
+        let why = if obstacles.is_empty() || counting >= group.quorum() {
             "it is still copying the log from the others".into()
         } else {
             format!("{}. If that cannot be mended, run `rankcast log restart`", obstacles.join(", and "))
