@@ -209,13 +209,16 @@ impl Replica {
     }
 
     /// Grants each epoch once. A fence that came from elsewhere grants nothing.
+    ///
+    /// A promise is large, and the claim is repeated until it has come, so a repeat gets no other. If the promise is
+    /// lost, the source claims a later epoch.
     fn claim(&mut self, claim: Grant, group: &Group, now: Time) {
         let epoch = claim.fence.epoch;
         if self.counts() && era(epoch) == group.stream.era && self.fence.yields_to(epoch) {
-            (self.fence, self.grant) = (claim.fence, Some(claim));
+            (self.fence, self.grant, self.promise_due) = (claim.fence, Some(claim), true);
         }
         if self.grant == Some(claim) && self.fence == claim.fence {
-            (self.promise_due, self.holder_heard) = (true, now);
+            self.holder_heard = now;
         }
     }
 

@@ -42,6 +42,8 @@ pub struct Candidacy {
     won: Epoch,
     /// When the last attempt is given up, unless its opening is committed.
     until: Time,
+    /// How long that attempt gets for the promises, and again for the opening.
+    span: Duration,
     failures: u32,
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
     pub has_led: bool,
@@ -123,7 +125,7 @@ impl Writer {
 
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
     pub(super) fn contend(&mut self, out: &mut Outbox) {
-        let Candidacy { claimed, until, .. } = self.candidacy;
+        let Candidacy { claimed, until, span, .. } = self.candidacy;
         if !matches!(self.role, Role::Waiting) {
             if era(claimed) != self.group.stream.era {
                 self.step_down("operators have restarted the log", out);
@@ -131,6 +133,11 @@ impl Writer {
                 self.step_down("another writer has taken the stream", out);
             } else if self.is_forgetful() {
                 self.lose_log(out);
+            } else if matches!(self.role, Role::Claiming(_))
+                && !self.roll.present(&self.group, out.now, |_| true)
+            {
+                // Keepers' reports wait behind their promises. Another claim would only add to that queue.
+                self.candidacy.until = out.now + span;
             } else if self.epoch().is_none() && out.now >= until {
                 self.candidacy.failures += 1;
                 self.role = Role::Waiting;
@@ -142,7 +149,8 @@ impl Writer {
             let epoch = highest.successor(self.group.stream.era, takeover);
             // Random lengths keep two claimants from spoiling each other's attempts for ever.
             let span = FIRST_ATTEMPT * (1 << self.candidacy.failures.min(4));
-            self.candidacy.until = out.now + span.mul_f64(self.rng.random_range(1.0..1.5));
+            self.candidacy.span = span.mul_f64(self.rng.random_range(1.0..1.5));
+            self.candidacy.until = out.now + self.candidacy.span;
             self.candidacy.claimed = epoch;
             self.role = Role::Claiming(Claim { epoch, promises: BTreeMap::new(), bequest: None });
             self.send_claim(out);
@@ -216,7 +224,7 @@ impl Writer {
             self.expiry.advance(self.group.mesh.retention, out.now);
             self.admission.resume(owed, ledger.next.saturating_sub(charged), out.now);
         }
-        self.candidacy.won = epoch;
+        (self.candidacy.won, self.candidacy.until) = (epoch, out.now + self.candidacy.span);
         ledger.apply(&Step { epoch, next, receipts: Box::default() });
         let (pipeline, register) = (Pipeline::open(epoch, adopted, next), Register::new(ledger, receipts));
         self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None }));

@@ -77,6 +77,8 @@ pub struct World {
     pub loss: f64,
     /// The share of frames that are lost on top of that.
     pub frame_loss: f64,
+    /// How many microseconds each byte of a message holds its link for.
+    pub byte_us: u64,
     /// The directions that lose everything.
     pub cut: BTreeSet<(usize, usize)>,
     /// When each direction has delivered what it holds. Setting it stalls the direction.
@@ -134,6 +136,7 @@ impl World {
             mesh: mesh.clone(),
             loss: 0.0,
             frame_loss: 0.0,
+            byte_us: 0,
             cut: BTreeSet::new(),
             clear: BTreeMap::new(),
             answers: BTreeMap::new(),
@@ -388,6 +391,7 @@ impl World {
                 for to in self.hearers(host, link) {
                     let clear = self.clear.entry((host, to)).or_default();
                     *clear = Time(self.now.0 + self.rng.random_range(200..2000)).max(*clear);
+                    clear.0 += self.byte_us * bytes.len() as u64;
                     let at = *clear;
                     self.schedule(at, to, Input::Message(link, bytes.clone()));
                 }
