@@ -87,7 +87,7 @@ counters! {
     Audits "audits" "Trails replayed",
     AuditsSkipped "audits_skipped" "Audits passed over because others of the same kind used the budget",
     Inquiries "inquiries" "Relays downstream of a liar whose inputs were fetched to check them",
-    EvidenceDropped "evidence_dropped" "Auditors' messages dropped because their link was over its quota",
+    EvidenceDropped "evidence_dropped" "Auditors' messages dropped because nobody had asked for them, or a link was over its quota",
 }
 
 /// A total for each [`Counter`].

@@ -1,14 +1,11 @@
 //! An auditor's requests that are still open.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use rankcast_topology::{LinkId, StreamId};
 use rankcast_wire::{Lane, Outbox, Time};
 
-use crate::fetch::{Message, Route, Want};
-
-/// How long an answer may take.
-const PATIENCE: Duration = Duration::from_secs(1);
+use crate::fetch::{Message, PATIENCE, Route, Want};
 
 /// Requests, each with what it is for. One takes a single answer, and only from the link that it left by, so
 /// nobody can make the auditor check more than it asked for.

@@ -18,7 +18,7 @@ pub use entry_links::{MAX_SIGHTED_LINKS, Sighting, narrow};
 pub use job::{Arrival, Finding, Job};
 use rankcast_plan::Feed;
 use rankcast_topology::{LinkId, NodeId, PublicKey, StreamId};
-use rankcast_wire::{Counter, Event, Identity, Outbox, Time, decode, earliest};
+use rankcast_wire::{Counter, Event, Identity, Outbox, Time, earliest};
 
 use self::{
     case::{Case, Conduct},
@@ -101,7 +101,7 @@ impl Auditor {
 
     /// Takes a message of [`rankcast_wire::Topic::Evidence`].
     pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) -> Option<Verdict> {
-        let Some(Message::Answer(route, Found::Packets(cited))) = decode(bytes) else {
+        let Some(Message::Answer(route, Found::Packets(cited))) = Message::read(bytes) else {
             out.count(Counter::Malformed, 1);
             return None;
         };

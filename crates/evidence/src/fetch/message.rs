@@ -5,10 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use rankcast_plan::StageId;
 use rankcast_topology::{Hash, LinkId};
-use rankcast_wire::{Action, Lane, Outbox, Topic, encode};
+use rankcast_wire::{Action, Lane, Outbox, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::Cited;
+use crate::{Cited, MAX_PROOF_BYTES};
+
+/// A bit for each packet of the widest slice.
+const MAX_USED_BYTES: usize = 32;
 
 /// What auditors and [`crate::Witness`]es say to each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +73,16 @@ pub enum Found {
 }
 
 impl Message {
+    /// Reads a message that a relay or an auditor has a use for. A larger answer would fit no proof, and only
+    /// receivers of release 0.3.0 read vouchers, which they ask of their own uplinks.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        match Some(bytes).filter(|bytes| bytes.len() <= MAX_PROOF_BYTES).and_then(decode)? {
+            Self::Answer(_, Found::Vouchers(_)) => None,
+            Self::Ask(_, Want::Packets { used, .. }) if used.len() > MAX_USED_BYTES => None,
+            message => Some(message),
+        }
+    }
+
     /// Sends it to a lane of a neighbour, and returns its length.
     pub fn send(&self, link: LinkId, lane: Lane, out: &mut Outbox) -> usize {
         let bytes = encode(self);

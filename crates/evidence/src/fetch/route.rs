@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role};
 
 /// The most links in a route.
-pub(crate) const MAX_HOPS: usize = 64;
+const MAX_HOPS: usize = 64;
 
 /// Up to two routes that share no relay on the way and cross none of `shunned`. Where there is none, the
 /// shortest route of all, since a suspect may be honest.
@@ -22,6 +22,20 @@ pub(crate) fn disjoint_routes(
     let taken = first.iter().map(|&(_, node)| node).chain(shunned.iter().copied()).collect();
     let second = shortest(mesh, from, to, &taken).filter(|second| *second != first);
     [first].into_iter().chain(second).map(links).collect()
+}
+
+/// Whether an auditor could have chosen these links: from a receiver, through relays, and to none of them twice.
+pub(super) fn is_route(mesh: &Mesh, links: &[LinkId]) -> bool {
+    let role = |node| mesh.nodes.get(&node).map(|node| node.role);
+    let ends =
+        links.first().and_then(|first| mesh.links.get(first)).into_iter().flat_map(|first| &first.ends);
+    let auditor = ends.map(|end| end.node).find(|&node| role(node) == Some(Role::Receiver));
+    let mut seen = BTreeSet::new();
+    let step = |node, link| {
+        let far = mesh.links.get(link)?.seen_from(node)?.1.node;
+        (role(far) == Some(Role::Relay) && seen.insert(far)).then_some(far)
+    };
+    links.len() <= MAX_HOPS && auditor.and_then(|auditor| links.iter().try_fold(auditor, step)).is_some()
 }
 
 /// Each link with the node that it leads to.

@@ -15,8 +15,8 @@ use rankcast_wire::{Action, Event, Identity, Lane, LinkFault, Time, Topic, decod
 
 use crate::rig::{Rig, two_paths};
 
-/// Runs after each of a mesh lane's inputs, and every millisecond.
-type Mischief = fn(&Identity, Option<u64>, &mut Output);
+/// Runs after each of a lane's inputs, and every millisecond.
+pub type Mischief = fn(&Identity, Option<u64>, &mut Output);
 
 pub struct Meddler {
     lane: Box<dyn Machine>,

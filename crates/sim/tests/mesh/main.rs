@@ -2,6 +2,7 @@
 
 mod flood;
 mod hostile;
+mod junk;
 mod known_bugs;
 mod reinstating;
 mod rig;

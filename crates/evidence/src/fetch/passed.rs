@@ -1,0 +1,53 @@
+//! The requests that a relay has passed on. It passes back one answer to each, and no other.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rankcast_topology::{Code, LinkId, MAX_BATCH_BYTES};
+use rankcast_wire::Time;
+
+use super::{PATIENCE, Route};
+use crate::statement::offsets;
+
+/// The most requests that are open for one link: as many as its quota admits while their auditors wait.
+const MOST_OPEN: usize = 3_000;
+/// Covers an answer's route and lengths, and the 8 KiB that open the widest slice.
+const BESIDE_PACKETS: usize = 10 << 10;
+
+/// A request's number and links, and which of those it left by.
+type Key = (u64, Vec<LinkId>, u8);
+
+#[derive(Debug, Default)]
+pub(super) struct Passed {
+    /// Each with the size of the largest true answer.
+    open: BTreeMap<Key, usize>,
+    /// By the link that they came over, so that no neighbour displaces another's. Oldest first.
+    came: BTreeMap<LinkId, VecDeque<(Time, Key)>>,
+}
+
+impl Passed {
+    /// Notes a request for the packets `used`, which came over `link` and leaves on `route`.
+    pub fn add(&mut self, link: LinkId, route: &Route, used: &[u8], code: Code, now: Time) {
+        let key = (route.id, route.links.clone(), route.hop);
+        let largest = offsets(used).count() * code.packet_len(MAX_BATCH_BYTES) + BESIDE_PACKETS;
+        self.open.insert(key.clone(), largest);
+        self.came.entry(link).or_default().push_back((now, key));
+        self.expire(now);
+    }
+
+    /// Whether an answer of `bytes` is to an open request, which it then closes.
+    pub fn answered(&mut self, route: &Route, bytes: usize, now: Time) -> bool {
+        self.expire(now);
+        self.open.remove(&(route.id, route.links.clone(), route.hop)).is_some_and(|largest| bytes <= largest)
+    }
+
+    fn expire(&mut self, now: Time) {
+        self.came.retain(|_, came| {
+            while let crowded = came.len() > MOST_OPEN
+                && let Some((_, key)) = came.pop_front_if(|(at, _)| crowded || *at + PATIENCE <= now)
+            {
+                self.open.remove(&key);
+            }
+            !came.is_empty()
+        });
+    }
+}
