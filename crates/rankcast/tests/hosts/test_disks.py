@@ -1,0 +1,97 @@
+"""Disks that hang, lose a block or go read-only, and who may read them."""
+
+import os
+import stat
+import tomllib
+
+from grid import LOG, eventually, known_bug, read_only, within
+
+
+def segments(grid, keeper):
+    return sorted((grid / keeper / "data").glob("log-*"))
+
+
+def stored(grid, keeper):
+    return sum(segment.stat().st_size for segment in segments(grid, keeper))
+
+
+def test_a_keeper_whose_disk_hangs_is_shown_as_out(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    eventually("the keeper", lambda: grid.is_live("keeper-1"))
+    # Its next segment is a full pipe, so the first write to it never returns.
+    last = segments(grid, "keeper-1")[-1]
+    pipe = last.with_name(f"{last.name[:-12]}{int(last.name[-12:]) + 1:012}")
+    os.mkfifo(pipe)
+    held = os.open(pipe, os.O_RDWR | os.O_NONBLOCK)
+    grid.stack.callback(os.close, held)
+    os.write(held, bytes(1 << 20))
+    grid.load(20)
+    eventually("the hang", lambda: stored(grid, "keeper-2") > stored(grid, "keeper-1") + 3_000_000)
+
+    def shown_as_out():
+        return grid.shown("keeper-1")["alarms"] and not grid.is_live("keeper-1")
+
+    with known_bug("it shows as live, with no alarm"):
+        assert within(20, shown_as_out)
+
+
+def test_a_bad_block_among_synced_batches_is_not_taken_for_a_torn_write(grid):
+    grid.init()
+    grid.start(*LOG)
+    for _ in range(16):
+        grid.publish("x" * 1000)
+    eventually("the batches", lambda: segments(grid, "keeper-1")[-1].read_bytes().count(b"x" * 1000) == 16)
+    grid.kill("keeper-1")
+    with segments(grid, "keeper-1")[-1].open("r+b") as segment:
+        segment.seek(4096)
+        segment.write(bytes(4096))
+    grid.start("keeper-1")
+    eventually("an alarm", lambda: grid.alarms("keeper-1") & {"disk_torn", "disk_damaged"})
+    with known_bug("it is reported as a normal torn write"):
+        assert "disk_damaged" in grid.alarms("keeper-1")
+
+
+def test_a_keeper_on_a_read_only_disk_serves_what_it_has(grid):
+    grid.init()
+    grid.start(*LOG)
+    grid.publish("open breaker 7")
+    # The keeper stores that a batch is committed along with a later one.
+    grid.publish("later")
+    eventually(
+        "the batches", lambda: any(b"later" in file.read_bytes() for file in segments(grid, "keeper-1"))
+    )
+    grid.kill(*LOG)
+    grid.launch("keeper-1", under=read_only(grid / "keeper-1/data"))
+    eventually("the keeper", lambda: grid.answers("keeper-1"))
+    grid.start("relay-1", "relay-2", "receiver-1")
+    deployment = tomllib.loads((grid / "topology.toml").read_text())["deployment"]
+    with known_bug("it serves nothing"):
+        assert grid.first("receiver-1", start=f"{deployment}/north/1") == "open breaker 7"
+
+
+def test_a_relay_starts_and_forwards_from_a_read_only_folder(grid):
+    grid.init("--relays", "1")
+    grid.start()
+    grid.kill("relay-1")
+    with (grid / "relay.log").open("w") as log:
+        grid.launch("relay-1", under=read_only(grid / "relay-1"), stderr=log)
+    grid.publish("open breaker 7")
+    if within(5, lambda: grid.nodes["relay-1"].poll() is not None):
+        assert "Read-only file system" in (grid / "relay.log").read_text()
+    with known_bug("it exits"):
+        assert grid.nodes["relay-1"].poll() is None
+    assert grid.first("receiver-1", 60) == "open breaker 7"
+
+
+def test_other_users_cannot_read_a_keepers_log(grid):
+    grid.stack.callback(os.umask, os.umask(0o022))
+    grid.init()
+    grid.start(*LOG)
+    grid.publish("open breaker 7")
+    eventually("a segment", lambda: segments(grid, "keeper-1"))
+    segment = segments(grid, "keeper-1")[0]
+    reachable = all(folder.stat().st_mode & stat.S_IXOTH for folder in segment.parents[:2])
+    with known_bug("every user can read it"):
+        assert not (reachable and segment.stat().st_mode & stat.S_IROTH)

@@ -1,0 +1,161 @@
+"""What operators are told, and what their commands do."""
+
+import json
+import os
+import re
+import subprocess
+from pathlib import Path
+
+from grid import LOG, RANKCAST, eventually, known_bug, sh, within
+
+ALERTS = Path(__file__).parents[4] / "packaging/alerts.yml"
+
+
+def test_a_monitor_whose_standard_error_is_blocked_logs_events_and_stops_when_told(grid):
+    grid.init("--relays", "1")
+    unread, errors = os.pipe()
+    grid.stack.callback(os.close, unread)
+    grid.stack.callback(os.close, errors)
+    grid.launch("monitor", stderr=errors)
+    grid.start()
+    eventually("the monitor", lambda: grid.answers("monitor") and grid.is_live("receiver-1"))
+    # A description of its own, so that the monitor's still blocks.
+    with Path(f"/proc/self/fd/{errors}").open("wb", buffering=0) as filler:
+        os.set_blocking(filler.fileno(), False)
+        while filler.write(b"x"):
+            pass
+    grid.kill("relay-1")
+    grid.process([RANKCAST, "lab", "lie", "relay-1"])
+    grid.load(20)
+    eventually("the naming", lambda: grid.status()["named"])
+    logged = within(10, lambda: grid.events("monitor", "named"))
+    grid.nodes["monitor"].terminate()
+    stopped = within(10, lambda: grid.nodes["monitor"].poll() is not None)
+    with known_bug("it hangs"):
+        assert (logged, stopped) == (True, True)
+
+
+def test_one_large_batch_shuts_no_publisher_out(grid):
+    grid.init(rate=10)
+    grid.edit("batch_bytes = 48000", "batch_bytes = 60")
+    grid.sign()
+    grid.start(*LOG)
+    grid.publish("first")
+    grid.run("publish", "source-1", given="x" * 48_000)
+    # It may commit or be refused, but it must end.
+    done = grid.run("publish", "source-1", "--timeout", "5s", given="open breaker 7", under=["timeout", "15"])
+    with known_bug("the source answers nobody"):
+        assert done.returncode != 124
+
+
+def running(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    eventually("the receivers", lambda: grid.is_live("receiver-1") and grid.is_live("receiver-2"))
+
+
+def test_a_restart_of_the_log_does_not_call_its_writer_fenced(grid):
+    running(grid)
+    assert "fenced" not in grid.alarms("source-1")
+    grid.ok("log", "restart", "north", "--yes", "--all")
+    grid.publish("second")
+    with known_bug("a false alarm"):
+        assert not within(3, lambda: "fenced" in grid.alarms("source-1"))
+
+
+def lower_the_rate(grid):
+    grid.edit("rate = 100", "rate = 10")
+    grid.ok("topology", "apply", "--yes", "--all")
+
+
+def test_a_lower_rate_leaves_nobody_unserved(grid):
+    running(grid)
+    before = grid.events("source-1", "alarm")
+    lower_the_rate(grid)
+
+    def unserved():
+        return any(alarm["kind"] == "unserved" for alarm in grid.events("source-1", "alarm")[len(before) :])
+
+    with known_bug("a false alarm"):
+        assert not within(5, unserved)
+
+
+def test_a_lower_rate_takes_no_link_down(grid):
+    def downs():
+        return grid.shown("receiver-1")["counters"].get("link_downs", 0)
+
+    running(grid)
+    before = downs()
+    lower_the_rate(grid)
+    with known_bug("a receiver's links drop"):
+        assert not within(8, lambda: downs() > before)
+
+
+def test_one_node_that_claims_a_high_version_makes_no_other_look_stale(tmp_path):
+    def stale(claimed):
+        versions = {"liar": claimed, "oak": 3, "elm": 3}
+        series = {
+            f'rankcast_reported_topology_version{{node="m", subject="{n}"}}': v for n, v in versions.items()
+        }
+        series['rankcast_topology_version{node="m"}'] = 3
+        test = {
+            "interval": "1m",
+            "input_series": [{"series": name, "values": f"{value}x10"} for name, value in series.items()],
+            "promql_expr_test": [
+                {"expr": 'ALERTS{alertname="TopologyStale", node!="liar"}', "eval_time": "8m"}
+            ],
+        }
+        (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": [test]}))
+        done = subprocess.run(
+            ["promtool", "test", "rules", tmp_path / "test.yml"], capture_output=True, text=True
+        )
+        assert done.returncode == 0 or 'node="oak"' in done.stdout + done.stderr, done
+        return done.returncode != 0
+
+    assert not stale(3)
+    fires = stale(1000)
+    with known_bug("TopologyStale fires for all others"):
+        assert not fires
+
+
+def with_an_expired_certificate(grid):
+    grid.init()
+    key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc"
+    sh(
+        f"cd '{grid / 'receiver-1'}'",
+        f"openssl req -x509 {key} -subj /CN=ca -keyout ca.key -out ca.pem",
+        f"openssl req -new {key} -subj /CN=api -addext subjectAltName=DNS:api -keyout api.key -out api.csr",
+        "openssl x509 -req -in api.csr -CA ca.pem -CAkey ca.key -copy_extensions copy -days -1 -out api.pem",
+        "! openssl x509 -checkend 0 -in api.pem",
+    )
+    with (grid / "receiver-1/node.toml").open("a") as config:
+        config.write('[api.tls]\nlisten = "127.0.0.1:7443"\n')
+        config.write('certificate = "api.pem"\nkey = "api.key"\nclient_ca = "ca.pem"\n')
+
+
+def test_the_doctor_finds_an_expired_certificate(grid):
+    with_an_expired_certificate(grid)
+    report = grid.run("doctor", "receiver-1")
+    assert "configuration" in report.stdout
+    with known_bug("it says nothing"):
+        assert "expired" in report.stdout
+    assert report.returncode == 1
+
+
+def test_a_node_reports_its_expired_certificate(grid):
+    with_an_expired_certificate(grid)
+    grid.start("receiver-1")
+    with known_bug("it raises no alarm"):
+        assert within(5, lambda: any("certificate" in kind for kind in grid.alarms("receiver-1")))
+
+
+def test_the_doctors_memory_figure_counts_what_each_link_may_hold(grid):
+    def figure(receivers):
+        grid.ok("init", f"with-{receivers}", "--rate", "100", "--receivers", str(receivers))
+        report = grid.run("doctor", f"with-{receivers}/relay-1").stdout
+        return int(re.search(r"takes about (\d+) MB", report)[1])
+
+    few, many = figure(1), figure(9)
+    with known_bug("it leaves links out"):
+        assert many > few
