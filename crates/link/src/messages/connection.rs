@@ -66,9 +66,9 @@ impl Connection {
         gate.reports().measure(now, sorter.hold(), lag);
     }
 
-    /// When it next needs [`Connection::sort`].
-    pub(crate) fn sort_at(&self) -> Option<Time> {
-        self.sorter.deadline()
+    /// When it next has packets to sort or messages to give.
+    pub(crate) fn read_at(&self, now: Time) -> Option<Time> {
+        if self.incoming.is_behind() { Some(now) } else { self.sorter.deadline() }
     }
 }
 
@@ -85,7 +85,9 @@ impl Reader<ConnectionEvent> for Sorted<'_> {
     }
 
     fn take(&mut self, packet: ConnectionEvent) {
-        self.quic.handle_event(packet);
-        self.incoming.count_packet(self.quic);
+        if !self.incoming.is_full() {
+            self.quic.handle_event(packet);
+            self.incoming.count_packet(self.quic);
+        }
     }
 }

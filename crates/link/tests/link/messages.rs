@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::RngExt;
 use rankcast_topology::StreamId;
@@ -106,11 +108,57 @@ fn a_lost_last_packet_is_sent_again_within_two_round_trips() {
 fn an_undeclared_bottleneck_is_filled_and_not_swamped() {
     let mut pair = Pair::settled(|_| {});
     // 14 MB a second, where the window allows for 400.
-    pair.bottleneck = std::time::Duration::from_micros(100);
+    pair.bottleneck = Duration::from_micros(100);
     (0..14).for_each(|_| assert!(pair.send(0, LANE, Topic::Repair, vec![0; 1_000_000])));
     pair.run(ms(1_150));
     let sent: usize = pair.ends[0].sent.iter().map(Vec::len).sum();
     assert_eq!(pair.ends[1].messages.len(), 14);
     assert!(sent < 21_000_000, "{sent} bytes sent");
     pair.assert_never_down();
+}
+
+#[test]
+fn a_flood_of_tiny_messages_is_handed_over_a_little_at_a_time_and_none_is_lost() {
+    for len in [0, 1, 4] {
+        let mut pair = Pair::settled(|terms| terms.carries_log = true);
+        let flood: Vec<_> = (0..50_000_u32).map(|n| Bytes::from(n.to_le_bytes()[..len].to_vec())).collect();
+        flood.iter().for_each(|message| assert!(pair.send(0, Lane::Mesh, Topic::Gossip, message.clone())));
+        // The first packets are lost, so all the others wait behind them.
+        pair.loss = [1.0, 0.0];
+        pair.run(ms(0));
+        pair.loss = [0.0; 2];
+        pair.run(ms(500));
+        pair.assert_never_down();
+        let got = &pair.ends[1].messages;
+        assert!(got.iter().map(|message| &message.3).eq(&flood));
+        let most = got.chunk_by(|a, b| a.0 == b.0).map(<[_]>::len).max();
+        assert!(most < Some(1_000), "{most:?} messages of {len} B in one round");
+    }
+}
+
+#[test]
+fn an_end_that_takes_messages_more_slowly_than_they_come_keeps_its_session_and_hears_other_topics() {
+    let mut pair = Pair::settled(|terms| terms.carries_log = true);
+    let (message, mut sent, mut got) = (Bytes::from(vec![0; 500]), 0, 0);
+    let mut round = |pair: &mut Pair| {
+        pair.ends[1].paused = true;
+        pair.run(ms(2) - Duration::from_micros(1));
+        pair.ends[1].paused = false;
+        pair.now = pair.now + Duration::from_micros(1);
+        pair.run(ms(0));
+        let topics: Vec<_> = pair.ends[1].messages.drain(..).map(|message| message.2).collect();
+        got += topics.iter().filter(|&&topic| topic == Topic::Repair).count();
+        topics
+    };
+    for number in 0..300 {
+        sent += (0..2_000).take_while(|_| pair.send(0, LANE, Topic::Repair, message.clone())).count();
+        round(&mut pair);
+        if number == 50 {
+            pair.send(0, LANE, Topic::Plan, "plan");
+            assert!((0..5).any(|_| round(&mut pair).contains(&Topic::Plan)));
+        }
+    }
+    pair.run(ms(3_000));
+    pair.assert_never_down();
+    assert_eq!(got + pair.ends[1].messages.len(), sent);
 }
