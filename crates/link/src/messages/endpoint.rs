@@ -139,6 +139,11 @@ impl Endpoint {
         }
         let mut finished = None;
         for mut attempt in std::mem::take(&mut self.attempts) {
+            // One that ends after a pause of this node would take the pause for the path's round trip.
+            if now >= attempt.began + self.attempt_life {
+                self.forget(attempt);
+                continue;
+            }
             self.serve(now, &mut attempt);
             let outcome = std::iter::from_fn(|| attempt.quic.poll()).find_map(|event| match event {
                 Event::Connected => Some(Ok(())),
@@ -148,8 +153,8 @@ impl Endpoint {
             match outcome {
                 Some(Ok(())) if finished.is_none() => finished = Some(attempt.establish()),
                 Some(Err(reason)) => self.end(now, attempt, Some(&reason)),
-                None if now < attempt.began + self.attempt_life => self.attempts.push(attempt),
-                _ => self.forget(attempt),
+                None => self.attempts.push(attempt),
+                Some(Ok(())) => self.forget(attempt),
             }
         }
         if finished.is_some() {
