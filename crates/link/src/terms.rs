@@ -43,6 +43,8 @@ pub struct Terms {
     pub max_datagram: usize,
     /// The bits a second that this end may send, if there is a cap.
     pub capacity: Option<u64>,
+    /// The same for the neighbour.
+    pub far_capacity: Option<u64>,
     /// The DSCP of its datagrams.
     pub dscp: u8,
 }
@@ -79,6 +81,7 @@ impl Terms {
             mtu: link.mtu.into(),
             max_datagram: link.max_frame() + SEAL_BYTES,
             capacity: near.capacity,
+            far_capacity: far.capacity,
             dscp: link.dscp,
         })
     }
@@ -91,6 +94,17 @@ impl Terms {
     /// The cap in bytes a second.
     pub(crate) fn rate(&self) -> Option<f64> {
         self.capacity.map(|bits| bits.max(1) as f64 / 8.0)
+    }
+
+    /// How long an IP packet of so many bytes takes to send: at this end, and at the neighbour's.
+    pub(crate) fn sending(&self, bytes: usize) -> [Duration; 2] {
+        let time = |bits: u64| Duration::from_micros(bytes as u64 * 8_000_000 / bits.max(1));
+        [self.capacity, self.far_capacity].map(|capacity| capacity.map(time).unwrap_or_default())
+    }
+
+    /// What a full datagram each way adds to a round trip. On a slow link that is most of it.
+    pub fn full_exchange(&self) -> Duration {
+        self.sending(self.mtu).into_iter().sum()
     }
 
     /// What IP and UDP add to a datagram.

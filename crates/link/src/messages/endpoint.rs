@@ -22,7 +22,8 @@ use crate::{Gate, MAX_BATCH_BYTES, Terms};
 
 /// Handshakes overlap: new ones find a healed path quickly, while the oldest waits out a slow one.
 const MAX_ATTEMPTS: usize = 4;
-/// Beyond the declared round trip, twice: an attempt needs one, and another if a datagram is lost.
+/// Beyond the declared round trip, twice: an attempt needs one, and another if a datagram is lost. On a slow link,
+/// each may also wait for a full datagram.
 const ATTEMPT_LIFE: Duration = Duration::from_secs(3);
 /// Anyone can forge the start of a handshake, so they are rationed.
 const ACCEPT_GAP: Duration = Duration::from_millis(20);
@@ -42,6 +43,8 @@ pub(crate) struct Endpoint {
     attempt_life: Duration,
     /// As the last connection measured it, or else as declared.
     round_trip: Duration,
+    /// What a handshake's own datagrams add to that.
+    full_exchange: Duration,
     /// Single datagrams that belong to no living connection.
     loose: VecDeque<Vec<u8>>,
     /// Where datagrams are copied to be opened, and how large each allocation for them is.
@@ -74,7 +77,8 @@ impl Endpoint {
             dialer,
             attempts: Vec::new(),
             next_attempt: None,
-            attempt_life: ATTEMPT_LIFE + 2 * terms.round_trip,
+            attempt_life: ATTEMPT_LIFE + 2 * (terms.round_trip + 2 * terms.full_exchange()),
+            full_exchange: terms.full_exchange(),
             round_trip: terms.round_trip,
             loose: VecDeque::new(),
             inbox: BytesMut::new(),
@@ -89,7 +93,10 @@ impl Endpoint {
         if let Some((config, name)) = self.dialer.as_ref().filter(|_| Some(now) >= self.next_attempt)
             && let Ok((handle, quic)) = self.quic.connect(now, config.clone(), self.far, name)
         {
-            self.attempt(Connection::new(handle, now, quic), DIAL_GAP + self.round_trip / 2);
+            self.attempt(
+                Connection::new(handle, now, quic),
+                DIAL_GAP + self.round_trip / 2 + self.full_exchange,
+            );
         }
     }
 

@@ -26,7 +26,7 @@ pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
         .max_idle_timeout(None)
         // The sorter lets a few packets come late, so only time tells loss from reordering.
         .packet_threshold(u32::MAX)
-        .initial_rtt(terms.round_trip + HOST_DELAY)
+        .initial_rtt(terms.round_trip + terms.full_exchange() + HOST_DELAY)
         .initial_mtu(terms.max_datagram as u16)
         .mtu_discovery_config(None)
         .ack_frequency_config(Some(acks))

@@ -141,10 +141,15 @@ pub struct Pair {
     /// An undeclared bottleneck: the time that each datagram takes, and the queue before it.
     pub bottleneck: Duration,
     pub queue: Duration,
+    /// The bits a second of each end's line, if it has one. It has the same queue before it.
+    pub line: [Option<u64>; 2],
+    /// How many datagrams have found that queue full.
+    pub overflowed: usize,
     pub max_datagram: usize,
     pub random: ChaCha8Rng,
     losing: [bool; 2],
     carried: [usize; 2],
+    line_free_at: [Time; 2],
     /// When each end's last datagram left the bottleneck, and when it arrived unless it was late.
     last: [(Time, Time); 2],
 }
@@ -174,6 +179,9 @@ impl Pair {
             damage: 0.0,
             bottleneck: Duration::ZERO,
             queue: ms(10),
+            line: [None; 2],
+            overflowed: 0,
+            line_free_at: Default::default(),
             max_datagram: 65_535,
             random,
             carried: [0; 2],
@@ -253,8 +261,9 @@ impl Pair {
             if self.random.random_bool(self.damage) {
                 *datagram.last_mut().unwrap() ^= 1;
             }
-            let through = self.now.max(self.last[from].0 + self.bottleneck);
-            let fits = datagram.len() <= self.max_datagram && through.since(self.now) <= self.queue;
+            let Some(sent) = self.send_on_line(from, datagram.len()) else { continue };
+            let through = sent.max(self.last[from].0 + self.bottleneck);
+            let fits = datagram.len() <= self.max_datagram && through.since(sent) <= self.queue;
             if !self.loses(from) && fits {
                 self.last[from].0 = through;
                 if self.chance(self.duplicates) {
@@ -263,6 +272,18 @@ impl Pair {
                 self.deliver(from, datagram);
             }
         }
+    }
+
+    /// When a datagram's last bit has left an end's line, unless its queue is full.
+    fn send_on_line(&mut self, from: usize, len: usize) -> Option<Time> {
+        let Some(bits) = self.line[from] else { return Some(self.now) };
+        if self.line_free_at[from].since(self.now) > self.queue {
+            self.overflowed += 1;
+            return None;
+        }
+        let sending = Duration::from_micros((len as u64 + 28) * 8_000_000 / bits);
+        self.line_free_at[from] = self.line_free_at[from].max(self.now) + sending;
+        Some(self.line_free_at[from])
     }
 
     /// Takes a datagram on from the bottleneck.

@@ -12,6 +12,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// On a slow link, the full datagrams each way that a handshake and a padded pulse take, with room for a loss.
+const EXCHANGES: u32 = 8;
 const STEP: Duration = Duration::from_micros(500);
 const BOTH_WAYS: FullSize = FullSize { inbound: true, outbound: true };
 
@@ -57,7 +59,9 @@ fn buffers(socket: &Socket, needed: usize) -> Finding {
 }
 
 fn run(sockets: &[Arc<Socket>], probes: &mut [Probe]) {
-    let (until, mut read, mut buffer) = (clock::now() + PATIENCE, vec![0; READ_BYTES], Vec::new());
+    let slowest = probes.iter().map(|probe| probe.link.terms().full_exchange()).max().unwrap_or_default();
+    let (until, mut read, mut buffer) =
+        (clock::now() + PATIENCE + EXCHANGES * slowest, vec![0; READ_BYTES], Vec::new());
     while clock::now() < until && probes.iter().any(|probe| probe.link.full_size() != BOTH_WAYS) {
         sleep(STEP);
         for socket in sockets {
