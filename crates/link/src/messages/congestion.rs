@@ -181,7 +181,8 @@ impl Yielding {
         if self.cut_at.is_some_and(|at| now - at < WARY) || self.held.is_some() && self.loss.is_suspect() {
             return LEAST_STEP;
         }
-        let empty = 1.0 - self.queued.div_duration_f64(queue / 2);
+        // One sample also has the jitter of the way back, which this end's hold measures.
+        let empty = 1.0 - self.queued.saturating_sub(self.near.hold).div_duration_f64(queue / 2);
         let beyond = self.held.map_or(1.0, |held| (self.window / held - 1.0) / 2.0);
         empty.min(beyond).max(LEAST_STEP)
     }
@@ -244,7 +245,8 @@ impl Controller for Yielding {
     fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
         self.share.measure(now);
         let round_trip = self.base.unwrap_or(self.declared_round_trip);
-        if self.filled_at.take_if(|at| now - *at > UNUSED + 2 * round_trip).is_some() {
+        let sorted = round_trip + self.far.hold + self.near.hold;
+        if self.filled_at.take_if(|at| now - *at > UNUSED + 2 * sorted).is_some() {
             self.resize(self.first);
             (self.cut_at, self.held) = (None, None);
         }

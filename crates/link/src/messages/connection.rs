@@ -1,6 +1,6 @@
 //! A QUIC connection, with the sorter before it and the reading of its streams after.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quinn_proto::{ConnectionEvent, ConnectionHandle};
 use rankcast_wire::Time;
@@ -59,8 +59,10 @@ impl Connection {
     }
 
     /// Gives up the gaps that have been waited for, and notes how long packets wait.
-    pub(crate) fn sort(&mut self, now: Time, gate: &Gate) {
+    pub(crate) fn sort(&mut self, now: Time, gate: &Gate, declared_round_trip: Duration) {
         let Self { quic, incoming, numbering: Some(numbering), sorter, .. } = self else { return };
+        // Jitter in one direction adds only half its reach to the mean.
+        sorter.limit(declared_round_trip.max(2 * quic.rtt()));
         sorter.release(now, &mut Sorted { quic, incoming, numbering });
         let lag = self.unanswered.take().map(|reached| now.since(reached)).unwrap_or_default();
         gate.reports().measure(now, sorter.hold(), lag);

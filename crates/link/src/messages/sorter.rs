@@ -15,8 +15,10 @@ use std::{
 
 use rankcast_wire::Time;
 
-/// The longest that a gap is waited for.
-pub(super) const MOST_HOLD: Duration = Duration::from_millis(100);
+/// A gap is waited for no longer than a slow round trip, in which its packet could be sent again. Any path may need the
+/// first of these, and none more than the second, which is the longest round trip that a topology can declare.
+const LEAST_LIMIT: Duration = Duration::from_millis(100);
+pub(super) const MOST_HOLD: Duration = Duration::from_secs(4);
 /// The most packets that wait, which is more than the largest window.
 const MOST_HELD: usize = 8192;
 /// The hold is judged over this many packets.
@@ -48,13 +50,19 @@ pub(super) struct Sorter<P> {
 
 impl<P> Sorter<P> {
     pub(super) fn new() -> Self {
-        let (held, count, arrivals, gaps, hold) = Default::default();
-        Self { held, count, arrivals, gaps, hold }
+        let (held, count, arrivals, gaps) = Default::default();
+        Self { held, count, arrivals, gaps, hold: Hold { limit: LEAST_LIMIT, ..Hold::default() } }
     }
 
     /// How long a gap is waited for.
     pub(super) fn hold(&self) -> Duration {
         self.hold.time
+    }
+
+    /// Limits that by the path's round trip.
+    pub(super) fn limit(&mut self, round_trip: Duration) {
+        self.hold.limit = round_trip.clamp(LEAST_LIMIT, MOST_HOLD);
+        self.hold.time = self.hold.time.min(self.hold.limit);
     }
 
     /// Takes a packet that came at `arrived`, and passes on all that are then in order.
@@ -104,6 +112,7 @@ impl<P> Sorter<P> {
 #[derive(Default)]
 struct Hold {
     time: Duration,
+    limit: Duration,
     packets: u32,
     /// What each of those that came too late would have needed.
     needed: Vec<Duration>,
@@ -112,18 +121,18 @@ struct Hold {
 impl Hold {
     fn count(&mut self, lateness: Option<Duration>) {
         self.packets += 1;
-        self.needed.extend(lateness.filter(|needed| (self.time..MOST_HOLD).contains(needed)));
+        self.needed.extend(lateness.filter(|needed| (self.time..self.limit).contains(needed)));
         let time = match (self.needed.len(), self.packets) {
             (MANY_LATE, _) => {
                 // A few stragglers must not set it.
                 self.needed.sort();
-                (self.needed[MANY_LATE - 1] * 9 / 8).min(self.needed[MANY_LATE / 2] * 2).min(MOST_HOLD)
+                (self.needed[MANY_LATE - 1] * 9 / 8).min(self.needed[MANY_LATE / 2] * 2).min(self.limit)
             }
             (..=FEW_LATE, SPELL) => Duration::from_micros(self.time.as_micros() as u64 * 15 / 16),
             (_, SPELL) => self.time,
             _ => return,
         };
-        *self = Self { time, ..Self::default() };
+        *self = Self { time, limit: self.limit, ..Self::default() };
     }
 }
 
@@ -146,7 +155,7 @@ mod tests {
     }
 
     fn holding(ms: u64) -> (Sorter<Option<u64>>, Taken) {
-        let hold = Hold { time: Duration::from_millis(ms), ..Hold::default() };
+        let hold = Hold { time: Duration::from_millis(ms), limit: LEAST_LIMIT, ..Hold::default() };
         (Sorter { hold, ..Sorter::new() }, Taken::default())
     }
 

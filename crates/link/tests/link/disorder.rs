@@ -57,6 +57,26 @@ fn jitter_loss_stragglers_and_repeats_together_slow_neither_a_log_nor_a_refill()
 }
 
 #[test]
+fn jitter_of_any_length_does_not_slow_repairs_to_a_crawl() {
+    for (jitter, declared) in [(300, true), (300, false), (1_000, true), (2_000, true)] {
+        let mut pair = Pair::new(|terms| terms.round_trip = ms(if declared { 2 * jitter } else { 2 }));
+        pair.jitter = ms(jitter);
+        pair.run(ms(10 * jitter));
+        let mut run = |steps| {
+            for _ in 0..steps {
+                pair.send(1, LANE, Topic::Repair, "request");
+                (0..10).for_each(|_| _ = pair.send(0, LANE, Topic::Repair, vec![0; 10_000]));
+                pair.run(ms(jitter / 10));
+            }
+            pair.ends[1].messages.drain(..).count()
+        };
+        run(600);
+        let arrived = run(300);
+        assert!(arrived > 2_000, "{jitter} ms, declared: {declared}. {arrived} of 3,000");
+    }
+}
+
+#[test]
 fn undeclared_random_loss_does_not_slow_a_log() {
     for loss in [0.03, 0.05, 0.1] {
         assert_eq!(load(&mut path(2, 0, loss)).0, 400, "{loss}");

@@ -1,0 +1,22 @@
+# Repairs crawled under heavy jitter
+
+**How it showed.** Behind a link that reordered by up to 300 ms, a receiver that had been away for 25 s never caught up, and batches expired.
+
+**Cause.** The sorter waited for 100 ms at most. QUIC took half of all packets for lost, and the rest of the jitter for a queue, so the window stayed at its smallest.
+Two more causes showed once that was mended. The window's growth went by the newest sample, which has the jitter of the way back in it, so it mostly grew by 4% in a round trip.
+And a window was taken for unused after 2 s and two of the *least* round trips, which under jitter can be less than one real round.
+
+**Fix.** The wait is limited by the path: its declared round trip, or twice the measured one. Growth and disuse allow for both ends' waits.
+
+| of 3,000 messages offered in 9 s, at 300 ms of jitter | arrived |
+| --- | --- |
+| before | 923 |
+| a longer wait | 2,062 |
+| and the two changes to the window | 3,000 |
+
+A fixed limit of seconds was not taken. The wait shrinks slowly on a quiet link, so one change of route could make every later loss wait for seconds.
+We first took the measured round trip alone, but an end that only acknowledges never measures one.
+
+**Cost.** On such a path a real loss waits longer. The pulse's format is the same. An older neighbour still sorts for 100 ms, and believes no longer wait, so both ends need the new build to gain.
+
+**Tests.** `jitter_of_any_length_does_not_slow_repairs_to_a_crawl` in `crates/link`, up to 2 s and also undeclared, and `scenarios/outage-under-heavy-jitter.toml`.
