@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use rankcast_topology::{DeploymentId, LinkId, Mesh, NodeId, PublicKey, Role, SEAL_BYTES, Topology};
+use rankcast_topology::{DeploymentId, Link, LinkId, Mesh, NodeId, PublicKey, Role, SEAL_BYTES, Topology};
 
 /// Batches a second. A busy link's two ends send this many pulses.
 const SPARSE_RATE: u64 = 40;
@@ -14,6 +14,8 @@ pub struct Terms {
     pub deployment: DeploymentId,
     /// The link.
     pub link: LinkId,
+    /// Other ids by which a neighbour with an earlier topology may know it. See [`crate::Session::is_former`].
+    pub former_ids: Vec<LinkId>,
     /// The node at this end.
     pub node: NodeId,
     /// This end's address.
@@ -52,7 +54,11 @@ pub struct Terms {
 impl Terms {
     /// The terms of a link, if it ends at `node`.
     pub fn new(topology: &Topology, node: NodeId, id: LinkId) -> Option<Self> {
-        let link = topology.links.get(&id)?;
+        Self::of(topology, node, id, topology.links.get(&id)?)
+    }
+
+    /// The same for a link that the topology need no longer have.
+    pub fn of(topology: &Topology, node: NodeId, id: LinkId, link: &Link) -> Option<Self> {
         let (near, far) = link.seen_from(node)?;
         let receives = |end| topology.nodes.get(&end).is_some_and(|node| node.role == Role::Receiver);
         let sparse = |end: NodeId| {
@@ -64,6 +70,7 @@ impl Terms {
             to_receiver: receives(far.node),
             deployment: topology.deployment,
             link: id,
+            former_ids: Vec::new(),
             node,
             near: near.address,
             far: far.address,

@@ -7,10 +7,11 @@ use rankcast_wire::Time;
 
 use super::{
     Incoming,
-    numbering::Numbering,
+    numbering::{Handshake, Numbering},
     sorter::{Reader, Sorter},
+    tls,
 };
-use crate::Gate;
+use crate::{Gate, Terms};
 
 /// When a datagram came.
 #[derive(Clone, Copy)]
@@ -41,8 +42,14 @@ impl Connection {
 
     /// Starts to sort, as the handshake has finished.
     pub(super) fn establish(mut self) -> Self {
-        self.numbering = Numbering::of(&self.quic);
+        self.numbering = Handshake::of(&self.quic).map(|handshake| handshake.numbering);
         self
+    }
+
+    /// Whether the handshake agreed on the link's own id, and not a former one.
+    pub(crate) fn has_own_id(&self, terms: &Terms) -> bool {
+        Handshake::of(&self.quic)
+            .is_some_and(|it| tls::protocols_of(terms, terms.link).contains(&it.protocol))
     }
 
     /// Takes a datagram, which the endpoint has made into `event`.

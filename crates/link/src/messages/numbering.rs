@@ -16,7 +16,7 @@ use quinn_proto::{
     ConnectError, Connection, ConnectionId, Side, TransportError,
     crypto::{
         ClientConfig, CryptoError, ExportKeyingMaterialError, HeaderKey, KeyPair, Keys, PacketKey,
-        ServerConfig, Session, UnsupportedVersion,
+        ServerConfig, Session, UnsupportedVersion, rustls::HandshakeData,
     },
     transport_parameters::TransportParameters,
 };
@@ -35,12 +35,19 @@ pub(super) struct Numbering {
     next: Arc<AtomicU64>,
 }
 
-impl Numbering {
-    /// That of a connection whose handshake has finished.
+/// What a finished handshake has settled.
+pub(super) struct Handshake {
+    pub(super) numbering: Numbering,
+    pub(super) protocol: Vec<u8>,
+}
+
+impl Handshake {
     pub(super) fn of(connection: &Connection) -> Option<Self> {
         Some(*connection.crypto_session().handshake_data()?.downcast().ok()?)
     }
+}
 
+impl Numbering {
     /// One past the highest number that has proved authentic.
     pub(super) fn next(&self) -> u64 {
         self.next.load(Relaxed)
@@ -155,7 +162,8 @@ impl Session for Sharing {
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
-        Some(Box::new(self.numbering.clone()?))
+        let protocol = self.tls.handshake_data()?.downcast::<HandshakeData>().ok()?.protocol?;
+        Some(Box::new(Handshake { numbering: self.numbering.clone()?, protocol }))
     }
 
     fn initial_keys(&self, id: &ConnectionId, side: Side) -> Keys {

@@ -7,7 +7,7 @@
 use std::sync::{Arc, PoisonError, RwLock};
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use rankcast_topology::{PublicKey, SecretKey};
+use rankcast_topology::{LinkId, PublicKey, SecretKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
@@ -101,7 +101,11 @@ fn spki(key: &PublicKey) -> SubjectPublicKeyInfoDer<'static> {
 
 /// A handshake succeeds only if both ends mean the same deployment and link, and share a version.
 fn protocols(terms: &Terms) -> Vec<Vec<u8>> {
-    VERSIONS.map(|version| format!("rankcast/{version}/{}/{}", terms.deployment, terms.link.0).into()).into()
+    [&terms.link].into_iter().chain(&terms.former_ids).flat_map(|&link| protocols_of(terms, link)).collect()
+}
+
+pub(super) fn protocols_of(terms: &Terms, link: LinkId) -> Vec<Vec<u8>> {
+    VERSIONS.map(|version| format!("rankcast/{version}/{}/{}", terms.deployment, link.0).into()).into()
 }
 
 fn provider() -> Arc<CryptoProvider> {
