@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub(crate) use fetcher::{Fetcher, Known};
 pub(crate) use quota::{Asked, Form, Quotas};
 use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{MAX_FLIGHT_BATCHES, Outbox, Seq, Topic};
+use rankcast_wire::{MAX_FLIGHT_BATCHES, Outbox, Seq, Time, Topic};
 pub(crate) use want::Owner;
 
 use crate::{
@@ -21,6 +21,8 @@ use crate::{
 
 /// The longest that a request stands unless it is renewed: three renewals, so that one may be lost and one late.
 pub(crate) const ASK_LIFE: Duration = Duration::from_secs(3);
+/// A node's own requests are renewed this often. Those of neighbours are renewed as they are, at half the gain.
+const RENEWAL: Duration = Duration::from_secs(1);
 /// The most keys in one message, which then fits a few packets.
 const MAX_KEYS: usize = 256;
 
@@ -41,6 +43,15 @@ pub(crate) trait Key: Copy + Ord {
     fn quota(neighbour: Role, routes: &Routes) -> u64;
     /// The most requests that a neighbour may have standing.
     fn limit(routes: &Routes) -> usize;
+    /// A key that nobody wants, and that names a time. A neighbour that is reminded of it says that it has no such
+    /// request, behind all answers that it has queued.
+    fn marker(_: Time) -> Option<Self> {
+        None
+    }
+    /// The time that this key names, if it is a marker. Any other key's lies far in the future.
+    fn marked(self) -> Time {
+        Time::NEVER
+    }
     fn ask(link: LinkId, ask: Ask<Self>, out: &mut Outbox);
     fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox);
 }
@@ -61,6 +72,14 @@ impl Key for Seq {
 
     fn limit(routes: &Routes) -> usize {
         routes.most_wanted()
+    }
+
+    fn marker(at: Time) -> Option<Self> {
+        Some(Self::MAX - at.0)
+    }
+
+    fn marked(self) -> Time {
+        Time(Self::MAX - self)
     }
 
     fn ask(link: LinkId, ask: Ask<Self>, out: &mut Outbox) {

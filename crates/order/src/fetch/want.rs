@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Time, api::Ticket};
+use rankcast_wire::Time;
 
 use super::ASK_LIFE;
 
@@ -16,8 +16,9 @@ const HOP_TOLL: Duration = Duration::from_millis(25);
 pub(crate) enum Owner {
     /// This node, for its own needs.
     Node,
-    /// A local subscription.
-    Subscription(Ticket),
+    /// A local subscription, by the lowest number that was free. So it takes over the answers that are still queued
+    /// for one that has left, and a client gains nothing by subscribing again.
+    Subscription(usize),
     /// The neighbour on a link.
     Link(LinkId),
 }
@@ -30,6 +31,8 @@ impl Owner {
 
 #[derive(Clone, Default)]
 pub(super) struct Want {
+    /// How many wants were made before it.
+    pub serial: u64,
     /// Each with the time at which it stops waiting.
     pub owners: Vec<(Owner, Time)>,
     /// Oldest first. There is at most one for each link.
@@ -70,6 +73,12 @@ pub(super) enum Stand {
 }
 
 impl Want {
+    /// Its place in an owner's line, ahead of its key. A neighbour has divided its window among all who wait there, so its
+    /// requests are taken as they came. By key, one reader of old batches would starve the rest.
+    pub fn turn(&self, owner: Owner) -> u64 {
+        owner.link().map_or(0, |_| self.serial)
+    }
+
     /// Whether a link must be asked.
     pub fn is_ready(&self) -> bool {
         self.tries.iter().all(|tried| tried.stand != Stand::Open)

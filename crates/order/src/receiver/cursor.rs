@@ -9,7 +9,11 @@ use rankcast_wire::{
 };
 
 use super::{clock::Clock, horizon::Horizon};
-use crate::{Reading, fetch::Fetcher, store::Store};
+use crate::{
+    Reading,
+    fetch::{Fetcher, Owner},
+    store::Store,
+};
 
 /// A subscription is behind when it lacks what has been known of for this long.
 const BEHIND: Duration = Duration::from_secs(1);
@@ -27,6 +31,8 @@ const LEAST_AHEAD: u64 = 16;
 /// A subscription that has begun.
 pub(super) struct Cursor {
     pub ticket: Ticket,
+    /// Whose share of the links its requests take.
+    pub owner: Owner,
     /// The next number to deliver.
     pub position: Seq,
     pub credit: u32,
@@ -51,9 +57,10 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    pub fn begin(ticket: Ticket, position: Seq, credit: u32, out: &mut Outbox) -> Self {
+    pub fn begin(ticket: Ticket, owner: Owner, position: Seq, credit: u32, out: &mut Outbox) -> Self {
         let cursor = Self {
             ticket,
+            owner,
             position,
             credit,
             fetched_to: position,
@@ -215,7 +222,7 @@ mod tests {
     }
 
     fn live() -> Cursor {
-        let mut cursor = Cursor::begin(0, 1, 1, &mut Outbox::new(Lane::Mesh));
+        let mut cursor = Cursor::begin(0, Owner::Node, 1, 1, &mut Outbox::new(Lane::Mesh));
         assert_eq!(told(&mut cursor, 0, 10), ["until 3500", "Live"]);
         cursor
     }

@@ -1,6 +1,6 @@
 //! A receiver's subscriptions: how each begins, what is fetched for it, and what is held for it.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use rankcast_wire::{
     Batch, Counter, Event, Extent, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
@@ -19,6 +19,7 @@ const MAX_SUBSCRIPTIONS: usize = 256;
 /// A subscription whose start is not known yet.
 struct Pending {
     ticket: Ticket,
+    owner: Owner,
     from: Start,
     credit: u32,
     /// The first nonce that was drawn after it was made.
@@ -38,16 +39,23 @@ pub(super) struct Subscriptions {
 
 impl Subscriptions {
     pub fn subscribe(&mut self, ticket: Ticket, from: Start, credit: u32, nonce: u64, out: &mut Outbox) {
+        let taken = BTreeSet::from_iter(
+            self.pending
+                .iter()
+                .map(|pending| pending.owner)
+                .chain(self.cursors.iter().map(|cursor| cursor.owner)),
+        );
+        let free = (0..MAX_SUBSCRIPTIONS).map(Owner::Subscription).find(|owner| !taken.contains(owner));
         if from == Start::At(0) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
-        } else if self.pending.len() + self.cursors.len() >= MAX_SUBSCRIPTIONS {
+        } else if let Some(owner) = free {
+            self.pending.push(Pending { ticket, owner, from, credit, nonce });
+        } else {
             fail(
                 ticket,
                 format!("this stream already has {MAX_SUBSCRIPTIONS} subscriptions: end one first"),
                 out,
             );
-        } else {
-            self.pending.push(Pending { ticket, from, credit, nonce });
         }
     }
 
@@ -61,8 +69,9 @@ impl Subscriptions {
 
     pub fn unsubscribe(&mut self, ticket: Ticket, fetcher: &mut Fetcher<Seq>) {
         self.pending.retain(|pending| pending.ticket != ticket);
-        self.cursors.retain(|cursor| cursor.ticket != ticket);
-        fetcher.release(Owner::Subscription(ticket), ..);
+        for cursor in self.cursors.extract_if(.., |cursor| cursor.ticket == ticket) {
+            fetcher.release(cursor.owner, ..);
+        }
     }
 
     /// The number that a nonce needs at least, to start every subscription that waits.
@@ -72,7 +81,7 @@ impl Subscriptions {
 
     /// Starts or ends the subscriptions that were made before this nonce, whose head showed `extent`.
     pub fn fresh(&mut self, nonce: u64, extent: &Extent, horizon: &Horizon, out: &mut Outbox) {
-        for Pending { ticket, from, credit, .. } in
+        for Pending { ticket, owner, from, credit, .. } in
             self.pending.extract_if(.., |pending| pending.nonce <= nonce)
         {
             let position = match from {
@@ -89,7 +98,7 @@ impl Subscriptions {
                     continue;
                 }
             };
-            self.cursors.push(Cursor::begin(ticket, position, credit, out));
+            self.cursors.push(Cursor::begin(ticket, owner, position, credit, out));
         }
     }
 
@@ -126,7 +135,7 @@ impl Subscriptions {
         // Anything signed shows that the log has reached a position, however old it is.
         self.pending.retain(|pending| match pending.from {
             Start::At(seq) if seq <= horizon.next => {
-                self.cursors.push(Cursor::begin(pending.ticket, seq, pending.credit, out));
+                self.cursors.push(Cursor::begin(pending.ticket, pending.owner, seq, pending.credit, out));
                 false
             }
             _ => true,
@@ -175,7 +184,7 @@ impl Subscriptions {
         let most =
             routes.routes().iter().map(|route| route.window.most).sum::<usize>() + 4 * MAX_FLIGHT_BATCHES;
         for cursor in &mut self.cursors {
-            let owner = Owner::Subscription(cursor.ticket);
+            let owner = cursor.owner;
             // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
             let reach =
                 if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite() + in_flight) };

@@ -44,23 +44,35 @@ impl<K: Key> Fetcher<K> {
         for tried in want.in_flight() {
             let upstream = self.upstream(tried.link);
             upstream.open.remove(&(tried.sent, key));
-            upstream.in_flight.entry(tried.payer).and_modify(|count| *count -= 1);
-            upstream.in_flight.retain(|_, count| *count > 0);
+            upstream.release(tried.payer);
         }
         for &(owner, _) in &want.owners {
             let account = self.account(owner);
             account.wanted -= 1;
-            account.ready.remove(&key);
+            account.ready.remove(&(want.turn(owner), key));
         }
         Some(want)
+    }
+
+    /// Cancels a want's requests, whoever waits for it.
+    pub(super) fn cancel(&mut self, key: K) {
+        if let Some(want) = self.take(key) {
+            self.send_cancels(key, &want);
+            self.put(key, Want { tries: Vec::new(), ..want });
+        }
+    }
+
+    fn send_cancels(&mut self, key: K, want: &Want) {
+        for tried in want.in_flight() {
+            self.unsent.entry((tried.link, true)).or_default().push((key, 0));
+            self.upstream(tried.link).cancel(tried.payer);
+        }
     }
 
     /// Files a want, or cancels its requests if nobody waits for it.
     pub(super) fn put(&mut self, key: K, want: Want) {
         if want.owners.is_empty() {
-            return want
-                .in_flight()
-                .for_each(|tried| self.unsent.entry((tried.link, true)).or_default().push((key, 0)));
+            return self.send_cancels(key, &want);
         }
         for tried in want.in_flight() {
             let upstream = self.upstream(tried.link);
@@ -70,7 +82,7 @@ impl<K: Key> Fetcher<K> {
         for &(owner, _) in &want.owners {
             let account = self.account(owner);
             account.wanted += 1;
-            account.ready.extend(want.is_ready().then_some(key));
+            account.ready.extend(want.is_ready().then_some((want.turn(owner), key)));
         }
         self.wants.insert(key, want);
     }

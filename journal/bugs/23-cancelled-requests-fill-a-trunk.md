@@ -1,0 +1,29 @@
+# A reader that keeps leaving costs others their batches
+
+**How it showed.** A client subscribed from `oldest` and left every half second. A receiver beside it, behind the same narrow
+trunk, lost 198 batches. Beside a neighbour that asked and cancelled at once it lost 655.
+
+**Cause.** A cancel freed the request's place in the window, though its answer was already queued on the trunk. So the queue
+grew without end. Two more ways to the same harm turned up in the tests:
+
+- Each subscription was a new owner with a new share, so the client did the same to another subscription at its own receiver
+  (353 lost).
+- A relay served each neighbour's lowest numbers first. One hop further up, both receivers' requests belong to one neighbour,
+  and the reader of old batches always won. With only the first fix, the other's slowest batch took 39 s.
+
+**Fix.** A cancelled request keeps its place until the link shows that its answer is not queued. Behind its cancels a node sends
+a reminder of a *marker*, a number that nobody wants and that names the time. A neighbour answers any reminder of a request that
+it does not have, behind whatever it has queued, so that answer frees all that was cancelled by then. It is sent again each
+second. A new subscription takes the lowest free owner number, and so what its predecessor left queued. A relay takes a
+neighbour's requests in the order that they came.
+
+**Why not keep the place for a fixed 3 s.** A cancel that comes in time is never answered, so a receiver whose feed was merely
+late could repair nothing for 3 s. And on a link that needs over 3 s for one window, the queue would still grow. A link that
+never answers a marker holds only its own window, and requests spill past it after one timeout.
+
+**Cost.** One small message each way for each round of cancels. The protocol is unchanged: 0.3.0 answers such a reminder with
+`Lack`, which counts too. Two receivers that catch up behind one relay now share a narrow link further up equally, as they did
+on that relay's own link, where the one further behind used to go first.
+
+**Tests.** `crates/order/tests/delivery/cancelling.rs`. Four fail without the fix. Two are controls, and
+`requests_that_were_cancelled_in_time_hold_up_no_later_repair` guards against the fixed wait.
