@@ -1,15 +1,19 @@
 //! What a monitor says of a node stays true when the node misses batches, hangs or goes back in time.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rankcast_lab::{liar, scenario::Liar};
 use rankcast_protocol::{
     Input, Machine, Output, machine,
     status::{NodeStatus, State},
 };
-use rankcast_sim::Conditions;
+use rankcast_sim::{Conditions, WALL_START};
 use rankcast_topology::{Role, Sample};
-use rankcast_wire::{Identity, Lane, Time};
+use rankcast_wire::{
+    Identity, Lane, Time,
+    disk::{Op, Request},
+    encode,
+};
 
 use crate::rig::{Always, Rig, two_paths};
 
@@ -163,4 +167,49 @@ fn a_named_relay_explains_only_its_own_errors() {
     assert!(status.nodes.iter().any(|node| node.name == "y" && node.counters["corrected"] > 20));
     assert_eq!(status.named.into_iter().map(|named| named.relay).collect::<Vec<_>>(), ["a"]);
     assert_eq!(status.explained, ["x"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: it stays unheard")]
+fn a_node_that_once_started_with_a_fast_clock_is_heard_with_an_empty_disk() {
+    let mut rig = Rig::new(&two_paths());
+    let x = rig.id("x");
+    rig.world.kill(x);
+    // What a start with the clock a day ahead leaves behind.
+    let op = Op::Replace { file: "run-number".into(), bytes: encode(&(WALL_START + 86_400_000_000)) };
+    rig.world.disk(x).apply(Request { token: 0, op }).result.unwrap();
+    rig.world.start(x);
+    rig.wait(10_000);
+    assert!(!status_of_x(&mut rig).unheard);
+    rig.world.kill(x);
+    *rig.world.disk(x) = Default::default();
+    rig.world.start(x);
+    // Relays forget a number after a minute.
+    rig.wait(120_000);
+    assert!(!status_of_x(&mut rig).unheard, "known bug: it stays unheard");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the monitor's links are out of date")]
+fn a_relays_link_reports_count_after_it_restarted_with_its_neighbour() {
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b").attach("m", Role::Monitor, &["a"]);
+    let mut rig = Rig::new(&relays.receiver("x", &["b"]).receiver("y", &["b"]));
+    let bad_links = |rig: &mut Rig| -> BTreeSet<String> {
+        rig.status("m").bad_links.into_iter().map(|bad| bad.link).collect()
+    };
+    for _ in 0..2 {
+        rig.world.kill(rig.id("x"));
+        rig.wait(4000);
+        rig.world.start(rig.id("x"));
+        rig.wait(3000);
+    }
+    rig.world.kill(rig.id("x"));
+    rig.wait(5000);
+    assert_eq!(bad_links(&mut rig), ["b--x".into()].into());
+    ["a", "b"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    ["a", "b", "x"].into_iter().for_each(|name| rig.world.start(rig.id(name)));
+    rig.wait(5000);
+    rig.world.kill(rig.id("y"));
+    rig.wait(120_000);
+    assert_eq!(bad_links(&mut rig), ["b--y".into()].into(), "known bug: the monitor's links are out of date");
 }
