@@ -1,6 +1,9 @@
 //! Admits neighbours' requests, each link at its own rate, so that none can swamp the node.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rankcast_topology::LinkId;
 use rankcast_wire::{Budget, Counter, Outbox, Time, earliest};
@@ -30,11 +33,20 @@ pub(crate) struct Quotas<K> {
 
 struct Line<K> {
     waiting: BTreeMap<K, Time>,
+    /// The order in which they came, if they are nonces. Those have no order of their own, and a liar could pick low ones.
+    arrivals: VecDeque<K>,
     requests: Budget,
     renewals: Budget,
     /// The rate that `requests` was made for.
     quota: u64,
     form: Form,
+}
+
+impl<K: Key> Line<K> {
+    fn first(&self) -> Option<(K, Time)> {
+        let key = *self.arrivals.front().or(self.waiting.keys().next())?;
+        Some((key, self.waiting[&key]))
+    }
 }
 
 /// How answers are to come.
@@ -56,7 +68,14 @@ impl<K: Key> Quotas<K> {
         let requests = Budget::new(quota as f64, BURST);
         // All that may stand can be renewed twice a second, and all that is asked for can be cancelled.
         let renewals = Budget::new((2 * limit as u64 + quota) as f64, 2 * limit as u64);
-        let new = Line { waiting: BTreeMap::new(), requests, renewals, quota, form: Form::default() };
+        let new = Line {
+            waiting: BTreeMap::new(),
+            arrivals: VecDeque::new(),
+            requests,
+            renewals,
+            quota,
+            form: Form::default(),
+        };
         let line = self.lines.entry(link).or_insert(new);
         if line.quota != quota {
             (line.requests, line.renewals, line.quota) = (requests, renewals, quota);
@@ -75,6 +94,7 @@ impl<K: Key> Quotas<K> {
                 renewed.push(Asked { link, key, until });
             } else if line.waiting.len() < limit {
                 line.waiting.insert(key, until);
+                line.arrivals.extend((!K::BULKY).then_some(key));
                 self.due = earliest([self.due, Some(out.now + K::GATHER)]);
             } else {
                 refused.push((link, key));
@@ -84,28 +104,50 @@ impl<K: Key> Quotas<K> {
         renewed
     }
 
-    /// The requests whose turn has come, each link's lowest first.
+    /// The requests whose turn has come, each link's oldest first.
     pub fn admit(&mut self, now: Time) -> Vec<Asked<K>> {
+        self.admit_within(usize::MAX, |_| 0, now)
+    }
+
+    /// The same, while fewer than `window` are `standing` in all. A link that has less than an equal share of that
+    /// does not wait for the others.
+    pub fn admit_within(
+        &mut self,
+        window: usize,
+        standing: impl Fn(LinkId) -> usize,
+        now: Time,
+    ) -> Vec<Asked<K>> {
         let mut admitted = Vec::new();
         if self.due.is_none_or(|due| now < due) {
             return admitted;
         }
+        let busy = self.lines.iter().filter(|&(&link, line)| !line.waiting.is_empty() || standing(link) > 0);
+        let share = window.div_ceil(busy.count().max(1));
+        let mut free = window.saturating_sub(self.lines.keys().map(|&link| standing(link)).sum());
         for (&link, line) in &mut self.lines {
-            while let Some(first) = line.waiting.first_entry()
-                && (*first.get() <= now || line.requests.take(now, 1))
+            let mut own = share.saturating_sub(standing(link));
+            while let Some((key, until)) = line.first()
+                && (until <= now || own.max(free) > 0 && line.requests.take(now, 1))
             {
-                let (key, until) = first.remove_entry();
-                admitted.extend((now < until).then_some(Asked { link, key, until }));
+                line.waiting.remove(&key);
+                line.arrivals.pop_front();
+                if now < until {
+                    admitted.push(Asked { link, key, until });
+                    (own, free) = (own.saturating_sub(1), free.saturating_sub(1));
+                }
             }
         }
         let waiting = self.lines.values().filter(|line| !line.waiting.is_empty());
-        self.due = waiting.map(|line| line.requests.holds_at(1) + STEP).min();
+        self.due = waiting.map(|line| line.requests.holds_at(1).max(now) + STEP).min();
         admitted
     }
 
     /// A link came up or went down, which ends its requests.
     pub fn link(&mut self, link: LinkId) {
-        self.lines.entry(link).and_modify(|line| line.waiting.clear());
+        if let Some(line) = self.lines.get_mut(&link) {
+            line.waiting.clear();
+            line.arrivals.clear();
+        }
     }
 
     /// What the link's latest request asked for.

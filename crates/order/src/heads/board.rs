@@ -66,7 +66,7 @@ impl Board {
         }
         let before = self.latest.insert(head.signer, head.clone());
         self.look(routes, out.now);
-        if matches!(routes.role, Role::Relay | Role::Keeper) {
+        if routes.role != Role::Receiver && !routes.writes {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
             send(&head, onward.map(|(link, _)| link), routes, out);
             let due = receivers_turn(&head, before.as_deref(), routes, out.now);
@@ -144,11 +144,11 @@ impl Board {
         self.latest.insert(head.signer, head);
     }
 
-    /// Brings the neighbour on a new link up to date.
+    /// Brings the neighbour on a new link up to date. Receivers do so too: after a blackout, they may be the only
+    /// ones who can tell a signer where its serials had got to.
     pub fn greet(&self, link: LinkId, routes: &Routes, out: &mut Outbox) {
-        if routes.role != Role::Receiver && routes.peer(link).is_some() {
-            let to_source = routes.peer(link).is_some_and(|peer| peer.role == Role::Source);
-            let furthest = self.furthest.iter().filter(|_| to_source);
+        if let Some(peer) = routes.peer(link) {
+            let furthest = self.furthest.iter().filter(|_| peer.role == Role::Source);
             self.latest.values().chain(furthest).for_each(|head| send(head, [link], routes, out));
         }
     }

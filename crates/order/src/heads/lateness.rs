@@ -23,24 +23,39 @@ pub(super) struct Lateness {
     usual: Option<(Epoch, i64, Time)>,
     /// How far that one said the log reaches.
     announced: Seq,
+    /// The reading and the offset of the latest that brought news, and how much that offset had risen.
+    news: Option<(Reading, i64, i64)>,
 }
 
 impl Lateness {
     /// Takes a heartbeat that has just come over `distance`, and says that the log reaches `next`.
-    pub fn heard(&mut self, Reading { epoch, time }: Reading, next: Seq, distance: Duration, now: Time) {
-        let offset = now.0.wrapping_sub(time.0).cast_signed();
-        let usual = self.usual.filter(|&(known, ..)| known == epoch).map_or(offset, |(_, usual, at)| {
-            offset.min(usual.saturating_add(now.since(at).as_micros() as i64 / FORGIVEN))
-        });
-        self.usual = Some((epoch, usual, now));
+    pub fn heard(&mut self, reading: Reading, next: Seq, distance: Duration, now: Time) {
+        let offset = now.0.wrapping_sub(reading.time.0).cast_signed();
         // Relays hold back one that has no news, and a lost packet costs up to a round trip.
         let news = std::mem::replace(&mut self.announced, next) < next;
+        let step = if news { self.step(reading, offset) } else { 0 };
+        let usual =
+            self.usual.filter(|&(known, ..)| known == reading.epoch).map_or(offset, |(_, usual, at)| {
+                offset.min(usual.saturating_add(step + now.since(at).as_micros() as i64 / FORGIVEN))
+            });
+        self.usual = Some((reading.epoch, usual, now));
         let late =
             Duration::from_micros(if news { offset.abs_diff(usual) } else { 0 }).saturating_sub(2 * distance);
         let before = std::mem::replace(&mut self.latest, late);
         // After a stall they come late too, but each less so than the one before.
         let grows = late > OVERLOAD && (OVERLOAD / 4..late).contains(&before);
         self.overloaded = grows || self.overloaded && late > OVERLOAD / 4;
+    }
+
+    /// How far the offset had jumped at the heartbeat before, if this one shows that it was the writer's clock that
+    /// stood still. A queue would go on growing, and after a stall heartbeats come in a rush.
+    fn step(&mut self, reading: Reading, offset: i64) -> i64 {
+        let (before, earlier, jump) =
+            self.news.filter(|(before, ..)| before.epoch == reading.epoch).unwrap_or((reading, offset, 0));
+        let (rise, least) = (offset.wrapping_sub(earlier), OVERLOAD.as_micros() as i64);
+        self.news = Some((reading, offset, rise));
+        let rush = -(reading.time.since(before.time).as_micros() as i64) / 2;
+        if jump > least && (rush..=least).contains(&rise) { jump } else { 0 }
     }
 }
 
@@ -63,5 +78,13 @@ mod tests {
     fn a_queue_that_grows_is_overload_until_it_has_drained_and_a_stall_is_not() {
         assert_eq!(verdicts(&[5, 150, 300, 250, 160, 70]), [false, false, true, true, true, false]);
         assert_eq!(verdicts(&[5, 900, 810, 720, 630]), [false; 5]);
+    }
+
+    #[test]
+    fn a_step_of_the_writers_clock_is_not_overload_and_hides_none() {
+        assert_eq!(verdicts(&[5, 9005, 9010, 9070, 9005]), [false; 5]);
+        assert_eq!(verdicts(&[5, 9005, 9010, 9150, 9300]), [false, false, false, false, true]);
+        assert_eq!(verdicts(&[5, 400, 800, 1200]), [false, false, true, true]);
+        assert!(verdicts(&[5, 400, 300, 200, 700, 600, 500])[6], "a starved node reads them in clumps");
     }
 }

@@ -16,33 +16,53 @@ const MAX_RUNS: usize = 10;
 /// A source's recent stops.
 #[derive(Default)]
 pub(super) struct Stops {
-    /// The latest stamp of each keeper's run since the last stop, and when its poll started. Oldest first.
+    /// The latest stamp of each keeper's run, and when its poll started. Oldest first.
     stamps: VecDeque<(Stamp, Time)>,
+    /// From the first stamp up to this time, every stop has been found.
+    watched: Option<Time>,
     found: Vec<Stop>,
 }
 
 impl Stops {
-    /// Takes the stamps of a poll that started at `started`. Returns the stops that unexpired batches may span.
-    pub fn polled(&mut self, stamps: &[Stamp], started: Time, retention: Duration) -> &[Stop] {
-        let lost = stamps.iter().filter_map(|now| {
-            let (then, earlier) = self.stamps.iter().find(|(then, _)| then.run == now.run)?;
-            let (theirs, ours) = (now.time.since(then.time), started.since(*earlier));
+    /// Takes a keeper's answer to the poll that started at `started`.
+    pub fn stamp(&mut self, now: Stamp, started: Time) {
+        let watched = *self.watched.get_or_insert(started);
+        let known = self.stamps.iter().position(|(then, _)| then.run == now.run);
+        if let Some((then, earlier)) = known.and_then(|place| self.stamps.remove(place)) {
+            if earlier > watched {
+                self.add(unwatched(earlier));
+            }
+            self.watched = Some(watched.max(started));
+            let (theirs, ours) = (now.time.since(then.time), started.since(earlier));
+            let between = self.found.iter().filter(|stop| earlier < stop.before && stop.before <= started);
+            let explained = ours + between.map(|stop| stop.lost).filter(|&lost| lost < Duration::MAX).sum();
             // The clocks' rates may differ by 0.1%.
-            let proven = theirs > ours + ours / 1000 + now.within() + LEAST_STOP;
-            proven.then(|| theirs + then.within() - ours)
-        });
-        if let Some(lost) = lost.min() {
-            self.found.push(Stop { before: started, lost });
-            self.stamps.clear();
+            if theirs.saturating_sub(explained) > ours / 1000 + now.within() + LEAST_STOP {
+                self.add(Stop { before: started, lost: theirs + then.within() - explained });
+            }
         }
+        self.stamps.push_back((now, started));
+        self.stamps.drain(..self.stamps.len().saturating_sub(MAX_RUNS));
+    }
+
+    fn add(&mut self, stop: Stop) {
+        self.found.insert(self.found.partition_point(|found| found.before <= stop.before), stop);
         if self.found.len() > MAX_STOPS {
             let first = self.found.remove(0);
-            self.found[0].lost += first.lost;
+            self.found[0].lost = self.found[0].lost.saturating_add(first.lost);
         }
-        self.found.retain(|stop| started < stop.before + 2 * retention);
-        self.stamps.retain(|(then, _)| stamps.iter().all(|now| now.run != then.run));
-        self.stamps.extend(stamps.iter().map(|&stamp| (stamp, started)));
-        self.stamps.drain(..self.stamps.len().saturating_sub(MAX_RUNS));
-        &self.found
     }
+
+    /// The stops that unexpired batches may span, for a head that is read at `time`.
+    pub fn until(&mut self, time: Time, retention: Duration) -> Vec<Stop> {
+        self.found.retain(|stop| time < stop.before + 2 * retention);
+        // The answer of a keeper that kept running may yet come.
+        let open = self.watched.filter(|&watched| watched < time).map(|_| unwatched(time));
+        self.found.iter().copied().chain(open).collect()
+    }
+}
+
+/// No keeper that ran all through a time before this has answered, so a stop of any length may lie in it.
+fn unwatched(before: Time) -> Stop {
+    Stop { before, lost: Duration::MAX }
 }

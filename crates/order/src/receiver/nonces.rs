@@ -3,23 +3,19 @@
 //! Every receiver needs a tie each second. So neighbours time their nonces to reach the source together, at
 //! their group's phase of its clock's second. They then share messages on the way, a poll and a signature.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
-    time::Duration,
-};
+use std::time::Duration;
 
 use rankcast_topology::{NodeId, Role};
 use rankcast_wire::{Entropy, Time};
 
-use crate::{Head, Nonce, fetch::ASK_LIFE, routes::Routes};
+pub(super) use crate::heads::timing::tie_life;
+use crate::{
+    Head, Nonce,
+    fetch::ASK_LIFE,
+    heads::timing::{MAX_SHIFT, RENEWAL},
+    routes::Routes,
+};
 
-/// A tie lapses this long after its nonce was drawn, so a stop of the local clock misleads for no longer.
-pub(super) const TIE_LIFE: Duration = Duration::from_secs(2);
-/// Half of a tie's life. The other half is for the next nonce's round trip, with any detours.
-pub(super) const RENEWAL: Duration = Duration::from_secs(1);
-/// The most that a renewal is put off to meet its phase. It comes forward by twice that at most, which bounds what a relay's delays can do to their rate.
-const MAX_SHIFT: Duration = Duration::from_millis(100);
 /// The receivers that share a phase. Two groups' nonces fit in one head, and in a link's burst.
 const GROUP: usize = 32;
 /// Ties are sought for this long after the source or a keeper was heard, which spans a lost heartbeat.
@@ -117,24 +113,4 @@ impl Nonces {
     pub fn deadline(&self) -> Option<Time> {
         Some(self.next_tie).filter(|&due| due < self.sought_until)
     }
-}
-
-/// How long this receiver's ties last. No tie could be current on a way whose round trip takes all of [`TIE_LIFE`],
-/// so it is longer there. That goes by the topology's delays, which no relay can stretch.
-pub(super) fn tie_life(routes: &Routes) -> Duration {
-    let sources = routes.declared().map_or(&[][..], |stream| &stream.sources);
-    let (mut reached, mut furthest) = (BTreeSet::new(), Duration::ZERO);
-    let mut ways = BinaryHeap::from([Reverse((Duration::ZERO, routes.node))]);
-    while let Some(Reverse((delay, node))) = ways.pop() {
-        let passes_on =
-            node == routes.node || routes.mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Relay);
-        if sources.contains(&node) && reached.insert(node) {
-            furthest = delay;
-        } else if passes_on && reached.insert(node) {
-            let onward = routes.mesh.neighbours(node).iter();
-            ways.extend(onward.map(|next| Reverse((delay + routes.mesh.links[&next.link].delay, next.node))));
-        }
-    }
-    // A quarter more than the round trip, for queues and the keepers' poll.
-    TIE_LIFE.max(RENEWAL + MAX_SHIFT + 2 * furthest * 5 / 4)
 }

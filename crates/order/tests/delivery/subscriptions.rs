@@ -34,7 +34,7 @@ fn a_stale_keeper_alone_starts_and_fails_nothing() {
     let mut world = World::new(&chain(), 1);
     world.stuck.insert(world.id("s-k1"), (world.log.extent.clone(), true));
     world.load(100, 100, secs(1));
-    ["s", "s-k2", "s-k3", "a", "b", "x"].into_iter().for_each(|name| world.kill(name));
+    ["s", "s-k2", "s-k3", "a", "b", "x", "y"].into_iter().for_each(|name| world.kill(name));
     ["s-k1", "a", "b", "x"].into_iter().for_each(|name| world.start(name));
     let clients = [Start::Now, Start::At(90)].map(|from| world.subscribe("x", from));
     world.run(secs(10));

@@ -67,6 +67,8 @@ pub struct World {
     pub liars: BTreeMap<NodeId, Liar>,
     /// Keepers that are stuck at an old extent, and whether they count toward a quorum.
     pub stuck: BTreeMap<NodeId, (Extent, bool)>,
+    /// Keepers whose reads never end.
+    pub hung_disks: BTreeSet<NodeId>,
     /// The share of messages that are dropped, as when a queue is full.
     pub drops: f64,
     /// The share of repairs' frames that are lost, and how many repairs have gone as frames.
@@ -112,6 +114,7 @@ impl World {
             events: Vec::new(),
             liars: BTreeMap::new(),
             stuck: BTreeMap::new(),
+            hung_disks: BTreeSet::new(),
             drops: 0.0,
             frame_loss: 0.0,
             framed: 0,
@@ -330,7 +333,7 @@ impl World {
                     .get(&id)
                     .map_or((&self.log.extent, true), |(extent, counts)| (extent, *counts));
                 keeper.set_extent(extent, counts, out);
-                while let Some(read) = keeper.next_read() {
+                while let Some(read) = keeper.next_read().filter(|_| !self.hung_disks.contains(&id)) {
                     self.after(DISK_READ, id, Input::Read(read.ticket, self.log.read(read.seqs, self.now)));
                 }
             }

@@ -1,0 +1,58 @@
+//! How long nonces may take, by the topology's delays, which no relay can stretch.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap},
+    time::Duration,
+};
+
+use rankcast_topology::{NodeId, Role};
+
+use super::head::MAX_NONCES;
+use crate::{fetch::ASK_LIFE, routes::Routes};
+
+/// A tie lapses this long after its nonce was drawn, so a stop of the local clock misleads for no longer.
+pub(crate) const TIE_LIFE: Duration = Duration::from_secs(2);
+/// Half of a tie's life. The other half is for the next nonce's round trip, with any detours.
+pub(crate) const RENEWAL: Duration = Duration::from_secs(1);
+/// The most that a renewal is put off to meet its phase. It comes forward by twice that at most, which bounds what a relay's delays can do to their rate.
+pub(crate) const MAX_SHIFT: Duration = Duration::from_millis(100);
+
+/// How long this node's ties last. No tie could be current on a way whose round trip takes all of [`TIE_LIFE`],
+/// so it is longer there.
+pub(crate) fn tie_life(routes: &Routes) -> Duration {
+    let sources = routes.declared().map_or(&[][..], |stream| &stream.sources);
+    let (mut reached, mut furthest) = (BTreeSet::new(), Duration::ZERO);
+    let mut ways = BinaryHeap::from([Reverse((Duration::ZERO, routes.node))]);
+    while let Some(Reverse((delay, node))) = ways.pop() {
+        let passes_on =
+            node == routes.node || routes.mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Relay);
+        if sources.contains(&node) && reached.insert(node) {
+            let keepers = keepers_delays(node, routes);
+            furthest = furthest.max(delay + keepers.get(keepers.len() / 2).copied().unwrap_or_default());
+        } else if passes_on && reached.insert(node) {
+            let onward = routes.mesh.neighbours(node).iter();
+            ways.extend(onward.map(|next| Reverse((delay + routes.mesh.links[&next.link].delay, next.node))));
+        }
+    }
+    // A quarter more than the round trip to a source and on to most of its keepers, for queues.
+    TIE_LIFE.max(RENEWAL + MAX_SHIFT + 2 * furthest * 5 / 4)
+}
+
+/// The declared delays from `signer` to each of the stream's keepers that it has a link to, shortest first.
+pub(super) fn keepers_delays(signer: NodeId, routes: &Routes) -> Vec<Duration> {
+    let keepers = routes.declared().map_or(&[][..], |stream| &stream.keepers);
+    let links = |keeper| routes.mesh.neighbours(signer).iter().filter(move |far| far.node == keeper);
+    let delay = |&keeper| links(keeper).map(|far| routes.mesh.links[&far.link].delay).min();
+    let mut delays = Vec::from_iter(keepers.iter().filter_map(delay));
+    delays.sort_unstable();
+    delays
+}
+
+/// How many of its neighbours' nonces a node has on their way at once: a head's worth, and one for each receiver in each
+/// second that a nonce may take. That is less than the next node holds for it, so a flood waits where it enters, and
+/// nobody further up has to choose among nonces whose askers it cannot tell apart.
+pub(super) fn window(routes: &Routes) -> usize {
+    let receivers = routes.mesh.nodes.values().filter(|node| node.role == Role::Receiver).count();
+    MAX_NONCES + (receivers as f64 * (tie_life(routes) - RENEWAL).min(ASK_LIFE).as_secs_f64()) as usize
+}

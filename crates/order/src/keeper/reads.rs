@@ -1,0 +1,103 @@
+//! The requests that wait for a keeper's disk.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use rankcast_topology::LinkId;
+use rankcast_wire::{Seq, Time};
+
+use crate::fetch::Asked;
+
+/// A disk that has ended no read for this long is done without until it does. That is a third of a request's life.
+const STALL: Duration = Duration::from_secs(1);
+/// Reads share the disk with commits, so they are few and short.
+const MAX_READS: usize = 2;
+const READ_BATCHES: u64 = 32;
+
+/// Flights to read from the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// Comes back with the result.
+    pub ticket: u64,
+    /// The batches wanted.
+    pub seqs: Range<Seq>,
+}
+
+/// The batches that wait for the disk. Links take turns.
+#[derive(Default)]
+pub(super) struct Reads {
+    /// Each with the time at which an answer ceases to be of use.
+    waiting: BTreeMap<LinkId, BTreeMap<Seq, Time>>,
+    running: BTreeMap<u64, Range<Seq>>,
+    tickets: u64,
+    turn: Option<LinkId>,
+    /// When a read last ended, or the disk was last idle.
+    progressed: Time,
+}
+
+impl Reads {
+    /// Queues a request, unless its link has `most` already.
+    pub fn add(&mut self, Asked { link, key, until }: Asked<Seq>, most: usize, now: Time) -> bool {
+        if self.running.is_empty() {
+            self.progressed = now;
+        }
+        let waiting = self.waiting.entry(link).or_default();
+        let fits = waiting.len() < most;
+        waiting.extend(fits.then_some((key, until)));
+        fits
+    }
+
+    /// Renews or cancels a request. Returns whether it still waits here.
+    pub fn renew(&mut self, Asked { link, key, until }: Asked<Seq>, now: Time) -> bool {
+        let waiting = self.waiting.entry(link).or_default();
+        let stands = waiting.remove(&key).is_some() && now < until;
+        waiting.extend(stands.then_some((key, until)));
+        stands
+    }
+
+    /// A link came up or went down, which ends its requests.
+    pub fn link(&mut self, link: LinkId) {
+        self.waiting.remove(&link);
+    }
+
+    pub fn next(&mut self) -> Option<Read> {
+        if self.running.len() >= MAX_READS {
+            return None;
+        }
+        let unread = |seq: &Seq| !self.running.values().any(|seqs| seqs.contains(seq));
+        let (before, after): (Vec<_>, Vec<_>) =
+            self.waiting.iter().partition(|&(&link, _)| Some(link) <= self.turn);
+        let (link, seqs) = after.into_iter().chain(before).find_map(|(&link, seqs)| {
+            let mut seqs = seqs.keys().copied().filter(unread);
+            let first = seqs.next()?;
+            let run = seqs.zip(first + 1..first + READ_BATCHES).take_while(|(seq, next)| seq == next).count();
+            Some((link, first..first + 1 + run as u64))
+        })?;
+        self.turn = Some(link);
+        self.tickets += 1;
+        self.running.insert(self.tickets, seqs.clone());
+        Some(Read { ticket: self.tickets, seqs })
+    }
+
+    /// A read has ended. Returns what it was for.
+    pub fn end(&mut self, ticket: u64, now: Time) -> Option<Range<Seq>> {
+        self.progressed = now;
+        self.running.remove(&ticket)
+    }
+
+    /// Removes the requests for these numbers, and returns them.
+    pub fn settle(&mut self, seqs: Range<Seq>) -> Vec<Asked<Seq>> {
+        let mut settled = Vec::new();
+        self.waiting.retain(|&link, waiting| {
+            let taken = waiting.extract_if(seqs.clone(), |_, _| true);
+            settled.extend(taken.map(|(key, until)| Asked { link, key, until }));
+            !waiting.is_empty()
+        });
+        settled
+    }
+
+    /// When the requests that wait had better be met elsewhere.
+    pub fn stalls_at(&self) -> Option<Time> {
+        let waits = !self.running.is_empty() && self.waiting.values().any(|seqs| !seqs.is_empty());
+        waits.then(|| self.progressed + STALL)
+    }
+}

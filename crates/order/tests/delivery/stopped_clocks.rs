@@ -1,0 +1,123 @@
+//! Keepers and sources whose virtual machines were paused together with their clocks. [`Client`](crate::client::Client)
+//! checks that no age is too low.
+
+use rankcast_wire::api::{Start, StreamState};
+
+use crate::{
+    chain,
+    liar::Liar,
+    world::{World, ms, secs},
+};
+
+const KEEPERS: [&str; 3] = ["s-k1", "s-k2", "s-k3"];
+
+/// Reads all that `x` can get, and returns how many batches had an age within 100 ms of the truth.
+fn tight_ages(world: &mut World) -> usize {
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(4));
+    world.assert_complete(x);
+    let batches = world.clients[x].batches.iter();
+    batches.filter(|got| got.age.is_some_and(|age| age < got.latency + ms(100))).count()
+}
+
+#[test]
+fn a_keepers_stopped_clock_does_not_stand_in_for_an_ended_runs() {
+    for (stopped, restarts) in KEEPERS.into_iter().flat_map(|name| [(name, false), (name, true)]) {
+        for absent in KEEPERS.into_iter().filter(|&other| other != stopped) {
+            let mut world = World::new(&chain(), 1);
+            let y = world.subscribe("y", Start::At(1));
+            // Polls hear this keeper first, and later cannot do without it.
+            world.kill(absent);
+            world.run(secs(3));
+            world.start(absent);
+            world.stop(stopped, secs(7));
+            world.run(secs(5));
+            world.load(50, 100, secs(1));
+            if restarts {
+                world.start("s")
+            } else {
+                world.kill("s")
+            }
+            world.run(secs(1));
+            world.kill(absent);
+            world.run(secs(5));
+            assert_eq!(tight_ages(&mut world), 50, "{stopped} stopped, {absent} absent");
+            assert_eq!(world.clients[y].lost, []);
+            assert_eq!(world.clients[y].state() == StreamState::Live, restarts);
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_whose_stop_a_relay_hides_behind_a_delay() {
+    let mut world = World::new(&chain(), 1);
+    world.liars.insert(world.id("b"), Liar::Delays(ms(900)));
+    world.run(secs(8));
+    KEEPERS.iter().for_each(|keeper| world.stop(keeper, ms(900)));
+    world.run(ms(890));
+    world.liars.clear();
+    world.publish(1, 100);
+    world.start("s");
+    world.run(secs(3));
+    tight_ages(&mut world);
+}
+
+#[test]
+fn a_stop_of_the_source_while_all_keepers_restart_leaves_earlier_ages_unknown() {
+    let mut world = World::new(&chain(), 1);
+    world.load(50, 100, secs(3));
+    KEEPERS.iter().for_each(|keeper| world.kill(keeper));
+    world.stop("s", secs(2));
+    world.run(secs(3));
+    KEEPERS.iter().for_each(|keeper| world.start(keeper));
+    world.run(secs(3));
+    world.load(50, 100, secs(1));
+    world.start("x");
+    assert_eq!(tight_ages(&mut world), 50);
+}
+
+#[test]
+fn a_stop_of_the_source_counts_although_no_receiver_was_asking() {
+    let mut world = World::new(&chain(), 1);
+    ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
+    world.run(secs(3));
+    world.start("s");
+    world.load(50, 100, secs(1));
+    world.stop("s", secs(5));
+    world.run(secs(7));
+    world.start("x");
+    assert_eq!(tight_ages(&mut world), 50);
+}
+
+#[test]
+fn ages_stay_tight_for_a_late_receiver_while_any_keeper_has_kept_running() {
+    for (survivor, asked) in KEEPERS.into_iter().flat_map(|name| [(name, false), (name, true)]) {
+        let mut world = World::new(&chain(), 1);
+        ["x", "y"].iter().filter(|_| !asked).for_each(|receiver| world.kill(receiver));
+        world.load(50, 100, secs(3));
+        KEEPERS.iter().filter(|&&keeper| keeper != survivor).for_each(|keeper| world.start(keeper));
+        world.run(secs(3));
+        world.start(survivor);
+        world.run(secs(3));
+        world.start("x");
+        assert_eq!(tight_ages(&mut world), 150, "{survivor}");
+    }
+}
+
+#[test]
+fn a_stop_of_the_sources_clock_is_not_taken_for_overload() {
+    for (span, rate) in [ms(400), secs(2), secs(10)].into_iter().flat_map(|span| [(span, 10), (span, 500)]) {
+        let mut world = World::new(&chain(), 1);
+        let x = world.subscribe("x", Start::At(1));
+        world.clients[x].excused_until = secs(5) + span;
+        world.load(rate, 100, secs(2));
+        world.stop("s", span);
+        world.run(span);
+        // This world has no jitter, so heartbeats take 60 ms longer in every other second.
+        for second in 0..10 {
+            world.liars.insert(world.id("a"), Liar::Delays(ms(60) * (second % 2)));
+            world.load(rate, 100, secs(1));
+            assert!(world.wants_live("x"), "no live feed {second} s after a stop of {span:?}");
+        }
+    }
+}
