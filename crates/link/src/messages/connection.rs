@@ -25,6 +25,8 @@ pub(crate) struct Arrival {
 pub(crate) struct Connection {
     pub(super) handle: ConnectionHandle,
     pub(super) began: Instant,
+    /// Whether its handshake was asked to begin again, to show that the dialer hears the answers.
+    pub(super) retried: bool,
     pub(crate) quic: quinn_proto::Connection,
     pub(crate) incoming: Incoming,
     /// Known once the handshake has finished.
@@ -37,7 +39,7 @@ pub(crate) struct Connection {
 impl Connection {
     pub(super) fn new(handle: ConnectionHandle, began: Instant, quic: quinn_proto::Connection) -> Self {
         let (incoming, sorter) = (Incoming::default(), Sorter::new());
-        Self { handle, began, quic, incoming, numbering: None, sorter, unanswered: None }
+        Self { handle, began, retried: false, quic, incoming, numbering: None, sorter, unanswered: None }
     }
 
     /// Starts to sort, as the handshake has finished.

@@ -9,8 +9,8 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
-    ClientConfig, ConnectionError, DatagramEvent, EndpointConfig, EndpointEvent, Event,
-    RandomConnectionIdGenerator, ServerConfig, TransportErrorCode,
+    ClientConfig, ConnectionError, ConnectionId, DatagramEvent, EndpointConfig, EndpointEvent, Event,
+    Incoming, RandomConnectionIdGenerator, ServerConfig, TransportErrorCode,
 };
 
 use super::{
@@ -21,11 +21,17 @@ use super::{
 use crate::{Gate, MAX_BATCH_BYTES, Terms};
 
 /// Handshakes overlap: new ones find a healed path quickly, while the oldest waits out a slow one.
-const MAX_ATTEMPTS: usize = 4;
+/// They are half a round trip apart, and one that is asked to retry needs two.
+const MAX_ATTEMPTS: usize = 6;
+/// Answers to a flood of forged handshakes must leave room for the one to the neighbour.
+const MAX_LOOSE: usize = 64;
+/// A retry's token is good for 15 s, in which fewer than this many can be accepted.
+const SPENT_TOKENS: usize = 1024;
 /// Beyond the declared round trip, twice: an attempt needs one, and another if a datagram is lost. On a slow link,
 /// each may also wait for a full datagram.
 const ATTEMPT_LIFE: Duration = Duration::from_secs(3);
-/// Anyone can forge the start of a handshake, so they are rationed.
+/// Anyone can forge the start of a handshake, so they are rationed. Those beyond the ration are asked to retry
+/// (RFC 9000, section 8.1.2), which only someone who gets the answer can do. Retries have a ration of their own.
 const ACCEPT_GAP: Duration = Duration::from_millis(20);
 /// Beyond half a round trip. Each end then keeps an attempt for longer than it needs to finish. Were it pushed out
 /// at one end only, the other would finish alone, give up, and do so again in the same phase for ever.
@@ -40,6 +46,9 @@ pub(crate) struct Endpoint {
     dialer: Option<(ClientConfig, String)>,
     attempts: Vec<Connection>,
     next_attempt: Option<Instant>,
+    next_retry: Option<Instant>,
+    /// The first connection ids of the retries that were accepted, so that a recording of one is of no use.
+    spent: VecDeque<ConnectionId>,
     attempt_life: Duration,
     /// As the last connection measured it, or else as declared.
     round_trip: Duration,
@@ -77,6 +86,8 @@ impl Endpoint {
             dialer,
             attempts: Vec::new(),
             next_attempt: None,
+            next_retry: None,
+            spent: VecDeque::new(),
             attempt_life: ATTEMPT_LIFE + 2 * (terms.round_trip + 2 * terms.full_exchange()),
             full_exchange: terms.full_exchange(),
             round_trip: terms.round_trip,
@@ -93,10 +104,8 @@ impl Endpoint {
         if let Some((config, name)) = self.dialer.as_ref().filter(|_| Some(now) >= self.next_attempt)
             && let Ok((handle, quic)) = self.quic.connect(now, config.clone(), self.far, name)
         {
-            self.attempt(
-                Connection::new(handle, now, quic),
-                DIAL_GAP + self.round_trip / 2 + self.full_exchange,
-            );
+            self.next_attempt = Some(now + DIAL_GAP + self.round_trip / 2 + self.full_exchange);
+            self.attempt(Connection::new(handle, now, quic));
         }
     }
 
@@ -116,21 +125,17 @@ impl Endpoint {
         match self.quic.handle(now, self.far, None, None, self.inbox.split(), &mut response) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(found) = live.into_iter().chain(&mut self.attempts).find(|c| c.handle == handle) {
+                    // The handshake begins again, and needs as long as a new one.
+                    if is_retry(datagram) && !std::mem::replace(&mut found.retried, true) {
+                        found.began = now;
+                    }
                     found.receive(arrival, datagram, event);
                     return true;
                 }
             }
-            Some(DatagramEvent::NewConnection(incoming)) if Some(now) < self.next_attempt => {
-                self.quic.ignore(incoming);
-            }
             Some(DatagramEvent::NewConnection(incoming)) => {
-                self.next_attempt = Some(now + ACCEPT_GAP);
-                match self.quic.accept(incoming, now, &mut response, None) {
-                    Ok((handle, quic)) => {
-                        self.attempt(Connection::new(handle, now, quic), ACCEPT_GAP);
-                        return true;
-                    }
-                    Err(error) => self.refusal = explain(&error.cause),
+                if self.accept(now, incoming, &mut response) {
+                    return true;
                 }
             }
             Some(DatagramEvent::Response(_)) | None => {}
@@ -165,9 +170,14 @@ impl Endpoint {
             }
         }
         if finished.is_some() {
-            std::mem::take(&mut self.attempts).into_iter().for_each(|attempt| self.forget(attempt));
+            self.abandon();
         }
         finished
+    }
+
+    /// Forgets the handshakes in progress.
+    pub(crate) fn abandon(&mut self) {
+        std::mem::take(&mut self.attempts).into_iter().for_each(|attempt| self.forget(attempt));
     }
 
     /// Runs a connection's timers, and does what it asks of the endpoint.
@@ -189,7 +199,8 @@ impl Endpoint {
         connection.quic.close(now, 0_u32.into(), Bytes::new());
         let mut farewell = Vec::new();
         if connection.quic.poll_transmit(now, 1, &mut farewell).is_some() {
-            self.send_loose(farewell);
+            self.loose.truncate(MAX_LOOSE);
+            self.loose.push_front(farewell);
         }
         self.forget(connection);
     }
@@ -209,12 +220,44 @@ impl Endpoint {
         self.attempts.iter_mut().flat_map(timers).flatten().min()
     }
 
-    fn attempt(&mut self, attempt: Connection, gap: Duration) {
-        if self.attempts.len() == MAX_ATTEMPTS {
-            let second_oldest = self.attempts.remove(1);
-            self.forget(second_oldest);
+    /// Takes the start of a handshake. Returns whether it made an attempt, and else may leave a `response`.
+    fn accept(&mut self, now: Instant, incoming: Incoming, response: &mut Vec<u8>) -> bool {
+        let (retried, id) = (!incoming.may_retry(), *incoming.orig_dst_cid());
+        if retried {
+            if Some(now) < self.next_retry || self.spent.contains(&id) {
+                self.quic.ignore(incoming);
+                return false;
+            }
+            self.next_retry = Some(now + ACCEPT_GAP);
+            self.spent.truncate(SPENT_TOKENS);
+            self.spent.push_front(id);
+        } else if Some(now) < self.next_attempt || self.attempts.len() == MAX_ATTEMPTS {
+            _ = self.quic.retry(incoming, response).expect("it has not been asked before");
+            return false;
+        } else {
+            self.next_attempt = Some(now + ACCEPT_GAP);
         }
-        self.next_attempt = Some(attempt.began + gap);
+        match self.quic.accept(incoming, now, response, None) {
+            Ok((handle, quic)) => {
+                let mut attempt = Connection::new(handle, now, quic);
+                attempt.retried = retried;
+                self.attempt(attempt);
+                true
+            }
+            Err(error) => {
+                self.refusal = explain(&error.cause);
+                false
+            }
+        }
+    }
+
+    fn attempt(&mut self, attempt: Connection) {
+        if self.attempts.len() == MAX_ATTEMPTS {
+            // The second oldest goes, unless there is one that anyone could have forged.
+            let unproved = (1..MAX_ATTEMPTS).find(|&at| self.dialer.is_none() && !self.attempts[at].retried);
+            let evicted = self.attempts.remove(unproved.unwrap_or(1));
+            self.forget(evicted);
+        }
         self.attempts.push(attempt);
     }
 
@@ -223,10 +266,15 @@ impl Endpoint {
     }
 
     fn send_loose(&mut self, datagram: Vec<u8>) {
-        if !datagram.is_empty() && self.loose.len() < MAX_ATTEMPTS {
+        if !datagram.is_empty() && self.loose.len() < MAX_LOOSE {
             self.loose.push_back(datagram);
         }
     }
+}
+
+/// By its long header and its type (RFC 9000, section 17.2.5).
+fn is_retry(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|first| first & 0xf0 == 0xf0)
 }
 
 fn explain(error: &ConnectionError) -> Option<&'static str> {

@@ -6,9 +6,11 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use rankcast_wire::Time;
+use quinn_proto::Connection;
+use rankcast_wire::{Time, earliest};
 
-use crate::liveness::LEAST_PATIENCE;
+use super::congestion::HOST_DELAY;
+use crate::{Terms, liveness::LEAST_PATIENCE};
 
 /// The last copy waits for this part of a round trip, to get clear of a burst. QUIC gives its original up after an eighth.
 const SPACING: u32 = 16;
@@ -20,7 +22,15 @@ const MOST_COPIES: u128 = 4;
 /// So that copying ends soon after the loss does.
 const MOST_OWED: u64 = 256 << 10;
 
+/// Loss is remembered for this many round trips, in which a packet can be lost again several times.
+const MEMORY: u32 = 16;
+
 pub(crate) struct Repeats {
+    /// How many packets QUIC has lost, when it last did, and when a ping should follow what has been sent since.
+    lost_packets: u64,
+    lost_at: Option<Time>,
+    ping_at: Option<Time>,
+    declared_round_trip: Duration,
     /// The bytes that are yet to be copied.
     owed: u64,
     /// Each batch with its segment size, and when it is due.
@@ -30,12 +40,27 @@ pub(crate) struct Repeats {
 impl Repeats {
     /// A session's first datagram may end the handshake. QUIC resends it after three round trips, and a silent neighbour
     /// is given up after two and some time. So it is copied too, where that time is under a round trip.
-    pub(crate) fn new(round_trip: Duration) -> Self {
-        Self { owed: (round_trip > LEAST_PATIENCE).into(), waiting: VecDeque::new() }
+    pub(crate) fn new(terms: &Terms) -> Self {
+        let (owed, waiting) = ((terms.round_trip > LEAST_PATIENCE).into(), VecDeque::new());
+        Self {
+            lost_packets: 0,
+            lost_at: None,
+            ping_at: None,
+            declared_round_trip: terms.round_trip + terms.full_exchange(),
+            owed,
+            waiting,
+        }
     }
 
     /// Notes a batch that was sent after so many more bytes were `lost`. QUIC resends before it sends anything new.
-    pub(crate) fn sent(&mut self, now: Time, lost: u64, round_trip: Duration, batch: &[u8], segment: usize) {
+    pub(crate) fn sent(&mut self, now: Time, lost: u64, quic: &Connection, batch: &[u8], segment: usize) {
+        let round_trip = quic.min_rtt();
+        let longest = round_trip.max(self.declared_round_trip) + HOST_DELAY;
+        let path = quic.stats().path;
+        if std::mem::replace(&mut self.lost_packets, path.lost_packets) < path.lost_packets {
+            self.lost_at = Some(now);
+        }
+        self.ping_at = self.lost_at.filter(|&at| now < at + MEMORY * longest).map(|_| now + 2 * longest);
         // Those that the link has had no room for are too late by now.
         while self.waiting.pop_front_if(|(due, ..)| *due + round_trip < now).is_some() {}
         let copies = 1 + (round_trip.as_millis() / LONG.as_millis()).min(MOST_COPIES - 1) as u32;
@@ -59,7 +84,13 @@ impl Repeats {
         Some(segment)
     }
 
+    /// Whether a lossy link has been quiet for so long that a ping should find out what is lost. QUIC's own probes wait
+    /// twice as long each time, and take a lost acknowledgement for a longer round trip.
+    pub(crate) fn take_ping(&mut self, now: Time) -> bool {
+        self.ping_at.take_if(|at| *at <= now).is_some()
+    }
+
     pub(crate) fn deadline(&self) -> Option<Time> {
-        self.waiting.front().map(|&(due, ..)| due)
+        earliest([self.waiting.front().map(|&(due, ..)| due), self.ping_at])
     }
 }
