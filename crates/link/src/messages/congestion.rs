@@ -133,7 +133,9 @@ impl Yielding {
 
     /// Sets the window, within what the link can hold.
     fn resize(&mut self, packets: f64) {
-        let path = self.base.unwrap_or(self.declared_round_trip).mul_f64(1.25);
+        // One false sample, or a route that was shorter once, must not leave too little for the path as it is.
+        let lately = self.last_round.round_trip.unwrap_or_default().min(self.declared_round_trip);
+        let path = self.base.unwrap_or(self.declared_round_trip).max(lately).mul_f64(1.25);
         let span = path + HOST_DELAY + self.jitter.reach() + self.far.wait() + self.near.wait();
         let most = (self.rate * span.as_secs_f64()).min(self.far.most_unacked(path) as f64) / self.packet;
         self.window = packets.min(most.max(2.0 * LEAST)).max(LEAST);
