@@ -123,10 +123,12 @@ impl Loss {
         self.tally.add(fate);
         if self.trial.is_some() {
             let Tally { acked, lost, .. } = self.tally;
-            let plain = acked >= 2.0 * PLAIN && lost >= PLAIN;
-            // Losses show later than acknowledgements, so one window would understate them.
-            let trial =
-                self.trial.take_if(|trial| plain || acked + lost >= JUDGED.max(2.0 * trial.window))?;
+            let (plain, own) = (acked >= 2.0 * PLAIN && lost >= PLAIN, self.tally.share());
+            // Losses show later than acknowledgements, so one window would understate them. It can only acquit.
+            let trial = self.trial.take_if(|trial| {
+                let whole = acked + lost >= 2.0 * trial.window;
+                whole && acked + lost >= JUDGED || plain && (whole || trial.before.share() <= heavy(own))
+            })?;
             return self.end(now, &trial);
         }
         let sample = window.max(JUDGED);

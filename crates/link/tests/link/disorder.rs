@@ -1,6 +1,8 @@
 //! Paths that reorder, repeat and lose datagrams at random.
 
 use bytes::Bytes;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use rankcast_wire::Topic;
 
 use crate::pair::{LANE, Pair, ms};
@@ -89,6 +91,17 @@ fn thousands_of_gaps_do_not_end_the_session() {
     (pair.delay, pair.loss) = (ms(10), [0.3; 2]);
     let rate = pair.refill(2_000);
     assert!(rate > 20, "{rate} MB/s");
+}
+
+#[test]
+fn heavy_random_loss_passes_neither_for_congestion_nor_for_a_longer_round_trip() {
+    // With the first seed a trial sees few of its losses at first. With the second, several probes in a row are lost.
+    for seed in [23, 8] {
+        let mut pair = Pair::settled(|terms| (terms.carries_log, terms.round_trip) = (true, ms(20)));
+        (pair.delay, pair.loss, pair.random) = (ms(10), [0.3; 2], ChaCha8Rng::seed_from_u64(seed));
+        let rate = pair.refill(2_000);
+        assert!(rate > 20, "seed {seed}: {rate} MB/s");
+    }
 }
 
 #[test]
