@@ -81,10 +81,14 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.relay }} lied ({{ $labels.evidence }})" }
       - alert: ErrorsWithoutAName
-        # Two minutes hold a step of the counter even if it is scraped only once a minute.
+        # Two minutes hold a step of the counter even if it is scraped only once a minute. Errors that were explained
+        # stay so after their relay is reinstated.
         expr: |
           max by (node) (increase(rankcast:counter{counter="corrected"}[2m])) >= 20
           unless on (node) label_replace(rankcast_errors_explained, "node", "$1", "subject", "(.*)")
+          unless on (node) abs(max by (node) (rankcast:counter{counter="corrected"}) - last_over_time((
+            max by (node) (rankcast:counter{counter="corrected"})
+            and on (node) label_replace(rankcast_errors_explained, "node", "$1", "subject", "(.*)"))[3m:5s])) < 20
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.node }} corrects errors, and no relay has been named" }
@@ -130,14 +134,19 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} keeps shedding traffic" }
-      - alert: TopologyStale
+      - record: rankcast:version
         expr: |
           max by (node) (
             rankcast_topology_version or label_replace(rankcast_reported_topology_version, "node", "$1", "subject", "(.*)"))
-          < on () group_left max(rankcast_topology_version or rankcast_reported_topology_version)
+      - alert: TopologyStale
+        # Any node can claim any version. The mesh's is the newest that a monitor holds, or that half of the nodes claim.
+        expr: |
+          rankcast:version != on () group_left max(
+            rankcast_topology_version and on (node) rankcast_unheard
+            or bottomk(1, rankcast:version >= on () group_left quantile(0.5, rankcast:version)))
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.node }} is still on topology version {{ $value }}" }
+        annotations: { summary: "{{ $labels.node }} is on topology version {{ $value }}, unlike the mesh" }
       - alert: NodeAlarm
         # A time that has changed counts too, as the node's clock may be wrong, or its page may have been out of reach.
         expr: |

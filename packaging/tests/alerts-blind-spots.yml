@@ -19,6 +19,38 @@ tests:
           - { labels: '{alertname="RelayNamed"}', value: 1 }
           - { labels: '{alertname="ErrorsWithoutAName", node="far"}', value: 1 }
 
+  - name: a reinstated relay's past errors stay explained, and later ones do not
+    interval: 15s
+    input_series:
+      - { series: 'rankcast_unheard{node="m", subject="r"}', values: 0x720 }
+      - { series: 'rankcast_errors_explained{node="m", subject="mended"}', values: 1x12 stale }
+      - { series: 'rankcast_errors_explained{node="m", subject="spoiled"}', values: 1x12 stale }
+      - { series: 'rankcast_corrected_total{node="mended"}', values: 0+500x11 5500x20 }
+      - { series: 'rankcast_corrected_total{node="spoiled"}', values: 0+500x31 }
+    promql_expr_test:
+      - { expr: *whom, eval_time: 4m15s, exp_samples: &spoiled [{ labels: '{alertname="ErrorsWithoutAName", node="spoiled"}', value: 1 }] }
+      - { expr: *whom, eval_time: 5m15s, exp_samples: *spoiled }
+
+  - name: a node that claims a high version is the odd one, and a monitor can be left behind too
+    interval: 1m
+    input_series:
+      - { series: 'rankcast_unheard{node="m", subject="r"}', values: 0x720 }
+      - { series: 'rankcast_topology_version{node="m"}', values: 3x20 }
+      - { series: 'rankcast_topology_version{node="liar"}', values: 1000x20 }
+      - { series: 'rankcast_reported_topology_version{node="m", subject="liar"}', values: 1000x20 }
+      - { series: 'rankcast_topology_version{node="oak"}', values: 3x9 4x10 }
+      - { series: 'rankcast_topology_version{node="elm"}', values: 3x9 4x10 }
+    promql_expr_test:
+      - expr: *whom
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="TopologyStale", node="liar"}', value: 1 }
+      - expr: *whom
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="TopologyStale", node="liar"}', value: 1 }
+          - { labels: '{alertname="TopologyStale", node="m"}', value: 1 }
+
   - name: a frozen receiver, and one that was never heard
     interval: 5s
     input_series:

@@ -1,14 +1,10 @@
 """What operators are told, and what their commands do."""
 
-import json
 import os
 import re
-import subprocess
 from pathlib import Path
 
 from grid import LOG, RANKCAST, eventually, known_bug, sh, within
-
-ALERTS = Path(__file__).parents[4] / "packaging/alerts.yml"
 
 
 def test_a_monitor_whose_standard_error_is_blocked_logs_events_and_stops_when_told(grid):
@@ -90,33 +86,6 @@ def test_a_lower_rate_takes_no_link_down(grid):
     lower_the_rate(grid)
     with known_bug("a receiver's links drop"):
         assert not within(8, lambda: downs() > before)
-
-
-def test_one_node_that_claims_a_high_version_makes_no_other_look_stale(tmp_path):
-    def stale(claimed):
-        versions = {"liar": claimed, "oak": 3, "elm": 3}
-        series = {
-            f'rankcast_reported_topology_version{{node="m", subject="{n}"}}': v for n, v in versions.items()
-        }
-        series['rankcast_topology_version{node="m"}'] = 3
-        test = {
-            "interval": "1m",
-            "input_series": [{"series": name, "values": f"{value}x10"} for name, value in series.items()],
-            "promql_expr_test": [
-                {"expr": 'ALERTS{alertname="TopologyStale", node!="liar"}', "eval_time": "8m"}
-            ],
-        }
-        (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": [test]}))
-        done = subprocess.run(
-            ["promtool", "test", "rules", tmp_path / "test.yml"], capture_output=True, text=True
-        )
-        assert done.returncode == 0 or 'node="oak"' in done.stdout + done.stderr, done
-        return done.returncode != 0
-
-    assert not stale(3)
-    fires = stale(1000)
-    with known_bug("TopologyStale fires for all others"):
-        assert not fires
 
 
 def with_an_expired_certificate(grid):
