@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use rankcast_evidence::{Auditor, Verdict};
-use rankcast_topology::NodeId;
+use rankcast_topology::{NodeId, all_operators};
 use rankcast_wire::{Budget, Event, Identity, Lane, Time};
 
-use crate::{Input, Machine, Note, Output, lanes};
+use crate::{Input, Machine, Note, Output, lanes, mesh::docket::takes_proofs_under};
 
 pub struct AuditLane {
     me: Identity,
@@ -22,7 +22,10 @@ impl AuditLane {
     fn tell(&mut self, verdicts: impl IntoIterator<Item = Verdict>, out: &mut Output) {
         for verdict in verdicts {
             match verdict {
-                Verdict::Proof { proof, terms, .. } => {
+                Verdict::Proof { proof, terms, conviction } => {
+                    if !takes_proofs_under(&self.me.mesh, terms.plan().mesh.signer) {
+                        self.auditor.forget(|key| key == conviction.key);
+                    }
                     out.notes.push((Lane::Mesh, Note::Proof(Box::new((*proof, terms.plan().clone())))))
                 }
                 Verdict::Sighting(sighting) => out.notes.push((Lane::Mesh, Note::Sighting(sighting))),
@@ -46,7 +49,16 @@ impl Machine for AuditLane {
         match input {
             Input::Note(Note::Audit(job)) => self.auditor.submit(*job, &mut out.io),
             Input::Note(Note::Convicted(key)) => self.auditor.convicted(key),
-            Input::Topology(mesh) => self.me.mesh = mesh,
+            Input::Topology(mesh) => {
+                // Proofs that no other node would take any more must be made again.
+                let before = std::mem::replace(&mut self.me.mesh, mesh);
+                if all_operators(&before)
+                    .chain([before.signer])
+                    .any(|key| !takes_proofs_under(&self.me.mesh, key))
+                {
+                    self.auditor.forget(|_| true);
+                }
+            }
             Input::Message { link, bytes, .. } => {
                 let verdict = self.auditor.message(link, &bytes, &mut out.io);
                 self.tell(verdict, out);

@@ -17,6 +17,7 @@ mod validate;
 
 pub use draft::Draft;
 pub use format::{Additions, Format, Past};
+pub use handover::all_operators;
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
 pub use model::{

@@ -91,12 +91,17 @@ impl Auditor {
     /// Queues a job. When jobs come faster than the budget allows, the oldest of the commonest kind go.
     pub fn submit(&mut self, job: Job, out: &mut Outbox) {
         let skipped = self.queue.push(job, out.now);
-        out.count(Counter::AuditsSkipped, skipped.into());
+        out.count(Counter::AuditsSkipped, skipped);
     }
 
     /// Tells it of a key that a proof has convicted.
     pub fn convicted(&mut self, key: PublicKey) {
         self.liars.insert(key);
+    }
+
+    /// Makes a new proof against these keys if they lie again.
+    pub fn forget(&mut self, unproven: impl Fn(PublicKey) -> bool) {
+        self.liars.retain(|&key| !unproven(key));
     }
 
     /// Takes a message of [`rankcast_wire::Topic::Evidence`].

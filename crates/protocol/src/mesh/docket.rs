@@ -1,10 +1,10 @@
-//! The relays that proofs convict. A conviction lasts until the relay has a new key.
+//! The keys that proofs convict. A relay is named for as long as it holds one, under whatever name.
 
 use std::collections::BTreeMap;
 
-use rankcast_evidence::{Conviction, Proof, ProofFile};
+use rankcast_evidence::{Offence, Proof, ProofFile};
 use rankcast_plan::{BoundPlan, Plan};
-use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, Signed, Topology};
+use rankcast_topology::{Hash, LinkId, Mesh, NodeId, PublicKey, Role, Signed, Topology, all_operators};
 use rankcast_wire::{Event, Outbox, Topic, encode};
 
 use super::{message::Message, store};
@@ -12,9 +12,15 @@ use super::{message::Message, store};
 pub const FILE_PREFIX: &str = "proof-";
 
 pub struct Case {
-    pub conviction: Conviction,
+    pub offence: Offence,
     /// The proof's file, from the node's folder.
     pub path: String,
+    /// The relay that holds the key now.
+    holder: Option<NodeId>,
+    /// The operator who signed the proof's topology.
+    signer: PublicKey,
+    /// Whether other nodes would take the proof. If not, it stands here until a newer one replaces it.
+    spreads: bool,
     file: ProofFile,
 }
 
@@ -23,24 +29,43 @@ pub struct Bogus;
 
 #[derive(Default)]
 pub struct Docket {
-    cases: BTreeMap<NodeId, Case>,
+    cases: BTreeMap<PublicKey, Case>,
+}
+
+/// Whether a node under `mesh` takes proofs whose topology has this signer. Before format 3, a topology does not
+/// say who its earlier operators were.
+///
+/// A stolen key frames nobody. A proof convicts only the key that signed the lie, and that signature binds the
+/// topology which it is judged under.
+pub fn takes_proofs_under(mesh: &Mesh, signer: PublicKey) -> bool {
+    signer == mesh.signer || all_operators(mesh).any(|operator| operator == signer)
 }
 
 impl Docket {
-    pub fn cases(&self) -> impl Iterator<Item = &Case> {
-        self.cases.values()
+    /// The relays that are named, in the order of their ids.
+    pub fn cases(&self) -> BTreeMap<NodeId, &Case> {
+        self.cases.values().filter_map(|case| Some((case.holder?, case))).collect()
     }
 
-    pub fn named(&self) -> Vec<(NodeId, PublicKey)> {
-        self.cases().map(|case| (case.conviction.node, case.conviction.key)).collect()
+    /// The relays against which neighbours can get a proof here.
+    pub fn offered(&self) -> Vec<(NodeId, PublicKey)> {
+        let spreading = self.cases.iter().filter(|(_, case)| case.spreads);
+        spreading.filter_map(|(&key, case)| Some((case.holder?, key))).collect()
     }
 
-    pub fn holds(&self, relay: NodeId) -> bool {
-        self.cases.contains_key(&relay)
+    /// Whether there is no use for another proof against this key.
+    pub fn is_settled(&self, key: PublicKey) -> bool {
+        self.cases.get(&key).is_some_and(|case| case.spreads)
     }
 
-    pub fn set_mesh(&mut self, mesh: &Mesh) {
-        self.cases.retain(|&node, case| mesh.key(node) == Some(case.conviction.key));
+    /// Names the relays that have taken up a convicted key.
+    pub fn set_mesh(&mut self, mesh: &Mesh, out: &mut Outbox) {
+        for (&key, case) in &mut self.cases {
+            case.spreads = takes_proofs_under(mesh, case.signer);
+            if std::mem::replace(&mut case.holder, holder(mesh, key)) != case.holder {
+                case.tell(mesh, out);
+            }
+        }
     }
 
     /// Takes a neighbour's proof. Returns the key that it newly convicts.
@@ -51,9 +76,16 @@ impl Docket {
         out: &mut Outbox,
     ) -> Result<Option<PublicKey>, Bogus> {
         let proof = Proof::decode(proof).map_err(|_| Bogus)?;
-        let then = topology.map_or(Ok(mesh.clone()), |signed| mesh.vouch(signed)).map_err(|_| Bogus)?;
-        let plan = Plan::verify(plan, &then).map_err(|_| Bogus)?;
-        self.admit(mesh, proof, &BoundPlan { plan, mesh: then }, out)
+        let then = topology.map_or(Some(mesh.clone()), |signed| {
+            let earlier =
+                |then: &Mesh| then.deployment == mesh.deployment && takes_proofs_under(mesh, then.signer);
+            Mesh::trust(signed.clone()).ok().filter(earlier).or_else(|| mesh.vouch(signed).ok())
+        });
+        let then = then.ok_or(Bogus)?;
+        let plan = BoundPlan { plan: Plan::verify(plan, &then).map_err(|_| Bogus)?, mesh: then };
+        // Keys that the mesh does not list could be made up without end.
+        let (_, key) = proof.accused(&plan).ok_or(Bogus)?;
+        holder(mesh, key).map_or(Ok(None), |_| self.admit(mesh, proof, &plan, out))
     }
 
     /// Checks a proof, saves it and tells operators. Returns the key that it newly convicts.
@@ -64,39 +96,49 @@ impl Docket {
         plan: &BoundPlan,
         out: &mut Outbox,
     ) -> Result<Option<PublicKey>, Bogus> {
-        let Some(case) = self.open(mesh, proof, plan)? else { return Ok(None) };
-        store::save(file_name(mesh, &case.conviction), case.file.to_bytes(), out);
-        out.event(Event::Named {
-            relay: mesh.node_name(case.conviction.node),
-            proof: Some(case.path.clone()),
-        });
-        Ok(Some(case.conviction.key))
+        let (accused, key) = proof.accused(plan).ok_or(Bogus)?;
+        let name =
+            holder(mesh, key).map_or_else(|| plan.mesh.node_name(accused), |relay| mesh.node_name(relay));
+        let file = format!("{FILE_PREFIX}{name}-{:.8}", key.to_string());
+        let Some(case) = self.open(mesh, proof, plan, &file)? else { return Ok(None) };
+        store::save(file, case.file.to_bytes(), out);
+        case.tell(mesh, out);
+        Ok(Some(key))
     }
 
     /// Takes a proof that an earlier run saved.
-    pub fn load(&mut self, mesh: &Mesh, bytes: &[u8]) -> Result<Option<PublicKey>, Bogus> {
+    pub fn load(&mut self, mesh: &Mesh, file: &str, bytes: &[u8]) -> Result<Option<PublicKey>, Bogus> {
         let ProofFile { proof, plan, topology } = ProofFile::from_bytes(bytes).map_err(|_| Bogus)?;
         let then =
             Mesh::trust(topology).ok().filter(|then| then.deployment == mesh.deployment).ok_or(Bogus)?;
-        let plan = Plan::verify(plan, &then).map_err(|_| Bogus)?;
-        Ok(self.open(mesh, proof, &BoundPlan { plan, mesh: then })?.map(|case| case.conviction.key))
+        let plan = BoundPlan { plan: Plan::verify(plan, &then).map_err(|_| Bogus)?, mesh: then };
+        let (_, key) = proof.accused(&plan).ok_or(Bogus)?;
+        Ok(self.open(mesh, proof, &plan, file)?.map(|_| key))
     }
 
-    fn open(&mut self, mesh: &Mesh, proof: Proof, plan: &BoundPlan) -> Result<Option<&Case>, Bogus> {
-        let (relay, key) = proof.accused(plan).ok_or(Bogus)?;
-        if self.holds(relay) || mesh.key(relay) != Some(key) {
+    fn open(
+        &mut self,
+        mesh: &Mesh,
+        proof: Proof,
+        plan: &BoundPlan,
+        name: &str,
+    ) -> Result<Option<&Case>, Bogus> {
+        let ((_, key), signer) = (proof.accused(plan).ok_or(Bogus)?, plan.mesh.signer);
+        let spreads = takes_proofs_under(mesh, signer);
+        if self.cases.get(&key).is_some_and(|case| case.spreads || !spreads) {
             return Ok(None);
         }
-        let conviction = proof.verify(plan).map_err(|_| Bogus)?;
+        let offence = proof.verify(plan).map_err(|_| Bogus)?.offence;
         let file =
             ProofFile { proof, plan: plan.plan.signed().clone(), topology: plan.mesh.signed().clone() };
-        let path = format!("data/{}", file_name(mesh, &conviction));
-        Ok(Some(self.cases.entry(conviction.node).or_insert(Case { conviction, path, file })))
+        let case =
+            Case { offence, path: format!("data/{name}"), holder: holder(mesh, key), signer, spreads, file };
+        Ok(Some(self.cases.entry(key).insert_entry(case).into_mut()))
     }
 
     /// Answers a neighbour that holds the topology `theirs`.
     pub fn send(&self, relay: NodeId, theirs: Hash, link: LinkId, out: &mut Outbox) {
-        if let Some(Case { file, .. }) = self.cases.get(&relay) {
+        if let Some(Case { file, .. }) = self.cases().get(&relay) {
             let topology = (file.topology.hash() != theirs).then(|| file.topology.clone());
             out.send(
                 link,
@@ -107,6 +149,14 @@ impl Docket {
     }
 }
 
-fn file_name(mesh: &Mesh, conviction: &Conviction) -> String {
-    format!("{FILE_PREFIX}{}-{:.8}", mesh.node_name(conviction.node), conviction.key.to_string())
+impl Case {
+    fn tell(&self, mesh: &Mesh, out: &mut Outbox) {
+        if let Some(relay) = self.holder {
+            out.event(Event::Named { relay: mesh.node_name(relay), proof: Some(self.path.clone()) });
+        }
+    }
+}
+
+fn holder(mesh: &Mesh, key: PublicKey) -> Option<NodeId> {
+    mesh.nodes.iter().find(|(_, node)| node.role == Role::Relay && node.key == key).map(|(&id, _)| id)
 }

@@ -37,7 +37,7 @@ impl MeshLane {
         out.send(
             link,
             Topic::Gossip,
-            &Message::Hello { version: mesh.version, topology: mesh.hash(), named: self.docket.named() },
+            &Message::Hello { version: mesh.version, topology: mesh.hash(), named: self.docket.offered() },
         );
     }
 
@@ -122,7 +122,9 @@ impl MeshLane {
         // Keepers and receivers act on no proof but their own.
         if matches!(self.role, Some(Role::Relay | Role::Source | Role::Monitor)) {
             for &(relay, key) in named {
-                if mesh.key(relay) == Some(key) && !self.docket.holds(relay) && self.afford(link, 10, out) {
+                // The answer comes after the newer topology, which may be the first to list the key.
+                let listed = version > mesh.version || mesh.key(relay) == Some(key);
+                if listed && !self.docket.is_settled(key) && self.afford(link, 10, out) {
                     out.send(link, Topic::Gossip, &Message::WantProof { relay, topology: mesh.hash() });
                 }
             }

@@ -170,11 +170,14 @@ impl Overview {
                 self.witnesses.get(&relay).into_iter().flatten().map(|&node| mesh.node_name(node)).collect();
             Named { relay: mesh.node_name(relay), proof, offence, entry_links, affected, witnesses }
         };
-        let proven = docket.cases().map(|case| {
-            named(case.conviction.node, Some(case.path.clone()), case.conviction.offence.to_string())
-        });
-        let witnessed =
-            self.witnesses.iter().filter(|&(&relay, seen)| seen.len() >= WITNESSES && !docket.holds(relay));
+        let cases = docket.cases();
+        let proven = cases
+            .iter()
+            .map(|(&relay, case)| named(relay, Some(case.path.clone()), case.offence.to_string()));
+        let witnessed = self
+            .witnesses
+            .iter()
+            .filter(|&(relay, seen)| seen.len() >= WITNESSES && !cases.contains_key(relay));
         proven
             .chain(witnessed.map(|(&relay, _)| {
                 named(relay, None, "it sent receivers bytes that it had not signed".into())

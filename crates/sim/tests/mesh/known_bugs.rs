@@ -9,73 +9,17 @@ use std::{
     time::Duration,
 };
 
-use rankcast_lab::{
-    liar,
-    scenario::{Liar, LieKind},
-};
-use rankcast_protocol::{Findings, Input, Machine, MeshMessage, Note, Output, Report, machine};
+use rankcast_lab::scenario::LieKind;
+use rankcast_protocol::{Findings, Input, MeshMessage, Note, Report};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, StreamId, Verified};
-use rankcast_wire::{Action, Counter, Event, Identity, Lane, Time, Topic, decode};
+use rankcast_wire::{Action, Counter, Event, Identity, Lane, Topic, decode};
 
 use crate::{
     hostile::Deaf,
-    rig::{Always, Rig, two_paths},
+    rig::{Rig, two_paths},
+    tamper::*,
 };
-
-/// A lane whose inputs go through a function, which passes on what it likes and may change the output.
-struct Tampered<F>(Box<dyn Machine>, F);
-
-impl<F: FnMut(&mut dyn Machine, Input, &mut Output) + Send> Machine for Tampered<F> {
-    fn handle(&mut self, input: Input, out: &mut Output) {
-        (self.1)(&mut *self.0, input, out);
-    }
-
-    fn deadline(&self) -> Option<Time> {
-        self.0.deadline()
-    }
-}
-
-fn tampered(
-    lane: Box<dyn Machine>,
-    handle: impl FnMut(&mut dyn Machine, Input, &mut Output) + Send + 'static,
-) -> Box<dyn Machine> {
-    Box::new(Tampered(lane, handle))
-}
-
-/// A rig in which the lanes of these nodes are wrapped.
-fn rig_with(
-    sample: &Sample,
-    names: &'static [&str],
-    wrap: impl Fn(Box<dyn Machine>, &Identity, Lane) -> Box<dyn Machine> + Send + Sync + 'static,
-) -> Rig {
-    let factory = move |me: &Identity, lane| match machine(me, lane) {
-        honest if names.contains(&&*me.mesh.node_name(me.node)) => wrap(honest, me, lane),
-        honest => honest,
-    };
-    Rig::with(sample, Box::new(factory))
-}
-
-fn lying(honest: Box<dyn Machine>, me: &Identity, lane: Lane, kind: LieKind) -> Box<dyn Machine> {
-    let script = Liar { kind, ..Liar::errors(me.mesh.node_name(me.node), 2) };
-    liar::wrap(honest, me, lane, 1, &[(script, Arc::new(Always))])
-}
-
-fn named(rig: &mut Rig) -> Vec<String> {
-    rig.status("m").named.into_iter().map(|named| named.relay).collect()
-}
-
-fn bad_links(rig: &mut Rig) -> Vec<String> {
-    rig.status("m").bad_links.into_iter().map(|bad| bad.link).collect()
-}
-
-fn unheard(rig: &mut Rig) -> Vec<String> {
-    rig.status("m").nodes.into_iter().filter(|node| node.unheard).map(|node| node.name).collect()
-}
-
-fn alarms(rig: &mut Rig, name: &str) -> Vec<String> {
-    rig.status("m").nodes.into_iter().find(|node| node.name == name).unwrap().alarms
-}
 
 /// An honest relay lies between two liars, and no plan can avoid the first.
 fn two_liars() -> Sample {

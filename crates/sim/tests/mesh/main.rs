@@ -1,5 +1,6 @@
 //! The mesh lane's work, seen from outside: link reports, new plans and new topologies.
 
+mod convictions;
 mod flood;
 mod hostile;
 mod junk;
@@ -8,6 +9,7 @@ mod reinstating;
 mod rig;
 mod standing;
 mod starved;
+mod tamper;
 
 use std::time::Duration;
 

@@ -1,0 +1,145 @@
+//! A conviction lasts as long as its key, whatever becomes of the relay's name or of the operators.
+
+use std::sync::{Arc, Mutex};
+
+use rankcast_evidence::ProofFile;
+use rankcast_lab::scenario::LieKind;
+use rankcast_protocol::{Input, MeshMessage, Note, machine};
+use rankcast_topology::{Format, Role, Sample};
+use rankcast_wire::{Counter, Event, Identity, Lane, Topic, encode};
+
+use crate::{rig::Rig, tamper::*};
+
+/// The shortest way is through a relay with this name and key, if any. There is another through `b` and `c`.
+fn sample(relay: Option<(&str, &str)>) -> Sample {
+    let mut sample = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c").link("c", "e");
+    sample = sample.receiver("x", &["e"]).attach("m", Role::Monitor, &["a", "e"]);
+    let Some((name, key)) = relay else { return sample };
+    sample = sample.link("a", name).link(name, "e");
+    let node = sample.draft.nodes.last_mut().unwrap();
+    (node.key, node.address) = (Sample::key(key).public().to_string(), Some(address(name)));
+    sample
+}
+
+fn address(name: &str) -> std::net::SocketAddr {
+    ([127, 0, 9, name.len() as u8], 7000).into()
+}
+
+/// A mesh in which whoever holds the key `liar` lies, and has been named.
+fn exposed(sample: &Sample) -> Rig {
+    let factory = |me: &Identity, lane| match machine(me, lane) {
+        honest if me.key.public() == Sample::key("liar").public() => lying(honest, me, lane, LieKind::Error),
+        honest => honest,
+    };
+    let mut rig = Rig::with(sample, Box::new(factory));
+    rig.load(1000);
+    assert_eq!(named(&mut rig), ["liar"]);
+    rig
+}
+
+fn spoiled(rig: &mut Rig, millis: u64) -> u64 {
+    let before = rig.world.counters(rig.id("x"))[Counter::Corrected];
+    rig.load(millis);
+    rig.world.counters(rig.id("x"))[Counter::Corrected] - before
+}
+
+fn wipe(rig: &mut Rig, names: &[&str]) {
+    for name in names {
+        rig.world.kill(rig.id(name));
+        *rig.world.disk(rig.id(name)) = Default::default();
+        rig.world.start(rig.id(name));
+    }
+    rig.wait(15_000);
+}
+
+#[test]
+fn a_convicted_key_is_named_again_wherever_it_comes_back() {
+    for (between, name) in [(None, "liar"), (None, "renamed"), (Some(("liar", "mended")), "liar")] {
+        let mut rig = exposed(&sample(Some(("liar", "liar"))));
+        rig.world.kill(rig.id("liar"));
+        rig.change(&sample(between), "operator");
+        rig.wait(2000);
+        assert_eq!(named(&mut rig), [""; 0]);
+        wipe(&mut rig, &["m", "s"]);
+        rig.events.clear();
+        rig.change(&sample(Some((name, "liar"))), "operator");
+        rig.world.install(rig.id(name), Sample::key("liar"), rig.mesh.clone());
+        rig.world.start(rig.id(name));
+        rig.wait(2000);
+        assert_eq!((named(&mut rig), spoiled(&mut rig, 2000)), (vec![name.into()], 0));
+        assert!(rig.events.iter().any(|(node, event)| node == "m" && matches!(event, Event::Named { .. })));
+    }
+}
+
+/// Hands over to a second operator, who then signs a version that revokes these keys.
+fn hand_over(rig: &mut Rig, sample: &mut Sample, revoked: &[&str]) {
+    sample.draft.operators = vec![Sample::key("second").public().to_string()];
+    rig.change(sample, "operator");
+    rig.wait(2000);
+    sample.draft.revoked = revoked.iter().map(|key| Sample::key(key).public().to_string()).collect();
+    rig.change(sample, "second");
+    rig.wait(2000);
+}
+
+fn after_a_handover(format: Format, revoked: &[&str]) -> Rig {
+    let mut sample = sample(Some(("liar", "liar")));
+    sample.draft.format = Some(format);
+    let mut rig = exposed(&sample);
+    hand_over(&mut rig, &mut sample, revoked);
+    wipe(&mut rig, &["m", "s"]);
+    rig
+}
+
+#[test]
+fn a_proof_reaches_new_nodes_after_its_operator_has_gone() {
+    for (format, revoked) in [(Format::Three, &[][..]), (Format::Four, &[]), (Format::Four, &["operator"])] {
+        let mut rig = after_a_handover(format, revoked);
+        assert_eq!((named(&mut rig), spoiled(&mut rig, 2000)), (vec!["liar".into()], 0), "{format:?}");
+    }
+}
+
+#[test]
+fn a_format_that_lists_no_former_operators_gets_a_new_proof() {
+    let mut rig = after_a_handover(Format::Two, &[]);
+    rig.load(1000);
+    assert_eq!((named(&mut rig), spoiled(&mut rig, 2000)), (vec!["liar".into()], 0));
+}
+
+#[test]
+fn a_revoked_operators_key_frames_nobody() {
+    // The thief signs a topology in which its own key has the relay's name and id, and lies under it.
+    let stolen = Arc::new(Mutex::new(None));
+    let found = Arc::clone(&stolen);
+    let mut forged = rig_with(&sample(Some(("liar", "liar"))), &["liar", "x"], move |honest, me, lane| {
+        if me.mesh.node_name(me.node) == "liar" {
+            return lying(honest, me, lane, LieKind::Error);
+        }
+        let found = Arc::clone(&found);
+        tampered(honest, move |honest, input, out| {
+            if let Input::Note(Note::Proof(proof)) = &input {
+                let (proof, bound) = (**proof).clone();
+                let (plan, topology) = (bound.plan.signed().clone(), bound.mesh.signed().clone());
+                *found.lock().unwrap() = Some(ProofFile { proof, plan, topology });
+            }
+            honest.handle(input, out);
+        })
+    });
+    forged.load(1000);
+    let ProofFile { proof, plan, topology } = stolen.lock().unwrap().take().unwrap();
+    let bytes = encode(&MeshMessage::Proof { proof: encode(&proof), plan, topology: Some(topology) });
+
+    let mut sample = sample(Some(("liar", "honest")));
+    let mut rig = rig_with(&sample, &["m"], move |honest, _, lane| {
+        let bytes = bytes.clone();
+        tampered(honest, move |honest, input, out| {
+            if let (Lane::Mesh, &Input::Link { link, up: true }) = (lane, &input) {
+                honest.handle(Input::Message { link, topic: Topic::Gossip, bytes: bytes.clone() }, out);
+            }
+            honest.handle(input, out);
+        })
+    });
+    hand_over(&mut rig, &mut sample, &["operator"]);
+    wipe(&mut rig, &["m"]);
+    assert_eq!((rig.status("m").version, named(&mut rig)), (3, Vec::new()));
+    assert!(!rig.events.iter().any(|(_, event)| matches!(event, Event::Named { .. })));
+}

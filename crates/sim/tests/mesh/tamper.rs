@@ -1,0 +1,67 @@
+//! Rigs with lanes that misbehave, and what the monitor `m` makes of them.
+
+use std::sync::Arc;
+
+use rankcast_lab::{
+    liar,
+    scenario::{Liar, LieKind},
+};
+use rankcast_protocol::{Input, Machine, Output, machine};
+use rankcast_topology::Sample;
+use rankcast_wire::{Identity, Lane, Time};
+
+use crate::rig::{Always, Rig};
+
+/// A lane whose inputs go through a function, which passes on what it likes and may change the output.
+struct Tampered<F>(Box<dyn Machine>, F);
+
+impl<F: FnMut(&mut dyn Machine, Input, &mut Output) + Send> Machine for Tampered<F> {
+    fn handle(&mut self, input: Input, out: &mut Output) {
+        (self.1)(&mut *self.0, input, out);
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.0.deadline()
+    }
+}
+
+pub fn tampered(
+    lane: Box<dyn Machine>,
+    handle: impl FnMut(&mut dyn Machine, Input, &mut Output) + Send + 'static,
+) -> Box<dyn Machine> {
+    Box::new(Tampered(lane, handle))
+}
+
+/// A rig in which the lanes of these nodes are wrapped.
+pub fn rig_with(
+    sample: &Sample,
+    names: &'static [&str],
+    wrap: impl Fn(Box<dyn Machine>, &Identity, Lane) -> Box<dyn Machine> + Send + Sync + 'static,
+) -> Rig {
+    let factory = move |me: &Identity, lane| match machine(me, lane) {
+        honest if names.contains(&&*me.mesh.node_name(me.node)) => wrap(honest, me, lane),
+        honest => honest,
+    };
+    Rig::with(sample, Box::new(factory))
+}
+
+pub fn lying(honest: Box<dyn Machine>, me: &Identity, lane: Lane, kind: LieKind) -> Box<dyn Machine> {
+    let script = Liar { kind, ..Liar::errors(me.mesh.node_name(me.node), 2) };
+    liar::wrap(honest, me, lane, 1, &[(script, Arc::new(Always))])
+}
+
+pub fn named(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").named.into_iter().map(|named| named.relay).collect()
+}
+
+pub fn bad_links(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").bad_links.into_iter().map(|bad| bad.link).collect()
+}
+
+pub fn unheard(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").nodes.into_iter().filter(|node| node.unheard).map(|node| node.name).collect()
+}
+
+pub fn alarms(rig: &mut Rig, name: &str) -> Vec<String> {
+    rig.status("m").nodes.into_iter().find(|node| node.name == name).unwrap().alarms
+}
