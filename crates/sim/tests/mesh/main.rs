@@ -5,6 +5,7 @@ mod flood;
 mod hostile;
 mod junk;
 mod known_bugs;
+mod parts;
 mod reinstating;
 mod rig;
 mod standing;
