@@ -1,6 +1,7 @@
 //! Who is in a mesh: its nodes, links and streams, their keys, and values signed with those keys.
 
 mod compile;
+mod decoding;
 pub mod draft;
 mod era;
 mod format;
@@ -15,6 +16,7 @@ mod signed;
 pub mod text;
 mod validate;
 
+pub use decoding::take_decoded;
 pub use draft::Draft;
 pub use format::{Additions, Format, Past};
 pub use handover::all_operators;

@@ -6,7 +6,7 @@ use std::{marker::PhantomData, ops::Deref, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Hash, PublicKey, SecretKey, Signature};
+use crate::{Hash, PublicKey, SecretKey, Signature, take_decoded};
 
 /// A kind of value that gets signed.
 pub trait Signable: Serialize + DeserializeOwned {
@@ -47,8 +47,8 @@ impl<T> Clone for Signed<T> {
 impl<T: Signable> Signed<T> {
     /// The value, unchecked.
     pub fn peek(&self) -> Result<T, Rejected> {
-        match postcard::take_from_bytes(&self.body) {
-            Ok((value, [])) => Ok(value),
+        match take_decoded(&self.body) {
+            Some((value, [])) => Ok(value),
             _ => Err(Rejected::Malformed),
         }
     }

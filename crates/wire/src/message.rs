@@ -6,7 +6,7 @@
 //! answer asks again.
 
 use bytes::Bytes;
-use rankcast_topology::StreamId;
+use rankcast_topology::{StreamId, take_decoded};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The largest message.
@@ -71,7 +71,7 @@ pub fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("messages always encode").into()
 }
 
-/// The message in `bytes`, if they hold one.
+/// The message in `bytes`, if they hold one that takes a bounded amount of memory.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
+    take_decoded(bytes).map(|(message, _)| message)
 }

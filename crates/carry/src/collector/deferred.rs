@@ -12,6 +12,8 @@ use super::refetch::Refetch;
 
 /// More than the 20 generations within which a liar must be named, and about 2 MB of the usual batches.
 const MAX_WAITING: usize = 32;
+/// What one table of waiting audits may hold: twice what the larger does of the usual batches.
+const MAX_WAITING_BYTES: usize = 8 << 20;
 
 /// A [`Job`] without its batch.
 #[derive(Debug)]
@@ -33,6 +35,13 @@ impl Audit {
     }
 }
 
+/// The audit that must go if these hold too much. It is the largest, so that one uplink's displace no others.
+pub fn excess<'a, K: Ord>(audits: impl Iterator<Item = (K, &'a Audit)> + Clone) -> Option<K> {
+    let sizes = audits.map(|(key, audit)| (Arrival::bytes(&audit.arrivals), key));
+    let full = sizes.clone().map(|(bytes, _)| bytes).sum::<usize>() > MAX_WAITING_BYTES;
+    sizes.max().filter(|_| full).map(|(_, key)| key)
+}
+
 #[derive(Debug, Default)]
 pub struct Deferred {
     waiting: BTreeMap<Seq, Audit>,
@@ -50,6 +59,9 @@ impl Deferred {
         if self.waiting.len() > MAX_WAITING {
             self.waiting.pop_last();
         }
+        while let Some(&seq) = excess(self.waiting.iter()) {
+            self.waiting.remove(&seq);
+        }
     }
 
     pub fn learn(&mut self, batch: &Batch) {
@@ -60,6 +72,11 @@ impl Deferred {
     /// Gives up on the batches below `next`.
     pub fn advance(&mut self, next: Seq) {
         self.waiting.retain(|&seq, _| seq >= next);
+    }
+
+    /// The bytes that the waiting audits hold.
+    pub fn held_bytes(&self) -> usize {
+        self.waiting.values().chain(self.refetch.waiting()).map(|audit| Arrival::bytes(&audit.arrivals)).sum()
     }
 
     pub fn has_jobs(&self) -> bool {

@@ -2,7 +2,9 @@
 
 use std::{mem, sync::Arc};
 
+use bytes::Bytes;
 use rankcast_evidence::{self as evidence, Intake, Terms, Trail, Voucher};
+use rankcast_plan::Feed;
 use rankcast_wire::{Batch, Time};
 
 use super::{
@@ -19,6 +21,10 @@ use crate::{
     progress::Progress,
     route::Route,
 };
+
+/// An audit keeps a larger voucher only if it is valid, as the plan then bounds its size. This is about four times
+/// what a full flight has on a mesh of 160 relays.
+const MAX_UNCHECKED_BYTES: usize = 128 << 10;
 
 /// A parcel whose manifest has come.
 #[derive(Debug)]
@@ -87,10 +93,14 @@ impl Landing {
         if !receiver.distrusted.iter().any(distrusted) {
             return Trust::Unchecked;
         }
+        self.admit(feed, &evidence.voucher(), receiver).map_or(Trust::False, Trust::Vouched)
+    }
+
+    fn admit(&self, feed: &Feed, voucher: &Bytes, receiver: &mut Receiver) -> Option<Voucher> {
         let mut trail = Trail::new(self.terms.clone());
-        let verdict = trail.admit(feed, &evidence.voucher());
+        let verdict = trail.admit(feed, voucher);
         receiver.collected.proofs.extend(trail.take_proof());
-        verdict.map_or(Trust::False, Trust::Vouched)
+        verdict.ok()
     }
 
     /// Checks a distrusted uplink's packets against its voucher, as a relay would.
@@ -156,8 +166,12 @@ impl Landing {
     }
 
     fn submit(&self, generation: u8, Case { batch, finding, packets }: Case, receiver: &mut Receiver) {
-        let audit =
-            Audit { terms: self.terms.clone(), generation, finding, arrivals: self.arrivals(packets) };
+        let audit = Audit {
+            terms: self.terms.clone(),
+            generation,
+            finding,
+            arrivals: self.arrivals(packets, receiver),
+        };
         match batch {
             Some(batch) => receiver.collected.jobs.push(audit.with(batch)),
             None => {
@@ -166,13 +180,16 @@ impl Landing {
         }
     }
 
-    fn arrivals(&self, mut packets: Vec<Held>) -> Vec<evidence::Arrival> {
+    fn arrivals(&self, mut packets: Vec<Held>, receiver: &mut Receiver) -> Vec<evidence::Arrival> {
         packets.sort_by_key(|held| held.parcel);
         let arrival = |packets: &[Held]| {
             let parcel = &self.parcels[usize::from(packets[0].parcel)];
+            let (feed, voucher) = (&self.route.feeds[parcel.id.feed], parcel.evidence.voucher());
+            let kept = voucher.len() <= MAX_UNCHECKED_BYTES || self.admit(feed, &voucher, receiver).is_some();
             evidence::Arrival {
-                feed: self.route.feeds[parcel.id.feed].clone(),
-                voucher: parcel.evidence.voucher(),
+                feed: feed.clone(),
+                // An empty one names its sender just as well.
+                voucher: if kept { voucher } else { Bytes::new() },
                 packets: packets.iter().map(|held| (held.index, held.bytes.clone())).collect(),
             }
         };
@@ -191,8 +208,12 @@ impl Landing {
             let Some((finding, packets, batch)) = reception.into_unaudited() else { continue };
             let batch = batch.or_else(|| receiver.desk.truth(&self.terms, generation).cloned());
             let decodable = self.terms.shape(generation).is_some_and(|shape| packets.len() >= shape.k);
-            let audit =
-                Audit { terms: self.terms.clone(), generation, finding, arrivals: self.arrivals(packets) };
+            let audit = Audit {
+                terms: self.terms.clone(),
+                generation,
+                finding,
+                arrivals: self.arrivals(packets, receiver),
+            };
             if decodable || batch.is_some() {
                 receiver.desk.deferred.add(audit, batch);
             } else {

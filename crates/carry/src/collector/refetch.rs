@@ -6,7 +6,7 @@ use rankcast_evidence::{Finding, Job};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Batch, Budget, Counter, Outbox, Seq};
 
-use super::deferred::Audit;
+use super::deferred::{Audit, excess};
 
 /// Fetches for each uplink and finding: a second, and at once. One audit of a lie names the liar, so more
 /// would only take the links' room from delivery.
@@ -36,8 +36,16 @@ impl Refetch {
         if self.waiting.len() == MAX_WAITING {
             self.waiting.pop_front();
         }
+        let seq = audit.seq();
         self.waiting.push_back(audit);
-        self.waiting.back().map(Audit::seq)
+        while let Some(at) = excess(self.waiting.iter().enumerate()) {
+            self.waiting.remove(at);
+        }
+        Some(seq)
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Audit> {
+        self.waiting.iter()
     }
 
     /// The audits that waited for this batch.

@@ -125,3 +125,39 @@ fn a_parent_cannot_fill_another_parents_feed() {
         (0, 1)
     );
 }
+
+/// What `x` holds for audits that wait for their batch, after 70 parcels of `packets` spoiled packets under a voucher
+/// of `bytes`. No batch is ever repaired.
+fn after_padded_vouchers(bytes: usize, packets: u8) -> usize {
+    let mut net = Net::new(Sketch { stages: &[("a", 44, &[(0, 0..50)])], sinks: &[("x", &[(1, 0..50)])] });
+    let (framing, mut spoil) = (net.framing("a", "x"), crate::liars::random_error(20));
+    net.tamper(("a", "x"), move |frames| {
+        let mut parcel = Parcel::parse(&frames).unwrap();
+        spoil(&mut parcel);
+        parcel.voucher = vec![1; bytes].into();
+        let frames = parcel.frames(framing);
+        let (manifest, rest): (Vec<_>, Vec<_>) = frames.into_iter().partition(Parcel::is_manifest);
+        vec![(HOP, manifest.into_iter().chain(rest.into_iter().take(packets.into())).collect())]
+    });
+    for _ in 0..70 {
+        net.publish(1, &[48_000]);
+        net.run(Duration::from_millis(500));
+    }
+    net.settle();
+    let Part::Receiver(collector) = &net.node("x").part else { unreachable!() };
+    collector.waiting_bytes()
+}
+
+#[test]
+fn audits_that_wait_for_their_batch_keep_no_huge_voucher() {
+    for packets in [5, 50] {
+        let held = after_padded_vouchers(1 << 20, packets);
+        assert!((1..4 << 20).contains(&held), "{held} B");
+    }
+}
+
+#[test]
+fn audits_that_wait_for_their_batch_are_bounded_by_bytes() {
+    let held = after_padded_vouchers(120_000, 30);
+    assert!((7 << 20..=8 << 20).contains(&held), "{held} B");
+}

@@ -49,6 +49,14 @@ pub struct Arrival {
     pub packets: Vec<(u8, Bytes)>,
 }
 
+impl Arrival {
+    /// The bytes that these hold, which their senders chose.
+    pub fn bytes(arrivals: &[Self]) -> usize {
+        let packets = arrivals.iter().flat_map(|arrival| &arrival.packets).map(|(_, packet)| packet);
+        arrivals.iter().map(|arrival| &arrival.voucher).chain(packets).map(Bytes::len).sum()
+    }
+}
+
 impl Job {
     /// The most that [`Job::weight`] gives.
     pub const HEAVIEST: u64 = 3;

@@ -11,7 +11,7 @@ use std::{
 use rankcast_topology::StreamId;
 use rankcast_wire::{Budget, Time};
 
-use super::{Finding, Job};
+use super::{Arrival, Finding, Job};
 
 /// The work earned each second: 1% of a core.
 const WORK_PER_SECOND: f64 = 10_000.0;
@@ -23,6 +23,8 @@ const SAVED: u64 = 100_000;
 const RESERVE: u64 = 60_000;
 /// The most jobs that wait: in one class, and in all.
 const WAITING: (usize, usize) = (8, 48);
+/// What they may hold in all: several times what as many of the usual jobs do.
+const WAITING_BYTES: usize = 16 << 20;
 /// How many audits in a row must find nothing new before a class is explained.
 const PATIENCE: u8 = 2;
 /// A class that was quiet this long is unexplained again.
@@ -57,8 +59,8 @@ impl Queue {
         Self { budget: Budget::new(WORK_PER_SECOND, SAVED), classes: BTreeMap::new(), turn: 0 }
     }
 
-    /// Adds a job. Returns whether an older one had to go.
-    pub fn push(&mut self, job: Job, now: Time) -> bool {
+    /// Adds a job. Returns how many others had to go.
+    pub fn push(&mut self, job: Job, now: Time) -> u64 {
         self.budget.credit(WORK_PER_JOB * Job::weight(&job.batch));
         let class = self.classes.entry((job.terms.header().stream, job.finding)).or_default();
         let fresh = class.last_job.replace(now).is_none_or(|last| now.since(last) >= QUIET);
@@ -69,7 +71,21 @@ impl Queue {
         let waiting: usize = self.classes.values().map(|class| class.jobs.len()).sum();
         let longest = self.classes.values_mut().max_by_key(|class| class.jobs.len());
         let full = longest.filter(|class| class.jobs.len() > WAITING.0 || waiting > WAITING.1);
-        full.and_then(|class| class.jobs.pop_front()).is_some()
+        let mut skipped = full.and_then(|class| class.jobs.pop_front()).is_some().into();
+        while self.drop_largest() {
+            skipped += 1;
+        }
+        skipped
+    }
+
+    /// Drops a job if they hold too much, so that one uplink's large ones displace no others.
+    fn drop_largest(&mut self) -> bool {
+        let sizes = self.classes.iter().flat_map(|(&kind, class)| {
+            class.jobs.iter().enumerate().map(move |(at, job)| (Arrival::bytes(&job.arrivals), kind, at))
+        });
+        let full = sizes.clone().map(|(bytes, ..)| bytes).sum::<usize>() > WAITING_BYTES;
+        let largest = sizes.max().filter(|_| full);
+        largest.and_then(|(_, kind, at)| self.classes.get_mut(&kind)?.jobs.remove(at)).is_some()
     }
 
     /// The next job that the budget allows, and whether its class is unexplained. It is its class's newest,

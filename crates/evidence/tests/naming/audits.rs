@@ -128,3 +128,18 @@ fn a_monitor_keeps_the_relay_that_all_receivers_suspect() {
     let second_liar = seen(3, &[(5, 50)]);
     assert_eq!(narrow(sightings.iter().chain([&second_liar])), [10, 11, 50].map(LinkId).into());
 }
+
+#[test]
+fn huge_jobs_make_way_for_one_that_names_a_liar() {
+    let grid = Grid::new("s>a a>x");
+    let (mut desk, job) = (Desk::new(&grid, &[]), Flight::new(&grid, 1, &[("a", Act::Lies(1))]).job(0));
+    desk.auditor.submit(job.clone(), &mut desk.out);
+    for rank in 2..42 {
+        let mut huge = Job { finding: Finding::Corrected(rank), ..job.clone() };
+        huge.arrivals[0].voucher = vec![1; 4 << 20].into();
+        desk.auditor.submit(huge, &mut desk.out);
+    }
+    assert_eq!(desk.out.counters[Counter::AuditsSkipped], 37, "three of 4 MiB fit beside it");
+    desk.wait(Duration::from_secs(10));
+    assert_eq!(desk.convicted(), names(&["a"]));
+}

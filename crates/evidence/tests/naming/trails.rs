@@ -120,6 +120,15 @@ fn a_relay_gives_a_lost_voucher_on_request() {
 }
 
 #[test]
+fn a_message_of_empty_vouchers_is_not_decoded_into_many_times_its_size() {
+    let empty = Message::Answer(Route { id: 0, links: Vec::new(), hop: 0 }, Found::Vouchers(Vec::new()));
+    let (empty, count) = (encode(&empty), 2_000_000);
+    // A list is its length and then its items, and an empty voucher is one zero.
+    let bytes = [&empty[..empty.len() - 1], &encode(&count), &vec![0; count]].concat();
+    assert!(decode::<Message>(&bytes).is_none());
+}
+
+#[test]
 fn a_relay_signs_nothing_under_a_plan_that_gives_its_stage_another_key() {
     let (terms, _) = Grid::new("s>a a>x").flight(1, 1);
     assert!(Emitter::new(&terms, 1, &Sample::key("a")).is_some());

@@ -19,6 +19,9 @@ const ROTAS_KEPT: usize = 4;
 const TOPOLOGIES_KEPT: usize = 3;
 /// Plans are read and sent on the delivery path, so a message counts once more for each of these.
 const BYTES_PER_TOKEN: usize = 32 << 10;
+/// What one link's plans may take until their topology comes, as nothing vouches for them yet. It holds a rota for a
+/// thousand nodes, and a plan that did not fit is asked for when its frames come.
+const EARLY_BYTES: usize = 512 << 10;
 /// Frames overtake their plan on a busy link. For this long, a neighbour that asks for it will get the copy that is
 /// on its way, and another would only lengthen the queue.
 const ON_ITS_WAY: Duration = Duration::from_secs(3);
@@ -154,6 +157,9 @@ impl Plans {
             let early = self.early.entry(link).or_default();
             early.insert(0, signed);
             early.truncate(Turn::MOST);
+            while early.iter().map(Signed::size).sum::<usize>() > EARLY_BYTES {
+                early.pop();
+            }
             return None;
         };
         // A key that the newest topology has dropped must not sign new plans under an older one.
@@ -218,5 +224,25 @@ mod tests {
         out.now = out.now + ON_ITS_WAY;
         plans.message(link, &want, &mut out);
         assert_eq!(out.actions.len(), 3);
+    }
+
+    #[test]
+    fn plans_for_a_topology_that_has_not_come_take_little_room() {
+        let mesh = Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh();
+        let [source, node, receiver] = ["s", "r", "x"].map(|name| mesh.node_named(name).unwrap());
+        let plan = Planner::new(&mesh).plan(StreamId(0), source, &Conditions::default()).plans.remove(0);
+        let me = Identity { node, key: Sample::key("r"), mesh: mesh.clone(), entropy: [0; 32] };
+        let (mut plans, mut out) = (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))));
+        for number in 0..8 {
+            let sinks = vec![plan.sinks[0].clone(); 20_000];
+            let forged = Verified::sign(
+                Plan { topology: Hash([number; 32]), sinks, ..plan.clone() },
+                &Sample::key("x"),
+            );
+            let message = encode(&Message::Plan(forged.signed().clone()));
+            plans.message(mesh.neighbours(receiver)[0].link, &message, &mut out);
+        }
+        let held: usize = plans.early.values().flatten().map(Signed::size).sum();
+        assert!((1..600_000).contains(&held), "{held} B");
     }
 }
