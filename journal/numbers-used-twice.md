@@ -36,5 +36,4 @@ That test still failed once. By reading, a new heartbeat can reach the relays th
 A restored source took a keeper's report of entry 200 for an acknowledgement of its own new entry 101. A hash chain over entries would rule that out,
 but changes the stored format. Instead the writer gives up its epoch when a keeper's tip, or its echo of the writer's clock, is ahead of the writer.
 
-**What is left.** With the source's disk gone back too and its relays restarted, only subscribers remember. Positions that carry the epoch of their last batch
-would let them tell. That changes the API, the heads and every client, and was not built.
+That was not enough: see [numbers used twice](bugs/15-numbers-used-twice.md) and [restored memory](bugs/16-restored-memory.md), which added the hash chain after all.

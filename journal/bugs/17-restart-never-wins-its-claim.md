@@ -6,9 +6,11 @@
 The keepers' reports waited behind those, and every attempt timed out. With no writer nothing expired, so the promises never shrank.
 
 **Fix.** A keeper promises once for each grant. That alone would leave a limit, since an attempt gets 12 s at most and a table of 4,096 publishers is several times
-larger. So an attempt's time also stands still while no majority is heard, and the opening gets its own time once the promises are in.
+larger. So an attempt's time also stands still until a majority's reports, which follow their promises, show the grant, or while their answers are 2 s old, and the opening gets its own time once the promises are in.
 
-**Cost.** A promise that is lost, as when its link goes down, costs the rest of that attempt, which is 0.5 to 0.75 s at first.
+With one promise for each grant, the hour's retention still took 15 s on a busy machine, as each attempt added up 7.2 million batches. Keepers now keep a running sum.
+
+**Cost.** A keeper adds each batch to a table twice, and holds the table twice. A promise that is lost, as when its link goes down, costs the rest of that attempt, which is 0.5 to 0.75 s at first.
 
 **Tests.** `a_source_restarts_over_links_on_which_a_promise_takes_seconds` in `log/tests/sim/keeping.rs`, with promises of up to about 16 s, and
 `scenarios/source-restart-on-narrow-keeper-links.toml`.

@@ -271,6 +271,7 @@ mod tests {
             wall: 0,
             first: 1,
             batches: Vec::new(),
+            lineage: None,
         };
         let (publisher, payload) = ("p".into(), "open".into());
         let publish =

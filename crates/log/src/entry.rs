@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use rankcast_topology::{Signed, Verified};
-use rankcast_wire::{Epoch, Flight, FlightHeader, Seq};
+use rankcast_wire::{Epoch, Flight, FlightHeader, Lineage, Seq, decode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -75,6 +75,9 @@ pub struct Entry {
     /// The epoch of the entry before.
     pub after: Epoch,
     pub body: Body,
+    /// It ends the frame, after any batches, where releases before 0.4.0 neither look nor write.
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 /// What an entry says.
@@ -90,9 +93,22 @@ impl Entry {
     /// The entry in a frame and its batches' bytes, if the frame is sound.
     pub fn open(frame: &Bytes) -> Option<(Self, Bytes)> {
         match open_frame(frame)? {
-            (Record::Entry(entry), payloads) if entry.at.index > 0 => Some((entry, payloads)),
+            (Record::Entry(mut entry), payloads) if entry.at.index > 0 => {
+                entry.attach(&payloads);
+                Some((entry, payloads))
+            }
             _ => None,
         }
+    }
+
+    /// Takes its lineage from the rest of its frame.
+    pub fn attach(&mut self, rest: &[u8]) {
+        let batches = match &self.body {
+            Body::Open(_) => Vec::new(),
+            Body::Flight(signed) => signed.peek().map(|header| header.batches).unwrap_or_default(),
+        };
+        let end = batches.iter().fold(0, |end: usize, batch| end.saturating_add(batch.len as usize));
+        self.lineage = rest.get(end..).and_then(decode).unwrap_or_default();
     }
 
     /// The entry before.
@@ -110,7 +126,7 @@ impl Entry {
                 (next, header.batches.iter().map(Receipt::of).collect())
             }
         };
-        Some(Step { epoch: self.at.epoch, next, receipts })
+        Some(Step { epoch: self.at.epoch, next, receipts, history: self.lineage.after })
     }
 }
 

@@ -1,21 +1,23 @@
 //! A stream's sources and keepers, as one of them sees them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{Link, LinkId, Mesh, NodeId, Stream, StreamId};
-use rankcast_wire::{Counter, Event, Identity, Outbox, Time, Topic, encode};
+use rankcast_topology::{Link, LinkId, Mesh, NodeId, Role, Stream, StreamId};
+use rankcast_wire::{Counter, Event, History, Identity, Outbox, Time, Topic, encode};
 use serde::Serialize;
 
-use crate::message::{Message, State};
+use crate::{
+    message::{Message, State, Trailer},
+    sighting::Sightings,
+};
 
 /// How often each member tells the others where it stands.
 pub const BEAT: Duration = Duration::from_millis(100);
 /// A member that has not been heard for this long is taken to be away.
 pub const SILENCE: Duration = Duration::from_secs(1);
+/// How long a neighbour may take to speak on a link that has come up, beyond its round trip.
+const GREETING: Duration = Duration::from_millis(20);
 /// How often one kind of alarm is repeated.
 const ALARM_GAP: Duration = Duration::from_secs(10);
 
@@ -41,7 +43,9 @@ pub struct Group {
     pub id: StreamId,
     pub stream: Stream,
     pub mesh: Mesh,
-    up: BTreeSet<LinkId>,
+    pub sightings: Sightings,
+    /// When each came up.
+    up: BTreeMap<LinkId, Time>,
     alarmed: BTreeMap<&'static str, Time>,
 }
 
@@ -49,7 +53,15 @@ impl Group {
     pub fn new(identity: &Identity, id: StreamId) -> Self {
         let mesh = identity.mesh.clone();
         let stream = mesh.streams.get(&id).expect("a lane's stream is in its topology").clone();
-        Self { me: identity.node, id, stream, mesh, up: BTreeSet::new(), alarmed: BTreeMap::new() }
+        Self {
+            me: identity.node,
+            id,
+            stream,
+            mesh,
+            sightings: Sightings::default(),
+            up: BTreeMap::new(),
+            alarmed: BTreeMap::new(),
+        }
     }
 
     pub fn set_mesh(&mut self, mesh: Mesh) {
@@ -59,9 +71,9 @@ impl Group {
         }
     }
 
-    pub fn set_link(&mut self, link: LinkId, up: bool) {
+    pub fn set_link(&mut self, link: LinkId, up: bool, now: Time) {
         if up {
-            self.up.insert(link);
+            self.up.insert(link, now);
         } else {
             self.up.remove(&link);
         }
@@ -109,7 +121,27 @@ impl Group {
     /// A link to `node` that works.
     pub fn link_to(&self, node: NodeId) -> Option<LinkId> {
         let mut links = self.mesh.neighbours(self.me).iter();
-        links.find(|far| far.node == node && self.up.contains(&far.link)).map(|far| far.link)
+        links.find(|far| far.node == node && self.up.contains_key(&far.link)).map(|far| far.link)
+    }
+
+    /// When every relay next to this node has had time to say what it knows, as it does when its link comes up.
+    pub fn relays_heard_at(&self) -> Time {
+        let is_relay = |node| self.mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Relay);
+        let heard_at = |link| Some(*self.up.get(&link)? + 2 * self.mesh.links.get(&link)?.delay + GREETING);
+        let relays = self.mesh.neighbours(self.me).iter().filter(|far| is_relay(far.node));
+        relays.map(|far| heard_at(far.link).unwrap_or(Time::NEVER)).max().unwrap_or_default()
+    }
+
+    /// A trailer with what is known of some keepers' clocks.
+    pub fn trailer(&self, history: History, keepers: &[NodeId], now: Time) -> Trailer {
+        Trailer { history, sightings: self.sightings.tell(keepers, now) }
+    }
+
+    /// Takes a trailer's sightings, and returns its history.
+    pub fn take_trailer(&mut self, trailer: Option<Trailer>, now: Time) -> History {
+        let Trailer { history, sightings } = trailer.unwrap_or_default();
+        self.sightings.hear(sightings, &self.stream.keepers, now);
+        history
     }
 
     /// Sends a message, if a link works.

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub use rankcast_topology::MAX_PUBLISHERS;
 use rankcast_wire::{
-    BatchInfo, Epoch, Seq, TEMPORARY_PUBLISHER,
+    BatchInfo, Epoch, History, Seq, TEMPORARY_PUBLISHER,
     api::{Digest, Fingerprint, fingerprint},
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{bloom::Bloom, epoch::Position};
 
@@ -40,6 +40,9 @@ pub struct Step {
     pub next: Seq,
     /// Empty for the opening of an epoch.
     pub receipts: Box<[Receipt]>,
+    /// The history up to it. A checkpoint lists these last.
+    #[serde(skip)]
+    pub history: History,
 }
 
 impl Step {
@@ -83,6 +86,9 @@ pub struct Ledger {
     /// The lasting ids that have been displaced. They travel in the [`Annex`].
     #[serde(skip)]
     displaced: Bloom,
+    /// So does this.
+    #[serde(skip)]
+    pub history: History,
 }
 
 /// The part of a ledger that comes last in whatever holds one, where releases up to 0.3.0 neither look nor write.
@@ -91,6 +97,13 @@ pub struct Annex {
     /// In the order of the publishers.
     digests: Vec<Option<Digest>>,
     displaced: Bloom,
+    /// Before release 0.4.0 the annex ends without it.
+    #[serde(deserialize_with = "unless_ended")]
+    history: History,
+}
+
+fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<History, D::Error> {
+    Ok(History::deserialize(rest).unwrap_or_default())
 }
 
 pub fn is_temporary(publisher: &str) -> bool {
@@ -100,28 +113,28 @@ pub fn is_temporary(publisher: &str) -> bool {
 impl Default for Ledger {
     fn default() -> Self {
         let (at, voids, publishers, displaced) = Default::default();
-        Self { at, next: 1, voids, publishers, displaced }
+        Self { at, next: 1, voids, publishers, displaced, history: 0 }
     }
 }
 
 impl Ledger {
     pub fn annex(&self) -> Annex {
         let digests = self.publishers.values().map(|known| known.digest).collect();
-        Annex { digests, displaced: self.displaced.clone() }
+        Annex { digests, displaced: self.displaced.clone(), history: self.history }
     }
 
     /// Takes the annex that came after it, if one did.
     pub fn attach(&mut self, annex: Option<Annex>) {
-        let Annex { digests, displaced } = annex.unwrap_or_default();
+        let Annex { digests, displaced, history } = annex.unwrap_or_default();
         self.publishers.values_mut().zip(digests).for_each(|(known, digest)| known.digest = digest);
-        self.displaced = displaced;
+        (self.displaced, self.history) = (displaced, history);
     }
 
     /// Adds the next entry.
     pub fn apply(&mut self, step: &Step) {
         step.note_void(self.next, &mut self.voids);
         step.numbered().for_each(|(seq, receipt)| self.record(seq, receipt));
-        self.next = step.next;
+        (self.next, self.history) = (step.next, step.history);
         self.at = Position { epoch: step.epoch, index: self.at.index + 1 };
     }
 

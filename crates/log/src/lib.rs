@@ -9,6 +9,12 @@
 //! 3. A keeper only ever trades its log for a better one, from the writer or from a peer.
 //! 4. A keeper that starts counts only after it has registered a new incarnation with its peers and
 //!    merged what they hold. Writers disregard what its earlier incarnations said.
+//!
+//! Two more cover a process whose memory is put back to a snapshot:
+//!
+//! 5. A writer may then give one position to two entries. So each entry names the history that it follows, and
+//!    whoever speaks of a position says in which history.
+//! 6. A keeper whose clock is behind what others know of it starts again at rule 4.
 
 mod bloom;
 mod entry;
@@ -18,6 +24,7 @@ mod keeper;
 mod ledger;
 mod message;
 mod pieces;
+mod sighting;
 mod store;
 mod writer;
 

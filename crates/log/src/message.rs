@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Epoch, Seq, Time};
+use rankcast_wire::{Epoch, History, Seq, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     epoch::{Fence, Position},
     ledger::{Ledger, Receipt},
+    sighting::Sighting,
 };
 
 /// One run of a keeper. A later run has a higher one.
@@ -36,6 +37,19 @@ pub struct State {
     pub commit: Position,
     /// The source has expired everything below this number.
     pub oldest: Seq,
+    /// The histories up to `tip` and `commit`. Each travels in a [`Trailer`] to those who need it.
+    #[serde(skip)]
+    pub tip_history: History,
+    #[serde(skip)]
+    pub commit_history: History,
+}
+
+/// What ends a claim, a mark, a report or gossip, where releases before 0.4.0 neither look nor write.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Trailer {
+    /// The history up to a report's tip, or up to what a mark or gossip says is committed.
+    pub history: History,
+    pub sightings: Vec<(NodeId, Sighting)>,
 }
 
 /// Orders a keeper's reports.
@@ -91,7 +105,7 @@ pub enum Message {
     Mark(Mark, Bequest),
     /// Keeper to source, after each sync and at each beat.
     Report(Report),
-    /// Keeper to keeper, at each beat. A [`Bequest`] may follow.
+    /// Keeper to keeper, at each beat. A [`Bequest`] may follow, and only then a [`Trailer`].
     Gossip(State),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
     /// If the answer's parts may come as frames, `label` is the epoch to label them with. Their indices count from 1.
@@ -162,7 +176,7 @@ impl Message {
 
     /// A message and the bytes after it.
     pub fn parse(bytes: &Bytes) -> Option<(Self, Bytes)> {
-        let (message, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let (message, rest) = rankcast_topology::take_decoded(bytes)?;
         Some((message, bytes.slice_ref(rest)))
     }
 }

@@ -33,6 +33,7 @@ fn main() {
             wall: 0,
             first,
             batches: vec![info.clone(); FLIGHT],
+            lineage: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
         Flight::verify(header, vec![payload.clone(); FLIGHT])

@@ -91,6 +91,14 @@ impl Digest {
 pub enum Start {
     /// At this number.
     At(Seq),
+    /// At this number, for a subscriber that has taken the batch before it. It fails if the stream has since been given
+    /// another history.
+    After {
+        /// The first number that it has not seen.
+        next: Seq,
+        /// The last batch's [history](crate::Batch::history).
+        history: crate::History,
+    },
     /// At the oldest batch that has not expired.
     Oldest,
     /// At the next batch to be committed.

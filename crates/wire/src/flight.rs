@@ -7,9 +7,9 @@ use bytes::Bytes;
 use rankcast_topology::{
     Code, DeploymentId, Hash, NodeId, Rejected, SecretKey, Signable, Signed, StreamId, Topology, Verified,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{MAX_BATCH_BYTES, Time, api::Publish};
+use crate::{History, Lineage, MAX_BATCH_BYTES, Time, api::Publish};
 
 /// The most batches in a flight.
 pub const MAX_FLIGHT_BATCHES: usize = 16;
@@ -87,6 +87,13 @@ pub struct FlightHeader {
     pub first: Seq,
     /// The batches, in order.
     pub batches: Vec<BatchInfo>,
+    /// Before topology format 4 the header ends without it.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
+    pub lineage: Option<Lineage>,
+}
+
+fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<Option<Lineage>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 impl Signable for FlightHeader {
@@ -175,6 +182,16 @@ impl Batch {
     /// Its number in the stream.
     pub fn seq(&self) -> Seq {
         self.header.first + self.index as u64
+    }
+
+    /// The history of a subscriber that has taken it.
+    pub fn history(&self) -> History {
+        self.header.lineage.unwrap_or_default().after
+    }
+
+    /// The history of a subscriber that has taken the batch before it.
+    pub fn follows(&self) -> History {
+        if self.index == 0 { self.header.lineage.unwrap_or_default().before } else { self.history() }
     }
 
     /// Its entry in the header.

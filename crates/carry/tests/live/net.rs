@@ -391,6 +391,7 @@ impl Net {
             wall: 0,
             first,
             batches: Vec::new(),
+            lineage: None,
         };
         Flight::sign(header, batches, &Sample::key("s"))
     }

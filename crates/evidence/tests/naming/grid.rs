@@ -99,6 +99,7 @@ impl Grid {
             wall: 0,
             first,
             batches: payloads.iter().map(info).collect(),
+            lineage: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
         let batch = |(index, payload)| Batch::verify(&header, index, payload).unwrap();

@@ -82,6 +82,7 @@ impl Author {
             wall: 0,
             first: dues[0].request,
             batches: Vec::new(),
+            lineage: None,
         };
         let batch = |due: &Due| {
             let (payload, _) = due.make();

@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Outbox, Time};
+use rankcast_wire::{History, Outbox, Time};
 
 use super::replica::{Peer, Replica};
 use crate::{
-    epoch::Position,
+    epoch::{self, Position},
     group::{Group, SILENCE},
-    message::{Incarnation, State},
+    message::{Incarnation, State, Trailer},
 };
 
 /// How long a merge may take before operators hear of it.
@@ -32,7 +32,7 @@ struct Target {
     whole: bool,
     counts: bool,
     tip: Position,
-    commit: Position,
+    commit: (Position, History),
 }
 
 impl Merge {
@@ -68,6 +68,34 @@ impl Replica {
         self.merge = Some(Merge { incarnated: true, ..Merge::new(out.now) });
     }
 
+    pub fn look_at_clock(&self, group: &mut Group, now: Time) {
+        if let Some(&mine) = self.incarnations.get(&group.me) {
+            group.sightings.look(group.me, mine, now);
+        }
+    }
+
+    /// Takes a message's trailer, and returns its history. If that shows this keeper's clock to be behind, its memory
+    /// and its disk may both be old, as at a start.
+    pub fn take_trailer(&mut self, trailer: Option<Trailer>, group: &mut Group, out: &mut Outbox) -> History {
+        let history = group.take_trailer(trailer, out.now);
+        if let Some((seen, &mine)) =
+            group.sightings.of(group.me, out.now).zip(self.incarnations.get(&group.me))
+            && (seen.of, seen.due) > (mine, out.now)
+        {
+            self.reincarnate(seen.of, group, out);
+        }
+        self.look_at_clock(group, out.now);
+        history
+    }
+
+    /// Drops the entries of a history that has lost. It may have been counted for some that came before the fork.
+    pub fn leave_fork(&mut self, group: &Group, out: &mut Outbox) {
+        if std::mem::take(&mut self.forked) {
+            self.store.cut(self.commit);
+            self.reincarnate(Incarnation::default(), group, out);
+        }
+    }
+
     /// Takes a peer's state. This is how incarnations are registered, too.
     pub fn gossip(&mut self, from: NodeId, state: State, group: &Group, out: &mut Outbox) {
         for (&keeper, &theirs) in &state.incarnations {
@@ -78,12 +106,13 @@ impl Replica {
             }
         }
         self.oldest = self.oldest.max(state.oldest);
-        self.learn_commit(state.commit);
+        let commit = (state.commit, state.commit_history);
+        self.learn_commit(commit);
         let registered = self.has_registered(from, &state, group);
         if let Some(merge) = &mut self.merge {
             self.fence = self.fence.max(state.fence);
             let of = self.incarnations.get(&from).copied().unwrap_or_default();
-            let State { whole, counts, tip, commit, .. } = state;
+            let State { whole, counts, tip, .. } = state;
             let outdated =
                 |old: &Target| old.of != of || tip < old.tip || (whole, counts) > (old.whole, old.counts);
             if registered && merge.targets.get(&from).is_none_or(outdated) {
@@ -114,7 +143,15 @@ impl Replica {
         let synced = self.store.synced().map(|state| state.tip).unwrap_or_default();
         let (tip, era) = (self.store.index().tip().min(synced), group.stream.era);
         let (keepers, quorum) = (group.stream.keepers.len(), group.quorum());
-        let merged: Vec<_> = self.answers(group).filter(|(_, _, target)| target.tip <= tip).collect();
+        // A better log lacks a committed entry of its era only if it is of a history that has lost.
+        let index = self.store.index();
+        let has = |(commit, history): (Position, History)| {
+            epoch::era(commit.epoch) < era.max(epoch::era(tip.epoch))
+                || commit.index < index.base().at.index
+                || index.holds_in(commit, history)
+        };
+        let merged: Vec<_> =
+            self.answers(group).filter(|(_, _, target)| target.tip <= tip && has(target.commit)).collect();
         let whole = merged.iter().filter(|(_, _, target)| target.whole).count();
         let counting = merged.iter().filter(|(_, _, target)| target.counts).count();
         let everyone = merged.len() + 1 == keepers;

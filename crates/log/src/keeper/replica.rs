@@ -9,14 +9,14 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Extent, Outbox, Seq, Time, decode, disk};
+use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, decode, disk};
 
 use super::{Served, catch_up::CatchUp, merge::Merge, reads::Reads};
 use crate::{
     entry::Entry,
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
-    message::{Bequest, Echo, Incarnation, Mark, Message, Promise, Report, Serial, State},
+    message::{Bequest, Echo, Incarnation, Mark, Message, Promise, Report, Serial, State, Trailer},
     pieces::Arrivals,
     store::{Label, Loaded, Sizing, Store, token},
 };
@@ -57,7 +57,9 @@ pub struct Replica {
     pub next_beat: Time,
     arrivals: Arrivals,
     /// What the last mark said is committed. It may have overtaken that entry's pieces.
-    marked: Position,
+    marked: (Position, History),
+    /// Its entries after `commit` are of a history that has lost to another.
+    pub forked: bool,
     grant: Option<Grant>,
     promise_due: bool,
     echo: Option<Echo>,
@@ -96,7 +98,8 @@ impl Replica {
             reads: Reads::default(),
             next_beat: now,
             arrivals: Arrivals::default(),
-            marked: Position::default(),
+            marked: Default::default(),
+            forked: false,
             grant: None,
             promise_due: false,
             echo: None,
@@ -136,14 +139,20 @@ impl Replica {
     ) {
         match message {
             Message::Claim { epoch, run } => {
+                self.take_trailer(decode(&rest), group, out);
                 self.claim(Grant { fence: Fence { epoch, source: Some(from) }, run }, group, out.now)
             }
             Message::Append => {
                 self.hurried = false;
                 self.append(from, rest, group, out);
             }
-            Message::Mark(mark, bequest) => self.mark(from, mark, bequest, false, group, out),
-            Message::Gossip(state) => {
+            Message::Mark(mark, bequest) => {
+                let history = self.take_trailer(decode(&rest), group, out);
+                self.mark(from, (mark, bequest, history), false, group, out);
+            }
+            Message::Gossip(mut state) => {
+                let trailer = decode::<(Bequest, Trailer)>(&rest).map(|(_, trailer)| trailer);
+                state.commit_history = self.take_trailer(trailer, group, out);
                 decode(&rest).into_iter().for_each(|bequest| self.store.bequeath(bequest));
                 self.gossip(from, state, group, out);
             }
@@ -151,13 +160,11 @@ impl Replica {
                 self.answer_fetch(from, &shape, bytes, label, group, out)
             }
             Message::Part { tip, fence, commit } => {
-                let fruitful = self.take_entries(tip, fence, rest, group, out);
-                self.learn_commit(commit);
+                let fruitful = self.take_entries(tip, fence, commit, rest, group, out);
                 self.fetching(from, tip, fruitful, out.now);
             }
             Message::Entries { tip, fence, commit } => {
-                let fruitful = self.take_entries(tip, fence, rest, group, out);
-                self.learn_commit(commit);
+                let fruitful = self.take_entries(tip, fence, commit, rest, group, out);
                 self.fetched(from, tip, fruitful, out.now);
             }
             Message::Base { asked, tip, fence, oldest, mut base } => {
@@ -176,7 +183,7 @@ impl Replica {
         source: NodeId,
         pieces: Vec<Bytes>,
         marks: Vec<Bytes>,
-        group: &Group,
+        group: &mut Group,
         out: &mut Outbox,
     ) {
         let tip = self.store.index().tip();
@@ -188,7 +195,10 @@ impl Replica {
         }
         for mark in marks {
             match Message::parse(&mark) {
-                Some((Message::Mark(mark, bequest), _)) => self.mark(source, mark, bequest, true, group, out),
+                Some((Message::Mark(mark, bequest), rest)) => {
+                    let history = self.take_trailer(decode(&rest), group, out);
+                    self.mark(source, (mark, bequest, history), true, group, out);
+                }
                 _ => out.count(Counter::Malformed, 1),
             }
         }
@@ -234,8 +244,7 @@ impl Replica {
     fn mark(
         &mut self,
         source: NodeId,
-        mark: Mark,
-        bequest: Bequest,
+        (mark, bequest, history): (Mark, Bequest, History),
         hurried: bool,
         group: &Group,
         out: &mut Outbox,
@@ -253,21 +262,25 @@ impl Replica {
         }
         self.report_due = true;
         self.oldest = self.oldest.max(oldest);
-        self.marked = self.marked.max(commit.unwrap_or_default());
+        self.marked = self.marked.max((commit.unwrap_or_default(), history));
         self.learn_commit(self.marked);
     }
 
     /// Takes word that an entry is committed, if that very entry is in the log.
-    pub fn learn_commit(&mut self, commit: Position) {
-        if self.store.index().holds(commit) {
+    pub fn learn_commit(&mut self, (commit, history): (Position, History)) {
+        let index = self.store.index();
+        if index.holds_in(commit, history) {
             self.commit = self.commit.max(commit.index);
+        } else {
+            self.forked |= index.holds(commit) && commit.index > self.commit;
         }
     }
 
     /// Stores an entry of a log that is better than this one. Returns whether it was new and fitted.
     pub fn extend(&mut self, entry: &Entry, frame: Bytes, group: &mut Group, out: &mut Outbox) -> bool {
         let index = self.store.index();
-        let fits = self.store.has_room() && index.holds(entry.previous()) && !index.holds(entry.at);
+        let follows = index.holds_in(entry.previous(), entry.lineage.before);
+        let fits = self.store.has_room() && follows && !index.holds(entry.at);
         let Some(step) = fits.then(|| entry.step()).flatten() else { return false };
         // Only an operator's restart of the log may replace what is committed.
         if entry.at.index <= self.commit && era(entry.at.epoch) <= era(index.at(entry.at.index).0.epoch) {
@@ -310,6 +323,7 @@ impl Replica {
 
     pub fn beat(&mut self, group: &mut Group, out: &mut Outbox) {
         self.next_beat = out.now + BEAT;
+        self.store.sum_towards(self.commit);
         self.expire(group, out.now);
         self.give_up_damage(group, out);
         self.drop_damaged_end(group, out);
@@ -322,6 +336,7 @@ impl Replica {
         while let Some((source, frame)) = self.arrivals.take_after(self.store.index().tip()) {
             self.append(source, frame, group, out);
         }
+        self.leave_fork(group, out);
         self.try_merge(group, out);
         let state = State {
             era: group.stream.era,
@@ -332,6 +347,8 @@ impl Replica {
             tip: self.store.index().tip(),
             commit: self.committed(),
             oldest: self.oldest,
+            tip_history: self.store.index().history(u64::MAX),
+            commit_history: self.store.index().history(self.commit),
         };
         let sizing = |held: u64| {
             let declared = group.declared_bytes(Duration::from_secs(1));
@@ -369,10 +386,12 @@ impl Replica {
         self.promise_due = false;
     }
 
-    fn send_with_bequest(&self, to: NodeId, message: &Message, group: &Group, out: &mut Outbox) {
+    fn send_gossip(&self, to: NodeId, group: &Group, out: &mut Outbox) {
+        let Some(state) = self.told() else { return };
+        let trailer = group.trailer(state.commit_history, &[group.me, to], out.now);
         match self.store.bequest() {
-            Some(bequest) => group.send(to, &(message, bequest), out),
-            None => group.send(to, message, out),
+            Some(bequest) => group.send(to, &(Message::Gossip(state), bequest, trailer), out),
+            None => group.send(to, &Message::Gossip(state), out),
         }
     }
 
@@ -382,10 +401,17 @@ impl Replica {
     }
 
     fn report(&mut self, to: NodeId, hurry: bool, group: &Group, out: &mut Outbox) {
+        // A report of the grant with no promise before it tells the source that the promise was lost.
+        if self.promise_due {
+            self.promise(group, out);
+        }
         let Some(state) = self.told() else { return };
         let quiet = out.now.since(self.holder_heard) >= SILENCE;
         self.serial.count += 1;
-        let report = Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial });
+        let sighted = if hurry { &[][..] } else { &group.stream.keepers };
+        let trailer = group.trailer(state.tip_history, sighted, out.now);
+        let report =
+            (Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial }), trailer);
         if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }
     }
 
@@ -400,8 +426,6 @@ impl Replica {
     /// Tells every source and peer where this keeper stands.
     pub fn announce(&mut self, group: &Group, out: &mut Outbox) {
         group.stream.sources.iter().for_each(|&source| self.report(source, false, group, out));
-        if let Some(gossip) = self.told().map(Message::Gossip) {
-            group.peers().for_each(|peer| self.send_with_bequest(peer, &gossip, group, out));
-        }
+        group.peers().for_each(|peer| self.send_gossip(peer, group, out));
     }
 }

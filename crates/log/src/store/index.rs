@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use rankcast_wire::{Epoch, Seq};
+use rankcast_wire::{Epoch, History, Seq, conflict};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -10,6 +10,9 @@ use crate::{
     ledger::{Ledger, Receipt, Step},
     message::Shape,
 };
+
+/// Adding up this many full flights takes some tens of milliseconds, and is forty times what a beat brings at most.
+const SUMMED_AT_ONCE: u64 = 4096;
 
 /// Where an entry's frame is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,11 +42,13 @@ pub struct Index {
     slots: VecDeque<Slot>,
     /// The voids up to the tip.
     voids: Vec<Range<Seq>>,
+    /// The sum up to a later entry than the base, so that a promise need not add up the whole log.
+    sum: Option<Ledger>,
 }
 
 impl Index {
     pub fn new(base: Ledger) -> Self {
-        Self { voids: base.voids.clone(), base, slots: VecDeque::new() }
+        Self { voids: base.voids.clone(), base, slots: VecDeque::new(), sum: None }
     }
 
     pub fn base(&self) -> &Ledger {
@@ -82,6 +87,16 @@ impl Index {
         self.at(position.index).0 == position
     }
 
+    /// The history up to the last entry at or before `index`, or else up to the base.
+    pub fn history(&self, index: u64) -> History {
+        self.slots.range(..self.upto(index)).next_back().map_or(self.base.history, |slot| slot.step.history)
+    }
+
+    /// Whether it passes through `position`, and is not known to do so in another history.
+    pub fn holds_in(&self, position: Position, history: History) -> bool {
+        self.holds(position) && !conflict(self.history(position.index), history)
+    }
+
     /// The index of the last entry whose numbers are all below `seq`.
     pub fn before(&self, seq: Seq) -> u64 {
         self.base.at.index + self.slots.partition_point(|slot| slot.step.next <= seq) as u64
@@ -94,9 +109,22 @@ impl Index {
 
     /// The sum of the entries up to `index`.
     pub fn ledger(&self, index: u64) -> Ledger {
-        let mut ledger = self.base.clone();
-        self.slots.range(..self.upto(index)).for_each(|slot| ledger.apply(&slot.step));
+        let mut ledger = self.sum.as_ref().filter(|sum| sum.at.index <= index).unwrap_or(&self.base).clone();
+        self.add_up(&mut ledger, index);
         ledger
+    }
+
+    fn add_up(&self, ledger: &mut Ledger, index: u64) {
+        let rest = self.after(ledger.at.index).take_while(|(at, _)| at.index <= index);
+        rest.for_each(|(_, slot)| ledger.apply(&slot.step));
+    }
+
+    /// Moves the running sum some way towards `index`.
+    pub fn sum_towards(&mut self, index: u64) {
+        let mut sum = self.sum.take().unwrap_or_else(|| self.base.clone());
+        let index = index.min(sum.at.index + SUMMED_AT_ONCE);
+        self.add_up(&mut sum, index);
+        self.sum = Some(sum);
     }
 
     /// The batches up to `index`, newest first.
@@ -145,6 +173,7 @@ impl Index {
     /// Drops the entries after `index`.
     pub fn cut(&mut self, index: u64) {
         self.slots.truncate(self.upto(index));
+        self.sum.take_if(|sum| sum.at.index > index);
         let next = self.at(index).1;
         self.voids.retain(|void| void.end <= next);
     }
@@ -153,5 +182,6 @@ impl Index {
     pub fn expire(&mut self, index: u64) {
         let count = self.upto(index);
         self.slots.drain(..count).for_each(|slot| self.base.apply(&slot.step));
+        self.sum.take_if(|sum| sum.at.index < self.base.at.index);
     }
 }

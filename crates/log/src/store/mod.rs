@@ -242,6 +242,11 @@ impl Store {
         self.index.expire(index);
     }
 
+    /// See [`Index::sum_towards`].
+    pub fn sum_towards(&mut self, index: u64) {
+        self.index.sum_towards(index);
+    }
+
     /// One read that covers entries from after `index` up to `last`: as many as lie in order in one
     /// segment and fit in `limit` bytes, and at least one.
     pub fn span(&self, index: u64, last: u64, limit: u64) -> Option<(Op, Vec<(Position, Place)>)> {

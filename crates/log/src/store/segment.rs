@@ -3,13 +3,13 @@
 
 use bytes::Bytes;
 use rankcast_topology::{DeploymentId, StreamId};
-use rankcast_wire::decode;
+use rankcast_wire::{History, decode};
 use serde::{Deserialize, Serialize};
 
 use super::index::Slot;
 use crate::{
     entry::{FRAME_HEAD, frame, open_frame},
-    ledger::Ledger,
+    ledger::{Annex, Ledger},
 };
 
 /// The version of everything in a segment after its label.
@@ -67,7 +67,8 @@ impl Label {
 
     /// A segment's first frame.
     pub fn write(&self, checkpoint: &Checkpoint) -> Bytes {
-        frame(&(self, checkpoint, checkpoint.base.annex()))
+        let histories: Vec<_> = checkpoint.slots.iter().map(|slot| slot.step.history).collect();
+        frame(&(self, checkpoint, checkpoint.base.annex(), histories))
     }
 
     /// The checkpoint in a first frame, unless it is torn or damaged. A sound one that this keeper
@@ -81,6 +82,12 @@ impl Label {
         } else {
             Ok(postcard::take_from_bytes::<Checkpoint>(&rest).ok().map(|(mut checkpoint, rest)| {
                 checkpoint.base.attach(decode(rest));
+                let histories = decode::<(Annex, Vec<History>)>(rest).unwrap_or_default().1;
+                checkpoint
+                    .slots
+                    .iter_mut()
+                    .zip(histories)
+                    .for_each(|(slot, history)| slot.step.history = history);
                 checkpoint
             }))
         }

@@ -10,7 +10,7 @@ use rankcast_wire::{
     era_of, era_start,
 };
 
-use super::{Lead, Role, Writer, pipeline::Pipeline, register::Register, roll::counts};
+use super::{Lead, Role, Writer, intake::PATIENCE, pipeline::Pipeline, register::Register, roll::counts};
 use crate::{
     epoch::{Fence, era},
     ledger::Step,
@@ -21,6 +21,9 @@ use crate::{
 const FIRST_ATTEMPT: Duration = Duration::from_millis(500);
 /// How long a takeover is tried for.
 const TAKEOVER_TIME: Duration = Duration::from_secs(10);
+/// How long after its start a source waits for relays that may know better than the keepers. A running relay's link
+/// is up well within this, even if it is long and a handshake is lost.
+const WITNESS_TIME: Duration = Duration::from_secs(3);
 
 pub const LOST: &str = "the keepers have lost batches that were sent. Put their disks back and restart \
                         this source, or else run `rankcast log restart`";
@@ -48,6 +51,8 @@ pub struct Candidacy {
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
     pub has_led: bool,
     witnessed: Witnessed,
+    /// See [`Writer::awaits_relays`].
+    pub waits_until: Option<Time>,
     /// The era whose log has turned out to be lost. Going on in it would use numbers again.
     lost: Option<u16>,
 }
@@ -73,9 +78,18 @@ impl Writer {
         }
     }
 
-    /// Everything below this number is known to have been used.
-    pub(super) fn used(&self) -> Seq {
-        self.acknowledged.max(self.candidacy.witnessed.next)
+    /// The latest epoch that is known to have opened, and the number below which all are known to have been used.
+    pub(super) fn used(&self) -> (Epoch, Seq) {
+        let Witnessed { epoch, next, .. } = self.candidacy.witnessed;
+        (epoch.max(self.epoch().unwrap_or(0)), next.max(self.acknowledged))
+    }
+
+    /// Until when a first claim waits for the relays' word, if it does. If most keepers have heard no writer since they
+    /// started, their disks may have been put back.
+    fn awaits_relays(&self, now: Time) -> Option<Time> {
+        let is_cold = || self.roll.present(&self.group, now, |report| report.echo.is_none());
+        let started = self.started.filter(|_| self.candidacy.claimed == 0 && is_cold())?;
+        Some(self.group.relays_heard_at().min(started + WITNESS_TIME)).filter(|&until| now < until)
     }
 
     /// Whether the log that it continues lacks something that was witnessed. Either a later epoch has fenced
@@ -96,7 +110,8 @@ impl Writer {
 
     /// Why it cannot write, if its topology has an earlier era than the log has reached.
     pub(super) fn outdated(&self) -> Option<String> {
-        let (ours, reached) = (self.group.stream.era, era(self.roll.highest.epoch).max(era_of(self.used())));
+        let (ours, reached) =
+            (self.group.stream.era, era(self.roll.highest.epoch).max(era_of(self.used().1)));
         (ours < reached).then(|| {
             format!(
                 "the log has reached era {reached}, and this source's topology gives it era {ours}. If no node \
@@ -125,6 +140,7 @@ impl Writer {
 
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
     pub(super) fn contend(&mut self, out: &mut Outbox) {
+        self.candidacy.waits_until = self.awaits_relays(out.now);
         let Candidacy { claimed, until, span, .. } = self.candidacy;
         if !matches!(self.role, Role::Waiting) {
             if era(claimed) != self.group.stream.era {
@@ -133,9 +149,7 @@ impl Writer {
                 self.step_down("another writer has taken the stream", out);
             } else if self.is_forgetful() {
                 self.lose_log(out);
-            } else if matches!(self.role, Role::Claiming(_))
-                && !self.roll.present(&self.group, out.now, |_| true)
-            {
+            } else if !self.is_answered(out.now) {
                 // Keepers' reports wait behind their promises. Another claim would only add to that queue.
                 self.candidacy.until = out.now + span;
             } else if self.epoch().is_none() && out.now >= until {
@@ -157,6 +171,16 @@ impl Writer {
         }
     }
 
+    /// Whether a majority's reports show that they have had the claim, or answer recent marks once the opening has been sent.
+    fn is_answered(&self, now: Time) -> bool {
+        match self.lead() {
+            Some(lead) => lead.pipeline.confirmed.is_some_and(|at| now.since(at) < PATIENCE),
+            None => self
+                .roll
+                .present(&self.group, now, |report| !report.state.fence.yields_to(self.candidacy.claimed)),
+        }
+    }
+
     fn should_claim(&self, now: Time) -> bool {
         let Candidacy { claimed, until, has_led, .. } = self.candidacy;
         let ordered = !self.takeovers.is_empty();
@@ -166,6 +190,7 @@ impl Writer {
             && !self.has_lost_log()
             && (now >= until || !outbid)
             && !self.high_water.is_awaited(now)
+            && self.candidacy.waits_until.is_none()
             && self.outdated().is_none()
             && self.roll.present(&self.group, now, |report| report.quiet || !defers)
     }
@@ -183,7 +208,8 @@ impl Writer {
         if let Role::Claiming(Claim { epoch, promises, .. }) = &self.role {
             let silent = self.group.stream.keepers.iter().filter(|keeper| !promises.contains_key(keeper));
             silent.for_each(|&keeper| {
-                self.group.send(keeper, &Message::Claim { epoch: *epoch, run: self.run }, out)
+                let trailer = self.group.trailer(0, &[keeper], out.now);
+                self.group.send(keeper, &(Message::Claim { epoch: *epoch, run: self.run }, trailer), out)
             });
         }
     }
@@ -210,7 +236,7 @@ impl Writer {
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
         let best = std::mem::take(promises).into_values().max_by_key(|promise| promise.ledger.at);
         let Some(Promise { mut ledger, receipts, .. }) = best else { return };
-        let (epoch, adopted) = (*epoch, ledger.at);
+        let (epoch, adopted, history) = (*epoch, ledger.at, ledger.history);
         let next = ledger.next.max(era_start(era(epoch)));
         if next < self.acknowledged {
             return self.lose_log(out);
@@ -225,8 +251,9 @@ impl Writer {
             self.admission.resume(owed, ledger.next.saturating_sub(charged), out.now);
         }
         (self.candidacy.won, self.candidacy.until) = (epoch, out.now + self.candidacy.span);
-        ledger.apply(&Step { epoch, next, receipts: Box::default() });
-        let (pipeline, register) = (Pipeline::open(epoch, adopted, next), Register::new(ledger, receipts));
+        ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
+        let (pipeline, register) =
+            (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts));
         self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None }));
     }
 

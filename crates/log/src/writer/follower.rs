@@ -45,6 +45,7 @@ impl Follower {
         self.framed = is_uncapped(link) && now >= self.rewound + self.rest;
         self.grace = 2 * link.delay + OVERTAKING;
         self.posted.take_if(|posted| *posted <= synced);
+        while self.airborne.pop_front_if(|(entry, _)| *entry <= synced).is_some() {}
     }
 
     /// The next entry has gone as frames.
@@ -74,9 +75,12 @@ impl Follower {
         allowed
     }
 
-    /// When the first entry after `index` that went as frames must have arrived.
+    /// When the first entry after `index` that went as frames must have arrived. While frames are on probation any
+    /// entry counts, or they would be sent in vain until the next beat whenever commits can do without this keeper.
     pub fn due_after(&self, index: u64) -> Option<Time> {
-        self.airborne.iter().find(|&&(entry, _)| entry > index).map(|&(_, due)| due)
+        let on_probation =
+            |due: Time| !self.rest.is_zero() && due.since(self.rewound + self.rest) < PROBATION;
+        self.airborne.iter().find(|&&(entry, due)| entry > index || on_probation(due)).map(|&(_, due)| due)
     }
 
     /// The last entry that is lost, if the keeper lacks it when a message sent now arrives.

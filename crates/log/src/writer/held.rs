@@ -1,7 +1,7 @@
 //! An entry that a keeper may still need, and the two forms in which it travels.
 
 use bytes::Bytes;
-use rankcast_wire::{Flight, Seq, Time};
+use rankcast_wire::{Flight, History, Seq, Time, encode};
 
 use crate::{
     entry::{Entry, Record, frame_start},
@@ -21,6 +21,7 @@ pub struct Held {
     pub start: u64,
     /// The number after its last batch.
     pub next: Seq,
+    pub history: History,
     /// Taken when it commits.
     flight: Option<Flight>,
     pub committed: Option<Time>,
@@ -28,9 +29,11 @@ pub struct Held {
 
 impl Held {
     pub fn new(entry: Entry, flight: Option<Flight>, start: u64, next: Seq) -> Self {
-        let (at, payloads) = (entry.at, flight.as_ref().map_or(&[][..], Flight::payloads));
-        let parts = [&[frame_start(&Record::Entry(entry), payloads)], payloads].concat();
-        Self { at, parts, message: None, pieces: None, start, next, flight, committed: None }
+        let (at, history) = (entry.at, entry.lineage.after);
+        let mut parts =
+            [flight.as_ref().map_or(&[][..], Flight::payloads), &[encode(&entry.lineage)]].concat();
+        parts.insert(0, frame_start(&Record::Entry(entry), &parts));
+        Self { at, parts, message: None, pieces: None, start, next, history, flight, committed: None }
     }
 
     pub fn bytes(&self) -> u64 {

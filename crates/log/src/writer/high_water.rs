@@ -1,13 +1,13 @@
-//! The highest number that a source knows to have been used, on its own disk. Keepers whose disks have all been
+//! The highest epoch and number that a source knows to have been used, on its own disk. Keepers whose disks have all been
 //! lost or put back cannot tell, and would have those numbers used again.
 //!
-//! No commit waits for this file, and a source works without it.
+//! Only an epoch's first batch waits for this file, and a source works without it.
 
 use std::time::Duration;
 
 use rankcast_topology::DeploymentId;
 use rankcast_wire::{
-    Budget, Outbox, Seq, Time,
+    Budget, Epoch, Outbox, Seq, Time, decode,
     disk::{Done, Op, Outcome},
 };
 
@@ -35,6 +35,9 @@ pub struct HighWater {
     phase: Phase,
     /// The file says that everything below this number has been used.
     saved: Seq,
+    /// The epoch in the last save that has ended, and in the last that has begun.
+    noted: Epoch,
+    noting: Epoch,
     saved_at: Time,
     saves: Budget,
 }
@@ -47,7 +50,7 @@ fn file(group: &Group) -> String {
 impl HighWater {
     pub fn new() -> Self {
         let saves = Budget::new(1.0 / PERIOD.as_secs_f64(), SAVES_AT_ONCE);
-        Self { phase: Phase::Unread, saved: 1, saved_at: Time(0), saves }
+        Self { phase: Phase::Unread, saved: 1, noted: 0, noting: 0, saved_at: Time(0), saves }
     }
 
     /// Whether the file is still worth waiting for.
@@ -55,21 +58,30 @@ impl HighWater {
         matches!(self.phase, Phase::Reading(until) if now < until)
     }
 
-    /// Reads the file at first, and from then on keeps it up with `next`. While more is `committing`, a save is
-    /// outdated before it ends, and only takes time from the commits.
-    pub fn follow(&mut self, next: Seq, committing: bool, group: &Group, out: &mut Outbox) {
+    /// Whether `epoch` is about to be in the file. Its numbers may lag, but an epoch that has used any must be there.
+    pub fn is_noting(&self, epoch: Epoch, now: Time) -> bool {
+        epoch > self.noted && matches!(self.phase, Phase::Saving(_)) && now < self.saved_at + SILENCE
+    }
+
+    /// Reads the file at first, and from then on keeps it up with `epoch` and `next`. While more is `committing`, a save
+    /// is outdated before it ends, and only takes time from the commits.
+    pub fn follow(&mut self, (epoch, next): (Epoch, Seq), committing: bool, group: &Group, out: &mut Outbox) {
         let due = next > self.saved && (!committing || out.now >= self.saved_at + PERIOD);
         if self.phase == Phase::Unread {
             self.phase = Phase::Reading(out.now + SILENCE);
             out.disk(0, Op::Read { file: file(group), offset: 0, len: MAX_BYTES });
-        } else if self.phase == Phase::Idle && due && self.saves.take(out.now, 1) {
-            (self.phase, self.saved_at) = (Phase::Saving(next), out.now);
-            out.disk(0, Op::Replace { file: file(group), bytes: frame(&(group.mesh.deployment, next)) });
+        } else if self.phase == Phase::Idle && (epoch > self.noted || (due && self.saves.take(out.now, 1))) {
+            (self.phase, self.noting, self.saved_at) = (Phase::Saving(next), epoch, out.now);
+            out.disk(
+                0,
+                Op::Replace { file: file(group), bytes: frame(&(group.mesh.deployment, next, epoch)) },
+            );
         }
     }
 
     /// Takes the disk's answer. Returns what earlier runs noted, when that has been read.
-    pub fn done(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Seq> {
+    pub fn done(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<(Epoch, Seq)> {
+        self.noted = self.noting;
         match (std::mem::replace(&mut self.phase, Phase::Idle), done.result) {
             (Phase::Saving(next), Ok(_)) => self.saved = next,
             (Phase::Saving(_), Err(cause)) => {
@@ -77,10 +89,12 @@ impl HighWater {
                 group.alarm("disk", detail, out);
             }
             (_, Ok(Outcome::Read(bytes))) => {
-                let noted = open_frame::<(DeploymentId, Seq)>(&bytes).map(|(noted, _)| noted);
-                self.saved =
-                    noted.filter(|noted| noted.0 == group.mesh.deployment).map_or(1, |noted| noted.1);
-                return Some(self.saved);
+                let ((deployment, next), rest) = open_frame::<(DeploymentId, Seq)>(&bytes)?;
+                if deployment == group.mesh.deployment {
+                    // Releases before 0.4.0 noted no epoch.
+                    (self.noted, self.saved) = (decode(&rest).unwrap_or(0), next);
+                    return Some((self.noted, next));
+                }
             }
             // A new source has no file.
             _ => {}

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Flight, Outbox, Seq, Time, Topic, earliest};
+use rankcast_wire::{Counter, Epoch, Flight, History, Lineage, Outbox, Seq, Time, Topic, conflict, earliest};
 
 use super::{follower::Follower, held::Held, roll::Roll};
 use crate::{
@@ -30,8 +30,9 @@ pub struct Pipeline {
     /// The number of this epoch's first batch.
     pub first: Seq,
     held: VecDeque<Held>,
-    /// The index of the last entry that is no longer held.
+    /// The index of the last entry that is no longer held, and the history up to it.
     dropped: u64,
+    dropped_history: History,
     bytes: u64,
     followers: BTreeMap<NodeId, Follower>,
     /// When the last marks must have been answered, if any went as frames.
@@ -53,13 +54,14 @@ fn window(group: &Group) -> u64 {
 
 impl Pipeline {
     /// Opens an epoch after `adopted`, numbering from `next`.
-    pub fn open(epoch: Epoch, adopted: Position, next: Seq) -> Self {
+    pub fn open(epoch: Epoch, adopted: Position, history: History, next: Seq) -> Self {
         let mut pipeline = Self {
             epoch,
             adopted,
             first: next,
             held: VecDeque::new(),
             dropped: adopted.index,
+            dropped_history: history,
             bytes: 0,
             followers: BTreeMap::new(),
             marks_due: None,
@@ -68,7 +70,7 @@ impl Pipeline {
             next: None,
             confirmed: None,
         };
-        pipeline.push(Body::Open(next), next, None);
+        pipeline.push(Body::Open(next), Lineage { before: history, after: history }, next, None);
         pipeline
     }
 
@@ -78,6 +80,19 @@ impl Pipeline {
 
     fn position(&self, index: u64) -> Position {
         if index > self.adopted.index { Position { epoch: self.epoch, index } } else { self.adopted }
+    }
+
+    /// The history up to an entry that is held or was just dropped.
+    fn history_at(&self, index: u64) -> Option<History> {
+        match index.checked_sub(self.dropped)? {
+            0 => Some(self.dropped_history),
+            held => Some(self.held.get(held as usize - 1)?.history),
+        }
+    }
+
+    /// The history that the next flight follows.
+    pub fn history(&self) -> History {
+        self.held.back().map_or(self.dropped_history, |held| held.history)
     }
 
     /// The index of a keeper's position, as far as it is in this epoch.
@@ -107,13 +122,18 @@ impl Pipeline {
     }
 
     /// Adds a flight.
-    pub fn append(&mut self, flight: Flight) {
+    pub fn append(&mut self, flight: Flight, lineage: Lineage) {
         let header = flight.header();
-        self.push(Body::Flight(header.signed().clone()), header.seqs().end, Some(flight));
+        self.push(Body::Flight(header.signed().clone()), lineage, header.seqs().end, Some(flight));
     }
 
-    fn push(&mut self, body: Body, next: Seq, flight: Option<Flight>) {
-        let entry = Entry { at: self.position(self.tip() + 1), after: self.position(self.tip()).epoch, body };
+    fn push(&mut self, body: Body, lineage: Lineage, next: Seq, flight: Option<Flight>) {
+        let entry = Entry {
+            at: self.position(self.tip() + 1),
+            after: self.position(self.tip()).epoch,
+            body,
+            lineage,
+        };
         let held = self.held.push_back_mut(Held::new(entry, flight, self.bytes, next));
         self.bytes += held.bytes();
     }
@@ -159,28 +179,30 @@ impl Pipeline {
         let mut followers = std::mem::take(&mut self.followers);
         self.marks_due = None;
         for (&keeper, follower) in &mut followers {
-            let commit =
-                Some(self.position(self.stored.min(follower.sent))).filter(|at| at.epoch == self.epoch);
+            let index = self.stored.min(follower.sent).max(self.dropped);
+            let commit = Some(self.position(index)).filter(|at| at.epoch == self.epoch);
+            let trailer = group.trailer(self.history_at(index).unwrap_or_default(), &[keeper], out.now);
             let sent = self.position(follower.landed(out.now));
             let mark = Message::Mark(
                 Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest },
                 bequest.clone(),
             );
             if hurry && follower.takes_hurried_marks() {
-                group.hurry(keeper, &mark, out);
+                group.hurry(keeper, &(mark, trailer), out);
                 self.marks_due = self.marks_due.max(Some(out.now + follower.grace));
             } else {
-                group.send(keeper, &mark, out);
+                group.send(keeper, &(mark, trailer), out);
             }
         }
         self.followers = followers;
     }
 
-    /// Whether a keeper has had more in this epoch than this writer remembers sending. To go on in the epoch
-    /// would give those entries' places to others, and count the keeper's copies as theirs.
+    /// Whether a keeper has had something in this epoch that this writer does not remember sending. To go on in the
+    /// epoch would give those entries' places to others, and count the keeper's copies as theirs.
     pub fn is_behind(&self, report: &Report, now: Time) -> bool {
         let tip = report.state.tip;
-        (tip.epoch == self.epoch && tip.index > self.tip())
+        let differs = self.history_at(tip.index).is_some_and(|ours| conflict(ours, report.state.tip_history));
+        (tip.epoch == self.epoch && (tip.index > self.tip() || differs))
             || report.echo.is_some_and(|echo| echo.epoch == self.epoch && echo.beat > now)
     }
 
@@ -234,8 +256,8 @@ impl Pipeline {
         let spent = |held: &Held, index| {
             held.committed.is_some_and(|at| index < everywhere || out.now.since(at) > HOLD)
         };
-        while self.held.pop_front_if(|held| spent(held, self.dropped)).is_some() {
-            self.dropped += 1;
+        while let Some(held) = self.held.pop_front_if(|held| spent(held, self.dropped)) {
+            (self.dropped, self.dropped_history) = (self.dropped + 1, held.history);
         }
         flights
     }

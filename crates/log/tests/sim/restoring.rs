@@ -3,8 +3,9 @@
 use rankcast_wire::api::{Answer, Outcome, Request as Ask};
 
 use crate::{
+    checker::check_converged,
     keeping::{busy, counts, finish, flows},
-    publisher::publish,
+    publisher::{Load, publish},
     world::{KEEPER, SOURCE, STANDBY, World, ms},
 };
 
@@ -91,5 +92,162 @@ fn five_keepers_that_all_lose_power_go_on_once_all_are_back_or_by_order() {
             world.start(KEEPER + 4);
         }
         assert!(flows(world, load));
+    }
+}
+
+/// An idle deployment, and a copy of it as it is now.
+fn with_snapshot(keepers: usize) -> (World, Load, World) {
+    let [(mut snapshot, mut earlier), (mut world, mut load)] = [busy(keepers), busy(keepers)];
+    earlier.finish(&mut snapshot);
+    load.finish(&mut world);
+    (world, load, snapshot)
+}
+
+#[test]
+fn a_source_restored_to_a_recent_snapshot_uses_no_number_twice() {
+    for (lost, offered, away_ms) in [(1, 1, 2500), (1, 3, 2500), (3, 3, 2500), (3, 1, 2500), (1, 3, 100)] {
+        let (mut world, mut load, snapshot) = with_snapshot(3);
+        let world = &mut world;
+        let last = (1..=lost).map(|request| offer(world, SOURCE, "p", request).unwrap()).last().unwrap();
+        split(world, &[SOURCE]);
+        world.run(ms(10));
+        world.restore(SOURCE, snapshot, true);
+        // A client is back before the links are.
+        for request in 1..=offered {
+            world.ask(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("q", request) });
+            world.run(ms(40));
+        }
+        world.run(ms(away_ms));
+        world.cut.clear();
+        world.ask(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("r", 1) });
+        world.run(ms(3000));
+        assert!(offer(world, SOURCE, "q", 1) > Some(last));
+        finish(world, &mut load);
+    }
+}
+
+#[test]
+fn what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing() {
+    for (lost, offered, restarts) in [(1, 1, false), (1, 5, false), (5, 1, false), (1, 5, true), (5, 2, true)]
+    {
+        let (mut world, mut load, snapshot) = with_snapshot(3);
+        let (world, lagging) = (&mut world, KEEPER + 2);
+        split(world, &[lagging]);
+        let first = world.extent(SOURCE).unwrap().next;
+        (1..=lost).for_each(|request| assert!(offer(world, SOURCE, "p", request).is_some()));
+        world.run(ms(10));
+        split(world, &[SOURCE, lagging]);
+        world.run(ms(10));
+        world.restore(SOURCE, snapshot, true);
+        for request in 1..=offered {
+            world.ask(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("q", request) });
+            world.run(ms(40));
+        }
+        for host in world.keepers().into_iter().filter(|_| restarts) {
+            world.kill(host);
+            world.start(host);
+        }
+        world.cut.clear();
+        for _ in 0..300 {
+            world.read(lagging, first..first + 10);
+            world.run(ms(10));
+        }
+        assert!(flows(world, &mut load));
+        assert_eq!(world.checker.batches[&first].publisher, "p");
+        finish(world, &mut load);
+    }
+}
+
+/// Puts back a keeper's memory and its disk.
+fn restore_keeper(world: &mut World, host: usize, snapshot: World, clock_goes_back: bool) {
+    world.hosts[host].disk = snapshot.hosts[host].disk.clone();
+    world.restore(host, snapshot, clock_goes_back);
+}
+
+#[test]
+fn a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up() {
+    // With a clock that is set right, somebody must have heard from the keeper after its snapshot.
+    for (heard_ms, clock_goes_back, standby_is_new) in [(0, true, false), (0, true, true), (500, false, true)]
+    {
+        let (mut world, _, snapshot) = with_snapshot(3);
+        let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
+        world.run(ms(heard_ms));
+        split(world, &[c, STANDBY]);
+        let seq = offer(world, SOURCE, "p", 1).unwrap();
+        [SOURCE, a].into_iter().for_each(|host| world.cut_power(host));
+        world.run(ms(10));
+        restore_keeper(world, b, snapshot, clock_goes_back);
+        world.cut.clear();
+        if standby_is_new {
+            // All that it knows of `b` is then what `c` tells it.
+            world.cut.extend([(b, c), (c, b)]);
+            world.kill(STANDBY);
+            world.start(STANDBY);
+        }
+        world.run(ms(2000));
+        take_over(world);
+        assert_eq!(offer(world, STANDBY, "q", 1), None);
+        world.cut.clear();
+        world.start(a);
+        world.run(ms(1000));
+        take_over(world);
+        assert_eq!(offer(world, STANDBY, "q", 1), Some(seq + 1));
+        world.run(ms(500));
+        check_converged(world, STANDBY);
+    }
+}
+
+#[test]
+fn nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace() {
+    let (mut world, _, snapshot) = with_snapshot(3);
+    let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
+    split(world, &[SOURCE, c]);
+    take_over(world);
+    assert!(offer(world, STANDBY, "q", 1).is_some());
+    world.kill(b);
+    world.run(ms(10));
+    split(world, &[STANDBY, a]);
+    restore_keeper(world, b, snapshot, true);
+    assert_eq!(offer(world, SOURCE, "p", 1), None);
+}
+
+#[test]
+fn with_one_keeper_dead_another_may_still_be_paused_or_cut_off() {
+    let (world, load) = &mut busy(3);
+    world.kill(KEEPER);
+    world.hosts[KEEPER + 1].paused_until = world.now + ms(3000);
+    assert!(flows(world, load));
+    split(world, &[KEEPER + 1]);
+    load.run(3000, world);
+    world.kill(SOURCE);
+    world.start(SOURCE);
+    world.cut.clear();
+    assert!(flows(world, load));
+}
+
+#[test]
+fn a_clock_that_stood_still_costs_a_stream_nothing_while_all_keepers_run() {
+    let (world, load) = &mut busy(3);
+    for host in [KEEPER, KEEPER + 1, SOURCE] {
+        world.freeze(host, ms(1500));
+        assert!(flows(world, load));
+    }
+    finish(world, load);
+}
+
+#[test]
+fn a_source_notices_the_loss_of_every_keepers_disk_however_soon_after_a_restart_of_the_log() {
+    for after_ms in [0, 200, 400, 600] {
+        let (world, load) = &mut busy(3);
+        world.order(|stream| stream.era += 1);
+        while world.checker.released.keys().all(|&seq| rankcast_wire::era_of(seq) == 0) {
+            load.run(20, world);
+        }
+        load.run(after_ms, world);
+        world.cut_power(SOURCE);
+        world.keepers().into_iter().for_each(|host| world.wipe(host));
+        world.run(ms(100));
+        world.keepers().into_iter().chain([SOURCE]).for_each(|host| world.start(host));
+        assert!(!flows(world, load) && world.alarmed(SOURCE, "log_diverged"));
     }
 }

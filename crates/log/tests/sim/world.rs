@@ -290,6 +290,13 @@ impl World {
         self.schedule(self.now, host, Input::Witness(epoch, next));
     }
 
+    /// Stops a host's clock for a while, as a pause of its virtual machine does.
+    pub fn freeze(&mut self, host: usize, span: Duration) {
+        self.hosts[host].paused_until = self.now + span;
+        self.run(span - ms(1));
+        self.hosts[host].started = self.hosts[host].started + span;
+    }
+
     /// Reads from a keeper, and shows the checker what it serves.
     pub fn read(&mut self, host: usize, seqs: std::ops::Range<u64>) {
         self.schedule(self.now, host, Input::Read(seqs));

@@ -3,9 +3,9 @@
 use std::{ops::Range, time::Duration};
 
 use rankcast_wire::{
-    Batch, Outbox, Seq, Time,
+    Batch, History, Outbox, Seq, Time,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
-    earliest, encode,
+    conflict, earliest, encode,
 };
 
 use super::{clock::Clock, horizon::Horizon};
@@ -35,6 +35,10 @@ pub(super) struct Cursor {
     pub owner: Owner,
     /// The next number to deliver.
     pub position: Seq,
+    /// That of the batch before.
+    pub history: History,
+    /// Whether the stream has given numbers below `position` to other batches than its client got.
+    pub forked: bool,
     pub credit: u32,
     /// Everything from `position` up to this number is held or wanted.
     pub fetched_to: Seq,
@@ -62,6 +66,8 @@ impl Cursor {
             ticket,
             owner,
             position,
+            history: 0,
+            forked: false,
             credit,
             fetched_to: position,
             state: None,
@@ -105,9 +111,12 @@ impl Cursor {
         let mut gaps = Vec::new();
         self.held_until = None;
         // A gap takes no credit, but waits for some, or a stalled client would get one at each heartbeat.
-        while self.credit > 0 && self.held_until.is_none() {
+        while self.credit > 0 && self.held_until.is_none() && !self.forked {
             if let Some(batch) = store.get(self.position) {
-                self.deliver(batch, clock, out);
+                self.forked = conflict(self.history, batch.follows());
+                if !self.forked {
+                    self.deliver(batch, clock, out);
+                }
             } else if let Some((end, cause, head)) = horizon.gap(self.position) {
                 // What is on its way is worth waiting for, even though it has expired.
                 let awaited = fetcher.first_wanted(self.position..end).filter(|_| cause == GapCause::Expired);
@@ -117,7 +126,7 @@ impl Cursor {
                     break;
                 }
                 self.send(Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) }, out);
-                self.move_to(seqs.end, out.now);
+                self.move_to(seqs.end, 0, out.now);
                 gaps.push((seqs, cause));
             } else {
                 break;
@@ -138,7 +147,7 @@ impl Cursor {
         if self.held_until.is_none() {
             self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
             (self.credit, self.run) = (self.credit - 1, self.run + 1);
-            self.move_to(self.position + 1, out.now);
+            self.move_to(self.position + 1, batch.history(), out.now);
         }
     }
 
@@ -151,8 +160,8 @@ impl Cursor {
         }
     }
 
-    fn move_to(&mut self, position: Seq, now: Time) {
-        (self.position, self.moved) = (position, Some(now));
+    fn move_to(&mut self, position: Seq, history: History, now: Time) {
+        (self.position, self.history, self.moved) = (position, history, Some(now));
     }
 
     /// Tells the client if its state has changed.

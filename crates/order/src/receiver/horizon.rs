@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rankcast_topology::Verified;
-use rankcast_wire::{Seq, api::GapCause};
+use rankcast_wire::{Epoch, Seq, Time, api::GapCause};
 
 use crate::Head;
 
@@ -11,6 +11,8 @@ use crate::Head;
 pub(super) struct Horizon {
     /// Everything below this number is committed, expired or void.
     pub next: Seq,
+    /// The furthest that a heartbeat has said its writer had acknowledged, that writer's epoch, and when it was heard.
+    acknowledged: (Seq, Epoch, Time),
     /// The head with the highest expiry mark.
     expiry: Option<Verified<Head>>,
     /// The head with the latest void.
@@ -19,11 +21,16 @@ pub(super) struct Horizon {
 
 impl Horizon {
     pub fn new() -> Self {
-        Self { next: 1, expiry: None, voids: None }
+        Self { next: 1, acknowledged: (1, 0, Time(0)), expiry: None, voids: None }
     }
 
-    pub fn head(&mut self, head: &Verified<Head>) {
+    pub fn head(&mut self, head: &Verified<Head>, now: Time) {
         self.next = self.next.max(head.extent.next);
+        if let Some(reading) =
+            head.clock.filter(|_| head.serial > 0 && head.extent.next > self.acknowledged.0)
+        {
+            self.acknowledged = (head.extent.next, reading.epoch, now);
+        }
         if head.extent.oldest > self.oldest() {
             self.expiry = Some(head.clone());
         }
@@ -31,6 +38,12 @@ impl Horizon {
         if end(&head.extent.voids) > end(self.voids()) {
             self.voids = Some(head.clone());
         }
+    }
+
+    /// Whether a writer's fresh head lacks what had been acknowledged before its nonce was `drawn`.
+    pub fn is_contradicted(&self, fresh: &Head, drawn: Time) -> bool {
+        let (next, epoch, heard) = self.acknowledged;
+        fresh.clock.is_some_and(|reading| reading.epoch >= epoch) && heard < drawn && fresh.extent.next < next
     }
 
     pub fn batch(&mut self, seq: Seq) {

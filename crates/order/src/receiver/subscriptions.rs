@@ -26,6 +26,16 @@ struct Pending {
     nonce: u64,
 }
 
+impl Pending {
+    fn begin(&self, position: Seq, out: &mut Outbox) -> Cursor {
+        let mut cursor = Cursor::begin(self.ticket, self.owner, position, self.credit, out);
+        if let Start::After { history, .. } = self.from {
+            cursor.history = history;
+        }
+        cursor
+    }
+}
+
 /// Every subscription to one stream.
 #[derive(Default)]
 pub(super) struct Subscriptions {
@@ -46,7 +56,7 @@ impl Subscriptions {
                 .chain(self.cursors.iter().map(|cursor| cursor.owner)),
         );
         let free = (0..MAX_SUBSCRIPTIONS).map(Owner::Subscription).find(|owner| !taken.contains(owner));
-        if from == Start::At(0) {
+        if matches!(from, Start::At(0) | Start::After { next: 0, .. }) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
         } else if let Some(owner) = free {
             self.pending.push(Pending { ticket, owner, from, credit, nonce });
@@ -81,24 +91,41 @@ impl Subscriptions {
 
     /// Starts or ends the subscriptions that were made before this nonce, whose head showed `extent`.
     pub fn fresh(&mut self, nonce: u64, extent: &Extent, horizon: &Horizon, out: &mut Outbox) {
-        for Pending { ticket, owner, from, credit, .. } in
-            self.pending.extract_if(.., |pending| pending.nonce <= nonce)
-        {
-            let position = match from {
+        for pending in self.pending.extract_if(.., |pending| pending.nonce <= nonce) {
+            let position = match pending.from {
                 Start::Now => extent.next,
                 Start::Oldest => horizon.oldest(),
-                Start::At(seq) if seq <= horizon.next => seq,
-                Start::At(seq) => {
+                Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => seq,
+                Start::At(seq) | Start::After { next: seq, .. } => {
                     let reason = format!(
                         "position {seq} is beyond the head, as the next batch will be number {}: \
                          check that the position is from this stream and this deployment",
                         horizon.next
                     );
-                    fail(ticket, reason, out);
+                    fail(pending.ticket, reason, out);
                     continue;
                 }
             };
-            self.cursors.push(Cursor::begin(ticket, owner, position, credit, out));
+            self.cursors.push(pending.begin(position, out));
+        }
+    }
+
+    /// The log has gone back to `next`, and its writer goes on from there.
+    pub fn went_back(&mut self, next: Seq) {
+        self.cursors.iter_mut().for_each(|cursor| cursor.forked |= cursor.position > next);
+    }
+
+    /// Ends the subscriptions that would skip batches, as their numbers have been used twice.
+    pub fn end_forked(&mut self, fetcher: &mut Fetcher<Seq>, routes: &Routes, out: &mut Outbox) {
+        for Cursor { ticket, owner, position, .. } in self.cursors.extract_if(.., |cursor| cursor.forked) {
+            let stream = routes.mesh.stream_name(routes.stream);
+            let reason = format!(
+                "stream {stream}: its log has gone back in time, and numbers below {position} were used again for other \
+                 batches. Have operators run `rankcast log restart`, and subscribe from `now` or `oldest`"
+            );
+            out.event(Event::Alarm { kind: "log_diverged".into(), detail: reason.clone() });
+            fail(ticket, reason, out);
+            fetcher.release(owner, ..);
         }
     }
 
@@ -134,8 +161,8 @@ impl Subscriptions {
     ) {
         // Anything signed shows that the log has reached a position, however old it is.
         self.pending.retain(|pending| match pending.from {
-            Start::At(seq) if seq <= horizon.next => {
-                self.cursors.push(Cursor::begin(pending.ticket, pending.owner, seq, pending.credit, out));
+            Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
+                self.cursors.push(pending.begin(seq, out));
                 false
             }
             _ => true,

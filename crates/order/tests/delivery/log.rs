@@ -53,6 +53,7 @@ impl Log {
             wall: 0,
             first,
             batches: payloads.iter().map(info).collect(),
+            lineage: None,
         };
         let header = Verified::sign(header, &Sample::key(&mesh.node_name(self.writer)));
         let flight = Flight::verify(header, payloads).unwrap();

@@ -52,6 +52,7 @@ impl StandIn {
                 wall: 0,
                 first: *next,
                 batches: Vec::new(),
+                lineage: None,
             };
             *next += batches.len() as u64;
             for batch in Flight::sign(header, batches.to_vec(), &self.me.key).batches() {

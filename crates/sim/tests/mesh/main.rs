@@ -6,6 +6,7 @@ mod hostile;
 mod junk;
 mod known_bugs;
 mod parts;
+mod put_back;
 mod reinstating;
 mod rig;
 mod standing;

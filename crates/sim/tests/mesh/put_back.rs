@@ -1,0 +1,149 @@
+//! The disks of a source and all its keepers go back in time together.
+
+use std::time::Duration;
+
+use rankcast_sim::{Happening, World};
+use rankcast_topology::{Mesh, NodeId, Sample, StreamId};
+use rankcast_wire::{
+    Event, Lane,
+    api::{Answer, Delivery, Outcome, Publish, Request, Start},
+};
+
+const STREAM: Lane = Lane::Stream(StreamId(0));
+const LOG: [&str; 4] = ["s", "s-k1", "s-k2", "s-k3"];
+
+struct Grid {
+    world: World,
+    mesh: Mesh,
+    /// The subscriber's position, what it has been given, and why its subscription ended.
+    position: Start,
+    got: Vec<String>,
+    ended: Option<String>,
+    committed: Vec<u64>,
+    diverged: bool,
+}
+
+impl Grid {
+    /// Publishes "first" and "old". The disks of the log are then those from between the two, and its nodes are down.
+    fn put_back() -> Self {
+        let sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+        let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(rankcast_protocol::machine)));
+        for (&id, node) in &mesh.nodes {
+            world.install(id, Sample::key(&node.name), mesh.clone());
+            world.start(id);
+        }
+        let (got, committed) = Default::default();
+        let mut grid =
+            Self { world, mesh, position: Start::At(1), got, ended: None, committed, diverged: false };
+        grid.subscribe();
+        grid.wait(2000);
+        grid.publish("first");
+        let disks = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone()));
+        grid.publish("old");
+        assert_eq!(grid.got, ["first", "old"]);
+        for (node, disk) in disks {
+            grid.world.kill(node);
+            *grid.world.disk(node) = disk;
+        }
+        grid
+    }
+
+    fn id(&self, name: &str) -> NodeId {
+        self.mesh.node_named(name).unwrap()
+    }
+
+    fn restart(&mut self, names: &[&str]) {
+        for name in names {
+            self.world.kill(self.id(name));
+            self.world.start(self.id(name));
+        }
+    }
+
+    fn subscribe(&mut self) {
+        self.world.request(
+            self.id("x"),
+            STREAM,
+            Request::Subscribe { ticket: 0, from: self.position, credit: 99 },
+        );
+    }
+
+    /// Offers a batch under its own text as the publisher's id, and waits for 2 s.
+    fn publish(&mut self, text: &'static str) {
+        let publish = Publish {
+            publisher: text.into(),
+            request: 1,
+            resumes: false,
+            made: None,
+            valid_for_ms: None,
+            payload: text.into(),
+        };
+        self.world.request(self.id("s"), STREAM, Request::Publish { ticket: 1, publish });
+        self.wait(2000);
+    }
+
+    fn wait(&mut self, millis: u64) {
+        let limit = self.world.now() + Duration::from_millis(millis);
+        while let Some(happening) = self.world.run_until(limit) {
+            match happening {
+                Happening::Event(_, Event::Alarm { kind, .. }) => self.diverged |= kind == "log_diverged",
+                Happening::Event(..) => {}
+                Happening::Reply(_, reply) => match reply.answer {
+                    Answer::Delivery(Delivery::Batch { batch, .. }) => {
+                        self.got.push(String::from_utf8(batch.payload().to_vec()).unwrap());
+                        self.position = Start::After { next: batch.seq() + 1, history: batch.history() };
+                    }
+                    Answer::Outcome(Outcome::Committed(seq)) => self.committed.extend(seq),
+                    Answer::Failed(reason) => self.ended = Some(reason),
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    fn assert_told(&self) {
+        assert_eq!(self.got, ["first", "old"]);
+        assert!(self.diverged && self.ended.as_ref().is_some_and(|why| why.contains("gone back in time")));
+    }
+}
+
+#[test]
+fn a_relay_that_is_heard_late_still_keeps_a_number_from_being_used_twice() {
+    let mut grid = Grid::put_back();
+    grid.world.pause(grid.id("r"));
+    grid.restart(&LOG);
+    grid.publish("new");
+    grid.world.resume(grid.id("r"));
+    grid.wait(5000);
+    assert!(grid.committed == [1, 2] && grid.diverged, "{:?}", grid.committed);
+}
+
+#[test]
+fn a_dead_relay_halts_nothing_and_a_subscriber_is_told_when_it_is_back() {
+    for later in [&[][..], &["newer"], &["newer", "newest"]] {
+        let mut grid = Grid::put_back();
+        grid.world.kill(grid.id("r"));
+        grid.restart(&LOG);
+        grid.wait(2000);
+        grid.publish("new");
+        later.iter().for_each(|text| grid.publish(text));
+        assert_eq!(grid.committed[..3], [1, 2, 2]);
+        grid.restart(&["r"]);
+        grid.wait(8000);
+        // With nothing after the number that was used twice, the two histories cannot be compared yet.
+        assert!(later.is_empty() || grid.ended.is_some());
+        grid.publish("last");
+        assert!(grid.got == ["first", "old"] && grid.diverged);
+    }
+}
+
+#[test]
+fn a_saved_position_is_told_though_no_node_remembers() {
+    let mut grid = Grid::put_back();
+    grid.restart(&["r", "x"]);
+    grid.restart(&LOG);
+    grid.wait(2000);
+    ["new", "newer"].into_iter().for_each(|text| grid.publish(text));
+    grid.subscribe();
+    grid.wait(3000);
+    grid.assert_told();
+}

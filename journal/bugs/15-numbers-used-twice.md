@@ -1,0 +1,28 @@
+# After disks went back in time, numbers were used twice and subscribers were not told
+
+**How it showed.** The source's and the keepers' disks were put back together, and a relay that knew better was heard 2 s late. By then "new" had been acknowledged as 2,
+and a subscriber that had taken "old" as 2 skipped it with no notice. And with every keeper's disk lost within a second of a log restart, a source with its own disk did the same.
+
+**Causes.** The source did not wait for its witnesses. Its own note lags by up to a second, and held a number but no epoch, so just after a restart of the log it said nothing of the new era.
+And a position was only a number, so a subscriber could not tell two histories apart.
+
+**Fix.**
+
+- The note holds the epoch too, and an epoch's first batch waits until it is saved, for 1 s at most.
+- If most keepers have heard no writer since they started, a source that starts waits until its relays' links are up, for 3 s at most. This only narrows the race, since no dead relay may halt a stream.
+- Each flight has a history: a hash of its batches' entries and of the history before. From format 4 its header gives both, a writer's heartbeat gives the latest, and a position holds the last one seen.
+  A subscription fails when the stream does not follow its history, or when a writer's fresh head lacks what had been acknowledged before it was asked for.
+
+| option for telling subscribers | why not |
+| --- | --- |
+| the epoch in each position | Keepers that are put back grant the same epochs again. |
+| the last batch's own hash | Commands repeat, so two histories can agree on one batch. And it cannot be checked once that batch has expired. |
+| a new era after every cold start | Every power cut would send every subscriber a gap, and a second restore would repeat the era. |
+
+None was measured, as they differ in what they cover.
+
+**Cost.** 17 bytes in each header. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
+
+**What no fix can reach.** A source with no witness in reach still gives a number a second content. It cannot be told from one whose deployment has just had a power cut, and whose relay is dead.
+
+**Tests.** `sim/tests/mesh/put_back.rs`, and `a_source_notices_the_loss_of_every_keepers_disk_however_soon_after_a_restart_of_the_log` in `log/tests/sim/restoring.rs`.

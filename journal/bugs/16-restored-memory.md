@@ -1,0 +1,43 @@
+# A source or a keeper that was restored with its memory gave one number two contents
+
+## The source
+
+**How it showed.** A source was put back to a snapshot from before its last commit, and numbered another batch before its links were back. It then took the keepers' old entry for its new one.
+
+**Cause.** An entry was known by its epoch and index alone. The writer noticed only a keeper that was further on than itself, or an echo from its own future.
+
+**Fix.** Checking the tip's content at the writer is not enough. Keepers would put the new entries on top of the old ones, and a keeper that lagged would take the new entry, hear that its position
+is committed, and serve it. No handshake can prevent that, as the snapshot may be taken just after it. So entries form a hash chain. Each ends with the history before and after it, and reports, marks and
+gossip say which history they mean. Only one history can reach a majority. A keeper that finds another one committed drops its own uncommitted entries, and merges again.
+
+All of this follows what older releases read, so it needs no new format. It protects a stream once its source and keepers are upgraded.
+
+## The keeper
+
+**How it showed.** Two keepers committed a batch. One died, and the other was put back to a snapshot. It went on counting, and with the third let a standby replace the batch.
+
+**Cause.** A keeper merged only when its process started.
+
+**Fix.** Members tell each other what each keeper's clock must show by now: its last reading, plus the time since, less a thousandth. Delay only lowers that, so no threshold is needed.
+A claim and a mark carry it, and a source passes on what other keepers told it. A keeper whose clock is behind merges again. So does one that does not remember running at a time when another heard it.
+
+| option | why not |
+| --- | --- |
+| merge after each reconnection or pause | It halts a stream with one keeper dead whenever another's link flaps. |
+| let the live writer vouch for the keeper | The keeper may have forgotten its promise to a standby, of which that writer knows nothing. |
+| compare tips with what the keeper said before | The survivors may never have heard of the lost batch, as in the case above. |
+
+**What no fix can reach.** If the clock is set right too, and no survivor heard the keeper after the snapshot, every node sees exactly what it would see after a pause.
+
+## Cost
+
+With one of three keepers dead, a freeze of another's virtual machine halts the stream until the first is back, as a restart does. The two cannot be told apart.
+An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a report 10, or up to 150 when it goes as a message.
+
+## Tests
+
+In `log/tests/sim/restoring.rs`: `a_source_restored_to_a_recent_snapshot_uses_no_number_twice`, `what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing`,
+`a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up` and `nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace`.
+
+The change shifted the random draws of `links_that_lose_every_frame_get_messages_until_they_mend`, which then failed, as it did before on 2 seeds of 8. A keeper that commits could do without
+was sent frames in vain until the next beat. While frames are on probation it is now asked at once, and 24 seeds of 24 pass.
