@@ -9,6 +9,7 @@ use std::{
 
 use rankcast_topology::{Mesh, NodeId, SecretKey, Signed, Topology, text};
 use rankcast_wire::{decode, encode};
+use rustix::fs::OFlags;
 use zeroize::Zeroizing;
 
 use crate::{Config, Error};
@@ -23,6 +24,8 @@ pub const NEXT_KEY: &str = "node.key.next";
 pub const PREVIOUS_KEY: &str = "node.key.previous";
 /// The newest topology that the node holds.
 pub const TOPOLOGY: &str = "topology.signed";
+/// The node's links, and those of earlier topologies by which a neighbour may still come.
+pub const KNOWN_LINKS: &str = "links.known";
 /// The event log. Older parts end in `.1`, `.2` and `.3`.
 pub const EVENTS: &str = "events.jsonl";
 /// The namings and topology changes that were in parts of [`EVENTS`] which are gone.
@@ -125,9 +128,26 @@ pub(crate) fn promote(folder: &Path, key: &SecretKey) -> Result<(), Error> {
     }
 }
 
-/// The keys that a neighbour with a newer or an older topology may expect of this node.
+/// The keys in a folder. A neighbour with a newer or an older topology may expect any of them.
+pub(crate) struct Keys {
+    pub(crate) next: Option<SecretKey>,
+    others: [Option<SecretKey>; 2],
+}
+
+impl Keys {
+    pub(crate) fn read(folder: &Path) -> Self {
+        let read = |name| read_key(&folder.join(name)).ok();
+        Self { next: read(NEXT_KEY), others: [KEY, PREVIOUS_KEY].map(read) }
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &SecretKey> {
+        self.next.iter().chain(self.others.iter().flatten())
+    }
+}
+
+/// The keys that a neighbour may expect of this node.
 pub(crate) fn other_keys(folder: &Path) -> Vec<SecretKey> {
-    [NEXT_KEY, PREVIOUS_KEY].iter().filter_map(|name| read_key(&folder.join(name)).ok()).collect()
+    Keys::read(folder).iter().cloned().collect()
 }
 
 /// A new key from the system's randomness.
@@ -209,7 +229,9 @@ fn without_mark(text: &[u8]) -> &[u8] {
 /// Atomically and durably sets a file's contents, by way of a hidden file beside it.
 pub fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = file.with_file_name(format!(".{}.new", file.file_name().unwrap_or_default().display()));
-    let mut out = File::create(&draft)?;
+    // Root may be writing in a node's folder, whose owner could point a link at any file.
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let mut out = File::from(rustix::fs::open(&draft, flags, 0o666.into())?);
     out.write_all(bytes)?;
     out.sync_all()?;
     fs::rename(&draft, file)?;

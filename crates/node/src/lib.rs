@@ -35,6 +35,7 @@ pub mod scheduling {
         net::{
             BACKLOG_BYTES,
             backlog::{Backlog, ROUND_WORK, Run, read_round},
+            links::{Links, is_former, may_linger},
             shelf::Read,
         },
         worker::{ROUND_MAIL, ticks::Ticks},

@@ -1,7 +1,8 @@
 //! The world: its machines and wires, its controls, and the loop that runs whatever is due.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
+use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_link::Keyring;
@@ -40,8 +41,12 @@ pub(crate) struct Outside {
     pub factory: Factory,
     pub rng: ChaCha8Rng,
     pub agenda: Agenda,
-    /// By link and sender, each with the node that it leads to.
-    pub wires: BTreeMap<(LinkId, NodeId), (Wire, NodeId)>,
+    /// By link and sender.
+    pub wires: BTreeMap<(LinkId, NodeId), Wire>,
+    /// The node at the first of two addresses that a link has had.
+    pub listeners: BTreeMap<((SocketAddr, SocketAddr), LinkId), NodeId>,
+    /// What each machine has saved of its present and former links.
+    pub known_links: BTreeMap<NodeId, Bytes>,
 }
 
 /// One machine: what outlives a process.
@@ -84,7 +89,11 @@ impl World {
     /// An empty world.
     pub fn new(seed: u64, factory: Factory) -> Self {
         let (rng, agenda) = (ChaCha8Rng::seed_from_u64(seed), Agenda::default());
-        Self { outside: Outside { factory, rng, agenda, wires: BTreeMap::new() }, hosts: BTreeMap::new() }
+        let (wires, listeners, known_links) = Default::default();
+        Self {
+            outside: Outside { factory, rng, agenda, wires, listeners, known_links },
+            hosts: BTreeMap::new(),
+        }
     }
 
     /// The true time, which starts at zero.
@@ -105,6 +114,8 @@ impl World {
                     let done = self.host(node).disk.apply(request);
                     self.post(node, Mail::Disk(lane, start, done));
                 }
+                Due::Local { node, what: Local::Saved(mesh), .. }
+                    if mesh.version < self.mesh(node).version => {}
                 Due::Local { node, what: Local::Saved(mesh), .. } => self.adopt(node, mesh),
                 Due::Local { what: Local::Tell(happening), .. } => return Some(*happening),
             }
@@ -203,12 +214,12 @@ impl World {
 
     /// Sets what a link does to what `from` sends. An installed node's topology must have the link.
     pub fn set_conditions(&mut self, link: LinkId, from: NodeId, conditions: Conditions) {
-        self.outside.wires.get_mut(&(link, from)).expect("the link has been laid").0.conditions = conditions;
+        self.outside.wires.get_mut(&(link, from)).expect("the link has been laid").conditions = conditions;
     }
 
     /// The bytes that `from` has sent on a link, IP headers included.
     pub fn sent_bytes(&self, link: LinkId, from: NodeId) -> u64 {
-        self.outside.wires.get(&(link, from)).map_or(0, |(wire, _)| wire.sent_bytes())
+        self.outside.wires.get(&(link, from)).map_or(0, Wire::sent_bytes)
     }
 
     fn host(&mut self, node: NodeId) -> &mut Host {
@@ -240,11 +251,13 @@ impl World {
 
     /// Lays the node's missing wires, with the topology's delay and no faults.
     fn lay_links(&mut self, node: NodeId, mesh: &Mesh) {
-        let Outside { wires, rng, .. } = &mut self.outside;
+        let Outside { wires, listeners, rng, .. } = &mut self.outside;
         for far in mesh.neighbours(node) {
             let conditions = Conditions { delay: mesh.links[&far.link].delay, ..Conditions::default() };
-            for (from, to) in [(node, far.node), (far.node, node)] {
-                wires.entry((far.link, from)).or_insert_with(|| (Wire::new(conditions, rng.random()), to));
+            let (near, away) = mesh.links[&far.link].seen_from(node).expect("it is one of the node's links");
+            for (from, to) in [(near, away), (away, near)] {
+                wires.entry((far.link, from.node)).or_insert_with(|| Wire::new(conditions, rng.random()));
+                listeners.insert(((to.address, from.address), far.link), to.node);
             }
         }
     }

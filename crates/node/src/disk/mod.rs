@@ -1,9 +1,9 @@
-//! The disk thread: lanes' operations in order, and the saving of topologies. Another thread finishes
-//! reads, so that no sync waits for one.
+//! The disk thread: lanes' operations in order. Another thread finishes reads, so that no sync waits for one.
 
 mod direct;
 mod files;
 mod remover;
+pub(crate) mod topology;
 
 use std::{
     cell::LazyCell,
@@ -15,17 +15,12 @@ use std::{
 };
 
 pub(crate) use files::Files;
-use rankcast_topology::{Mesh, SecretKey};
 use rankcast_wire::{
     Lane,
     disk::{Done, Op, Request},
 };
 
-use crate::{
-    Disk, Error, Reading, folder,
-    mailbox::{Mail, NetMail},
-    shared::Shared,
-};
+use crate::{Disk, Reading, mailbox::Mail, shared::Shared};
 
 /// The most that waits to be written. Lanes keep far below it.
 const QUEUED_BYTES: usize = 512 << 20;
@@ -39,7 +34,6 @@ pub(crate) enum Job {
         start: u64,
         requests: Result<Vec<Request>, Vec<u64>>,
     },
-    Save(Mesh),
     Stop,
 }
 
@@ -106,10 +100,6 @@ pub(crate) fn run(shared: &Shared, jobs: Receiver<Job>, mut disk: Box<dyn Disk>)
                     let failed = tokens.into_iter().map(|token| Done { token, result: Err(FULL.into()) });
                     answer(shared, lane, start, failed.collect());
                 }
-                Job::Save(mesh) => {
-                    let key = save(shared, &mesh).map(Box::new);
-                    shared.mailboxes[0].post(Mail::Net(NetMail::Saved(mesh, key)));
-                }
                 Job::Stop => return,
             }
         }
@@ -120,15 +110,4 @@ fn answer(shared: &Shared, lane: Lane, start: u64, done: Vec<Done>) {
     if !done.is_empty() {
         shared.mailbox(lane).post(Mail::Disk(lane, start, done));
     }
-}
-
-/// Saves a topology, and returns the node's key under it. A version that cannot be saved is still
-/// put in force, since staying behind would keep revoked neighbours in.
-fn save(shared: &Shared, mesh: &Mesh) -> Option<SecretKey> {
-    let alarm = |kind| move |error: Error| shared.alarm(kind, error.to_string());
-    let key = folder::listed_key(&shared.folder, mesh, shared.node).map_err(alarm("key_not_listed")).ok();
-    folder::write_topology(&shared.folder.join(folder::TOPOLOGY), mesh)
-        .and_then(|()| key.iter().try_for_each(|key| folder::promote(&shared.folder, key)))
-        .unwrap_or_else(alarm("topology_not_saved"));
-    key
 }

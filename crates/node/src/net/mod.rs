@@ -1,29 +1,35 @@
 //! The node's sockets and links, which worker 0 runs.
 
+mod adopt;
 pub(crate) mod advice;
 pub(crate) mod backlog;
 mod change;
 mod drops;
+pub(crate) mod links;
 mod outlet;
 pub(crate) mod shelf;
 mod socket;
 mod upkeep;
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, fs, net::SocketAddr, sync::Arc};
 
+pub(crate) use adopt::Saving;
 pub(crate) use backlog::Run;
 use backlog::{Backlog, ROUND_WORK, read_round};
+use bytes::Bytes;
+use links::{Links, is_former, may_linger};
 pub(crate) use outlet::Outlet;
 use rankcast_link::{Event, Keyring, Kind, Link, runs};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh, SecretKey};
-use rankcast_wire::{Counter, Lane, Time, earliest};
+use rankcast_wire::{Counter, Lane, Time, Topic, earliest};
 use rustix::event::{PollFd, PollFlags};
 use shelf::{Read, Shelf};
 pub(crate) use socket::{Batch, READ_BYTES, Socket};
 
 use crate::{
     Error, Folder, clock,
+    folder::{self, Keys},
     hooks::MakeShaper,
     mailbox::{Class, Mail, NetMail},
     shared::Shared,
@@ -38,7 +44,12 @@ pub(crate) struct Net {
     shared: Arc<Shared>,
     mesh: Mesh,
     key: SecretKey,
+    keys: Keys,
     keyring: Keyring,
+    saving: Saving,
+    known: Links,
+    /// What the folder holds of them, or soon will.
+    known_saved: Bytes,
     shaper: Option<Box<MakeShaper>>,
     sockets: Vec<Arc<Socket>>,
     links: BTreeMap<LinkId, Slot>,
@@ -51,8 +62,8 @@ pub(crate) struct Net {
     buffer: Vec<u8>,
     upkeep: upkeep::Upkeep,
     drops: drops::Drops,
-    /// When to bring the links in line with the topology, if they are not.
-    rewire_at: Option<Time>,
+    /// When to try again for a link whose port could not be bound.
+    retry_at: Option<Time>,
 }
 
 struct Slot {
@@ -62,6 +73,8 @@ struct Slot {
     stirred: bool,
     /// When its shaper next lets something go.
     shaper_at: Option<Time>,
+    /// Whether the topology no longer has it, or its session is under a former id. Lanes take it to be down.
+    lingers: bool,
 }
 
 impl Net {
@@ -70,12 +83,19 @@ impl Net {
         shared: Arc<Shared>,
         folder: &Folder,
         shaper: Option<Box<MakeShaper>>,
+        saving: Saving,
     ) -> Result<Self, Error> {
+        // Without it, the node only lacks its former links.
+        let known_saved = Bytes::from(fs::read(folder.path.join(folder::KNOWN_LINKS)).unwrap_or_default());
         let mut net = Self {
             shared,
             mesh: folder.mesh.clone(),
             key: folder.key.clone(),
+            keys: Keys::read(&folder.path),
             keyring: Keyring::default(),
+            saving,
+            known: Links::new(folder.node, &folder.mesh, &known_saved),
+            known_saved,
             shaper,
             sockets: Vec::new(),
             links: BTreeMap::new(),
@@ -86,10 +106,11 @@ impl Net {
             buffer: Vec::new(),
             upkeep: upkeep::Upkeep::default(),
             drops: drops::Drops::new(),
-            rewire_at: None,
+            retry_at: None,
         };
-        net.load_keys();
-        net.add_links(&BTreeMap::new())?;
+        net.show_keys();
+        let plan = net.known.plan(clock::now());
+        net.add_links(plan, &BTreeMap::new())?;
         net.publish(clock::now());
         Ok(net)
     }
@@ -103,7 +124,7 @@ impl Net {
             return Time(0);
         }
         let links = self.links.values().flat_map(|slot| [Some(slot.link.deadline()), slot.shaper_at]);
-        earliest(links.chain([self.rewire_at, self.drops.deadline()]))
+        earliest(links.chain([self.retry_at, Some(self.known.deadline()), self.drops.deadline()]))
             .map_or(self.upkeep.at, |at| at.min(self.upkeep.at))
     }
 
@@ -136,7 +157,10 @@ impl Net {
                 let read = self.shelf.take(len);
                 self.sort(link, read, segment, reached, local);
             }
-            None => self.shared.count(Counter::Stray, len.div_ceil(segment).max(1) as u64),
+            None => {
+                self.shared.count(Counter::Stray, len.div_ceil(segment).max(1) as u64);
+                self.known.note_stray(near, from, reached);
+            }
         }
         Some(len)
     }
@@ -208,11 +232,17 @@ impl Net {
             NetMail::Send { link, lane, topic, bytes } => {
                 let sent = self.links.get_mut(&link).is_some_and(|slot| {
                     slot.stirred = true;
-                    slot.link.send(clock::now(), lane, topic, bytes)
+                    (!slot.lingers || may_linger(lane, topic, &bytes))
+                        && slot.link.send(clock::now(), lane, topic, bytes)
                 });
                 self.shared.count(Counter::MessagesDropped, (!sent).into());
             }
-            NetMail::Saved(mesh, key) => self.adopt(mesh, key, local),
+            NetMail::Adopt(mesh) => {
+                self.saving.save_topology(mesh);
+                self.saving.read_keys();
+            }
+            NetMail::Saved(mesh, key) => self.saved(mesh, key.map(|key| *key), local),
+            NetMail::Keys(keys) => self.keys_read(*keys, local),
         }
     }
 
@@ -229,8 +259,8 @@ impl Net {
             }
         }
         advanced.into_iter().for_each(|link| self.dispatch(link, local));
-        if self.rewire_at.is_some_and(|at| at <= now) {
-            self.rewire(local, |_, _| true);
+        if self.known.deadline() <= now || self.retry_at.is_some_and(|at| at <= now) {
+            self.rewire(local);
         }
         self.explain_drops(now);
         if self.upkeep.at <= now {
@@ -248,14 +278,27 @@ impl Net {
         while let Some(slot) = self.links.get_mut(&link)
             && let Some(event) = slot.link.event()
         {
+            if let Event::Up(session) = &event {
+                slot.lingers = is_former(link) || session.is_former;
+            }
             match event {
+                Event::Up(_) if slot.lingers => slot.greet(&self.known),
+                Event::Message { lane, topic, bytes } if slot.lingers => {
+                    if may_linger(lane, topic, &bytes) {
+                        if self.known.hear(link, &bytes, clock::now()) {
+                            slot.greet(&self.known);
+                        }
+                        let len = bytes.len();
+                        self.offer(lane, Mail::Lingering(link, bytes), Class::Messages, len, local);
+                    }
+                }
+                Event::Down if slot.lingers => {}
+                _ if is_former(link) => {}
                 Event::Message { lane, topic, bytes } => {
                     let (len, mail) = (bytes.len(), Mail::Input(lane, Input::Message { link, topic, bytes }));
                     let passed = self.offer(lane, mail, Class::Messages, len, local);
                     self.shared.count(Counter::MessagesDropped, (!passed).into());
                 }
-                // A link that has left the topology lingers only to send what it has queued.
-                Event::Up(_) if !self.mesh.links.contains_key(&link) => {}
                 Event::Up(session) => {
                     let outlet = slot.outlet.clone();
                     self.backlog.drop_frames(link);
@@ -288,6 +331,15 @@ impl Net {
 }
 
 impl Slot {
+    /// Whether lanes may use it.
+    fn is_up(&self) -> bool {
+        self.link.is_up() && !self.lingers
+    }
+
+    fn greet(&mut self, known: &Links) {
+        self.stirred |= self.link.send(clock::now(), Lane::Mesh, Topic::Gossip, known.hello());
+    }
+
     fn advance(&mut self, buffer: &mut Vec<u8>) {
         self.stirred = false;
         self.shaper_at = self.outlet.advance(&mut self.link, buffer);

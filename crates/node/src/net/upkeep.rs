@@ -6,7 +6,7 @@ use rankcast_protocol::Input;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Lane, Time};
 
-use super::{Net, advice};
+use super::{Net, advice, links::is_former};
 use crate::{
     clock,
     mailbox::{Class, Mail},
@@ -36,8 +36,12 @@ impl Net {
         for (&id, slot) in &mut self.links {
             self.shared.count(Counter::FramesShed, slot.outlet.gate.take_shed());
             self.shared.count(Counter::MessagesDropped, slot.link.take_skipped());
-            failed.extend(slot.outlet.take_errors().map(|errors| (id, errors)));
+            failed.extend(slot.outlet.take_errors().filter(|_| !is_former(id)).map(|errors| (id, errors)));
+            if slot.is_up() {
+                self.known.note_up(id, now);
+            }
         }
+        self.watch_saving(local);
         for (link, (count, error)) in failed {
             self.shared.count(Counter::SendErrors, count);
             self.alarm("send_error", Some(link), advice::send_error(error));
@@ -55,7 +59,7 @@ impl Net {
 
     pub(super) fn publish(&self, now: Time) {
         let current = self.links.iter().filter(|(id, _)| self.mesh.links.contains_key(id));
-        let links = current.map(|(&id, slot)| (id, slot.link.is_up(), slot.link.health())).collect();
+        let links = current.map(|(&id, slot)| (id, slot.is_up(), slot.link.health())).collect();
         let mut view = lock(&self.shared.view);
         (view.links, view.at) = (links, now);
     }
@@ -70,7 +74,7 @@ impl Net {
 
     pub(super) fn report_refusal(&mut self, link: LinkId, cause: &str) {
         // The neighbour may expect a key that has been put in the folder since it was last read.
-        self.load_keys();
+        self.saving.read_keys();
         let refusals = self.upkeep.refusals.entry(link).or_default();
         *refusals = refusals.saturating_add(1);
         if *refusals >= REFUSALS_BEFORE_ALARM {

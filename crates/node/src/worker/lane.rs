@@ -12,7 +12,6 @@ use rankcast_wire::{
 use super::ports::Ports;
 use crate::{
     clock,
-    disk::Job,
     handle::{Callback, Caller},
     mailbox::{Class, Mail, NetMail},
     shared::Shared,
@@ -102,14 +101,16 @@ impl Running {
             }
             Action::Message { link, lane, topic, bytes } => {
                 let (len, mail) = (bytes.len(), Mail::Net(NetMail::Send { link, lane, topic, bytes }));
-                if !(ports.is_up(link) && shared.mailboxes[0].offer(mail, Class::Messages, len)) {
+                // Only worker 0 knows which links linger, and the mesh lane answers on those too.
+                let open = ports.is_up(link) || own == Lane::Mesh;
+                if !(open && shared.mailboxes[0].offer(mail, Class::Messages, len)) {
                     self.out.io.count(Counter::MessagesDropped, 1);
                 }
             }
             Action::Disk(request) => self.disk.push(request),
             Action::Reply(reply) => self.answer(reply),
             Action::Event(event) => shared.events.event(event),
-            Action::Adopt(mesh) => shared.disk.send(Job::Save(mesh)),
+            Action::Adopt(mesh) => shared.mailboxes[0].post(Mail::Net(NetMail::Adopt(mesh))),
         }
     }
 

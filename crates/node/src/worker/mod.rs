@@ -16,7 +16,7 @@ use ports::Ports;
 use rankcast_protocol::{Input, lanes};
 use rankcast_topology::{LinkId, Mesh, SecretKey};
 use rankcast_wire::{
-    Counter, Counters, Identity, Lane,
+    Counter, Counters, Identity, Lane, Topic,
     api::{Answer, Request},
     earliest,
 };
@@ -113,6 +113,9 @@ impl Worker {
             Mail::Frames(link, lane, frames) => self.ports.send(link, lane, frames),
             Mail::Input(_, Input::Message { link, .. }) if !self.ports.is_up(link) => {}
             Mail::Input(lane, input) => self.input(lane, input),
+            Mail::Lingering(link, bytes) => {
+                self.input(Lane::Mesh, Input::Message { link, topic: Topic::Gossip, bytes });
+            }
             Mail::Disk(lane, start, done) => {
                 if self.lanes.get(&lane).is_some_and(|running| running.start == start) {
                     done.into_iter().for_each(|done| self.input(lane, Input::Disk(done)));

@@ -1,8 +1,30 @@
+use std::path::PathBuf;
+
 use rankcast_node::folder::{self, KEY, NEXT_KEY, PREVIOUS_KEY};
+use rankcast_protocol::MeshMessage;
 use rankcast_topology::{Sample, StreamId};
-use rankcast_wire::Lane;
+use rankcast_wire::{Action, Lane, Topic, encode};
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 
 use crate::puppet::{STREAM, Site, address, eventually};
+
+/// A pipe in place of a file. Whoever opens it hangs, until this is dropped.
+struct Hung(PathBuf);
+
+impl Hung {
+    fn new(path: PathBuf) -> Self {
+        mkfifoat(CWD, &path, 0o600.into()).unwrap();
+        Self(path)
+    }
+}
+
+impl Drop for Hung {
+    fn drop(&mut self) {
+        let pipe = open(&self.0, OFlags::RDWR, Mode::empty()).unwrap();
+        std::fs::remove_file(&self.0).unwrap();
+        drop(pipe);
+    }
+}
 
 fn rotate(site: &mut Site, name: &str) {
     let key = Sample::key("new").public();
@@ -82,4 +104,61 @@ fn a_node_moves_to_a_new_address() {
     [&r, &x].into_iter().for_each(|node| node.adopt(&site.mesh));
     eventually("the old port is free", || std::net::UdpSocket::bind(old).is_ok());
     r.reaches(&x, STREAM, link);
+}
+
+#[test]
+fn a_former_link_carries_only_hello_and_topologies() {
+    let edits: [fn(&mut Sample); 2] = [
+        |it| it.draft.links.iter_mut().find(|link| link.name == "r--x").unwrap().name = "fibre".into(),
+        |it| it.draft.nodes.iter_mut().find(|node| node.name == "r").unwrap().address = Some(address()),
+    ];
+    for edit in edits {
+        let mut site = Site::new();
+        let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 2)), site.link("r--x"));
+        site.next_version(edit);
+        r.adopt(&site.mesh);
+        let topology = (Topic::Gossip, encode(&MeshMessage::Topology(site.mesh.signed().clone())));
+        let send = |lane, (topic, bytes)| Action::Message { link, lane, topic, bytes };
+        eventually("a topology", || {
+            x.act(STREAM, [send(STREAM, topology.clone())]);
+            let others = [(Topic::Gossip, "other".into()), (Topic::Head, topology.1.clone())];
+            x.act(Lane::Mesh, others.into_iter().chain([topology.clone()]).map(|it| send(Lane::Mesh, it)));
+            r.seen(Lane::Mesh, |seen| seen.messages.contains(&topology))
+        });
+        r.seen(Lane::Mesh, |seen| assert!(seen.messages.iter().all(|message| *message == topology)));
+        r.seen(STREAM, |seen| {
+            assert!(seen.messages.is_empty() && seen.links.values().all(|ups| ups.last() == Some(&false)));
+        });
+        x.wait(Lane::Mesh, "a hello", |seen| !seen.messages.is_empty());
+    }
+}
+
+#[test]
+fn a_version_and_a_new_key_take_effect_while_the_disk_hangs() {
+    let mut site = Site::new();
+    let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 1)), site.link("r--x"));
+    let _hung = Hung::new(site.path("r").join(".topology.signed.new"));
+    site.next_version(|sample| sample.draft.t = 3);
+    r.adopt(&site.mesh);
+    eventually("the alarm", || site.events("r").contains(r#""kind":"topology_not_saved""#));
+
+    folder::write_key(&site.path("r").join(NEXT_KEY), &Sample::key("new")).unwrap();
+    rotate(&mut site, "r");
+    [&r, &x].into_iter().for_each(|node| node.adopt(&site.mesh));
+    r.wait(STREAM, "a start under the new key", |seen| seen.keys.len() == 2);
+    r.reaches(&x, STREAM, link);
+}
+
+#[test]
+fn a_key_that_is_slow_to_read_is_taken_up_when_it_comes() {
+    let mut site = Site::new();
+    let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 1)), site.link("r--x"));
+    let hung = Hung::new(site.path("r").join(NEXT_KEY));
+    rotate(&mut site, "r");
+    [&r, &x].into_iter().for_each(|node| node.adopt(&site.mesh));
+    drop(hung);
+    folder::write_key(&site.path("r").join(NEXT_KEY), &Sample::key("new")).unwrap();
+    r.wait(STREAM, "a start under the new key", |seen| seen.keys.len() == 2);
+    r.reaches(&x, STREAM, link);
+    eventually("its promotion", || !site.path("r").join(NEXT_KEY).exists());
 }

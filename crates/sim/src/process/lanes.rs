@@ -42,6 +42,10 @@ fn total(parts: &[Bytes]) -> usize {
     parts.iter().map(Bytes::len).sum()
 }
 
+fn disk_time(synced: bool, outside: &mut Outside) -> Duration {
+    Duration::from_micros(outside.rng.random_range(if synced { 200..2000 } else { 10..100 }))
+}
+
 /// What an input costs, and the bytes that it brings.
 fn weigh(input: &Input) -> (Cost, usize) {
     match input {
@@ -150,7 +154,8 @@ impl Process {
                 self.schedule(done, Local::Disk(from, start, request), outside);
             }
             Action::Adopt(mesh) => {
-                let done = self.use_disk(true, outside);
+                // It waits behind none of the lanes' disk work.
+                let done = self.processor.at() + disk_time(true, outside);
                 self.schedule(done, Local::Saved(mesh), outside);
             }
             Action::Reply(mut reply) => {
@@ -171,8 +176,7 @@ impl Process {
 
     /// When the disk will have done one more operation.
     fn use_disk(&mut self, synced: bool, outside: &mut Outside) -> Time {
-        let takes = Duration::from_micros(outside.rng.random_range(if synced { 200..2000 } else { 10..100 }));
-        self.disk_free_at = self.disk_free_at.max(self.processor.at()) + takes;
+        self.disk_free_at = self.disk_free_at.max(self.processor.at()) + disk_time(synced, outside);
         self.disk_free_at
     }
 }

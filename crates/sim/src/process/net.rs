@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
     ops::Range,
     time::Duration,
 };
@@ -10,7 +11,9 @@ use std::{
 use bytes::Bytes;
 use rand::RngExt;
 use rankcast_link::{Channel, Event, Keyring, Kind, Link, MAX_BATCH_BYTES, Terms, runs};
-use rankcast_node::scheduling::{BACKLOG_BYTES, Backlog, ROUND_WORK, Read, Run, read_round};
+use rankcast_node::scheduling::{
+    BACKLOG_BYTES, Backlog, Links, ROUND_WORK, Read, Run, is_former, may_linger, read_round,
+};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Counter, Lane, LinkHealth, Time, Topic};
@@ -25,9 +28,8 @@ use crate::{
 
 /// What the kernel keeps for a socket where `net.core.rmem_max` has been raised to a usual 4 MiB.
 const SOCKET_BYTES: usize = 4 << 20;
-/// As in the runtime: how often links' health is reported, and how long a link that is removed or moved stays.
+/// As in the runtime: how often links' health is reported.
 const UPKEEP: Duration = Duration::from_millis(250);
-const LINGER: Duration = Duration::from_millis(500);
 /// The bytes of a QUIC packet from which its header's mask is drawn.
 const MASK_SAMPLE: Range<usize> = 13..29;
 
@@ -38,7 +40,8 @@ thread_local! {
 
 /// Datagrams that arrive together.
 pub struct Datagrams {
-    link: LinkId,
+    /// Where they arrive, and where they are from.
+    route: (SocketAddr, SocketAddr),
     read: Read,
     segment: usize,
 }
@@ -51,14 +54,15 @@ impl Datagrams {
 
 pub(super) struct Net {
     keyring: Keyring,
+    known: Links,
     ports: BTreeMap<LinkId, Port>,
+    /// Each link by its near and far address.
+    routes: BTreeMap<(SocketAddr, SocketAddr), LinkId>,
     /// What has not been read, with when it reached the machine.
     socket: VecDeque<(Time, Datagrams)>,
     socket_bytes: usize,
     backlog: Backlog,
     upkeep_at: Time,
-    /// When to bring the links in line with the topology, if they are not.
-    rewire_at: Option<Time>,
 }
 
 /// This end of a link.
@@ -72,20 +76,15 @@ struct Port {
     release_at: Option<Time>,
     /// The datagrams that found the socket full. The kernel tells of them with its next read.
     overflowed: u64,
+    /// Whether the topology no longer has it, or its session is under a former id.
+    lingers: bool,
 }
 
 impl Net {
-    pub fn new(keyring: Keyring) -> Self {
-        let (ports, socket, socket_bytes, upkeep_at, rewire_at) = Default::default();
-        Self {
-            keyring,
-            ports,
-            socket,
-            socket_bytes,
-            backlog: Backlog::new(BACKLOG_BYTES),
-            upkeep_at,
-            rewire_at,
-        }
+    pub fn new(keyring: Keyring, known: Links) -> Self {
+        let (ports, routes, socket, socket_bytes, upkeep_at) = Default::default();
+        let backlog = Backlog::new(BACKLOG_BYTES);
+        Self { keyring, known, ports, routes, socket, socket_bytes, backlog, upkeep_at }
     }
 
     pub fn links_up(&self) -> Vec<LinkId> {
@@ -98,13 +97,18 @@ impl Net {
 
     pub fn deadline(&self) -> Time {
         let ports = self.ports.values().map(Port::deadline);
-        ports.chain(self.rewire_at).fold(self.upkeep_at, Time::min)
+        ports.chain([self.known.deadline()]).fold(self.upkeep_at, Time::min)
     }
 }
 
 impl Port {
     fn deadline(&self) -> Time {
         self.release_at.map_or(self.advance_at, |at| at.min(self.advance_at))
+    }
+
+    fn greet(&mut self, known: &Links, now: Time) {
+        self.link.send(now, Lane::Mesh, Topic::Gossip, known.hello());
+        self.advance_at = now;
     }
 
     fn seal(&mut self, lane: Lane, frames: &[Bytes], processor: &mut Processor, outside: &mut Outside) {
@@ -161,12 +165,14 @@ fn transmit(
     outside: &mut Outside,
 ) {
     processor.spend(Cost::SEND, 1, batch.len());
-    let (wire, far) = outside.wires.get_mut(&(terms.link, terms.node)).expect("links stay laid");
+    let wire = outside.wires.get_mut(&(terms.link, terms.node)).expect("links stay laid");
+    let route = (terms.far, terms.near);
+    let far = outside.listeners[&(route, terms.link)];
     for Group { at, span } in
         wire.send(processor.at(), batch, segment, terms.mtu - terms.max_datagram, flipped)
     {
-        let datagrams = Datagrams { link: terms.link, read: Read::copy(&batch[span]), segment };
-        outside.agenda.add(at, Due::Arrival(*far, datagrams));
+        let datagrams = Datagrams { route, read: Read::copy(&batch[span]), segment };
+        outside.agenda.add(at, Due::Arrival(far, datagrams));
     }
 }
 
@@ -175,10 +181,9 @@ impl Process {
     pub fn arrive(&mut self, datagrams: Datagrams, outside: &mut Outside) {
         if self.net.socket_bytes >= SOCKET_BYTES {
             self.counted.add(Counter::Overflowed, 1);
-            self.net
-                .ports
-                .entry(datagrams.link)
-                .and_modify(|port| port.overflowed += datagrams.count() as u64);
+            if let Some(&link) = self.net.routes.get(&datagrams.route) {
+                self.net.ports.entry(link).and_modify(|port| port.overflowed += datagrams.count() as u64);
+            }
             return;
         }
         self.net.socket_bytes += datagrams.read.bytes.len();
@@ -209,8 +214,11 @@ impl Process {
     }
 
     fn sort(&mut self, reached: Time, datagrams: Datagrams, outside: &mut Outside) {
-        let Datagrams { link, ref read, segment } = datagrams;
-        let Some(port) = self.net.ports.get_mut(&link) else {
+        let Datagrams { route, ref read, segment } = datagrams;
+        let found =
+            self.net.routes.get(&route).and_then(|&link| Some((link, self.net.ports.get_mut(&link)?)));
+        let Some((link, port)) = found else {
+            self.net.known.note_stray(route.0, route.1, reached);
             return self.counted.add(Counter::Stray, datagrams.count() as u64);
         };
         let (gate, mut dropped) = (port.link.gate().clone(), std::mem::take(&mut port.overflowed));
@@ -279,7 +287,9 @@ impl Process {
 
     pub(super) fn send_message(&mut self, link: LinkId, lane: Lane, topic: Topic, bytes: Bytes) {
         let now = self.now();
-        let sent = self.net.ports.get_mut(&link).filter(|port| port.channel.is_some()).is_some_and(|port| {
+        let port = self.net.ports.get_mut(&link);
+        let open = port.filter(|it| it.channel.is_some() || it.lingers && may_linger(lane, topic, &bytes));
+        let sent = open.is_some_and(|port| {
             port.advance_at = now;
             port.link.send(now, lane, topic, bytes)
         });
@@ -302,8 +312,8 @@ impl Process {
             advanced.push(link);
         }
         advanced.into_iter().for_each(|link| self.dispatch(link, outside));
-        if self.net.rewire_at.take_if(|at| *at <= now).is_some() {
-            self.rewire(|_, _| true, outside);
+        if self.net.known.deadline() <= now {
+            self.rewire(outside);
         }
         if self.net.upkeep_at <= now {
             self.net.upkeep_at = now.next_beat(UPKEEP, self.identity.node);
@@ -313,14 +323,26 @@ impl Process {
 
     /// Passes a link's events on.
     fn dispatch(&mut self, link: LinkId, outside: &mut Outside) {
+        let now = self.now();
         while let Some(port) = self.net.ports.get_mut(&link)
             && let Some(event) = port.link.event()
         {
+            if let Event::Up(session) = &event {
+                port.lingers = is_former(link) || session.is_former;
+            }
             match event {
+                Event::Up(_) if port.lingers => port.greet(&self.net.known, now),
+                Event::Message { lane, topic, bytes } if port.lingers && may_linger(lane, topic, &bytes) => {
+                    if self.net.known.hear(link, &bytes, now) {
+                        port.greet(&self.net.known, now);
+                    }
+                    self.input(lane, Input::Message { link, topic, bytes }, outside);
+                }
+                _ if port.lingers => {}
                 Event::Message { lane, topic, bytes } if port.channel.is_some() => {
                     self.input(lane, Input::Message { link, topic, bytes }, outside);
                 }
-                Event::Up(session) if self.identity.mesh.links.contains_key(&link) => {
+                Event::Up(session) => {
                     port.channel = Some(Channel::new(session, port.link.gate().clone()));
                     self.net.backlog.drop_frames(link);
                     self.tell_lanes(&Input::Link { link, up: true }, outside);
@@ -341,8 +363,11 @@ impl Process {
     }
 
     fn report_health(&mut self, outside: &mut Outside) {
-        let mut links = Vec::new();
+        let (now, mut links) = (self.now(), Vec::new());
         for (&link, port) in &mut self.net.ports {
+            if port.channel.is_some() {
+                self.net.known.note_up(link, now);
+            }
             self.counted.add(Counter::FramesShed, port.link.gate().take_shed());
             self.counted.add(Counter::MessagesDropped, port.link.take_skipped());
             links.extend(self.identity.mesh.links.contains_key(&link).then(|| (link, port.link.health())));
@@ -364,38 +389,37 @@ impl Process {
         }
     }
 
-    /// Replaces the links to a key that is no longer listed at once, and other changed ones after they have lingered.
     pub(super) fn follow_topology(&mut self, outside: &mut Outside) {
-        self.rewire(|old, new| new.is_some_and(|new| new.peer != old.peer), outside);
-        self.net.rewire_at = Some(self.now() + LINGER);
+        let now = self.now();
+        self.net.known.follow(&self.identity.mesh, now);
+        self.rewire(outside);
+        self.net.ports.values_mut().filter(|it| it.lingers).for_each(|it| it.greet(&self.net.known, now));
     }
 
-    fn rewire(&mut self, urgent: impl Fn(&Terms, Option<&Terms>) -> bool, outside: &mut Outside) {
-        let (now, mut ended) = (self.now(), BTreeMap::new());
-        for (&link, port) in &mut self.net.ports {
-            let (old, new) = (port.link.terms(), Terms::new(&self.identity.mesh, self.identity.node, link));
-            if new.as_ref() != Some(old) && urgent(old, new.as_ref()) {
-                port.close(now, &mut self.processor, outside);
-                ended.insert(link, port.link.health());
+    /// Ends the links that are not wanted as they are, or lets them linger, and adds the missing ones.
+    pub(super) fn rewire(&mut self, outside: &mut Outside) {
+        let (now, mut totals) = (self.now(), BTreeMap::<_, LinkHealth>::new());
+        let plan = self.net.known.plan(now);
+        let slots = self.net.ports.iter().map(|(&link, port)| (link, plan.slot_for(link, port.link.terms())));
+        for (link, slot) in Vec::from_iter(slots.filter(|&(link, slot)| slot != Some(link))) {
+            self.take_down(link, outside);
+            let mut port = self.net.ports.remove(&link).expect("it was just listed");
+            totals.insert(link, port.link.health());
+            match slot {
+                Some(former) => drop(self.net.ports.insert(former, Port { lingers: true, ..port })),
+                None => port.close(now, &mut self.processor, outside),
             }
         }
-        for &link in ended.keys() {
-            self.take_down(link, outside);
-            self.net.ports.remove(&link);
-        }
-        self.add_links(&ended, outside);
-    }
-
-    /// Adds each of the topology's links that is missing. It carries on the totals of the one that it replaces.
-    pub(super) fn add_links(&mut self, totals: &BTreeMap<LinkId, LinkHealth>, outside: &mut Outside) {
-        let now = self.now();
-        for terms in Terms::all(&self.identity.mesh, self.identity.node) {
-            let health = totals.get(&terms.link).copied().unwrap_or_default();
-            self.net.ports.entry(terms.link).or_insert_with(|| {
+        for (slot, terms) in plan.wanted {
+            self.net.ports.entry(slot).or_insert_with(|| {
                 let link = Link::new(now, terms, &self.net.keyring, outside.rng.random());
-                link.inherit(health);
-                Port { link, channel: None, advance_at: now, release_at: None, overflowed: 0 }
+                link.inherit(totals.get(&slot).copied().unwrap_or_default());
+                let lingers = is_former(slot);
+                Port { link, channel: None, advance_at: now, release_at: None, overflowed: 0, lingers }
             });
         }
+        let route = |port: &Port| (port.link.terms().near, port.link.terms().far);
+        self.net.routes = self.net.ports.iter().map(|(&slot, port)| (route(port), slot)).collect();
+        outside.known_links.insert(self.identity.node, self.net.known.to_bytes());
     }
 }

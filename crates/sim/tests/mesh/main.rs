@@ -8,6 +8,7 @@ mod known_bugs;
 mod parts;
 mod put_back;
 mod reinstating;
+mod rewiring;
 mod rig;
 mod standing;
 mod starved;

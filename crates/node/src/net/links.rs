@@ -1,0 +1,198 @@
+//! Which links a node holds open: those of its topology, and former ones.
+//!
+//! A neighbour that has yet to get a version knows only the links of its own. So a link that a version removes,
+//! renames or moves lingers until its far end is known to have caught up, however long that takes. It carries only
+//! `Hello` and topologies. After that it is silent, but opens again for a neighbour that is back with an old disk.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use rankcast_link::Terms;
+use rankcast_protocol::MeshMessage as Message;
+use rankcast_topology::{DeploymentId, End, Link, LinkId, Mesh, NodeId, Wiring};
+use rankcast_wire::{Lane, Time, Topic, decode, encode};
+
+/// A link that keeps its id and addresses connects again this much later, by when its far end has mostly changed too.
+const SETTLE: Duration = Duration::from_millis(500);
+/// A former link that has done its work stays this long, and four round trips more, for its last `Hello` to arrive.
+const GRACE: Duration = Duration::from_secs(1);
+/// Each takes 50 bytes of a handshake's first datagram, which must hold them all.
+const MAX_FORMER_IDS: usize = 8;
+/// Former links are held under ids from here up, as a link that moves keeps its own. No topology comes near it.
+const FIRST_FORMER_SLOT: u32 = 1 << 31;
+
+/// Whether a slot holds a link that the topology no longer has.
+pub fn is_former(slot: LinkId) -> bool {
+    slot.0 >= FIRST_FORMER_SLOT
+}
+
+/// Whether a lingering link may carry a message.
+pub fn may_linger(lane: Lane, topic: Topic, bytes: &[u8]) -> bool {
+    (lane, topic) == (Lane::Mesh, Topic::Gossip)
+        && matches!(decode(bytes), Some(Message::Hello { .. } | Message::Topology(_)))
+}
+
+/// One node's present and former links.
+pub struct Links {
+    node: NodeId,
+    mesh: Mesh,
+    /// Oldest first.
+    former: Vec<Former>,
+    next_slot: u32,
+    settle_at: Time,
+    /// When [`Links::plan`] next has something to change.
+    due: Time,
+}
+
+struct Former {
+    slot: LinkId,
+    id: LinkId,
+    link: Link,
+    near: SocketAddr,
+    far: End,
+    /// `NEVER` until the far end is known to have caught up.
+    closes: Time,
+}
+
+impl Former {
+    fn grace(&self) -> Duration {
+        GRACE + 8 * self.link.delay
+    }
+
+    fn is_in(&self, mesh: &Mesh, node: NodeId) -> bool {
+        mesh.links.get(&self.id).and_then(|link| link.seen_from(node)).is_some_and(|(near, far)| {
+            (near.address, far.address, far.node) == (self.near, self.far.address, self.far.node)
+        })
+    }
+}
+
+/// The links to hold open, each under its slot.
+pub struct Plan {
+    /// What each is built from.
+    pub wanted: BTreeMap<LinkId, Terms>,
+    settled: bool,
+}
+
+impl Plan {
+    /// The slot in which a link that is open goes on, if any.
+    pub fn slot_for(&self, slot: LinkId, open: &Terms) -> Option<LinkId> {
+        let ends = |terms: &Terms| (terms.near, terms.far, terms.peer, terms.dials);
+        let (&to, terms) = self.wanted.iter().find(|(_, terms)| ends(terms) == ends(open))?;
+        let unchanged = || *terms == Terms { former_ids: terms.former_ids.clone(), ..open.clone() };
+        (is_former(to) || to == slot && (!self.settled || unchanged())).then_some(to)
+    }
+}
+
+impl Links {
+    /// Starts from what an earlier run [saved](Links::to_bytes), under whichever version.
+    pub fn new(node: NodeId, mesh: &Mesh, saved: &[u8]) -> Self {
+        let (former, settle_at, due) = Default::default();
+        let mut links =
+            Self { node, mesh: mesh.clone(), former, next_slot: FIRST_FORMER_SLOT, settle_at, due };
+        let saved = decode::<(DeploymentId, _)>(saved).filter(|&(of, _)| of == mesh.deployment);
+        links.retire(saved.map(|(_, known)| known).unwrap_or_default());
+        links
+    }
+
+    /// What a later run needs.
+    pub fn to_bytes(&self) -> Bytes {
+        let former = self.former.iter().map(|former| (former.id, former.link.clone()));
+        encode(&(self.mesh.deployment, Vec::from_iter(former.chain(self.present()))))
+    }
+
+    /// Moves to a newer version.
+    pub fn follow(&mut self, mesh: &Mesh, now: Time) {
+        let before = self.present().collect();
+        (self.mesh, self.settle_at, self.due) = (mesh.clone(), now + SETTLE, now);
+        self.retire(before);
+    }
+
+    /// When the next [`Links::plan`] is due.
+    pub fn deadline(&self) -> Time {
+        self.due
+    }
+
+    /// What should be open now. A former link with the addresses of another shares its slot, and so never blocks it.
+    pub fn plan(&mut self, now: Time) -> Plan {
+        let present = Terms::all(&self.mesh, self.node);
+        // Nothing listens at an address that the node has left.
+        self.former.retain(|former| now < former.closes || present.iter().any(|it| it.near == former.near));
+        let mut wanted: BTreeMap<_, _> = present.into_iter().map(|terms| (terms.link, terms)).collect();
+        for former in &self.former {
+            let Some(terms) = Terms::of(&self.mesh, self.node, former.id, &former.link) else { continue };
+            match wanted.values_mut().find(|other| (other.near, other.far) == (terms.near, terms.far)) {
+                Some(other) if other.former_ids.len() < MAX_FORMER_IDS => other.former_ids.push(former.id),
+                None if now < former.closes => drop(wanted.insert(former.slot, terms)),
+                _ => {}
+            }
+        }
+        let changes = self.former.iter().map(|former| former.closes).chain([self.settle_at]);
+        self.due = changes.filter(|&at| now < at).min().unwrap_or(Time::NEVER);
+        Plan { wanted, settled: self.settle_at <= now }
+    }
+
+    /// What to say on a lingering link when it comes up, and after each new version.
+    pub fn hello(&self) -> Bytes {
+        encode(&Message::Hello { version: self.mesh.version, topology: self.mesh.hash(), named: Vec::new() })
+    }
+
+    /// Notes a message that a lingering link brought. Returns whether to answer with a hello: the far end has just
+    /// caught up, and heard the last one too early for that to tell it the same of this end.
+    pub fn hear(&mut self, slot: LinkId, bytes: &[u8], now: Time) -> bool {
+        let same =
+            matches!(decode(bytes), Some(Message::Hello { topology, .. }) if topology == self.mesh.hash());
+        let awaited = self.former.iter().find(|it| same && it.slot == slot && it.closes == Time::NEVER);
+        awaited.map(|former| former.far.node).inspect(|&node| self.caught_up(node, now)).is_some()
+    }
+
+    /// Notes that one of the topology's links is up, so that its far end needs no former one.
+    pub fn note_up(&mut self, link: LinkId, now: Time) {
+        if !self.former.is_empty()
+            && let Some(far) = self.mesh.neighbour(self.node, link)
+        {
+            self.caught_up(far.node, now);
+        }
+    }
+
+    /// Notes a datagram that came by no open link.
+    pub fn note_stray(&mut self, near: SocketAddr, far: SocketAddr, now: Time) {
+        for former in self.former.iter_mut().filter(|it| (it.near, it.far.address) == (near, far)) {
+            // The far end closes a little later, and must not open this one again meanwhile.
+            if former.closes + 2 * former.grace() < now {
+                (former.closes, self.due) = (Time::NEVER, now);
+            }
+        }
+    }
+
+    fn caught_up(&mut self, node: NodeId, now: Time) {
+        for former in self.former.iter_mut().filter(|former| former.far.node == node) {
+            if former.closes == Time::NEVER {
+                former.closes = now + former.grace();
+                self.due = self.due.min(former.closes);
+            }
+        }
+    }
+
+    fn present(&self) -> impl Iterator<Item = (LinkId, Link)> {
+        self.mesh.neighbours(self.node).iter().map(|far| (far.link, self.mesh.links[&far.link].clone()))
+    }
+
+    /// Keeps those of these links that the topology no longer has.
+    fn retire(&mut self, known: Vec<(LinkId, Link)>) {
+        for (id, link) in known {
+            let Some((near, far)) = link.seen_from(self.node) else { continue };
+            let (slot, near, far) = (LinkId(self.next_slot), near.address, far.clone());
+            let former = Former { slot, id, link, near, far, closes: Time::NEVER };
+            if !former.is_in(&self.mesh, self.node) {
+                // Of the links that a neighbour has left behind, only the latest are kept.
+                self.former.retain(|older| older.far.node != former.far.node || older.closes == Time::NEVER);
+                self.former.push(former);
+                self.next_slot += 1;
+            }
+        }
+        if !self.former.is_empty() {
+            let wiring = Wiring::new(&self.mesh);
+            self.former.retain(|it| !it.is_in(&self.mesh, self.node) && wiring.can_keep(&it.link));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Edits that replace all of a node's links must still reach it, whether it runs, is away or goes back in time.
+
+use rankcast_topology::{Mesh, Role, Sample};
+
+use crate::rig::Rig;
+
+/// `x` hangs on `a` alone.
+fn before(delay_ms: f64) -> Sample {
+    let mut sample =
+        Sample::new().stream("s", &["a", "b"]).attach("m", Role::Monitor, &["a", "b"]).receiver("x", &["a"]);
+    sample.draft.links.last_mut().unwrap().delay_ms = delay_ms;
+    sample
+}
+
+fn move_node(sample: &mut Sample, name: &str) {
+    let node = sample.draft.nodes.iter_mut().find(|node| node.name == name).unwrap();
+    node.address = node.address.map(|old| (old.ip(), old.port() + 1).into());
+}
+
+type Edit = fn(&mut Sample);
+
+const EDITS: [(&str, Edit); 5] = [
+    ("its link is renamed", |it| it.draft.links.last_mut().unwrap().name += "-2"),
+    ("its link leads to another relay", |it| it.draft.links.last_mut().unwrap().ends[0] = "b".into()),
+    ("it gets a new link to another relay", |it| {
+        let link = it.draft.links.last_mut().unwrap();
+        link.name += "-2";
+        link.ends[0] = "b".into();
+    }),
+    ("its relay moves", |it| move_node(it, "a")),
+    ("it moves", |it| move_node(it, "x")),
+];
+
+fn restart(rig: &mut Rig, name: &str) {
+    rig.world.kill(rig.id(name));
+    rig.world.start(rig.id(name));
+}
+
+/// Starts `x` with an earlier topology and a new subscriber.
+fn start_with(rig: &mut Rig, earlier: &Mesh) {
+    let newest = std::mem::replace(&mut rig.mesh, earlier.clone());
+    rig.start("x");
+    rig.mesh = newest;
+}
+
+fn assert_served(rig: &mut Rig, what: &str) {
+    rig.wait(8000);
+    assert_eq!(rig.world.mesh(rig.id("x")).version, rig.mesh.version, "{what}");
+    rig.load(1000);
+    rig.drain();
+    assert_eq!(rig.status("m").named, [], "{what}");
+}
+
+#[test]
+fn a_running_receiver_follows_every_edit_of_its_only_link() {
+    for (what, edit) in EDITS {
+        for delay_ms in [1.0, 300.0] {
+            let mut sample = before(delay_ms);
+            let mut rig = Rig::new(&sample);
+            rig.load(2000);
+            edit(&mut sample);
+            rig.change(&sample, "operator");
+            rig.load(1000);
+            assert_served(&mut rig, what);
+        }
+    }
+}
+
+#[test]
+fn a_receiver_that_is_away_for_edits_comes_back_though_its_relay_has_restarted() {
+    for (what, edit) in EDITS {
+        let mut sample = before(1.0);
+        let mut rig = Rig::new(&sample);
+        let first = rig.mesh.clone();
+        rig.world.kill(rig.id("x"));
+        for _ in 0..2 {
+            edit(&mut sample);
+            rig.change(&sample, "operator");
+            rig.wait(20_000);
+            restart(&mut rig, "a");
+            rig.wait(2000);
+        }
+        start_with(&mut rig, &first);
+        assert_served(&mut rig, what);
+    }
+}
+
+#[test]
+fn a_former_link_falls_silent_and_opens_again_for_an_old_disk() {
+    let (what, edit) = EDITS[2];
+    let mut sample = before(1.0);
+    let mut rig = Rig::new(&sample);
+    let (first, ends) = (rig.mesh.clone(), ["a", "x"].map(|name| rig.id(name)));
+    let sent = |rig: &Rig| ends.map(|end| rig.world.sent_bytes(first.neighbours(ends[1])[0].link, end));
+    edit(&mut sample);
+    rig.change(&sample, "operator");
+    for _ in 0..2 {
+        rig.wait(3000);
+        let before = sent(&rig);
+        assert_served(&mut rig, what);
+        assert_eq!(sent(&rig), before);
+        rig.world.kill(ends[1]);
+        start_with(&mut rig, &first);
+    }
+}
+
+#[test]
+fn a_former_link_brings_nothing_to_a_key_that_was_replaced() {
+    for (what, edit) in EDITS {
+        let mut sample = before(1.0);
+        let mut rig = Rig::new(&sample);
+        edit(&mut sample);
+        sample.draft.nodes.last_mut().unwrap().key = Sample::key("new").public().to_string();
+        rig.world.kill(rig.id("x"));
+        rig.change(&sample, "operator");
+        rig.wait(1000);
+        rig.world.start(rig.id("x"));
+        rig.wait(10_000);
+        assert_eq!(rig.world.mesh(rig.id("x")).version, 1, "{what}");
+        rig.world.prepare_key(rig.id("x"), Sample::key("new"));
+        rig.wait(5000);
+        assert_eq!(rig.world.mesh(rig.id("x")).version, 2, "{what}");
+    }
+}

@@ -1,0 +1,62 @@
+//! Which links of an earlier version can still bring a later one to the nodes at their ends.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
+
+use crate::{End, Link, Mesh, NodeId, Topology};
+
+/// Who uses which addresses in a version.
+pub struct Wiring<'a> {
+    topology: &'a Topology,
+    users: BTreeMap<SocketAddr, BTreeSet<NodeId>>,
+    /// The two nodes of each pair of addresses, both ways round.
+    pairs: BTreeMap<[SocketAddr; 2], [NodeId; 2]>,
+}
+
+impl<'a> Wiring<'a> {
+    /// Indexes a version.
+    pub fn new(topology: &'a Topology) -> Self {
+        let mut wiring = Self { topology, users: BTreeMap::new(), pairs: BTreeMap::new() };
+        for Link { ends: [a, b], .. } in topology.links.values() {
+            for (near, far) in [(a, b), (b, a)] {
+                wiring.users.entry(near.address).or_default().insert(near.node);
+                wiring.pairs.insert([near.address, far.address], [near.node, far.node]);
+            }
+        }
+        wiring
+    }
+
+    /// Whether a link of an earlier version can stay open under this one: both its nodes are still there, and no
+    /// other has been given their addresses.
+    pub fn can_keep(&self, Link { ends: [a, b], .. }: &Link) -> bool {
+        let stays = |end: &End| {
+            self.topology.nodes.contains_key(&end.node)
+                && self.users.get(&end.address).is_none_or(|users| users.contains(&end.node))
+        };
+        stays(a)
+            && stays(b)
+            && self.pairs.get(&[a.address, b.address]).is_none_or(|&nodes| nodes == [a.node, b.node])
+    }
+
+    /// The nodes that would never get this version, if all hold `earlier` and it enters at `entry`.
+    pub fn strands(&self, earlier: &Mesh, entry: NodeId) -> Vec<NodeId> {
+        let (before, after) = (reach(earlier, entry, |_| true), reach(earlier, entry, |l| self.can_keep(l)));
+        before.difference(&after).copied().filter(|node| self.topology.nodes.contains_key(node)).collect()
+    }
+
+    /// Whether a node that was left with `earlier` still has a link by which to get this version.
+    pub fn lets_back(&self, earlier: &Mesh, node: NodeId) -> bool {
+        earlier.neighbours(node).iter().any(|far| self.can_keep(&earlier.links[&far.link]))
+    }
+}
+
+fn reach(mesh: &Mesh, start: NodeId, open: impl Fn(&Link) -> bool) -> BTreeSet<NodeId> {
+    let (mut reached, mut frontier) = (BTreeSet::from([start]), vec![start]);
+    while let Some(node) = frontier.pop() {
+        let next = mesh.neighbours(node).iter().filter(|far| open(&mesh.links[&far.link]));
+        frontier.extend(next.map(|far| far.node).filter(|&far| reached.insert(far)));
+    }
+    reached
+}

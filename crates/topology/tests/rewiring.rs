@@ -1,0 +1,31 @@
+//! Which edits can reach every node.
+
+use rankcast_topology::{Role, Sample, Wiring};
+
+fn with_uplink(relay: &str) -> Sample {
+    Sample::new().stream("s", &["a", "b"]).attach("m", Role::Monitor, &["a", "b"]).receiver("x", &[relay])
+}
+
+fn stranded(edit: impl FnOnce(&mut Sample)) -> Vec<String> {
+    let (first, mut edited) = (with_uplink("a").mesh(), with_uplink("b"));
+    edit(&mut edited);
+    let next = edited.after(&first);
+    let nodes = Wiring::new(&next).strands(&first, first.node_named("m").unwrap());
+    nodes.into_iter().map(|node| next.node_name(node)).collect()
+}
+
+#[test]
+fn a_version_strands_a_node_only_if_no_old_link_to_it_can_stay() {
+    assert!(stranded(|_| {}).is_empty());
+    let remove = |it: &mut Sample| {
+        it.draft.nodes.retain(|node| node.name != "a");
+        it.draft.links.retain(|link| !link.ends.contains(&"a".into()));
+    };
+    assert_eq!(stranded(remove), ["x"]);
+    let give_away = |it: &mut Sample| {
+        *it = it.clone().receiver("y", &["b"]);
+        let [.., x, y] = &mut it.draft.nodes[..] else { unreachable!() };
+        std::mem::swap(&mut x.address, &mut y.address);
+    };
+    assert_eq!(stranded(give_away), ["x"]);
+}
