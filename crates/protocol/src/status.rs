@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{Format, Role};
+use rankcast_topology::{Format, Mesh, Role};
 use rankcast_wire::LinkFault;
 use serde::{Deserialize, Serialize};
 
-use crate::mesh::progress::NEWEST_FORMAT;
+use crate::mesh::progress::{NEWEST_FORMAT, TOPOLOGY_HASH, short_hash};
 pub use crate::mesh::progress::{Standing, State};
 
 /// The answer to a status request.
@@ -96,6 +96,12 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Whether it has said that it holds this very topology. Releases before 0.4.0 give only the version.
+    pub fn holds(&self, mesh: &Mesh) -> bool {
+        self.version == Some(mesh.version)
+            && self.counters.get(TOPOLOGY_HASH).is_none_or(|&hash| hash == short_hash(mesh))
+    }
+
     /// Whether it has said that its release knows `format`.
     pub fn knows(&self, format: Format) -> bool {
         self.counters.get(NEWEST_FORMAT).is_some_and(|&newest| newest >= u8::from(format).into())

@@ -32,8 +32,9 @@ pub fn inherit(topology: &mut Topology, previous: &Topology) -> Result<(), Strin
 pub fn fresh(topology: &Topology) -> u64 {
     let has_deleted = topology.deleted_streams().next().is_some();
     match topology.format {
-        // These keep no record, but each restart of a log and each deletion took a version.
-        Format::One | Format::Two if has_deleted => topology.version,
+        // These keep no record, but each restart of a log and each deletion took a version. Only a merge's
+        // stand-in knows better.
+        Format::One | Format::Two if has_deleted => topology.version.max(topology.additions.fresh_era),
         _ => topology.additions.fresh_era,
     }
 }

@@ -1,7 +1,7 @@
 //! Whether one version can have come from another. One that was signed without its history, or beside another
 //! operator's, may give an id or an era a second meaning.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Format, Hash, Past, PublicKey, Topology, era, handover};
 
@@ -53,6 +53,46 @@ impl Topology {
         (ancestors.first()?.0 <= earlier.version).then(|| ancestors.contains(&earlier.as_ancestor()))
     }
 
+    /// A stand-in for this version to sign the next on, which then gets a number above `version` too.
+    pub fn skipping_to(&self, version: u64) -> Self {
+        let mut base = Self { version: self.version.max(version), ..self.clone() };
+        base.additions.past.ancestors.extend((version > self.version).then(|| self.as_ancestor()));
+        base
+    }
+
+    /// A stand-in for both sides of a fork. What is signed on it descends from either. It lacks the nodes, links
+    /// and streams whose ids the other side has deleted or given to something else, so those get new ones.
+    pub fn merged_with(&self, other: &Self) -> Self {
+        let (mut base, unused) = (self.skipping_to(other.version), other.unused);
+        base.nodes.retain(|id, node| *id >= unused.0 || has(&other.nodes, id, &node.name, |it| &it.name));
+        base.links.retain(|id, link| *id >= unused.1 || has(&other.links, id, &link.name, |it| &it.name));
+        base.streams.retain(|id, own| *id >= unused.2 || has(&other.streams, id, &own.name, |it| &it.name));
+        for (id, stream) in &mut base.streams {
+            let Some(namesake) = other.stream_named(&stream.name) else { continue };
+            stream.era =
+                stream.era.max(other.streams[&namesake].era.saturating_add((namesake != *id).into()));
+            if namesake == *id {
+                let theirs = &other.streams[id];
+                let held = theirs.sources.iter().filter_map(|&node| Some((node, other.key(node)?)));
+                let keys = BTreeSet::from_iter(held.chain(theirs.former_keys.iter().copied()));
+                let is_new = |&(node, key): &_| {
+                    self.key(node) != Some(key) && !stream.former_keys.contains(&(node, key))
+                };
+                stream.former_keys.extend(Vec::from_iter(keys.into_iter().filter(is_new)));
+            }
+        }
+        let gone = self.streams.iter().chain(&other.streams).filter(|(id, _)| !base.streams.contains_key(id));
+        let fresh = era::fresh(self).max(era::fresh(other));
+        base.additions.fresh_era = gone.map(|(_, stream)| u64::from(stream.era) + 1).fold(fresh, u64::max);
+        base.unused = (self.unused.0.max(unused.0), self.unused.1.max(unused.1), self.unused.2.max(unused.2));
+        base.format = self.format.max(other.format);
+        let (past, theirs) = (&mut base.additions.past, &other.additions.past);
+        past.revoked.extend(&theirs.revoked);
+        past.former_operators.extend(handover::all_operators(other));
+        past.ancestors.extend(theirs.ancestors.iter().copied().chain([self, other].map(Self::as_ancestor)));
+        base
+    }
+
     /// Whether the two differ in nothing but their places in the line of versions.
     pub fn says_the_same_as(&self, other: &Self) -> bool {
         let mut this = Self { version: other.version, ..self.clone() };
@@ -72,10 +112,12 @@ fn keeps_ids<I: Ord, T>(
     unused: I,
     name: impl Fn(&T) -> &String,
 ) -> Result<(), String> {
-    let had =
-        |id, thing| before.get(id).is_some_and(|old| name(old).to_lowercase() == name(thing).to_lowercase());
-    match now.range(..unused).find(|&(id, thing)| !had(id, thing)) {
+    match now.range(..unused).find(|&(id, thing)| !has(before, id, name(thing), &name)) {
         Some((_, thing)) => Err(format!("{kind} {} would get the id of another", name(thing))),
         None => Ok(()),
     }
+}
+
+fn has<I: Ord, T>(things: &BTreeMap<I, T>, id: &I, wanted: &str, name: impl Fn(&T) -> &String) -> bool {
+    things.get(id).is_some_and(|thing| name(thing).to_lowercase() == wanted.to_lowercase())
 }

@@ -53,8 +53,11 @@ fn former_operators_are_remembered_until_they_are_revoked() {
     let third = edited.draft.sign(Some(&second), &Sample::key("second")).unwrap();
     edited.draft.revoked.push(key("operator").to_string());
     let fourth = edited.draft.sign(Some(&third), &Sample::key("third")).unwrap();
-    let known = |mesh| ["operator", "second", "third", "r1"].map(|it| read(mesh).is_or_was_operator(key(it)));
-    assert_eq!([&third, &fourth].map(known), [[true, true, true, false], [false, true, true, false]]);
+    let known = |mesh| {
+        ["operator", "second", "third", "r1"]
+            .map(|it| read(mesh).additions.past.former_operators.contains(&key(it)))
+    };
+    assert_eq!([&third, &fourth].map(known), [[true, true, false, false], [false, true, false, false]]);
 }
 
 #[test]
@@ -64,4 +67,35 @@ fn format_3_is_signed_as_earlier_releases_read_it() {
     let first = edited.mesh();
     assert_eq!(edited.after(&first).signed().size(), first.signed().size());
     assert_eq!(first.additions, Default::default());
+}
+
+#[test]
+fn a_merge_descends_from_both_sides_of_any_fork() {
+    let start = || sample().stream("south", &["r1"]).receiver("old", &["r1"]);
+    let mut restarted = start();
+    restarted.draft.streams[1].era = 7;
+    let sides = [
+        start(),
+        restarted,
+        sample(),
+        revoking(),
+        start().receiver("y", &["r1"]).stream("east", &["r1"]),
+        start().stream("west", &["r1"]).stream("east", &["r1"]).receiver("y", &["r2"]),
+    ];
+    for format in [Format::Two, Format::Three, Format::Four] {
+        let mut first = start();
+        first.draft.format = Some(format);
+        let first = first.mesh();
+        for (own, other) in sides.iter().flat_map(|own| sides.iter().map(move |other| (own, other))) {
+            let (ours, theirs) = (own.after(&first), other.after(&other.after(&first)));
+            let mut file = own.clone();
+            file.draft.nodes.iter_mut().find(|node| node.name == "r1").unwrap().key = key("new").to_string();
+            let merged = file.draft.sign(Some(&ours.merged_with(&theirs)), &Sample::key("operator")).unwrap();
+            for side in [&ours, &theirs] {
+                assert_eq!((merged.version, merged.descends_from(side)), (4, Ok(())));
+                assert_eq!(merged.was_made_from(side), (format == Format::Four).then_some(true));
+            }
+            assert_eq!(merged.node_named("sub"), first.node_named("sub"));
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! How the mesh lane talks to its neighbours.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, time::Duration};
 
 use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified};
 use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode};
@@ -16,6 +16,8 @@ const WORK_PER_SECOND: f64 = 4_000.0;
 const WORK_BURST: u64 = 20_000;
 /// What it costs to check or send a proof or a topology.
 const HEAVY: u64 = 200;
+/// A lasting fork is reported again this often, which is twice in the time that a monitor shows an alarm.
+const REMIND: Duration = Duration::from_secs(300);
 
 /// Each has a budget of its own on each link. What an honest neighbour passes on for others then cannot
 /// crowd out proofs and topologies.
@@ -63,11 +65,11 @@ impl MeshLane {
             Message::Hello { version, topology, named } => {
                 self.compare(link, (version, topology), &named, &mut out.io)
             }
-            Message::Topology(signed) => {
-                if let Offer::Newer(mesh) = self.versions.offer(&self.me.mesh, signed, &mut out.io) {
-                    self.adopt(mesh, out);
-                }
-            }
+            Message::Topology(signed) => match self.versions.offer(&self.me.mesh, signed, &mut out.io) {
+                Offer::Newer(mesh) => self.adopt(mesh, out),
+                Offer::Fork(cause) => self.report_fork(link, &cause, &mut out.io),
+                Offer::Same | Offer::Refused(_) => {}
+            },
             Message::Report(signed) => {
                 self.board.offer(&self.me.mesh, link, signed, &mut out.io).ok()?;
                 self.review_soon(out.io.now);
@@ -110,12 +112,8 @@ impl MeshLane {
                 self.versions.update(&mesh, version, link, out)
             }
             Ordering::Greater => self.hello(link, out),
-            Ordering::Equal if hash != mesh.hash() && self.forks.insert(link) => {
-                let detail = format!(
-                    "the neighbour on {} holds a different version {version}; sign and apply a newer one",
-                    mesh.link_name(link)
-                );
-                out.event(Event::Alarm { kind: "topology_fork".into(), detail });
+            Ordering::Equal if hash != mesh.hash() => {
+                self.report_fork(link, &format!("it holds a different version {version}"), out);
             }
             _ => {}
         }
@@ -128,6 +126,17 @@ impl MeshLane {
                     out.send(link, Topic::Gossip, &Message::WantProof { relay, topology: mesh.hash() });
                 }
             }
+        }
+    }
+
+    fn report_fork(&mut self, link: LinkId, cause: &str, out: &mut Outbox) {
+        if self.forks.get(&link).is_none_or(|&at| out.now.since(at) >= REMIND) {
+            self.forks.insert(link, out.now);
+            let detail = format!(
+                "the neighbour on {}: {cause}; sign a newer one with `--merge`, and apply it",
+                self.me.mesh.link_name(link)
+            );
+            out.event(Event::Alarm { kind: "topology_fork".into(), detail });
         }
     }
 

@@ -7,7 +7,7 @@ use rankcast_wire::{Counter, Event, Standing, State, Time};
 
 use super::{
     missed,
-    progress::{PERIOD, Progress, QUIET, is_word},
+    progress::{PERIOD, Progress, QUIET, TOPOLOGY_HASH, is_word},
 };
 use crate::status::NodeStatus;
 
@@ -70,6 +70,7 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
     let mut counters: BTreeMap<_, _> =
         heard.iter().flat_map(|heard| heard.progress.counters.clone()).collect();
     let mut rates = heard.map(Heard::rates).unwrap_or_default();
+    rates.remove(TOPOLOGY_HASH);
     let [missed, seconds_ago] = [missed::TOTAL, missed::SECONDS_AGO].map(|name| {
         rates.remove(name);
         counters.remove(name)

@@ -15,6 +15,8 @@ use super::{allowance::kind, missed::Missed, store};
 pub const RUN_FILE: &str = "run-number";
 /// It travels among the counters, where a monitor of any release passes it on.
 pub const NEWEST_FORMAT: &str = "newest_format";
+/// Travels in the same way, and tells topologies of one version apart.
+pub const TOPOLOGY_HASH: &str = "topology_hash";
 pub const PERIOD: Duration = Duration::from_secs(2);
 /// A node, or one of its streams, that has said nothing for four periods is not believed any longer.
 pub const QUIET: Duration = PERIOD.saturating_mul(4);
@@ -68,6 +70,11 @@ impl Progress {
             && self.events.len() <= MAX_EVENTS
             && self.events.iter().all(|(_, json)| json.len() <= MAX_EVENT_BYTES)
     }
+}
+
+/// The first 48 bits of a topology's hash, which every reader of JSON holds exactly.
+pub fn short_hash(mesh: &Mesh) -> u64 {
+    mesh.hash().0[..6].iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
 }
 
 /// Whether another node's name for something is safe to show anywhere.
@@ -164,6 +171,7 @@ impl Teller {
         let counted = Counter::ALL.iter().filter(|&&counter| self.counters[counter] > 0);
         let totals = counted.map(|&counter| (counter.name().into(), self.counters[counter]));
         let totals = totals.chain(self.missed.counters(out.now));
+        let totals = totals.chain([(TOPOLOGY_HASH.into(), short_hash(&me.mesh))]);
         // A lane whose thread hangs cannot take back that it is live.
         let believed = |(standing, at): (Standing, Time)| Standing {
             state: if out.now.since(at) > QUIET { State::Silent } else { standing.state },

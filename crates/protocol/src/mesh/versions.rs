@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{LinkId, Mesh, Signed, Topology};
+use rankcast_topology::{LinkId, Mesh, Rejected, Signed, Topology, all_operators};
 use rankcast_wire::{Outbox, Topic, decode, encode};
 
 use super::{message::Message, store};
@@ -21,6 +21,8 @@ pub enum Offer {
     Newer(Mesh),
     Same,
     Refused(String),
+    /// An operator signed it as a higher version, but not on top of this one.
+    Fork(String),
 }
 
 impl Versions {
@@ -28,12 +30,26 @@ impl Versions {
         if signed.hash() == current.hash() {
             return Offer::Same;
         }
-        match current.vouch(signed) {
+        let fork = |version, cause: &str| {
+            Offer::Fork(format!(
+                "version {version} is refused, as it does not follow from version {}: {cause}",
+                current.version
+            ))
+        };
+        let by_former_operator = |next: &Topology| {
+            let is_higher = next.deployment == current.deployment && next.version > current.version;
+            all_operators(current).find(|&operator| is_higher && operator == next.signer)
+        };
+        match current.vouch(signed.clone()) {
+            Err(Rejected::Signer) if let Ok(next) = signed.verify(by_former_operator) => {
+                fork(next.version, "its signer is no longer an operator")
+            }
             Err(cause) => Offer::Refused(format!("the topology is refused: {cause}")),
             Ok(next) if next.version <= current.version => Offer::Refused(format!(
                 "version {} is refused, as version {} is in force; sign the change on top of that one",
                 next.version, current.version
             )),
+            Ok(next) if let Err(cause) = next.descends_from(current) => fork(next.version, &cause),
             Ok(next) => {
                 if next.operators != current.operators {
                     store::save(format!("{FILE_PREFIX}{}", next.version), encode(next.signed()), out);

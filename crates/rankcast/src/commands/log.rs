@@ -41,7 +41,7 @@ pub fn run(Args::Restart { stream, topology, apply }: Args) -> Result<()> {
             .with_context(|| format!("{file} has no stream named {stream:?}"))?;
 
         println!("Restarting the log of {stream} gives up any batch that the surviving keepers lack.");
-        let next = session.agree()?;
+        let next = session.agree().await?;
         folder::replace(&session.desk.file, session.desk.text.text.as_bytes())
             .with_context(|| format!("cannot write {file}"))?;
         session.put_in_force(&next).await

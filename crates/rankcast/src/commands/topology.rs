@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anstream::println;
 use anyhow::Result;
 use rankcast_node::folder;
+use rankcast_topology::Topology;
 
 use crate::{
     block_on,
@@ -22,6 +23,9 @@ pub enum Args {
         /// The operator's key [default: operator.key beside topology.toml]
         #[arg(long, value_name = "FILE")]
         key: Option<PathBuf>,
+        /// To heal a fork: a topology.signed from its other side, whose revoked keys and eras are kept too
+        #[arg(long, value_name = "FILE")]
+        merge: Option<PathBuf>,
     },
     /// Show what changes, sign if that is still to do, and put it in force on a running mesh
     Apply {
@@ -42,11 +46,13 @@ pub struct File {
 pub fn run(args: Args) -> Result<()> {
     match args {
         Args::Check(file) => check(&Desk::open(&file.topology)?),
-        Args::Sign { file, key } => {
+        Args::Sign { file, key, merge } => {
             let desk = Desk::open(&file.topology)?;
             check(&desk)?;
-            if desk.unchanged()?.is_none() {
-                let mesh = desk.sign(key.as_deref())?;
+            let other = merge.as_deref().map(folder::read_topology).transpose()?;
+            if other.is_some() || desk.unchanged()?.is_none() {
+                let mesh = desk.sign(key.as_deref(), other.as_ref())?;
+                desk.signed.iter().chain(&other).for_each(|side| show_renewed(side, &mesh));
                 desk.save(&mesh)?;
                 println!(
                     "Signed version {} into {}.",
@@ -57,8 +63,8 @@ pub fn run(args: Args) -> Result<()> {
             Ok(())
         }
         Args::Apply { file, apply } => block_on(async {
-            let session = Session::open(Desk::open(&file.topology)?, &apply).await?;
-            let next = session.agree()?;
+            let mut session = Session::open(Desk::open(&file.topology)?, &apply).await?;
+            let next = session.agree().await?;
             session.put_in_force(&next).await
         }),
     }
@@ -80,4 +86,18 @@ fn check(desk: &Desk) -> Result<()> {
     }
     review(desk.signed.as_ref(), &next);
     Ok(())
+}
+
+/// A merge gives a new id to whatever the two sides disagree about.
+fn show_renewed(side: &Topology, merged: &Topology) {
+    for (&id, node) in &side.nodes {
+        if merged.node_named(&node.name).is_some_and(|now| now != id) {
+            println!("  ! node {} is added anew: copy topology.signed to it, and restart it", node.name);
+        }
+    }
+    for (&id, stream) in &side.streams {
+        if merged.stream_named(&stream.name).is_some_and(|now| now != id) {
+            println!("  ! stream {} starts anew, in a later era", stream.name);
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Putting a topology in force: show, confirm, sign, hand over, and watch it spread.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     io::{self, IsTerminal},
     path::PathBuf,
     time::Duration,
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
 use rankcast_protocol::status::{NodeStatus, Status};
-use rankcast_topology::Mesh;
+use rankcast_topology::{Mesh, Wiring};
 use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
@@ -63,28 +64,25 @@ impl<'a> Session<'a> {
         };
         let in_force = decode(&node.topology().await?).context("the node sent a malformed topology")?;
         let in_force = Mesh::trust(in_force).context("the node's topology is damaged")?;
-        let informed = desk.signed.as_ref().is_some_and(|signed| {
-            signed.deployment == in_force.deployment
-                && (signed.version > in_force.version || signed.hash() == in_force.hash())
-        });
+        let informed = desk.follows(&in_force)?;
         ensure!(
             informed,
-            "the node runs version {} of deployment {}, which {} does not follow from. Applying it would undo \
+            "{} does not follow from version {} of deployment {}, which the node runs. Applying it would undo \
              someone's change. Take topology.toml and topology.signed from whoever signed that version",
+            desk.folder.join(folder::TOPOLOGY).display(),
             in_force.version,
-            in_force.deployment,
-            desk.folder.join(folder::TOPOLOGY).display()
+            in_force.deployment
         );
         Ok(Self { desk, in_force, node, args })
     }
 
     /// Shows what would change, and returns the signed version once the operator agrees.
-    pub fn agree(&self) -> Result<Mesh> {
+    pub async fn agree(&mut self) -> Result<Mesh> {
         // A version that was signed and never applied must not hide a step that is too large.
         self.desk.compile(Some(&self.in_force))?;
         let next = match self.desk.unchanged()? {
             Some(signed) => signed.clone(),
-            None => self.desk.sign(self.args.key.as_deref())?,
+            None => self.desk.sign(self.args.key.as_deref(), None)?,
         };
         if next.version == self.in_force.version {
             println!("Nothing changes.");
@@ -93,11 +91,12 @@ impl<'a> Session<'a> {
         next.descends_from(&self.in_force).map_err(|cause| {
             anyhow!(
                 "nothing was applied: version {} does not follow from version {}, which is in force, as {cause}. \
-                 Take topology.signed from any node, and apply again",
+                 Take topology.signed from that node, and apply again",
                 next.version,
                 self.in_force.version
             )
         })?;
+        self.check_reach(&next).await?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
         if !self.args.yes {
@@ -123,10 +122,10 @@ impl<'a> Session<'a> {
         }
 
         let deadline = Instant::now() + self.args.wait;
-        let mut behind = self.nodes_behind(version).await?;
+        let mut behind = self.nodes_without(next).await?;
         while !behind.is_empty() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
-            behind = self.nodes_behind(version).await?;
+            behind = self.nodes_without(next).await?;
         }
         let total = next.nodes.len();
         if behind.is_empty() {
@@ -134,11 +133,42 @@ impl<'a> Session<'a> {
             return Ok(());
         }
         println!(
-            "{} of {total} nodes have it. These get it when they are next in touch:",
+            "{} of {total} nodes have it. Those with an earlier one get it when they are next in touch:",
             total - behind.len()
         );
         behind.iter().for_each(|node| println!("  {node}"));
         ensure!(!self.args.all, "not yet at {}; apply again to look again", behind.join(", "));
+        Ok(())
+    }
+
+    /// A version reaches a node only by a link that the node knows already.
+    async fn check_reach(&mut self, next: &Mesh) -> Result<()> {
+        let (via, wiring) = (self.node.describe().await?.node, Wiring::new(next));
+        let entry = self.in_force.node_named(&via).context("the node is not in its own topology")?;
+        let mut stranded = BTreeSet::from_iter(wiring.strands(&self.in_force, entry));
+
+        let mut behind = BTreeMap::<_, Vec<_>>::new();
+        for node in self.nodes().await?.into_iter().filter(|node| node.version < Some(self.in_force.version))
+        {
+            let Some((version, id)) = node.version.zip(self.in_force.node_named(&node.name)) else {
+                continue;
+            };
+            behind.entry(version).or_default().extend(next.nodes.contains_key(&id).then_some(id));
+        }
+        let now = Wiring::new(&self.in_force);
+        for (version, nodes) in behind {
+            let Some(theirs) = self.desk.history.get(version)? else { continue };
+            let cut_off = |&node: &_| now.lets_back(&theirs, node) && !wiring.lets_back(&theirs, node);
+            stranded.extend(nodes.into_iter().filter(cut_off));
+        }
+        ensure!(
+            stranded.is_empty(),
+            "nothing was applied: version {} could never reach {}, as it removes the nodes on the way there, or gives \
+             their addresses to others. First apply a version that only adds the new links or moves to free \
+             addresses, and wait until these have it. To shut a node out at once, give it a new key",
+            next.version,
+            Vec::from_iter(stranded.into_iter().map(|node| next.node_name(node))).join(", ")
+        );
         Ok(())
     }
 
@@ -147,7 +177,8 @@ impl<'a> Session<'a> {
         let is_monitor = self.node.describe().await?.role == "monitor";
         ensure!(is_monitor, "only a monitor knows whether every node is upgraded; name one with --via");
         let stays = |node: &NodeStatus| next.node_named(&node.name).is_some();
-        let old = self.nodes_that(|node| stays(node) && !node.knows(next.format)).await?;
+        let old = self.nodes().await?.into_iter().filter(|node| stays(node) && !node.knows(next.format));
+        let old = Vec::from_iter(old.map(|node| node.name));
         ensure!(
             old.is_empty(),
             "nothing was applied: these have not said that they know format {}. Upgrade, start or remove them: {}",
@@ -157,14 +188,20 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    async fn nodes_behind(&mut self, version: u64) -> Result<Vec<String>> {
-        self.nodes_that(|node| node.version < Some(version)).await
+    async fn nodes_without(&mut self, mesh: &Mesh) -> Result<Vec<String>> {
+        let describe = |node: NodeStatus| match node.version {
+            Some(version) if version >= mesh.version => {
+                format!("{} (has another version {version})", node.name)
+            }
+            _ => node.name,
+        };
+        Ok(self.nodes().await?.into_iter().filter(|node| !node.holds(mesh)).map(describe).collect())
     }
 
-    async fn nodes_that(&mut self, chosen: impl Fn(&NodeStatus) -> bool) -> Result<Vec<String>> {
+    async fn nodes(&mut self) -> Result<Vec<NodeStatus>> {
         let status: Status =
-            serde_json::from_str(&self.node.status().await?).context("cannot read the monitor's status")?;
-        Ok(status.nodes.into_iter().filter(chosen).map(|node| node.name).collect())
+            serde_json::from_str(&self.node.status().await?).context("cannot read the node's status")?;
+        Ok(status.nodes)
     }
 }
 

@@ -14,7 +14,12 @@ pub fn describe(old: &Topology, new: &Topology) -> Vec<String> {
         old.keys().filter(|name| !new.contains_key(*name)).map(|name| format!("- {name}")).collect();
     for (name, fields) in &new {
         let Some(before) = old.get(name) else {
-            lines.push(format!("+ {name}"));
+            let fields = Vec::from_iter(fields.iter().map(|(field, value)| format!("{field} {value}")));
+            lines.push(if fields.is_empty() {
+                format!("+ {name}")
+            } else {
+                format!("+ {name}: {}", fields.join(", "))
+            });
             continue;
         };
         let changed = before.iter().zip(fields).filter(|(before, after)| before != after);
@@ -27,11 +32,12 @@ pub fn describe(old: &Topology, new: &Topology) -> Vec<String> {
 
 fn things(topology: &Topology) -> BTreeMap<String, Fields> {
     let operators = topology.operators.iter().map(|key| (format!("operator {key}"), Vec::new()));
-    let nodes = topology.nodes.values().map(|n| (format!("node {}", n.name), node(topology, n)));
+    let revoked = topology.additions.past.revoked.iter().map(|key| (format!("revoked {key}"), Vec::new()));
+    let nodes = topology.nodes.iter().map(|(&id, n)| (format!("node {}", n.name), node(topology, id, n)));
     let links = topology.links.iter().map(|(&id, l)| (format!("link {}", l.name), link(topology, id, l)));
     let streams = topology.streams.values().map(|s| (format!("stream {}", s.name), stream(topology, s)));
     let settings = ("settings".to_owned(), settings(topology));
-    operators.chain(nodes).chain(links).chain(streams).chain([settings]).collect()
+    operators.chain(revoked).chain(nodes).chain(links).chain(streams).chain([settings]).collect()
 }
 
 fn settings(topology: &Topology) -> Fields {
@@ -45,14 +51,16 @@ fn settings(topology: &Topology) -> Fields {
     ]
 }
 
-fn node(topology: &Topology, node: &Node) -> Fields {
+fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
     let takes = node.takes.as_ref().map(|takes| list(takes.iter().map(|&id| topology.stream_name(id))));
     vec![
+        ("role", serde_json::json!(node.role).to_string()),
         ("key", node.key.to_string()),
         ("site", format!("{:?}", node.site.as_deref().unwrap_or_default())),
         ("position", list(node.position.iter().flatten())),
         ("takes", takes.unwrap_or("all".into())),
         ("drained", node.drained.to_string()),
+        ("store_mb", (topology.store_bytes(id) / 1_000_000).to_string()),
     ]
 }
 
@@ -88,4 +96,30 @@ fn names<'a>(topology: &Topology, nodes: impl IntoIterator<Item = &'a NodeId>) -
 
 fn list(items: impl Iterator<Item = impl Display>) -> String {
     format!("[{}]", items.map(|item| item.to_string()).collect::<Vec<_>>().join(", "))
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::{Draft, Sample};
+
+    use super::*;
+
+    #[test]
+    fn every_key_of_the_file_is_shown() {
+        let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+        sample.draft.revoked.push(Sample::key("stolen").public().to_string());
+        let shown = things(&sample.mesh());
+        let is_shown = |key: &str| {
+            shown.iter().any(|(thing, fields)| {
+                thing.starts_with(key.trim_end_matches('s')) || fields.iter().any(|&(field, _)| field == key)
+            })
+        };
+        // As JSON, a draft has every key but those that are left out while false.
+        let draft = serde_json::to_value::<Draft>(sample.draft).unwrap();
+        let tables = [&draft, &draft["stream"][0], &draft["node"][0], &draft["link"][0]];
+        let keys = tables.into_iter().flat_map(|table| table.as_object().unwrap().keys());
+        let left_out = Vec::from_iter(keys.filter(|key| !is_shown(key)));
+        // The first never changes, a name heads its lines, and a node's address is shown with each link.
+        assert_eq!(left_out, ["deployment", "name", "address", "name", "name"]);
+    }
 }

@@ -3,21 +3,23 @@
 mod apply;
 mod capacity;
 mod changes;
+mod history;
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anstream::println;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rankcast_node::folder;
 use rankcast_topology::{
     DeploymentId, Draft, Mesh, PublicKey, Topology,
     text::{self, Text},
 };
 
-pub use self::apply::{ApplyArgs, Session};
+use self::history::History;
+pub use self::{
+    apply::{ApplyArgs, Session},
+    history::in_history,
+};
 
 /// The topology as operators write it.
 pub const DRAFT: &str = "topology.toml";
@@ -25,13 +27,7 @@ pub const DRAFT: &str = "topology.toml";
 pub const KEY: &str = "operator.key";
 /// The node that changes go through, unless `--via` names another.
 pub const MONITOR: &str = "monitor";
-/// Every version that was signed here. Old ones vouch for old batches and proofs.
 const HISTORY: &str = "history";
-
-/// The file that holds a version, in a folder of all that were signed.
-pub fn in_history(history: &Path, version: u64) -> PathBuf {
-    history.join(format!("topology-{version}.signed"))
-}
 
 /// A random id.
 pub fn new_deployment() -> Result<DeploymentId> {
@@ -53,6 +49,7 @@ pub struct Desk {
     pub file: PathBuf,
     pub text: Text,
     pub signed: Option<Mesh>,
+    history: History,
 }
 
 impl Desk {
@@ -63,7 +60,8 @@ impl Desk {
         let folder = file.parent().unwrap_or(Path::new("")).to_owned();
         let signed = folder.join(folder::TOPOLOGY);
         let signed = signed.exists().then(|| folder::read_topology(&signed)).transpose()?;
-        let mut desk = Self { folder, file, text, signed };
+        let history = History(folder.join(HISTORY));
+        let mut desk = Self { folder, file, text, signed, history };
         if desk.signed.is_none() {
             desk.signed = desk.last_in_history()?;
         }
@@ -72,14 +70,22 @@ impl Desk {
 
     /// Signing a first version again would hand out ids and eras that have been used.
     fn last_in_history(&self) -> Result<Option<Mesh>> {
-        let history = self.folder.join(HISTORY);
-        let version = |file: fs::DirEntry| -> Option<u64> {
-            file.file_name().to_str()?.strip_prefix("topology-")?.strip_suffix(".signed")?.parse().ok()
-        };
-        let last = fs::read_dir(&history).into_iter().flatten().flatten().filter_map(version).max();
-        let last = last.map(|version| folder::read_topology(&in_history(&history, version))).transpose()?;
         let deployment = self.draft()?.deployment.parse().ok();
-        Ok(last.filter(|last| Some(last.deployment) == deployment))
+        Ok(self.history.last()?.filter(|last| Some(last.deployment) == deployment))
+    }
+
+    /// Whether the last signed version is `in_force`, or was made from it as far as anything here can tell.
+    pub fn follows(&self, in_force: &Mesh) -> Result<bool> {
+        let Some(signed) = self.signed.as_ref().filter(|it| it.deployment == in_force.deployment) else {
+            return Ok(false);
+        };
+        if signed.version <= in_force.version {
+            return Ok(signed.hash() == in_force.hash());
+        }
+        match signed.was_made_from(in_force) {
+            Some(known) => Ok(known),
+            None => Ok(self.history.agrees_with(in_force)? != Some(false)),
+        }
     }
 
     pub fn draft(&self) -> Result<Draft> {
@@ -99,19 +105,45 @@ impl Desk {
         Ok(self.signed.as_ref().filter(|signed| next.says_the_same_as(signed)))
     }
 
-    /// Signs the file as the next version.
-    pub fn sign(&self, key: Option<&Path>) -> Result<Mesh> {
+    /// Signs the file as the next version, and one that can follow the `other` side of a fork too.
+    pub fn sign(&self, key: Option<&Path>, other: Option<&Mesh>) -> Result<Mesh> {
         let key = key.map_or_else(|| self.folder.join(KEY), Path::to_owned);
         ensure!(key.exists(), "there is no operator's key at {}; name one with --key", key.display());
-        let signed = self.draft()?.sign(self.signed.as_ref().map(|mesh| &***mesh), &folder::read_key(&key)?);
-        Ok(signed.map_err(|mistake| mistake.locate(&self.text))?)
+        let mut previous = self.signed.as_ref().map(|signed| self.base(signed)).transpose()?;
+        if let Some(other) = other {
+            let own = previous.filter(|own| own.deployment == other.deployment);
+            let own =
+                own.ok_or_else(|| anyhow!("no version of deployment {} is signed here", other.deployment))?;
+            previous = Some(own.merged_with(other));
+        }
+        let signed = self.draft()?.sign(previous.as_ref(), &folder::read_key(&key)?);
+        let signed = signed.map_err(|mistake| mistake.locate(&self.text))?;
+        if let Some(other) = other {
+            self.compile(Some(other))?;
+            other
+                .vouch(signed.signed().clone())
+                .context("sign with a key that is an operator's on both sides")?;
+        }
+        Ok(signed)
     }
 
-    /// Keeps a signed version beside the file, and in the history.
+    /// What the next version builds on, so that its number is one that has not been signed here.
+    fn base(&self, signed: &Mesh) -> Result<Topology> {
+        let last = self.last_in_history()?.map_or(0, |last| last.version);
+        ensure!(
+            last <= signed.version || self.history.agrees_with(signed)? != Some(true),
+            "{} has gone back to version {}, and version {last} has been signed since. Copy {} over it, and see \
+             what `rankcast topology check` says would change",
+            self.folder.join(folder::TOPOLOGY).display(),
+            signed.version,
+            in_history(&self.history.0, last).display()
+        );
+        Ok(signed.skipping_to(last))
+    }
+
+    /// Keeps a signed version beside the file, and in the history with the one that it was made from.
     pub fn save(&self, mesh: &Mesh) -> Result<()> {
-        let history = self.folder.join(HISTORY);
-        fs::create_dir_all(&history).with_context(|| format!("cannot make {}", history.display()))?;
-        folder::write_topology(&in_history(&history, mesh.version), mesh)?;
+        self.signed.iter().chain([mesh]).try_for_each(|version| self.history.keep(version))?;
         Ok(folder::write_topology(&self.folder.join(folder::TOPOLOGY), mesh)?)
     }
 }

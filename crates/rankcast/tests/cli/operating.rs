@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::grid::{Grid, eventually};
+use crate::grid::{Grid, NODES, copy, eventually};
 
 const APPLY: &str = "topology apply --yes --all --wait 50s";
 
@@ -124,4 +124,73 @@ fn receivers_progress_is_on_record_and_can_be_checked_after_their_keys_change() 
     assert!(grid.pipe("proof progress", all.as_bytes()).starts_with(b"verified"));
     let altered = grid.run("proof progress", all.replacen(r#""lag":0"#, r#""lag":1"#, 1).as_bytes());
     assert!(!altered.status.success() && altered.err.contains("is not what"), "{}", altered.err);
+}
+
+/// Gives another operator a copy of the files, in the folder `bob`.
+fn second_desk(grid: &Grid) {
+    copy(&grid.path("history"), &grid.path("bob/history"));
+    for file in ["topology.toml", "topology.signed", "operator.key"] {
+        fs::copy(grid.path(file), grid.path("bob").join(file)).unwrap();
+    }
+}
+
+#[test]
+fn stale_files_undo_nothing_however_often_they_are_signed() {
+    for format in ["3", "4"] {
+        let mut grid = Grid::new();
+        grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nformat = {format}"));
+        grid.ok("topology sign");
+        fs::copy(grid.path("topology.signed"), grid.path("monitor/topology.signed")).unwrap();
+        grid.start("monitor");
+        second_desk(&grid);
+        grid.edit("topology.toml", "\nt = 4", "\nt = 3");
+        grid.ok("topology apply --yes --wait 0s");
+
+        for (from, to) in [("rate = 2000", "rate = 1200"), ("rate = 1200", "rate = 120")] {
+            grid.edit("bob/topology.toml", from, to);
+            grid.ok("topology sign bob");
+        }
+        let apply = "topology apply bob --via monitor --yes --wait 0s";
+        grid.fails(apply, "undo someone's change");
+
+        // He takes the other's files, as he is told to, and none of his own versions is lost or numbered again.
+        let history = || {
+            Vec::from_iter(
+                fs::read_dir(grid.path("bob/history"))
+                    .unwrap()
+                    .map(|it| fs::read(it.unwrap().path()).unwrap()),
+            )
+        };
+        let before = history();
+        for file in ["topology.toml", "topology.signed"] {
+            fs::copy(grid.path(file), grid.path("bob").join(file)).unwrap();
+        }
+        grid.edit("bob/topology.toml", "rate = 2000", "rate = 120");
+        assert!(grid.ok("topology sign bob").contains(&format!("Signed version {}", before.len() + 1)));
+        assert!(!grid.ok(apply).contains("t 3 -> 4"));
+        assert!(before.iter().all(|version| history().contains(version)));
+    }
+}
+
+#[test]
+fn a_fork_fails_apply_and_is_healed_by_a_merge() {
+    let mut grid = Grid::new();
+    second_desk(&grid);
+    grid.edit("bob/topology.toml", "era = 0", "era = 1");
+    grid.ok("topology sign bob");
+    fs::copy(grid.path("bob/topology.signed"), grid.path("receiver-2/topology.signed")).unwrap();
+    grid.edit("topology.toml", "\nt = 4", "\nt = 3");
+    grid.start(&NODES.replace(" receiver-2", ""));
+    grid.ok("topology apply --yes --wait 0s");
+    let saved = |grid: &Grid, node: &str| fs::read(grid.path(node).join("topology.signed")).unwrap();
+    eventually("its relays to have it", || {
+        ["relay-1", "relay-2"].iter().all(|it| saved(&grid, it) == saved(&grid, "."))
+    });
+    grid.start("receiver-2");
+    let look = || grid.run("topology apply --yes --all --wait 0s", b"").err;
+    eventually("its word", || look().contains("not yet at receiver-2 (has another version 2);"));
+
+    grid.ok("topology sign --merge bob/topology.signed");
+    let report = grid.ok(APPLY);
+    assert!(report.contains("era 0 -> 1") && report.contains("All 10 nodes have version 3"), "{report}");
 }

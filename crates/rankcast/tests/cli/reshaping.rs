@@ -130,3 +130,39 @@ fn a_handover_that_only_a_wiped_monitor_got_holds_nothing_up() {
     grid.start_all();
     assert!(grid.ok(APPLY).contains("All 10 nodes have version 3"));
 }
+
+/// Takes out every table of `topology.toml` that mentions `word`.
+fn delete(grid: &Grid, word: &str) {
+    let draft = grid.read("topology.toml");
+    grid.write(
+        "topology.toml",
+        Vec::from_iter(draft.split("\n[[").filter(|it| !it.contains(word))).join("\n[["),
+    );
+}
+
+#[test]
+fn a_receiver_that_is_away_moves_to_another_relay_and_is_never_stranded() {
+    let mut mesh = Watched::new();
+    delete(&mesh.grid, "receiver-2--relay-2");
+    mesh.apply(APPLY);
+    let link = "[[link]]\nname = 'spur'\nends = ['receiver-2', 'relay-2']\naddresses = ['HOST:17401', 'HOST:17402']\n";
+    delete(&mesh.grid, "receiver-2--relay-1");
+    let moved = mesh.grid.read("topology.toml") + &link.replace("HOST", &mesh.grid.address);
+    let refuse_to_remove_its_old_relay = |grid: &Grid| {
+        grid.write("topology.toml", &moved);
+        delete(grid, "\"relay-1\"");
+        grid.fails(APPLY, "could never reach receiver-2");
+        grid.write("topology.toml", &moved);
+    };
+    refuse_to_remove_its_old_relay(&mesh.grid);
+    mesh.grid.kill("receiver-2");
+    mesh.apply("topology apply --yes --wait 0s");
+    refuse_to_remove_its_old_relay(&mesh.grid);
+
+    let saved = |node: &str| fs::read(mesh.grid.path(node).join("topology.signed")).unwrap();
+    eventually("the relay to have it", || saved("relay-1") == saved("."));
+    mesh.grid.kill("relay-1");
+    mesh.grid.start("relay-1 receiver-2");
+    mesh.apply(APPLY);
+    mesh.delivered_all("receiver-2");
+}

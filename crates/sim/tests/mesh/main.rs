@@ -2,6 +2,7 @@
 
 mod convictions;
 mod flood;
+mod forks;
 mod hostile;
 mod junk;
 mod known_bugs;

@@ -1,0 +1,71 @@
+//! Two operators sign on either side of a cut.
+
+use rankcast_topology::{Mesh, Sample};
+use rankcast_wire::{Event, api::Answer};
+
+use crate::rig::{Rig, two_paths};
+
+fn restarted() -> Sample {
+    let mut sample = two_paths();
+    sample.draft.streams[0].era = 1;
+    sample
+}
+
+fn revoking() -> Sample {
+    let mut sample = two_paths();
+    sample.draft.nodes.iter_mut().find(|node| node.name == "a").unwrap().key =
+        Sample::key("new").public().to_string();
+    sample.draft.revoked.push(Sample::key("a").public().to_string());
+    sample
+}
+
+fn holders(rig: &Rig, mesh: &Mesh) -> Vec<String> {
+    let holds = |&&node: &&_| rig.world.mesh(node).hash() == mesh.hash();
+    mesh.nodes.keys().filter(holds).map(|&node| mesh.node_name(node)).collect()
+}
+
+#[test]
+fn a_stale_version_undoes_no_order_wherever_it_enters_and_one_newer_version_heals_both_sides() {
+    for order in [restarted(), revoking()] {
+        let mut rig = Rig::new(&two_paths());
+        rig.world.prepare_key(rig.id("a"), Sample::key("new"));
+        let stale = two_paths().after(&two_paths().after(&rig.mesh));
+        rig.world.kill(rig.id("d"));
+        rig.change(&order, "operator");
+        rig.wait(1000);
+        assert!(matches!(rig.apply("b", &stale), Answer::Failed(cause) if cause.contains("does not follow")));
+
+        rig.world.install(rig.id("d"), Sample::key("d"), stale.clone());
+        rig.world.start(rig.id("d"));
+        rig.wait(3000);
+        assert_eq!(holders(&rig, &stale), ["d"]);
+        let nodes = rig.status("m").nodes;
+        assert!(nodes.iter().any(|node| node.alarms.contains(&"topology_fork".into())));
+
+        // The operator who signed the stale version merges, with a file that knows nothing of eras or revocations.
+        let mut file = order.clone();
+        (file.draft.streams[0].era, file.draft.revoked) = (0, Vec::new());
+        let healed = file.draft.sign(Some(&stale.merged_with(&rig.mesh)), &Sample::key("operator")).unwrap();
+        assert!(matches!(rig.apply("d", &healed), Answer::Applied(4)));
+        rig.wait(3000);
+        assert_eq!(holders(&rig, &healed).len(), healed.nodes.len());
+        rig.load(1000);
+        rig.drain();
+    }
+}
+
+#[test]
+fn a_stale_version_of_a_former_operator_is_reported_as_a_fork() {
+    let mut rig = Rig::new(&two_paths());
+    let stale = two_paths().after(&two_paths().after(&rig.mesh));
+    let mut handed = two_paths();
+    handed.draft.operators = vec![Sample::key("next").public().to_string()];
+    rig.world.kill(rig.id("d"));
+    rig.change(&handed, "operator");
+    rig.wait(1000);
+    rig.world.install(rig.id("d"), Sample::key("d"), stale);
+    rig.world.start(rig.id("d"));
+    rig.wait(3000);
+    let is_fork = |event: &Event| matches!(event, Event::Alarm { kind, .. } if kind == "topology_fork");
+    assert!(rig.events.iter().any(|(_, event)| is_fork(event)));
+}
