@@ -1,14 +1,18 @@
 //! `rankcast keygen`. Standard output holds only what goes into `topology.toml`.
 
 use std::{
-    fs,
-    os::unix::fs::{MetadataExt, chown},
+    env, fs, io,
+    os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
 };
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use rankcast_node::{Config, folder};
+use rustix::{
+    process::geteuid,
+    thread::{Gid, Uid, set_thread_gid, set_thread_groups, set_thread_uid},
+};
 
 use crate::{gitignore, operator};
 
@@ -45,12 +49,10 @@ pub fn run(args: Args) -> Result<()> {
     match args {
         Args::Node { folder, name } => new_node(&folder, name)?,
         Args::Rotate { folder } => {
-            let name = folder::read_config(&folder)?.name;
-            let next = folder.join(folder::NEXT_KEY);
-            new_key(&next)?;
-            // Made by root, it would be unreadable to the node, which the next topology would then shut out.
-            chown(&next, Some(fs::metadata(&folder)?.uid()), None)
-                .with_context(|| format!("cannot give {} to the folder's owner", next.display()))?;
+            let name = as_owner(&folder, |here| {
+                let name = folder::read_config(here)?.name;
+                new_key(&here.join(folder::NEXT_KEY)).map(|()| name)
+            })?;
             eprintln!("Make this the `key` of {name} in topology.toml, and apply that.");
         }
         Args::Operator { file } => {
@@ -70,16 +72,38 @@ fn new_node(path: &Path, name: Option<String>) -> Result<()> {
     let own_name = path::absolute(path)?.file_name().map(|name| name.display().to_string());
     let name = name.or(own_name).context("give the node a --name")?;
     fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
-    new_key(&path.join(folder::KEY))?;
-    if !path.join(folder::CONFIG).exists() {
-        folder::write_config(path, &Config::new(&name))?;
-    }
-    let name = folder::read_config(path)?.name;
+    let name = as_owner(path, |here| {
+        new_key(&here.join(folder::KEY))?;
+        if !here.join(folder::CONFIG).exists() {
+            folder::write_config(here, &Config::new(&name))?;
+        }
+        Ok(folder::read_config(here)?.name)
+    })?;
     eprintln!(
         "Make this the `key` of {name} in topology.toml. Sign that, and copy topology.signed to {}.",
         path.display()
     );
     Ok(())
+}
+
+/// Works in a node's folder. Root first becomes its owner, for good: the owner controls every name in there, and could
+/// lead root to any file. The node can then read what is made, too.
+fn as_owner<T>(path: &Path, work: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
+    let enter = || -> io::Result<()> {
+        // The folder is entered first, so that it cannot be swapped once its owner is known.
+        env::set_current_dir(path)?;
+        let owner = fs::metadata(".")?;
+        if geteuid().is_root() && owner.uid() != 0 {
+            set_thread_groups(&[])?;
+            set_thread_gid(Gid::from_raw(owner.gid()))?;
+            set_thread_uid(Uid::from_raw(owner.uid()))?;
+        }
+        Ok(())
+    };
+    enter()
+        .map_err(Into::into)
+        .and_then(|()| work(Path::new(".")))
+        .with_context(|| format!("in {}", path.display()))
 }
 
 fn new_key(file: &Path) -> Result<()> {

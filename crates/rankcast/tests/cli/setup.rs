@@ -1,6 +1,11 @@
 //! Making a deployment, and starting it.
 
-use std::{fs, net::UdpSocket, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    net::UdpSocket,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
+    process::Command,
+};
 
 use rustix::process::Signal;
 
@@ -84,6 +89,77 @@ fn keys_are_private_and_never_overwritten() {
     grid.fails("keygen node spare", "never overwritten");
     grid.fails("keygen operator operator.key", "never overwritten");
     assert_eq!(grid.ok("keygen show spare"), public);
+}
+
+#[test]
+fn keygen_follows_no_link_out_of_a_nodes_folder() {
+    for (command, link) in [("rotate", ".gitignore"), ("node", ".gitignore"), ("node", ".node.toml.new")] {
+        let grid = Grid::empty();
+        fs::create_dir(grid.path("ridge")).unwrap();
+        if command == "rotate" {
+            grid.write("ridge/node.toml", "name = 'ridge'");
+        }
+        grid.write("outside", "kept");
+        symlink(grid.path("outside"), grid.path("ridge").join(link)).unwrap();
+        grid.fails(&format!("keygen {command} ridge"), "symbolic links");
+        assert_eq!(grid.read("outside"), "kept");
+    }
+}
+
+#[test]
+fn root_makes_a_nodes_keys_with_no_more_rights_than_its_user() {
+    let (grid, user) = (Grid::empty(), 54_321);
+    fs::create_dir(grid.path("ridge")).unwrap();
+    // Only root can give a folder away, and only root has rights to give up.
+    if chown(grid.path("ridge"), Some(user), Some(user)).is_err() {
+        return;
+    }
+    grid.ok("keygen node ridge");
+    grid.ok("keygen rotate ridge");
+    for file in ["ridge/node.key", "ridge/node.key.next"] {
+        assert_eq!(fs::metadata(grid.path(file)).unwrap().uid(), user);
+    }
+    grid.write("outside", "kept");
+    ["ridge/node.key.next", "ridge/.gitignore"]
+        .iter()
+        .for_each(|file| fs::remove_file(grid.path(file)).unwrap());
+    fs::hard_link(grid.path("outside"), grid.path("ridge/.gitignore")).unwrap();
+    grid.fails("keygen rotate ridge", "Permission denied");
+    assert_eq!(grid.read("outside"), "kept");
+}
+
+#[test]
+fn a_certificate_that_is_signed_as_the_manual_says_can_sign_no_other() {
+    let (grid, manual) = (Grid::empty(), include_str!("../../../../docs/deploying.md"));
+    let command =
+        |word| manual.lines().find(|line| line.starts_with("openssl") && line.contains(word)).unwrap();
+    let succeeds = |line: &str| {
+        Command::new("sh").args(["-c", line]).current_dir(grid.path("")).output().unwrap().status.success()
+    };
+    let request = command("subjectAltName");
+    for line in [
+        command("grid-ca"),
+        &format!("{request} -addext basicConstraints=critical,CA:TRUE"),
+        command("-CAkey"),
+        "openssl verify -CAfile ca.pem -verify_hostname ridge -verify_ip 10.4.0.7 tls.pem",
+        &request.replace("tls.", "forged."),
+        "openssl x509 -req -in forged.csr -CA tls.pem -CAkey tls.key -out forged.pem",
+    ] {
+        assert!(succeeds(line), "{line}");
+    }
+    assert!(!succeeds("openssl verify -CAfile ca.pem -untrusted tls.pem forged.pem"));
+}
+
+#[test]
+fn a_version_number_is_never_signed_twice() {
+    let grid = Grid::new();
+    grid.edit("topology.toml", "rate = 2000", "rate = 1000");
+    grid.ok("topology sign");
+    let second = fs::read(grid.path("topology.signed")).unwrap();
+    fs::copy(grid.path("history/topology-1.signed"), grid.path("topology.signed")).unwrap();
+    grid.edit("topology.toml", "rate = 1000", "rate = 1500");
+    grid.fails("topology sign", "has gone back to version 1");
+    assert!(fs::read(grid.path("history/topology-2.signed")).unwrap() == second);
 }
 
 #[test]
