@@ -1,8 +1,8 @@
 use bytes::Bytes;
-use rankcast_link::{Kind, runs};
+use rankcast_link::{Channel, Kind, runs};
 use rankcast_wire::Lane;
 
-use crate::pair::{LANE, Pair, ms};
+use crate::pair::{LANE, NAMES, Pair, ms};
 
 #[test]
 fn frames_arrive_on_their_lane_and_the_largest_fills_the_mtu() {
@@ -106,4 +106,31 @@ fn a_drop_is_excused_however_late_its_gap_shows() {
     pair.loss[0] = 0.0;
     pair.run(ms(30_000));
     assert_eq!(charged(&mut pair, 100, 0.0, |_| false), 0);
+}
+
+#[test]
+fn a_thread_that_is_late_to_learn_of_a_new_session_gets_no_link_blamed_for_damage() {
+    for (restarts, name) in NAMES.into_iter().enumerate() {
+        let mut pair = Pair::settled(|_| {});
+        let (frames, mut sealed) = (vec![Bytes::from_static(b"frame"); 64], Vec::new());
+        let mut late = pair.ends[1 - restarts].channel.take().unwrap();
+        let mut seal = |late: &mut Channel| {
+            late.seal(LANE, &frames, &mut [0; _], |batch, segment| {
+                sealed.extend(batch.chunks(segment).map(Vec::from))
+            });
+        };
+        // It lost the processor with one batch sealed and not sent, and has many more to do.
+        seal(&mut late);
+        pair.restart(restarts, &[name]);
+        pair.run(ms(1_000));
+        (0..10).for_each(|_| seal(&mut late));
+        sealed.iter().for_each(|datagram| pair.ends[restarts].receive(pair.now, datagram));
+        pair.offer(restarts, LANE, frames.clone());
+        for datagram in pair.ends[restarts].sent.iter().rev().take(64).cycle().take(640) {
+            late.open(pair.now, LANE, datagram, datagram.len(), &mut Vec::new());
+        }
+        assert_eq!(pair.ends.each_ref().map(|end| end.link.health().damaged), [0; 2]);
+        pair.ends[restarts].receive(pair.now, &sealed[0]);
+        assert_eq!(pair.ends[restarts].link.health().damaged, 1, "more than that is damage");
+    }
 }

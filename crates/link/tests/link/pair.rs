@@ -25,7 +25,7 @@ pub fn keyring(names: &[&str]) -> Keyring {
 
 pub struct End {
     pub link: Link,
-    channel: Option<Channel>,
+    pub channel: Option<Channel>,
     pub changes: Vec<(Time, bool)>,
     pub frames: Vec<(Time, Lane, Bytes)>,
     pub messages: Vec<(Time, Lane, Topic, Bytes)>,
