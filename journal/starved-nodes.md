@@ -29,7 +29,11 @@ Now pulses, knocks and handshakes skip the backlog, and a round reads and works 
 At 0.7% it still failed, as one round took seconds. Pulses had also been what kept small flights from being joined into one long run, so only reads within 2 ms of each other are joined now.
 
 The test at 1.2% then failed after an unrelated change to repairs. Reading 1,300 acknowledgements took 360 ms of a round, and neighbours gave up after 760. Over seven shares from 1.0 to 1.4%, other sessions were lost in four.
-Ending a round's work by the clock did not help. Counting a lone datagram as 12 KB, and not 3, lost none. The new session still takes over 4 s at times below 1.2%, so the test is near the limit.
+Ending a round's work by the clock did not help. Counting a lone datagram as 12 KB, and not 3, lost none. The new session still took over 4 s at times below 1.2%, so any change could fail the test.
+
+The cause of that was the asks. Once a round of the relay had taken 200 ms, each neighbour asked in up to 191 copies, and the relay answered every one, long after a later pulse had done so.
+That took 200 to 300 ms of the next round, and so on, while a handshake's answer waited in the socket. An ask that arrived before the last pulse left is now ignored.
+Of twelve shares from 0.9 to 1.34%, four had failed the test, and none does now. It runs at 0.9 and 1.1% too.
 
 ## A dead receiver was found late
 

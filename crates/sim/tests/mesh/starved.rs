@@ -65,9 +65,13 @@ fn hub(receivers: usize) -> Sample {
 
 #[test]
 fn a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones() {
+    [0.012, 0.011, 0.009].into_iter().for_each(keeps_and_starts_sessions);
+}
+
+fn keeps_and_starts_sessions(cpu_share: f64) {
     let mut rig = Rig::new(&hub(12));
     let (relay, monitor) = (rig.id("a"), rig.id("m"));
-    rig.world.set_cpu_share(relay, Some(0.012));
+    rig.world.set_cpu_share(relay, Some(cpu_share));
     rig.load(10_000);
     let downs = rig.world.counters(relay)[Counter::LinkDowns];
     for restarts in 1..=3 {
