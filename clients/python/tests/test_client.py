@@ -196,3 +196,49 @@ def test_a_slow_reader_learns_of_a_silence_first(mesh: Mesh) -> None:
         assert [batch.seq for batch in batches(slow, 299)] == list(range(2, 301))
         mesh.start("source-1")
         assert StateChange("north", State.LIVE) in slow
+
+
+@pytest.mark.parametrize("others", [[b"other"], [b"other", b"open isolator"]])
+def test_no_batch_is_sent_behind_one_whose_number_another_program_took(
+    mesh: Mesh, others: list[bytes]
+) -> None:
+    with Publisher("shared", [mesh / "source-1"], give_up_after=100) as first:
+        mesh.nodes["source-1"].send_signal(signal.SIGSTOP)
+        receipts = [first.send(step) for step in (b"open breaker", b"open isolator", b"close earth switch")]
+        with Client(mesh / "standby-1") as standby:
+            standby.takeover()
+        with Publisher("shared", [mesh / "standby-1"]) as other:
+            for payload in others:
+                other.send(payload)
+        mesh.kill("source-1")
+        mesh.start("source-1")
+        with Client(mesh / "source-1") as source:
+            source.takeover()
+    assert all(receipt.exception() for receipt in receipts)
+    with Client(mesh / "source-1") as source:
+        assert source.last_request("shared") == len(others)
+
+
+def test_an_idle_publisher_outlasts_an_outage(mesh: Mesh) -> None:
+    with Publisher("test", [mesh / "source-1"], give_up_after=5) as publisher:
+        mesh.kill("source-1")
+        time.sleep(6)
+        mesh.start("source-1")
+        Publisher("other", [mesh / "source-1"]).close()
+        assert publisher.send(b"command").result() == 1
+
+
+def test_a_publisher_that_returns_leaves_its_replacement_alone(mesh: Mesh) -> None:
+    way = mesh / "way"
+    way.symlink_to("source-1")
+    with Publisher("shared", [way], give_up_after=100) as old:
+        mesh.kill("source-1")
+        receipt = old.send(b"old")
+        with Client(mesh / "standby-1") as standby:
+            standby.takeover()
+        with Publisher("shared", [mesh / "standby-1"]) as new:
+            new.send(b"new 1").result()
+            way.unlink()
+            way.symlink_to("standby-1")
+            assert receipt.exception()
+            assert new.send(b"new 2").result() == 2

@@ -73,13 +73,14 @@ impl Client {
         Ok(self.0.describe(proto::DescribeRequest {}).await?.into_inner())
     }
 
-    /// What became of a publisher's request. This never sends it.
+    /// What became of a publisher's request. This never sends it. Before it says "not sent", the source ends
+    /// the publisher's call, so that no offer is left on its way. One that still runs offers it again.
     pub async fn outcome(&mut self, stream: &str, publisher: &str, request: u64) -> Result<Outcome, Error> {
         let publisher = Some(proto::Publisher { stream: stream.into(), id: publisher.into() });
         Ok(self.0.get_outcome(proto::OutcomeRequest { publisher, request }).await?.into_inner().into())
     }
 
-    /// A publisher's highest committed request number, or 0.
+    /// A publisher's highest committed request number, or 0. The source ends its call first, and it opens another.
     pub async fn last_request(&mut self, stream: &str, publisher: &str) -> Result<u64, Error> {
         let publisher = proto::Publisher { stream: stream.into(), id: publisher.into() };
         Ok(self.0.get_last_request(publisher).await?.into_inner().request)
@@ -89,6 +90,7 @@ impl Client {
     pub(crate) async fn check_sent(
         &mut self,
         publisher: proto::Publisher,
+        instance: u64,
         batches: impl Stream<Item = Bytes>,
     ) -> Result<(), Error> {
         let (requests, outgoing) = mpsc::channel(1);
@@ -99,7 +101,11 @@ impl Client {
                 more = payloads.len() == REQUEST_BATCHES;
                 // A broken call shows in its reply.
                 more &= requests
-                    .send(proto::CheckSentRequest { publisher: publisher.take(), payloads })
+                    .send(proto::CheckSentRequest {
+                        publisher: publisher.take(),
+                        payloads,
+                        instance: Some(instance),
+                    })
                     .await
                     .is_ok();
             }

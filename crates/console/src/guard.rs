@@ -5,6 +5,7 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     path::Path,
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -21,6 +22,8 @@ use rankcast_topology::text;
 use tokio::net::TcpStream;
 
 const LEAST_PASSWORD_BYTES: usize = 16;
+/// An open page asks every few seconds, or once a minute while it is hidden. It reconnects by itself.
+const IDLE: Duration = Duration::from_secs(90);
 
 #[derive(Clone)]
 pub enum Guard {
@@ -58,9 +61,13 @@ impl Guard {
     }
 }
 
-/// A connection is a stranger's until one of its requests passes the guard.
+/// A connection is a stranger's until one of its requests passes the guard. On loopback anybody's does, and a browser
+/// may vanish, so those that have passed are bounded too.
 #[derive(Clone, Default)]
-pub struct Door(Porch);
+pub struct Door {
+    strangers: Porch,
+    passed: Porch,
+}
 
 impl<S> Accept<TcpStream, S> for Door {
     type Stream = TcpStream;
@@ -68,7 +75,7 @@ impl<S> Accept<TcpStream, S> for Door {
     type Future = Ready<io::Result<(TcpStream, S)>>;
 
     fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
-        ready(self.0.enter(&stream).map(|()| (stream, service)))
+        ready(self.strangers.enter(&stream).map(|()| (stream, service)))
     }
 }
 
@@ -81,7 +88,9 @@ pub async fn check(
     if let Some(refusal) = guard.refusal(request.headers()) {
         return refusal;
     }
-    door.0.admit(peer);
+    for places in [&door.passed, &door.strangers] {
+        places.pass(peer, &door.passed, IDLE);
+    }
     let policy = [
         (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'"),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -138,7 +138,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             valid_for_ms: Some(5),
             made_us: Some(request),
         };
-        let open = id.map(|id| proto::Open { publisher: publisher(id), instance: 1, clock: false });
+        let open = id.map(|id| proto::Open { publisher: publisher(id), instance: 1, ..Default::default() });
         PublishRequest { open, offers: numbers.iter().map(offer).collect() }.encode_length_delimited_to_vec()
     };
     let many: Vec<_> = (1..=300).collect();

@@ -37,7 +37,18 @@ impl Porch {
     /// Takes a new connection, inside a runtime. If there is no place, the address with the most loses its
     /// oldest, so a flood shuts nobody else out.
     pub fn enter(&self, stream: &TcpStream) -> io::Result<()> {
-        let (peer, socket) = (stream.peer_addr()?, stream.as_fd().try_clone_to_owned()?.into());
+        self.hold(stream.peer_addr()?, stream.as_fd().try_clone_to_owned()?.into(), PATIENCE);
+        Ok(())
+    }
+
+    /// Moves a connection to the places of `other`, which may be these, and gives it `patience` from now.
+    pub fn pass(&self, peer: SocketAddr, other: &Self, patience: Duration) {
+        if let Some(socket) = self.remove(peer).and_then(|stranger| stranger.socket.try_clone().ok()) {
+            other.hold(peer, socket, patience);
+        }
+    }
+
+    fn hold(&self, peer: SocketAddr, socket: std::net::TcpStream, patience: Duration) {
         let crowded = {
             let strangers = lock(&self.0);
             let alike = |peer: &SocketAddr| strangers.iter().filter(|s| s.peer.ip() == peer.ip()).count();
@@ -48,11 +59,10 @@ impl Porch {
         self.hang_up(peer);
         let porch = self.clone();
         let timer = tokio::spawn(async move {
-            sleep(PATIENCE).await;
+            sleep(patience).await;
             porch.hang_up(peer);
         });
         lock(&self.0).push_back(Stranger { peer, socket, timer: timer.abort_handle() });
-        Ok(())
     }
 
     /// Lets a connection stay.

@@ -5,11 +5,13 @@ use std::fmt;
 use anyhow::{Context, Result, bail};
 use nix::unistd::{Uid, User};
 use rankcast_node::{ApiConfig, Principal};
-use tonic::{Request, Status, transport::server::UdsConnectInfo};
+use tonic::{Extensions, Request, Status, transport::server::TlsConnectInfo};
+
+use crate::connection::{Connection, Peer};
 
 /// A kind of call that is granted on its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Grant {
+enum Grant {
     Publish,
     Subscribe,
     Operate,
@@ -33,13 +35,6 @@ impl fmt::Display for Identity {
 
 /// A node's grants.
 pub struct Access(Vec<(Identity, Grant)>);
-
-/// A client that holds some grant.
-#[derive(Clone)]
-struct Caller {
-    identity: Identity,
-    grants: Vec<Grant>,
-}
 
 impl Access {
     pub fn new(config: &ApiConfig) -> Result<Self> {
@@ -68,31 +63,37 @@ impl Access {
             .any(|(holder, _)| matches!(holder, Identity::User(uid) if *uid != Uid::effective().as_raw()))
     }
 
-    /// Turns away a client with no grant at all, before its request is read.
-    pub fn admit(&self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        let identities = identities(&request);
-        let Some(identity) = identities.iter().find(|identity| self.knows(identity)).cloned() else {
+    /// Says who is calling, or turns away a client with no grant at all.
+    pub fn admit(&self, call: &Extensions) -> Result<Identity, Status> {
+        let identities = identities(call);
+        identities.iter().find(|identity| self.knows(identity)).cloned().ok_or_else(|| {
             let who = identities.first().map_or("a certificate with no DNS name".into(), Identity::to_string);
             let advice = "list it under [api] in the node's node.toml";
-            return Err(Status::permission_denied(format!("{who} has no grant here; {advice}")));
+            Status::permission_denied(format!("{who} has no grant here; {advice}"))
+        })
+    }
+
+    /// Checks an admitted client's grant for a method. It needs none of the request, which may be huge or never end.
+    pub fn require(&self, who: &Identity, method: &str, call: &Extensions) -> Result<(), Status> {
+        let grant = match method {
+            "Describe" => return Ok(()),
+            "Publish" | "GetOutcome" | "GetLastRequest" | "CheckSent" => Grant::Publish,
+            "Subscribe" => Grant::Subscribe,
+            _ => Grant::Operate,
         };
-        let held = self.0.iter().filter(|(holder, _)| identities.contains(holder));
-        request.extensions_mut().insert(Caller { identity, grants: held.map(|&(_, grant)| grant).collect() });
-        Ok(request)
+        if identities(call).into_iter().any(|identity| self.0.contains(&(identity, grant))) {
+            return Ok(());
+        }
+        let verb = format!("{grant:?}").to_lowercase();
+        Err(Status::permission_denied(format!(
+            "{who} may not {verb} here; add it to `{verb}` under [api] in the node's node.toml"
+        )))
     }
 }
 
-/// The admitted client of a request, if it holds `grant`.
-pub fn require<T>(request: &Request<T>, grant: Grant) -> Result<&Identity, Status> {
-    let caller = request.extensions().get::<Caller>();
-    let caller = caller.ok_or_else(|| Status::permission_denied("the client was not admitted"))?;
-    if caller.grants.contains(&grant) {
-        return Ok(&caller.identity);
-    }
-    let (who, verb) = (&caller.identity, format!("{grant:?}").to_lowercase());
-    Err(Status::permission_denied(format!(
-        "{who} may not {verb} here; add it to `{verb}` under [api] in the node's node.toml"
-    )))
+/// The admitted client of a request.
+pub fn caller<T>(request: &Request<T>) -> Result<&Identity, Status> {
+    request.extensions().get().ok_or_else(|| Status::permission_denied("the client was not admitted"))
 }
 
 fn identify(principal: &Principal, config: &ApiConfig) -> Result<Identity> {
@@ -114,11 +115,11 @@ fn identify(principal: &Principal, config: &ApiConfig) -> Result<Identity> {
 }
 
 /// The user that the kernel vouches for, or the DNS names of the certificate that TLS verified.
-fn identities(request: &Request<()>) -> Vec<Identity> {
-    if let Some(local) = request.extensions().get::<UdsConnectInfo>() {
-        return local.peer_cred.iter().map(|peer| Identity::User(peer.uid())).collect();
+fn identities(call: &Extensions) -> Vec<Identity> {
+    if let Some(&Connection { peer: Peer::User(uid), .. }) = call.get() {
+        return vec![Identity::User(uid)];
     }
-    let chain = request.peer_certs().unwrap_or_default();
+    let chain = call.get::<TlsConnectInfo<Connection>>().and_then(|tls| tls.peer_certs()).unwrap_or_default();
     let Some(Ok(certificate)) = chain.first().map(webpki::EndEntityCert::try_from) else { return Vec::new() };
     certificate.valid_dns_names().map(|name| Identity::Certificate(name.to_lowercase())).collect()
 }

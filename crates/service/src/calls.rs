@@ -1,7 +1,7 @@
-//! The service's calls: each checks its grant, then asks a lane.
+//! The service's calls: each asks a lane. Their grants have been checked by then.
 
 use futures_util::stream::BoxStream;
-use rankcast_client::proto::{self, rankcast_server::Rankcast};
+use rankcast_client::proto::{self, outcome, rankcast_server::Rankcast};
 use rankcast_node::Handle;
 use rankcast_wire::{
     Lane,
@@ -11,9 +11,11 @@ use rankcast_wire::{
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
-    access::{Grant, require},
+    access::caller,
+    connection::{Connection, Connections},
     lanes::{ask, failure, own_stream},
-    publish::{Publisher, Sessions, check_sent},
+    publish::{self, Publisher, check_sent},
+    sessions::Sessions,
     subscribe,
 };
 
@@ -25,8 +27,8 @@ pub struct Calls {
 }
 
 impl Calls {
-    pub fn new(node: Handle) -> Self {
-        Self { node, sessions: Sessions::default() }
+    pub fn new(node: Handle, connections: Connections) -> Self {
+        Self { node, sessions: Sessions::new(connections) }
     }
 }
 
@@ -55,27 +57,35 @@ impl Rankcast for Calls {
         &self,
         request: Request<Streaming<proto::PublishRequest>>,
     ) -> Reply<Self::PublishStream> {
-        require(&request, Grant::Publish)?;
-        self.sessions.open(&self.node, request.into_inner()).await.map(Response::new)
+        let connection = Connection::of(&request)?;
+        publish::open(&self.node, &self.sessions, connection, request.into_inner()).await.map(Response::new)
     }
 
     async fn get_outcome(&self, request: Request<proto::OutcomeRequest>) -> Reply<proto::Outcome> {
-        require(&request, Grant::Publish)?;
+        let asker = Connection::of(&request)?;
         let proto::OutcomeRequest { publisher, request } = request.into_inner();
-        Publisher::new(&self.node, publisher.unwrap_or_default())?.outcome(request).await.map(Response::new)
+        let publisher = Publisher::new(&self.node, publisher.unwrap_or_default())?;
+        let mut outcome = publisher.outcome(request).await?;
+        // No other answer can be made untrue, so no other disturbs the publisher.
+        if matches!(outcome.kind, Some(outcome::Kind::NotSent(_))) {
+            self.sessions.end_for_question(&publisher.id, None, &asker);
+            outcome = publisher.outcome(request).await?;
+        }
+        Ok(Response::new(outcome))
     }
 
     async fn get_last_request(&self, request: Request<proto::Publisher>) -> Reply<proto::LastRequest> {
-        require(&request, Grant::Publish)?;
-        Publisher::new(&self.node, request.into_inner())?.last_request().await.map(Response::new)
+        let asker = Connection::of(&request)?;
+        let publisher = Publisher::new(&self.node, request.into_inner())?;
+        self.sessions.end_for_question(&publisher.id, None, &asker);
+        publisher.last_request().await.map(Response::new)
     }
 
     async fn check_sent(
         &self,
         request: Request<Streaming<proto::CheckSentRequest>>,
     ) -> Reply<proto::CheckSentReply> {
-        require(&request, Grant::Publish)?;
-        check_sent(&self.node, request.into_inner()).await?;
+        check_sent(&self.node, &self.sessions, &Connection::of(&request)?, request.into_inner()).await?;
         Ok(Response::new(proto::CheckSentReply {}))
     }
 
@@ -83,35 +93,33 @@ impl Rankcast for Calls {
         &self,
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::SubscribeStream> {
-        require(&request, Grant::Subscribe)?;
         subscribe::open(&self.node, request.into_inner()).await.map(Response::new)
     }
 
     async fn takeover(&self, request: Request<proto::TakeoverRequest>) -> Reply<proto::TakeoverReply> {
-        let operator = require(&request, Grant::Operate)?;
+        let operator = caller(&request)?;
         let lane = Lane::Stream(own_stream(&self.node, &request.get_ref().stream)?);
         tracing::info!(%operator, "takeover ordered");
+        self.sessions.end_for_takeover(&Connection::of(&request)?);
         match ask(&self.node, lane, |ticket| api::Request::Takeover { ticket }).await? {
             Answer::TookOver(epoch) => Ok(Response::new(proto::TakeoverReply { epoch })),
             other => Err(failure(other)),
         }
     }
 
-    async fn get_status(&self, request: Request<proto::StatusRequest>) -> Reply<proto::StatusReply> {
-        require(&request, Grant::Operate)?;
+    async fn get_status(&self, _: Request<proto::StatusRequest>) -> Reply<proto::StatusReply> {
         match ask(&self.node, Lane::Mesh, |ticket| api::Request::Status { ticket }).await? {
             Answer::Status(json) => Ok(Response::new(proto::StatusReply { json })),
             other => Err(failure(other)),
         }
     }
 
-    async fn get_topology(&self, request: Request<proto::TopologyRequest>) -> Reply<proto::SignedTopology> {
-        require(&request, Grant::Operate)?;
+    async fn get_topology(&self, _: Request<proto::TopologyRequest>) -> Reply<proto::SignedTopology> {
         Ok(Response::new(proto::SignedTopology { topology: encode(self.node.mesh().signed()) }))
     }
 
     async fn apply_topology(&self, request: Request<proto::SignedTopology>) -> Reply<proto::ApplyReply> {
-        let operator = require(&request, Grant::Operate)?;
+        let operator = caller(&request)?;
         tracing::info!(%operator, "topology offered");
         let topology = request.into_inner().topology;
         match ask(&self.node, Lane::Mesh, |ticket| api::Request::Apply { ticket, topology }).await? {

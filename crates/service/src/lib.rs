@@ -3,9 +3,11 @@
 mod access;
 mod bundle;
 mod calls;
+mod connection;
 mod lanes;
 mod listen;
 mod publish;
+mod sessions;
 mod subscribe;
 
 use std::{io, path::Path, sync::Arc};
@@ -13,7 +15,7 @@ use std::{io, path::Path, sync::Arc};
 use rankcast_node::{Config, Folder, Hooks};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{access::Access, calls::Calls, listen::Listeners};
+use crate::{access::Access, listen::Listeners};
 
 /// Runs a folder's node with its client service, until SIGTERM or Ctrl-C. It blocks this thread,
 /// which serves every client.
@@ -35,7 +37,7 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
         let listeners = Listeners::bind(folder, &config, access)?;
         node.notify_ready();
         tokio::select! {
-            served = listeners.serve(Calls::new(node.handle())) => served,
+            served = listeners.serve(node.handle()) => served,
             served = console => Ok(served?),
             () = stop => Ok(()),
         }

@@ -11,12 +11,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures_util::{Stream, StreamExt, future};
+use futures_util::{
+    Stream, StreamExt,
+    future::{self, Either},
+};
 use rankcast_client::{
     proto::rankcast_server::RankcastServer,
     transport::{CALL_WINDOW, CONNECTION_WINDOW, FRAME_BYTES, ShortPath},
 };
-use rankcast_node::{ApiConfig, Porch, TlsConfig, folder::API_SOCKET};
+use rankcast_node::{ApiConfig, Handle, Porch, TlsConfig, folder::API_SOCKET};
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::Semaphore,
@@ -24,9 +27,9 @@ use tokio::{
 };
 use tokio_stream::wrappers::UnixListenerStream;
 use tonic::{
+    Status,
     body::Body,
     codegen::http,
-    service::interceptor::InterceptedService,
     transport::{Certificate, Server, ServerTlsConfig, server::TcpIncoming},
 };
 use tower::ServiceExt;
@@ -34,6 +37,7 @@ use tower::ServiceExt;
 use crate::{
     access::{Access, Identity},
     calls::Calls,
+    connection::{Connection, Connections, Peer},
 };
 
 const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -71,43 +75,49 @@ impl Listeners {
         Ok(Self { access, local, remote, _file: SocketFile(socket) })
     }
 
-    pub async fn serve(self, calls: Calls) -> Result<()> {
+    pub async fn serve(self, node: Handle) -> Result<()> {
         let Self { access, local, remote, _file } = self;
-        let calls = RankcastServer::new(calls);
-        let service = tower::service_fn(move |request: http::Request<Body>| {
-            let is_topology = request.uri().path().ends_with("/ApplyTopology");
-            let limit = if is_topology { MAX_TOPOLOGY_BYTES } else { MAX_REQUEST_BYTES };
-            calls.clone().max_decoding_message_size(limit).oneshot(request)
-        });
-        let porch = Porch::default();
-        let (admit, known) = (Arc::clone(&access), porch.clone());
-        let service = InterceptedService::new(service, move |request| {
-            admit
-                .admit(request)
-                .inspect(|request| request.remote_addr().into_iter().for_each(|peer| known.admit(peer)))
+        let (connections, porch) = (Connections::default(), Porch::default());
+        let calls = RankcastServer::new(Calls::new(node, connections.clone()));
+        let (grants, known) = (Arc::clone(&access), porch.clone());
+        let service = tower::service_fn(move |mut request: http::Request<Body>| {
+            let limit = match admit(&mut request, &grants, &known) {
+                Ok(limit) => limit,
+                Err(refusal) => return Either::Left(future::ok(refusal.into_http())),
+            };
+            Either::Right(calls.clone().max_decoding_message_size(limit).oneshot(request))
         });
 
         let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
-        let incoming = paced(UnixListenerStream::new(local)).filter(|connection| {
-            future::ready(
-                connection.as_ref().is_ok_and(|stream| screen(stream, &access, &strangers).is_some()),
-            )
+        let incoming = paced(UnixListenerStream::new(local), |stream| {
+            let uid = screen(&stream, &access, &strangers)?;
+            Some(connections.accept(stream, Peer::User(uid)))
         });
         let local = server().serve_with_incoming(service.clone(), incoming);
         let remote = async {
-            match remote {
-                Some((server, incoming)) => {
-                    let incoming = paced(incoming).filter(|connection| {
-                        future::ready(connection.as_ref().is_ok_and(|stream| porch.enter(stream).is_ok()))
-                    });
-                    server.serve_with_incoming(service, incoming).await
-                }
-                None => Ok(()),
-            }
+            let Some((server, incoming)) = remote else { return Ok(()) };
+            let incoming = paced(incoming, |stream| {
+                let address = porch.enter(&stream).and(stream.peer_addr()).ok()?;
+                Some(connections.accept(stream, Peer::Address(address)))
+            });
+            server.serve_with_incoming(service, incoming).await
         };
         tokio::try_join!(local, remote).context("the client service failed")?;
         Ok(())
     }
+}
+
+/// Checks a call's grant before any of its request is read, and says how large that may be.
+fn admit(request: &mut http::Request<Body>, access: &Access, porch: &Porch) -> Result<usize, Status> {
+    let who = access.admit(request.extensions())?;
+    let method = request.uri().path().rsplit('/').next().unwrap_or_default();
+    access.require(&who, method, request.extensions())?;
+    let limit = if method == "ApplyTopology" { MAX_TOPOLOGY_BYTES } else { MAX_REQUEST_BYTES };
+    if let Some(&Connection { peer: Peer::Address(address), .. }) = request.extensions().get() {
+        porch.admit(address);
+    }
+    request.extensions_mut().insert(who);
+    Ok(limit)
 }
 
 fn server() -> Server {
@@ -152,21 +162,26 @@ fn bind_remote(folder: &Path, config: &TlsConfig) -> Result<(Server, TcpIncoming
     Ok((server, incoming.with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE))))
 }
 
-/// Reports a failure to accept, such as a lack of descriptors, and waits instead of spinning on it.
-fn paced<T>(incoming: impl Stream<Item = io::Result<T>>) -> impl Stream<Item = io::Result<T>> {
-    incoming.filter_map(|connection| async {
+/// The connections that `take` lets in. It reports a failure to accept, such as a lack of descriptors, and waits
+/// instead of spinning on it.
+fn paced<S, T>(
+    incoming: impl Stream<Item = io::Result<S>>,
+    mut take: impl FnMut(S) -> Option<T>,
+) -> impl Stream<Item = io::Result<T>> {
+    incoming.map(move |connection| connection.map(&mut take)).filter_map(|connection| async {
         if let Err(cause) = &connection {
             tracing::warn!(%cause, "cannot accept a client");
             sleep(Duration::from_secs(1)).await;
         }
-        connection.ok().map(Ok)
+        connection.ok().flatten().map(Ok)
     })
 }
 
-/// Lets a connection in. Without the limits on strangers, any local user could use up the node's
+/// Lets a connection in, and says whose it is. Without the limits on strangers, any local user could use up the node's
 /// descriptors.
-fn screen(stream: &UnixStream, access: &Access, strangers: &Arc<Semaphore>) -> Option<()> {
-    if !access.knows(&Identity::User(stream.peer_cred().ok()?.uid())) {
+fn screen(stream: &UnixStream, access: &Access, strangers: &Arc<Semaphore>) -> Option<u32> {
+    let uid = stream.peer_cred().ok()?.uid();
+    if !access.knows(&Identity::User(uid)) {
         let place = Arc::clone(strangers).try_acquire_owned().ok()?;
         let socket = std::os::unix::net::UnixStream::from(stream.as_fd().try_clone_to_owned().ok()?);
         tokio::spawn(async move {
@@ -175,5 +190,5 @@ fn screen(stream: &UnixStream, access: &Access, strangers: &Arc<Semaphore>) -> O
             drop(place);
         });
     }
-    Some(())
+    Some(uid)
 }

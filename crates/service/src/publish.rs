@@ -1,13 +1,8 @@
 //! The `Publish` call, and questions about a publisher.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, OnceLock, PoisonError, Weak},
-};
-
 use futures_util::{
     StreamExt, TryStreamExt,
-    stream::{self, AbortHandle, BoxStream},
+    stream::{self, BoxStream},
 };
 use rankcast_client::{
     clock,
@@ -24,7 +19,9 @@ use tonic::{Status, Streaming};
 
 use crate::{
     bundle::bundled,
+    connection::Connection,
     lanes::{ask, failure, own_stream, submit},
+    sessions::Sessions,
 };
 
 // The client stands alone, so it has copies of these.
@@ -40,65 +37,37 @@ const BUNDLES_A_FLIGHT: u32 = 4;
 
 type Replies = BoxStream<'static, Result<proto::PublishReply, Status>>;
 
-/// The open call of each publisher.
-///
-/// A publisher that reconnects asks where its numbering stands. Offers from its old call must not
-/// slip in after that answer, or one number could stand for two batches. So a new call ends the old.
-#[derive(Default)]
-pub struct Sessions(Mutex<BTreeMap<String, Weak<Session>>>);
+pub async fn open(
+    node: &Handle,
+    sessions: &Sessions,
+    connection: Connection,
+    mut requests: Streaming<proto::PublishRequest>,
+) -> Result<Replies, Status> {
+    let may_open = connection.begin_call();
+    let proto::PublishRequest { open, offers } = requests.message().await?.unwrap_or_default();
+    let mut open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
+    let publisher = Publisher::new(node, open.publisher.take().unwrap_or_default())?;
+    may_open(&publisher.id)?;
+    let offers = stream::iter([Ok(offers)]).chain(requests.map_ok(|request| request.offers));
+    let (offers, reading) =
+        stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
+    let session = sessions.enter(&publisher.id, &open, reading)?;
+    let opened = proto::PublishReply {
+        opened: Some(publisher.last_request().await?),
+        bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
+        ..Default::default()
+    };
 
-struct Session {
-    instance: u64,
-    reading: AbortHandle,
-    superseded: OnceLock<Status>,
-}
-
-impl Sessions {
-    pub async fn open(
-        &self,
-        node: &Handle,
-        mut requests: Streaming<proto::PublishRequest>,
-    ) -> Result<Replies, Status> {
-        let proto::PublishRequest { open, offers } = requests.message().await?.unwrap_or_default();
-        let open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
-        let publisher = Publisher::new(node, open.publisher.unwrap_or_default())?;
-        let offers = stream::iter([Ok(offers)]).chain(requests.map_ok(|request| request.offers));
-        let (offers, reading) =
-            stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
-        let session = Arc::new(Session { instance: open.instance, reading, superseded: OnceLock::new() });
-        self.replace(&publisher.id, &session);
-        let opened = proto::PublishReply {
-            opened: Some(publisher.last_request().await?),
-            bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
-            ..Default::default()
-        };
-
-        let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
-            let outcome = offer.map(|offer| publisher.offer(offer, place == 0));
-            async { Ok(outcome?.await) }
-        });
-        let replies = bundled(outcomes.buffered(MAX_OUTSTANDING))
-            .map_ok(|outcomes| proto::PublishReply { outcomes, ..Default::default() });
-        let end = stream::iter([session])
-            .filter_map(|session| async move { session.superseded.get().cloned().map(Err) });
-        let replies = stream::iter([Ok(opened)]).chain(replies).chain(end).boxed();
-        Ok(if open.clock { with_clock(replies) } else { replies })
-    }
-
-    fn replace(&self, publisher: &str, session: &Arc<Session>) {
-        let mut sessions = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        sessions.retain(|_, session| session.strong_count() > 0);
-        let earlier = sessions.insert(publisher.into(), Arc::downgrade(session));
-        let Some(earlier) = earlier.and_then(|earlier| earlier.upgrade()) else { return };
-        let _ = earlier.superseded.set(if earlier.instance == session.instance {
-            Status::unavailable("the publisher opened another call")
-        } else {
-            Status::aborted(format!(
-                "another program began to publish as {publisher:?}; give each its own id"
-            ))
-        });
-        earlier.reading.abort();
-    }
+    let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
+        let outcome = offer.map(|offer| publisher.offer(offer, place == 0));
+        async { Ok(outcome?.await) }
+    });
+    let replies = bundled(outcomes.buffered(MAX_OUTSTANDING))
+        .map_ok(|outcomes| proto::PublishReply { outcomes, ..Default::default() });
+    let end =
+        stream::iter([session]).filter_map(|session| async move { session.ended.get().cloned().map(Err) });
+    let replies = stream::iter([Ok(opened)]).chain(replies).chain(end).boxed();
+    Ok(if open.clock { with_clock(replies) } else { replies })
 }
 
 /// Adds the source's clock to each reply, and fills pauses with empty ones.
@@ -113,17 +82,21 @@ fn with_clock(replies: Replies) -> Replies {
 /// Checks that the payloads are all that their publisher has committed.
 pub async fn check_sent(
     node: &Handle,
+    sessions: &Sessions,
+    asker: &Connection,
     mut requests: Streaming<proto::CheckSentRequest>,
 ) -> Result<(), Status> {
     let mut request = requests.message().await?;
     let publisher =
         Publisher::new(node, request.as_mut().and_then(|it| it.publisher.take()).unwrap_or_default())?;
+    let own = request.as_ref().and_then(|it| it.instance);
     let (mut count, mut digest) = (0, Digest::default());
     while let Some(proto::CheckSentRequest { payloads, .. }) = request {
         count += payloads.len() as u64;
         digest = payloads.iter().map(|payload| fingerprint(&batch_hash(payload))).fold(digest, Digest::then);
         request = requests.message().await?;
     }
+    sessions.end_for_question(&publisher.id, own, asker);
     let Numbering { last, digest: committed, .. } = publisher.numbering().await?;
     let problem = match committed {
         _ if count != last => format!("and {count} were given as those"),
@@ -141,7 +114,7 @@ pub async fn check_sent(
 pub struct Publisher {
     node: Handle,
     lane: Lane,
-    id: String,
+    pub id: String,
 }
 
 impl Publisher {

@@ -121,7 +121,7 @@ class Publisher:
     """Sends batches in order, each at most once, through whichever listed source is the writer.
 
     `id` is lasting, and one program at a time may use it. Up to `window` batches may await their
-    acknowledgement. If no source serves for `give_up_after`, a batch fails, and so do all after it:
+    acknowledgement. If no source serves it for `give_up_after`, a batch fails, and so do all after it:
     the stream never holds a later batch without the earlier ones. Make a new publisher to go on.
     """
 
@@ -132,14 +132,16 @@ class Publisher:
         self._sources = Rotation(sources)
         self._window = max(1, window)
         self._give_up_after = give_up_after
+        # Since when the opening or a batch has waited for a source that serves.
         self._failing_since: float | None = None
+        self._warned = False
         self._changed = threading.Condition()
         self._pending: deque[_Pending] = deque()
         self._ended: str | None = None
         self._call: _Call | None
         self._call, self._last_request = self._open()
-        self._failing_since = None
-        self._highest_offered = self._last_request
+        self._failing_since, self._warned = None, False
+        self._highest_offered = self._opening.returns_after = self._last_request
         self._driver = threading.Thread(
             target=self._run, args=[self._call], name="rankcast-publish", daemon=True
         )
@@ -155,9 +157,15 @@ class Publisher:
 
         It raises `Refused` unless `batches` start with exactly those. Call it before any `send`.
         """
-        sent = batches[: self._last_request]
+        sent, publisher, instance = (
+            batches[: self._last_request],
+            self._opening.publisher,
+            self._opening.instance,
+        )
         requests = (
-            pb.CheckSentRequest(publisher=self._opening.publisher, payloads=sent[at : at + _REQUEST_BATCHES])
+            pb.CheckSentRequest(
+                publisher=publisher, instance=instance, payloads=sent[at : at + _REQUEST_BATCHES]
+            )
             for at in range(0, len(sent) + 1, _REQUEST_BATCHES)
         )
         if self._last_request:
@@ -225,11 +233,13 @@ class Publisher:
         """Waits before the next source is tried, or raises `error` if trying is of no use."""
         if self._ended is not None and not self._pending:
             raise error
-        if self._failing_since is None:
-            self._failing_since = time.monotonic()
+        if self._pending or not self._opening.HasField("returns_after"):
+            self._failing_since = self._failing_since or time.monotonic()
+            if time.monotonic() - self._failing_since >= self._give_up_after:
+                raise error
+        if not self._warned:
+            self._warned = True
             _log.warning("%s; trying again", error)
-        if time.monotonic() - self._failing_since >= self._give_up_after:
-            raise error
         time.sleep(self._sources.failed())
 
     def _run(self, call: _Call) -> None:
@@ -241,6 +251,7 @@ class Publisher:
                     if reopened is not None:
                         last_request, reopened = reopened, None
                         self._probe(call, last_request)
+                        self._repeat(call, last_request)
                         self._resume(call)
                     for outcome in call.reply().outcomes:
                         self._settle(outcome)
@@ -271,13 +282,24 @@ class Publisher:
         if not outcomes[0].HasField("committed"):
             raise Unavailable(outcomes[0].not_sent.reason or outcomes[0].unknown.reason)
 
+    def _repeat(self, call: _Call, last_request: int) -> None:
+        """Settles the requests whose numbers the log has, before any other is offered. If one of those
+        numbers is another program's, the rest are next in turn, and would be sent without it."""
+        with self._changed:
+            repeats = [pending for pending in self._pending if pending.receipt.request <= last_request]
+            for pending in repeats:
+                self._offer(call, pending)
+        while repeats and not repeats[-1].receipt.done():
+            for outcome in call.reply().outcomes:
+                self._settle(outcome)
+
     def _shared_id(self) -> Refused:
         return Refused(f"another program publishes as {self._opening.publisher.id!r}; give each its own id")
 
     def _resume(self, call: _Call) -> None:
         with self._changed:
             if not self._pending:
-                self._failing_since = None
+                self._failing_since, self._warned = None, False
                 if self._ended is not None:
                     call.close()
             for pending in self._pending:
@@ -298,7 +320,8 @@ class Publisher:
                 raise Unavailable(str(error)) from None
             receipt = self._pending.popleft().receipt
             self._changed.notify_all()
-        self._failing_since = None
+        self._failing_since, self._warned = None, False
+        self._opening.returns_after = outcome.request
         self._sources.served()
         receipt.set_result(seq)
 

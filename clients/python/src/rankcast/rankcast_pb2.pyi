@@ -52,14 +52,16 @@ class PublishRequest(_message.Message):
     def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., offers: _Optional[_Iterable[_Union[Offer, _Mapping]]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ("publisher", "instance", "clock")
+    __slots__ = ("publisher", "instance", "clock", "returns_after")
     PUBLISHER_FIELD_NUMBER: _ClassVar[int]
     INSTANCE_FIELD_NUMBER: _ClassVar[int]
     CLOCK_FIELD_NUMBER: _ClassVar[int]
+    RETURNS_AFTER_FIELD_NUMBER: _ClassVar[int]
     publisher: Publisher
     instance: int
     clock: bool
-    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., instance: _Optional[int] = ..., clock: bool = ...) -> None: ...
+    returns_after: int
+    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., instance: _Optional[int] = ..., clock: bool = ..., returns_after: _Optional[int] = ...) -> None: ...
 
 class Offer(_message.Message):
     __slots__ = ("request", "payload", "valid_for_ms", "made_us")
@@ -96,12 +98,14 @@ class LastRequest(_message.Message):
     def __init__(self, request: _Optional[int] = ..., next: _Optional[int] = ..., forgotten_below: _Optional[int] = ...) -> None: ...
 
 class CheckSentRequest(_message.Message):
-    __slots__ = ("publisher", "payloads")
+    __slots__ = ("publisher", "payloads", "instance")
     PUBLISHER_FIELD_NUMBER: _ClassVar[int]
     PAYLOADS_FIELD_NUMBER: _ClassVar[int]
+    INSTANCE_FIELD_NUMBER: _ClassVar[int]
     publisher: Publisher
     payloads: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., payloads: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    instance: int
+    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., payloads: _Optional[_Iterable[bytes]] = ..., instance: _Optional[int] = ...) -> None: ...
 
 class CheckSentReply(_message.Message):
     __slots__ = ()

@@ -22,15 +22,19 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(super) struct Driver {
     pub(super) sources: Rotation,
     publisher: proto::Publisher,
-    instance: u64,
+    pub(super) instance: u64,
     give_up_after: Duration,
     queue: mpsc::UnboundedReceiver<Pending>,
     offered: VecDeque<Pending>,
     /// The highest request that this publisher has offered, or found committed when it first opened.
     highest: Option<u64>,
+    /// The same, of those that it knows to be committed.
+    committed: Option<u64>,
     /// Nothing that is on offer has a lower number in the stream.
     least_seq: u64,
+    /// Since when the opening or a batch has waited for a source that serves.
     failing_since: Option<Instant>,
+    warned: bool,
 }
 
 impl Driver {
@@ -49,8 +53,10 @@ impl Driver {
             queue,
             offered,
             highest: None,
+            committed: None,
             least_seq: 0,
             failing_since: None,
+            warned: false,
         }
     }
 
@@ -58,8 +64,12 @@ impl Driver {
     pub(super) async fn open(&mut self) -> Result<Call, Error> {
         let call = loop {
             let source = self.sources.current()?;
-            let open =
-                proto::Open { publisher: Some(self.publisher.clone()), instance: self.instance, clock: true };
+            let open = proto::Open {
+                publisher: Some(self.publisher.clone()),
+                instance: self.instance,
+                clock: true,
+                returns_after: self.committed,
+            };
             let open = async { Call::open(Client::connect(source).await?, open).await };
             match timeout(PATIENCE, open).await.unwrap_or_else(|_| Err(no_answer())) {
                 Ok(call) => break call,
@@ -77,8 +87,9 @@ impl Driver {
         if request > *self.highest.get_or_insert(request) {
             return Err(self.shared_id());
         }
+        self.committed.get_or_insert(request);
         if self.offered.is_empty() {
-            self.failing_since = None;
+            (self.failing_since, self.warned) = (None, false);
         }
         Ok(call)
     }
@@ -114,12 +125,15 @@ impl Driver {
 
     /// Waits before the next source is tried, or returns `error` if trying is of no use.
     async fn back_off(&mut self, error: Error) -> Result<(), Error> {
-        let first = self.failing_since.is_none();
-        let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-        if !matches!(error, Error::Unavailable(_)) || failing_for >= self.give_up_after {
+        let gives_up = if self.highest.is_some() && self.offered.is_empty() && self.queue.is_empty() {
+            self.queue.is_closed()
+        } else {
+            self.failing_since.get_or_insert_with(Instant::now).elapsed() >= self.give_up_after
+        };
+        if gives_up || !matches!(error, Error::Unavailable(_)) {
             return Err(error);
         }
-        if first {
+        if !std::mem::replace(&mut self.warned, true) {
             tracing::warn!(publisher = self.publisher.id, "{error}; trying again");
         }
         sleep(self.sources.failed()).await;
@@ -128,6 +142,7 @@ impl Driver {
 
     async fn exchange(&mut self, mut call: Call) -> Result<(), Error> {
         self.probe(&mut call).await?;
+        self.repeat(&mut call).await?;
         self.offered.iter_mut().for_each(|pending| call.offer(pending));
         let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
         let mut more = true;
@@ -170,11 +185,26 @@ impl Driver {
         let Some(last) = last else { return Ok(()) };
         call.offer(last);
         call.send();
-        match timeout(PATIENCE, call.outcome()).await.map_err(|_| no_answer())??.into() {
+        match in_time(call).await?.into() {
             Outcome::Committed(_) => Ok(()),
             Outcome::NotSent { retry: false, .. } => Err(self.shared_id()),
             Outcome::NotSent { reason, .. } | Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
         }
+    }
+
+    /// Settles the requests whose numbers the log has, before any other is offered. If one of those numbers is
+    /// another program's, the rest are next in turn, and would be sent without it.
+    async fn repeat(&mut self, call: &mut Call) -> Result<(), Error> {
+        let last = call.opened.request;
+        let count = self.offered.iter().take_while(|pending| pending.offer.request <= last).count();
+        self.offered.iter_mut().take(count).for_each(|pending| call.offer(pending));
+        if count > 0 {
+            call.send();
+        }
+        for _ in 0..count {
+            self.settle(in_time(call).await?)?;
+        }
+        Ok(())
     }
 
     fn shared_id(&self) -> Error {
@@ -187,11 +217,12 @@ impl Driver {
         let oldest = oldest.ok_or_else(|| Error::unexpected("an outcome out of order"))?;
         match outcome.into() {
             Outcome::Committed(seq) => {
+                self.committed = Some(oldest.offer.request);
                 if let Some(pending) = self.offered.pop_front() {
                     let _ = pending.outcome.send(Ok(Committed { seq }));
                 }
                 self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
-                self.failing_since = None;
+                (self.failing_since, self.warned) = (None, false);
                 self.sources.served();
                 Ok(())
             }
@@ -202,6 +233,10 @@ impl Driver {
             Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
         }
     }
+}
+
+async fn in_time(call: &mut Call) -> Result<proto::Outcome, Error> {
+    timeout(PATIENCE, call.outcome()).await.map_err(|_| no_answer())?
 }
 
 fn no_answer() -> Error {

@@ -44,8 +44,8 @@ impl PublisherBuilder {
         Self { window: batches.clamp(1, Semaphore::MAX_PERMITS), ..self }
     }
 
-    /// Sets how long to keep trying while no source serves. The default is 30 s, and
-    /// `Duration::MAX` never gives up.
+    /// Sets how long opening, or a batch, may wait while no source serves. The default is 30 s, and
+    /// `Duration::MAX` never gives up. Nor does a publisher that has nothing to send.
     #[must_use]
     pub fn give_up_after(self, give_up_after: Duration) -> Self {
         Self { give_up_after, ..self }
@@ -58,9 +58,10 @@ impl PublisherBuilder {
         let mut driver = Driver::new(self.sources, self.publisher.clone(), self.give_up_after, offers);
         let call = driver.open().await?;
         let (last_request, source) = (call.opened.request, driver.sources.current()?.clone());
+        let instance = driver.instance;
         tokio::spawn(driver.run(call, Arc::clone(&ended)));
         let window = Arc::new(Semaphore::new(self.window));
-        Ok(Publisher { queue, window, last_request, ended, source, name: self.publisher })
+        Ok(Publisher { queue, window, last_request, ended, source, name: self.publisher, instance })
     }
 }
 
@@ -78,6 +79,7 @@ pub struct Publisher {
     /// Where it opened, and as whom.
     source: Endpoint,
     name: proto::Publisher,
+    instance: u64,
 }
 
 /// A batch that awaits its outcome.
@@ -115,7 +117,7 @@ impl Publisher {
             return Ok(());
         }
         let sent = batches.take(self.last_request as usize);
-        Client::connect(&self.source).await?.check_sent(self.name.clone(), sent).await
+        Client::connect(&self.source).await?.check_sent(self.name.clone(), self.instance, sent).await
     }
 
     /// Its id.

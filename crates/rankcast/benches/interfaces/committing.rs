@@ -51,7 +51,7 @@ fn plain(runtime: &Runtime, grid: &Path, payload: &Bytes, count: usize, window: 
         let last = open(grid, 1).await.last_request();
         let (requests, outgoing) = mpsc::unbounded_channel();
         let publisher = Some(proto::Publisher { stream: String::new(), id: "bench".into() });
-        let open = Some(proto::Open { publisher, instance: 1, clock: false });
+        let open = Some(proto::Open { publisher, instance: 1, ..Default::default() });
         requests.send(proto::PublishRequest { open, offers: Vec::new() }).unwrap();
         let mut stub = plain_stub(&grid.join("source-1")).await;
         let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();

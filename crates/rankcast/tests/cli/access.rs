@@ -7,8 +7,14 @@ use std::{
 
 use rankcast_client::{proto::rankcast_client::RankcastClient, transport::ShortPath};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use tokio::time::timeout;
+use tonic::{Code, client::Grpc};
+use tonic_prost::ProstCodec;
 
-use crate::grid::{Grid, PATIENCE};
+use crate::{
+    grid::{Grid, PATIENCE},
+    outcomes::channel,
+};
 
 fn grant(grid: &Grid, node: &str, api: &str) {
     grid.write(&format!("{node}/node.toml"), format!("name = '{node}'\n[api]\n{api}"));
@@ -116,4 +122,20 @@ fn tcp_serves_only_listed_certificates() {
     let subscribe = format!("subscribe tls://{receiver} --from oldest --count 1");
     grid.fails(&format!("{subscribe} {}", tls("ems")), "may not subscribe");
     assert_eq!(grid.ok(&format!("{subscribe} {}", tls("rtu"))), "open");
+}
+
+#[tokio::test]
+async fn a_call_without_its_grant_is_refused_before_its_request_has_come() {
+    let mut grid = Grid::new();
+    grant(&grid, "receiver-1", "publish = []\noperate = []");
+    grid.start("receiver-1");
+    let mut client = Grpc::new(channel(&grid, "receiver-1/api.sock").await);
+    for method in ["ApplyTopology", "GetStatus", "GetTopology", "Takeover", "GetOutcome", "GetLastRequest"] {
+        client.ready().await.unwrap();
+        let path = format!("/rankcast.v1.Rankcast/{method}").try_into().unwrap();
+        let endless = tonic::Request::new(tokio_stream::pending());
+        let call = client.client_streaming(endless, path, ProstCodec::<(), ()>::default());
+        let refusal = timeout(PATIENCE, call).await.expect(method).unwrap_err();
+        assert_eq!(refusal.code(), Code::PermissionDenied, "{method}");
+    }
 }

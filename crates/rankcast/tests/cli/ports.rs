@@ -106,3 +106,28 @@ fn strangers_hold_few_connections_and_shut_nobody_out() {
     eventually("the rest are hung up on", || crowds.iter().all(|crowd| open(crowd) == 0));
     assert!(ask(&mut known, "/", Some(LOGIN)).starts_with("HTTP/1.1 200"));
 }
+
+#[test]
+fn idle_console_connections_are_bounded_with_or_without_a_login() {
+    fn crowd<S: Read + Write>(connect: impl Fn() -> S, socket: impl Fn(&S) -> &TcpStream) {
+        let visit = |()| {
+            let mut stream = connect();
+            assert!(ask(&mut stream, "/", Some(LOGIN)).starts_with("HTTP/1.1 200"));
+            socket(&stream).set_nonblocking(true).unwrap();
+            stream
+        };
+        let crowd = [(); 100].map(visit);
+        let open = || crowd.iter().filter(|&stream| socket(stream).peek(&mut [0]).is_err()).count();
+        eventually("the oldest to be hung up on", || open() <= 64);
+    }
+    let mut grid = grid();
+    grid.start("monitor");
+    crowd(|| console(&grid), |stream| &stream.sock);
+    grid.kill("monitor");
+    grid.write(
+        "monitor/node.toml",
+        format!("name = 'monitor'\n[console]\nlisten = '{}:{CONSOLE}'", grid.address),
+    );
+    grid.start("monitor");
+    crowd(|| connect(&grid, CONSOLE), |stream| stream);
+}

@@ -1,0 +1,202 @@
+//! What a publisher is told stays true, when calls stall and when two programs have one id.
+
+use std::{fs, os::unix::fs::symlink, sync::Arc, time::Duration};
+
+use hyper_util::rt::TokioIo;
+use rankcast_client::{
+    Client, Outcome, Publisher,
+    proto::{self, rankcast_client::RankcastClient},
+    transport::ShortPath,
+};
+use rustix::process::Signal;
+use tokio::{
+    net::UnixStream,
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::{Code, Status, transport::Channel};
+
+use crate::grid::{Grid, PATIENCE};
+
+/// A connection for plain gRPC.
+pub async fn channel(grid: &Grid, socket: &str) -> Channel {
+    let socket = Arc::new(ShortPath::new(&grid.path(socket)).unwrap());
+    let connect = tower::service_fn(move |_| {
+        let socket = socket.clone();
+        async move { UnixStream::connect(&*socket).await.map(TokioIo::new) }
+    });
+    Channel::from_static("http://localhost").connect_with_connector(connect).await.unwrap()
+}
+
+async fn open(grid: &Grid, source: &str) -> Publisher {
+    Publisher::builder("shared", grid.endpoints([source])).give_up_after(PATIENCE).open().await.unwrap()
+}
+
+async fn client(grid: &Grid) -> Client {
+    Client::connect(&grid.endpoints(["source-1"])[0]).await.unwrap()
+}
+
+async fn offer_three(publisher: &mut Publisher) -> Vec<rankcast_client::Receipt> {
+    let mut receipts = Vec::new();
+    for step in ["open breaker", "open isolator", "close earth switch"] {
+        receipts.push(publisher.send(step.into(), None).await.unwrap());
+    }
+    receipts
+}
+
+#[tokio::test]
+async fn no_batch_is_sent_behind_one_whose_number_another_program_took() {
+    for others in ["other", "other\nopen isolator"] {
+        let mut grid = Grid::running();
+        let mut first = open(&grid, "source-1").await;
+        grid.node("source-1").signal(Signal::STOP);
+        let receipts = offer_three(&mut first).await;
+        // The publisher's task runs on this thread.
+        sleep(Duration::from_millis(100)).await;
+        grid.ok("takeover standby-1");
+        grid.pipe("publish standby-1 --format lines --id shared", others.as_bytes());
+        grid.kill("source-1");
+        grid.start("source-1");
+        grid.ok("takeover source-1");
+        for receipt in receipts {
+            receipt.await.unwrap_err();
+        }
+        assert_eq!(client(&grid).await.last_request("", "shared").await, Ok(others.lines().count() as u64));
+    }
+}
+
+#[tokio::test]
+async fn nor_on_a_call_that_stayed_open_while_another_source_was_the_writer() {
+    let grid = Grid::running();
+    let mut first = open(&grid, "source-1").await;
+    grid.ok("takeover standby-1");
+    grid.pipe("publish standby-1 --id shared", b"other");
+    grid.ok("takeover source-1");
+    for receipt in offer_three(&mut first).await {
+        receipt.await.unwrap_err();
+    }
+    assert_eq!(client(&grid).await.last_request("", "shared").await, Ok(1));
+}
+
+/// How much of a call has come when it stalls.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Come {
+    Connection,
+    Headers,
+    Open,
+}
+
+/// Makes a call with one offer, whose rest comes only after `question`. It returns how the call ended.
+async fn stalled(
+    mut stub: RankcastClient<Channel>,
+    id: &str,
+    come: Come,
+    question: impl Future,
+) -> Result<(), Status> {
+    let (requests, outgoing) = mpsc::unbounded_channel();
+    let publisher = Some(proto::Publisher { id: id.into(), ..Default::default() });
+    let mut open = Some(proto::Open { publisher, ..Default::default() });
+    let mut other = stub.clone();
+    let mut call = std::pin::pin!(async { other.publish(UnboundedReceiverStream::new(outgoing)).await });
+    let mut replies = None;
+    if come == Come::Open {
+        requests.send(proto::PublishRequest { open: open.take(), offers: Vec::new() }).unwrap();
+        replies = Some((&mut call).await.unwrap());
+    } else if come == Come::Headers {
+        assert!(timeout(Duration::from_millis(50), &mut call).await.is_err());
+    }
+    // A connection keeps its order, so what was sent has come.
+    stub.describe(proto::DescribeRequest {}).await.unwrap();
+    question.await;
+    let offers = vec![proto::Offer { request: 1, payload: "stalled".into(), ..Default::default() }];
+    _ = requests.send(proto::PublishRequest { open, offers });
+    drop(requests);
+    let mut replies = if let Some(replies) = replies { replies } else { call.await? }.into_inner();
+    while replies.message().await?.is_some() {}
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let stub = async || RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    for come in [Come::Open, Come::Headers, Come::Connection] {
+        for (method, same_connection) in
+            [("outcome", false), ("last", false), ("check", false), ("last", true)]
+        {
+            // On the asker's own connection, a call that comes after the answer was made after it.
+            if same_connection && come == Come::Connection {
+                continue;
+            }
+            let (id, own) = (format!("{come:?} {method} {same_connection}"), stub().await);
+            let mut asker = if same_connection { own.clone() } else { stub().await };
+            let name = proto::Publisher { id: id.clone(), ..Default::default() };
+            let question = async {
+                let publisher = Some(name.clone());
+                if method == "outcome" {
+                    let outcome = asker.get_outcome(proto::OutcomeRequest { publisher, request: 1 }).await;
+                    assert!(matches!(outcome.unwrap().into_inner().into(), Outcome::NotSent { .. }));
+                } else if method == "last" {
+                    assert_eq!(asker.get_last_request(name).await.unwrap().into_inner().request, 0);
+                } else {
+                    let nothing = proto::CheckSentRequest { publisher, ..Default::default() };
+                    asker.check_sent(tokio_stream::once(nothing)).await.unwrap();
+                }
+            };
+            let end = stalled(own.clone(), &id, come, question).await;
+            assert_eq!(client(&grid).await.last_request("", &id).await, Ok(0), "{id}");
+            let end = end.unwrap_err();
+            assert!(
+                end.code() == Code::Unavailable || std::error::Error::source(&end).is_some(),
+                "{id}: {end}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_healthy_publisher_goes_on_through_questions_about_it() {
+    let grid = Grid::running();
+    let (mut publisher, mut asker) = (open(&grid, "source-1").await, client(&grid).await);
+    for request in 1..=5 {
+        assert!(matches!(asker.outcome("", "shared", request).await, Ok(Outcome::NotSent { .. })));
+        let receipt = publisher.send("command".into(), None).await.unwrap();
+        asker.last_request("", "shared").await.unwrap();
+        assert_eq!(receipt.await.unwrap().seq, Some(request));
+    }
+}
+
+#[tokio::test]
+async fn an_idle_publisher_outlasts_an_outage() {
+    const GIVE_UP: Duration = Duration::from_secs(5);
+    let mut grid = Grid::running();
+    grid.publish("first");
+    let publisher = Publisher::builder("test", grid.endpoints(["source-1"])).give_up_after(GIVE_UP);
+    let mut publisher = publisher.open().await.unwrap();
+    grid.kill("source-1");
+    sleep(GIVE_UP + Duration::from_secs(1)).await;
+    grid.start("source-1");
+    grid.publish("second");
+    assert_eq!(publisher.send("third".into(), None).await.unwrap().await.unwrap().seq, Some(3));
+}
+
+#[tokio::test]
+async fn a_publisher_that_returns_leaves_its_replacement_alone() {
+    for sent in [0, 1] {
+        let mut grid = Grid::running();
+        symlink("source-1", grid.path("way")).unwrap();
+        let mut old = open(&grid, "way").await;
+        grid.kill("source-1");
+        let receipt = old.send("old".into(), None).await.unwrap();
+        grid.ok("takeover standby-1");
+        let mut new = open(&grid, "standby-1").await;
+        for _ in 0..sent {
+            new.send("new".into(), None).await.unwrap().await.unwrap();
+        }
+        fs::remove_file(grid.path("way")).and_then(|()| symlink("standby-1", grid.path("way"))).unwrap();
+        assert!(receipt.await.unwrap_err().to_string().contains("another program"));
+        assert_eq!(new.send("new".into(), None).await.unwrap().await.unwrap().seq, Some(sent + 1));
+    }
+}

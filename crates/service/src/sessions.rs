@@ -1,0 +1,81 @@
+//! The open `Publish` call of each publisher.
+//!
+//! An answer about where a publisher stands must stay true: offers that were made before it must not slip in after
+//! it, or one number could stand for two batches, and "not sent" be delivered. So the call ends first.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, OnceLock, Weak},
+};
+
+use futures_util::stream::AbortHandle;
+use rankcast_client::proto;
+use tonic::Status;
+
+use crate::connection::{Connection, Connections, lock};
+
+pub struct Sessions {
+    open: Mutex<BTreeMap<String, Weak<Session>>>,
+    connections: Connections,
+}
+
+pub struct Session {
+    instance: u64,
+    /// Of two programs with one id, the one that began later has seen more committed. A first call beats any.
+    rank: u64,
+    reading: AbortHandle,
+    /// Why the source ended it.
+    pub ended: OnceLock<Status>,
+}
+
+impl Session {
+    fn end(&self, why: Status) {
+        let _ = self.ended.set(why);
+        self.reading.abort();
+    }
+}
+
+impl Sessions {
+    pub fn new(connections: Connections) -> Self {
+        Self { open: Mutex::default(), connections }
+    }
+
+    /// Makes a call its publisher's only one, unless it is the return of a program that has been replaced.
+    pub fn enter(&self, id: &str, open: &proto::Open, reading: AbortHandle) -> Result<Arc<Session>, Status> {
+        let mut sessions = lock(&self.open);
+        sessions.retain(|_, session| session.strong_count() > 0);
+        if let Some(earlier) = sessions.get(id).and_then(Weak::upgrade) {
+            let shared =
+                Status::aborted(format!("another program began to publish as {id:?}; give each its own id"));
+            if earlier.instance == open.instance {
+                earlier.end(Status::unavailable("the publisher opened another call"));
+            } else if open.returns_after.is_some_and(|committed| committed <= earlier.rank) {
+                return Err(shared);
+            } else {
+                earlier.end(shared);
+            }
+        }
+        let (instance, rank) = (open.instance, open.returns_after.unwrap_or(u64::MAX));
+        let session = Arc::new(Session { instance, rank, reading, ended: OnceLock::new() });
+        sessions.insert(id.into(), Arc::downgrade(&session));
+        Ok(session)
+    }
+
+    /// Lets no offer of this publisher's that is on its way be read, but for those of the `own` instance.
+    /// A healthy publisher opens another call, and goes on.
+    pub fn end_for_question(&self, id: &str, own: Option<u64>, asker: &Connection) {
+        self.connections.bar(Some(id), asker);
+        let session = lock(&self.open).get(id).and_then(Weak::upgrade);
+        if let Some(session) = session.filter(|session| Some(session.instance) != own) {
+            session.end(Status::unavailable("somebody asked what this publisher has sent"));
+        }
+    }
+
+    /// Ends every call. While another source was the writer, it may have answered for them, or lent their ids.
+    pub fn end_for_takeover(&self, asker: &Connection) {
+        self.connections.bar(None, asker);
+        for session in std::mem::take(&mut *lock(&self.open)).values().filter_map(Weak::upgrade) {
+            session.end(Status::unavailable("the source is taking the stream over"));
+        }
+    }
+}

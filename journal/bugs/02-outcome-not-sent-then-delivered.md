@@ -1,0 +1,38 @@
+# `outcome` said "not sent", and the batch then committed
+
+## How it showed
+
+A publisher's link failed with an offer in its TCP buffer, and the publisher exited. The source answered "not sent". The kernel's
+next retransmission then committed the offer.
+
+## Cause
+
+`GetOutcome`, `GetLastRequest` and `CheckSent` left the publisher's call open. A call whose `open`, or whose headers, had yet to
+come could do the same, and so could one at a source that became the writer again.
+
+## Fix
+
+Each of the three ends the publisher's call with `UNAVAILABLE` before it reads its answer, and a takeover ends all. `GetOutcome`
+does so only before "not sent", and `CheckSent` spares the caller's own call.
+
+A call that has not come cannot be ended, and nothing shows when it was made. So the id may not open again on any other connection
+that is older than the answer: the source closes that connection, and the client retries on a new one. On the asker's own
+connection, calls are in order, so only those that had begun are refused.
+
+## Cost
+
+A healthy publisher reconnects at each such question, so polling them slows it. "Not sent" takes two rounds to the keepers.
+`CheckSentRequest` has a new optional field.
+
+A proxy that holds a whole connection back, and makes it only after the answer, looks like a new offer. That takes a client that
+sends offers before `opened`, which ours never do.
+
+## Tests
+
+`a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out` tries each question at each stage of a call.
+`a_healthy_publisher_goes_on_through_questions_about_it` guards the other side.
+
+## What was not enough
+
+Answering "unknown" while a call is open would stay unknown until TCP gives up, and would miss calls that have not come. Refusing
+offers that come before `opened` would break clients that pipeline them.
