@@ -40,7 +40,9 @@ def main() -> None:
 
     database = sqlite3.connect(args.database)
     database.executescript(SCHEMA)
-    saved = database.execute("select position from positions where stream = ?", (args.stream,)).fetchone()
+    # Nodes take a stream's name in any letter case.
+    query = "select position from positions where stream = ? collate nocase"
+    saved = database.execute(query, (args.stream,)).fetchone()
     start = Position.parse(saved[0]) if saved else Oldest(args.stream)
 
     with Subscriber(args.receivers, [start]) as subscriber:

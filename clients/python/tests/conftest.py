@@ -53,10 +53,10 @@ class Mesh:
 
 
 @pytest.fixture
-def mesh(tmp_path: Path) -> Iterator[Mesh]:
+def mesh(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Mesh]:
     # Too deep for a socket address, and with characters that a URI would misread.
     mesh = Mesh(tmp_path / ("deep %41 #?" * 10))
-    subprocess.run([RANKCAST, "init", mesh.root], check=True)
+    subprocess.run([RANKCAST, "init", mesh.root, *getattr(request, "param", [])], check=True)
     try:
         mesh.start(*(config.parent.name for config in mesh.root.glob("*/node.toml")))
         yield mesh

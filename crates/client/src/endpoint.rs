@@ -6,20 +6,23 @@ use std::{
     time::Duration,
 };
 
-use hyper_util::rt::TokioIo;
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use tokio::net::UnixStream;
 use tonic::transport::{self, Certificate, Channel, ClientTlsConfig, Identity};
+use tower::ServiceExt;
 
 use crate::{
     Error,
     error::root_cause,
     transport::{CALL_WINDOW, CONNECTION_WINDOW, FRAME_BYTES, SOCKET_FILE, ShortPath},
+    watched::Watched,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A node that is paused or cut off is noticed within the sum of these.
+/// Pings keep a sound connection from falling quiet. Their answers may wait behind a slow line's data, so they have
+/// no time limit that matters: [`Watched`] notices a node that is paused or cut off.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Where a node listens.
 #[derive(Clone, Debug)]
@@ -75,7 +78,13 @@ impl Endpoint {
                 let tls = ClientTlsConfig::new().ca_certificate(authority.clone()).identity(identity.clone());
                 let endpoint =
                     transport::Endpoint::from_shared(format!("https://{address}")).map_err(unusable)?;
-                tuned(endpoint).tls_config(tls.timeout(CONNECT_TIMEOUT)).map_err(unusable)?.connect().await
+                let mut tcp = HttpConnector::new();
+                tcp.enforce_http(false);
+                tcp.set_nodelay(true);
+                tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+                let connector = tcp.map_response(|stream| TokioIo::new(Watched::new(stream.into_inner())));
+                let endpoint = tuned(endpoint).tls_config(tls.timeout(CONNECT_TIMEOUT)).map_err(unusable)?;
+                endpoint.connect_with_connector(connector).await
             }
         };
         connected.map_err(|error| self.unreachable(root_cause(&error)))
@@ -103,24 +112,24 @@ impl fmt::Display for Endpoint {
 
 fn tuned(endpoint: transport::Endpoint) -> transport::Endpoint {
     endpoint
-        .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(CALL_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_BYTES)
         .http2_keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
+        .keep_alive_while_idle(true)
 }
 
-async fn connect_socket(path: PathBuf) -> io::Result<TokioIo<UnixStream>> {
+async fn connect_socket(path: PathBuf) -> io::Result<TokioIo<Watched<UnixStream>>> {
     let socket = if Path::is_dir(&path) { path.join(SOCKET_FILE) } else { path };
     let stream = UnixStream::connect(&ShortPath::new(&socket)?).await?;
     // The usual buffer holds four batches, and on a busy machine each refill waits for two threads to be run.
     rustix::net::sockopt::set_socket_send_buffer_size(&stream, CALL_WINDOW as usize)?;
-    Ok(TokioIo::new(stream))
+    Ok(TokioIo::new(Watched::new(stream)))
 }
 
 /// Takes endpoints in turn, and pauses after each round in which none served.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Rotation {
     endpoints: Vec<Endpoint>,
     current: usize,
@@ -134,6 +143,10 @@ impl Rotation {
 
     pub(crate) fn current(&self) -> Result<&Endpoint, Error> {
         self.endpoints.get(self.current).ok_or_else(|| Error::Refused("list at least one node".into()))
+    }
+
+    pub(crate) fn others(&self) -> usize {
+        self.endpoints.len().saturating_sub(1)
     }
 
     pub(crate) fn served(&mut self) {

@@ -32,6 +32,7 @@ mod publisher;
 mod replies;
 mod subscriber;
 pub mod transport;
+mod watched;
 
 /// The messages and stubs of `rankcast.proto`.
 pub mod proto {

@@ -15,6 +15,7 @@ use rankcast_topology::{DeploymentId, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{
     Seq, Time,
     api::{self, Delivery},
+    earliest,
 };
 
 use crate::{
@@ -32,6 +33,10 @@ const BURST: Duration = Duration::from_micros(500);
 const NAP: Duration = Duration::from_millis(1);
 /// A stream that spent its credit on one nap is held back by naps, so the reader takes none for this long.
 const WAKEFUL: Duration = Duration::from_millis(20);
+/// How often a stream that is missing is looked for: little of any retention time, and next to no work.
+const LOOK_AGAIN: Duration = Duration::from_millis(500);
+/// Names that the receiver does not know cost time and memory too. No mesh has nearly so many streams.
+const MAX_STREAMS: usize = 4096;
 
 /// Where to start in a stream. There is no default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +65,10 @@ pub struct Event {
 
 /// The events of some streams, each in order. One that is not read holds 64 batches of each
 /// stream at most, and holds up nothing else. States go ahead of what is unread. Dropping it unsubscribes.
+///
+/// A stream that a topology takes away is silent until it is back. The feed ends only with its last stream.
 pub struct Feed {
+    node: Handle,
     deployment: DeploymentId,
     streams: Vec<Stream>,
     queue: Queue,
@@ -69,11 +77,19 @@ pub struct Feed {
     wakeful_until: Time,
     /// Wakes the reader at this time, since a lane that is stuck will not.
     alarm: Option<(Time, Delay)>,
+    /// Whether it goes on with no stream at all.
+    waits: bool,
+    /// When to look for the streams that the receiver does not take.
+    look_again: Option<Time>,
+    missing: Vec<Arc<str>>,
 }
 
 struct Stream {
     name: Arc<str>,
-    subscription: Subscription,
+    from: api::Start,
+    subscription: Option<(StreamId, Subscription)>,
+    /// Whether the reader has unsubscribed from it.
+    left: bool,
     /// Batches read since credit last went back.
     read: u32,
     /// Batches read since the reader last waited.
@@ -81,36 +97,141 @@ struct Stream {
 }
 
 impl Feed {
-    /// Subscribes to streams of a running receiver, by name.
+    /// Subscribes to streams of a running receiver, by name. One that the receiver does not take is an error,
+    /// unless it starts at a position and another is taken.
     pub fn new<'a>(node: &Handle, starts: impl IntoIterator<Item = (&'a str, Start)>) -> Result<Self, Error> {
+        Self::open(node, starts, false)
+    }
+
+    /// Like [`new`](Self::new), but any stream that the receiver does not take is silent until it does.
+    pub fn waiting_for_missing<'a>(
+        node: &Handle,
+        starts: impl IntoIterator<Item = (&'a str, Start)>,
+    ) -> Result<Self, Error> {
+        Self::open(node, starts, true)
+    }
+
+    fn open<'a>(
+        node: &Handle,
+        starts: impl IntoIterator<Item = (&'a str, Start)>,
+        waits: bool,
+    ) -> Result<Self, Error> {
         let mesh = node.mesh();
+        if mesh.nodes.get(&node.node()).is_none_or(|node| node.role != Role::Receiver) {
+            let name = mesh.node_name(node.node());
+            return Err(Error::Refused(format!("{name} is not a receiver; subscribe at one that is")));
+        }
         let mut feed = Self {
+            node: node.clone(),
             deployment: mesh.deployment,
             streams: Vec::new(),
             queue: Queue::default(),
             arrivals: [Time(0), now()],
             wakeful_until: Time(0),
             alarm: None,
+            waits,
+            look_again: None,
+            missing: Vec::new(),
         };
         for (name, start) in starts {
-            if feed.streams.iter().any(|stream| *stream.name == *name) {
+            if feed.streams.iter().any(|stream| stream.name.eq_ignore_ascii_case(name)) {
                 return Err(Error::Refused(format!("stream {name} has two starts; give it one")));
             }
             let from = start.within(mesh.deployment)?;
-            let stream = taken(&mesh, node.node(), name)?;
-            let inlet = Inlet::new(&feed.queue);
-            let on_answer = move |answer, as_of| {
-                inlet.push(answer, as_of);
-                0
-            };
-            let subscription =
-                node.subscribe(stream, from, CREDIT, on_answer).map_err(|_| Error::Interrupted)?;
-            feed.streams.push(Stream { name: name.into(), subscription, read: 0, run: 0 });
+            if feed.streams.len() == MAX_STREAMS {
+                return Err(Error::Refused(format!("a subscription has {MAX_STREAMS} streams at most")));
+            }
+            let id = taken(&mesh, node.node(), name);
+            if id.is_none() && !waits && !matches!(start, Start::At { .. }) {
+                return Err(not_taken(&mesh, node.node(), name));
+            }
+            feed.queue.add_stream(now());
+            feed.streams.push(Stream {
+                name: name.into(),
+                from,
+                subscription: None,
+                left: false,
+                read: 0,
+                run: 0,
+            });
+            match id {
+                Some(id) => feed.subscribe(feed.streams.len() - 1, id)?,
+                None => feed.miss(feed.streams.len() - 1),
+            }
         }
-        if feed.streams.is_empty() {
-            return Err(Error::Refused("give at least one stream, and where to start in it".into()));
+        match feed.streams.first() {
+            None => Err(Error::Refused("give at least one stream, and where to start in it".into())),
+            Some(first) if feed.has_nothing_to_read() => Err(not_taken(&mesh, node.node(), &first.name)),
+            Some(_) => Ok(feed),
         }
-        Ok(feed)
+    }
+
+    fn subscribe(&mut self, index: usize, id: StreamId) -> Result<(), Error> {
+        let (stream, inlet) = (&mut self.streams[index], Inlet::new(&self.queue, index));
+        let on_answer = move |answer, as_of| {
+            inlet.push(answer, as_of);
+            0
+        };
+        let from = self.queue.resume(index).unwrap_or(stream.from);
+        let subscription =
+            self.node.subscribe(id, from, CREDIT, on_answer).map_err(|_| Error::Interrupted)?;
+        stream.subscription = Some((id, subscription));
+        Ok(())
+    }
+
+    /// Takes note that the receiver does not take a stream.
+    fn miss(&mut self, index: usize) {
+        self.streams[index].subscription = None;
+        self.queue.silence(index);
+        if !self.missing.contains(&self.streams[index].name) {
+            self.missing.push(Arc::clone(&self.streams[index].name));
+        }
+        self.look_again = Some(now());
+    }
+
+    fn has_nothing_to_read(&self) -> bool {
+        !self.waits && self.streams.iter().all(|stream| stream.subscription.is_none())
+    }
+
+    /// Lets a topology take one stream away, and bring it back, with the others left alone.
+    fn follow_topology(&mut self) -> Result<(), Error> {
+        let (me, closed) = (self.node.node(), self.queue.take_closed());
+        for index in closed {
+            let Some((id, _)) = self.streams[index].subscription else { continue };
+            // If the stream is still there, the node has stopped, or has restarted its work.
+            if taken(&self.node.mesh(), me, &self.streams[index].name) == Some(id) {
+                return Err(Error::Interrupted);
+            }
+            self.miss(index);
+        }
+        if self.look_again.take_if(|due| *due <= now()).is_none() {
+            return Ok(());
+        }
+        let mesh = self.node.mesh();
+        for index in 0..self.streams.len() {
+            if let Stream { subscription: None, left: false, name, .. } = &self.streams[index] {
+                match taken(&mesh, me, name) {
+                    Some(id) => self.subscribe(index, id)?,
+                    None => self.look_again = Some(now() + LOOK_AGAIN),
+                }
+            }
+        }
+        if self.has_nothing_to_read() { Err(Error::Interrupted) } else { Ok(()) }
+    }
+
+    /// Unsubscribes from one stream, which falls silent. What has come is still handed out.
+    pub fn leave(&mut self, name: &str) {
+        if let Some(index) = self.streams.iter().position(|stream| *stream.name == *name) {
+            let stream = &mut self.streams[index];
+            // The reader has that stream from elsewhere, so it must not be ended for the lack of others.
+            (stream.subscription, stream.left, self.waits) = (None, true, true);
+            self.queue.silence(index);
+        }
+    }
+
+    /// The streams that the receiver has been found not to take since the last call. They are silent until it does.
+    pub fn take_missing(&mut self) -> Vec<Arc<str>> {
+        std::mem::take(&mut self.missing)
     }
 
     /// The deployment, which belongs in every saved position.
@@ -161,9 +282,9 @@ impl Feed {
         self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.lease(index)))
     }
 
-    /// Ready when a lease may have ended.
+    /// Ready when a lease may have ended, or a missing stream be back.
     fn poll_alarm(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let Some(due) = self.queue.deadline() else { return Poll::Pending };
+        let Some(due) = earliest([self.queue.deadline(), self.look_again]) else { return Poll::Pending };
         // Renewals leave it set, so it rings early once in a few seconds.
         self.alarm.take_if(|(at, _)| *at > due);
         let (_, delay) = self.alarm.get_or_insert_with(|| (due, Delay::new(due.since(now()))));
@@ -172,6 +293,9 @@ impl Feed {
 
     fn poll(&mut self, take: Take, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
         let Entry { stream, mut delivery, arrived } = loop {
+            if self.follow_topology().is_err() {
+                self.queue.interrupt();
+            }
             match self.queue.poll_pop(take, now(), context) {
                 Poll::Ready(entry) => break entry?,
                 Poll::Pending => ready!(self.poll_alarm(context)),
@@ -185,7 +309,8 @@ impl Feed {
             *stale |= valid_for.is_some() && *age > valid_for;
             (stream.read, stream.run) = (stream.read + 1, stream.run.saturating_add(1));
             if stream.read == CREDIT_STEP {
-                stream.subscription.credit(std::mem::take(&mut stream.read));
+                let read = std::mem::take(&mut stream.read);
+                stream.subscription.iter().for_each(|(_, subscription)| subscription.credit(read));
             }
         }
         Poll::Ready(Ok(Event { stream: Arc::clone(&stream.name), delivery }))
@@ -207,15 +332,14 @@ impl Start {
     }
 }
 
-/// The stream of this name, if `node` is a receiver that takes it.
-fn taken(mesh: &Mesh, node: NodeId, name: &str) -> Result<StreamId, Error> {
+/// The stream of this name, if `node` takes it.
+fn taken(mesh: &Mesh, node: NodeId, name: &str) -> Option<StreamId> {
+    mesh.stream_named(name).filter(|&stream| mesh.carries(node, stream))
+}
+
+fn not_taken(mesh: &Mesh, node: NodeId, name: &str) -> Error {
+    let taken = mesh.streams.iter().filter(|&(&id, _)| mesh.carries(node, id));
+    let names: Vec<_> = taken.map(|(_, stream)| stream.name.as_str()).collect();
     let receiver = mesh.node_name(node);
-    if mesh.nodes.get(&node).is_none_or(|node| node.role != Role::Receiver) {
-        return Err(Error::Refused(format!("{receiver} is not a receiver; subscribe at one that is")));
-    }
-    mesh.stream_named(name).filter(|&stream| mesh.carries(node, stream)).ok_or_else(|| {
-        let taken = mesh.streams.iter().filter(|&(&id, _)| mesh.carries(node, id));
-        let names: Vec<_> = taken.map(|(_, stream)| stream.name.as_str()).collect();
-        Error::Refused(format!("{receiver} takes no stream named {name:?}; it takes {}", names.join(", ")))
-    })
+    Error::Refused(format!("{receiver} takes no stream named {name:?}; it takes {}", names.join(", ")))
 }

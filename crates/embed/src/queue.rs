@@ -2,7 +2,7 @@
 //!
 //! Batches and gaps wait their turn, and credit bounds them. States do not queue: the reader is told how
 //! each stream stands for it now, so it learns of a silence however much it has yet to read. A stream whose
-//! lease has ended is silent, whatever its lane said last.
+//! lease has ended is silent, whatever its lane said last. So is one that has no lane, or is slow to begin.
 
 use std::{
     collections::VecDeque,
@@ -11,15 +11,20 @@ use std::{
     time::Duration,
 };
 
+use rankcast_node::Unavailable;
 use rankcast_wire::{
     Seq, Time,
-    api::{Answer, Delivery, GapCause, StreamState},
+    api::{self, Answer, Delivery, GapCause, StreamState},
 };
 
 use crate::Error;
 
 /// A reader is behind when the next thing that it has to read has waited this long.
 const BEHIND: Duration = Duration::from_secs(1);
+
+/// A stream cannot begin until its receiver hears of its head. That takes a round trip or two, and the reader is owed
+/// word of a silence within 3.5 s.
+const TO_BEGIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default)]
 pub struct Queue(Arc<Mutex<Shared>>);
@@ -32,6 +37,8 @@ struct Shared {
     lent: VecDeque<(u64, Time)>,
     turns: u64,
     streams: Vec<Standing>,
+    /// The streams whose subscription has ended, until the feed has looked into why.
+    closed: Vec<usize>,
     ended: Option<End>,
     reader: Option<Waker>,
 }
@@ -41,9 +48,11 @@ struct Shared {
 struct Standing {
     /// Where it begins, until the reader has been told.
     begin: Option<Seq>,
+    /// Where it goes on after all that has been queued, once it has begun.
+    resume: Option<api::Start>,
     /// What its lane said last.
     reported: Option<StreamState>,
-    /// When its lease ends.
+    /// When its lease ends. Until its lane has said anything, that is when it must have.
     lease: Time,
     /// It is not live until the reader has reached this turn.
     live_from: u64,
@@ -85,6 +94,9 @@ impl Queue {
             (None, Some(End::Interrupted)) => Err(Error::Interrupted),
             (None, None) => {
                 shared.reader = Some(context.waker().clone());
+                if !shared.closed.is_empty() {
+                    context.waker().wake_by_ref();
+                }
                 return Poll::Pending;
             }
         })
@@ -98,18 +110,42 @@ impl Queue {
         shared.judge_reader(now);
     }
 
+    /// Adds a stream, which has no way in yet.
+    pub fn add_stream(&self, now: Time) {
+        self.lock().streams.push(Standing { lease: now + TO_BEGIN, ..Default::default() });
+    }
+
+    /// Takes note that a stream has no subscription.
+    pub fn silence(&self, stream: usize) {
+        let standing = &mut self.lock().streams[stream];
+        (standing.reported, standing.lease) = (Some(StreamState::Silent), Time(0));
+    }
+
+    /// Where a new subscription to a stream must start, if an earlier one began.
+    pub fn resume(&self, stream: usize) -> Option<api::Start> {
+        self.lock().streams[stream].resume
+    }
+
+    /// The streams whose subscription has ended since the last call.
+    pub fn take_closed(&self) -> Vec<usize> {
+        std::mem::take(&mut self.lock().closed)
+    }
+
+    /// Ends the queue after what it holds.
+    pub fn interrupt(&self) {
+        self.lock().ended.get_or_insert(End::Interrupted);
+    }
+
     /// When a stream's lease ends.
     pub fn lease(&self, stream: usize) -> Time {
-        self.lock().streams[stream].lease
+        let standing = &self.lock().streams[stream];
+        standing.reported.map_or(Time(0), |_| standing.lease)
     }
 
     /// When the reader must be told of a silence, unless a lease is renewed.
     pub fn deadline(&self) -> Option<Time> {
         let shared = self.lock();
-        let heard = shared
-            .streams
-            .iter()
-            .filter(|standing| standing.told.is_some_and(|told| told != StreamState::Silent));
+        let heard = shared.streams.iter().filter(|standing| standing.told != Some(StreamState::Silent));
         heard.map(|standing| standing.lease).min()
     }
 
@@ -137,14 +173,26 @@ impl Shared {
     fn push(&mut self, mut entry: Entry) {
         let standing = &mut self.streams[entry.stream];
         match entry.delivery {
-            Delivery::Begin(seq) => standing.begin = Some(seq),
+            Delivery::Begin(_) if standing.resume.is_some() => {}
+            Delivery::Begin(seq) => {
+                (standing.begin, standing.resume) = (Some(seq), Some(api::Start::At(seq)))
+            }
             Delivery::State(state) => (standing.reported, standing.live_from) = (Some(state), self.turns),
-            _ => {
+            Delivery::Batch { ref batch, .. } => {
+                standing.resume = Some(api::Start::At(batch.seq() + 1));
+                self.enqueue(entry);
+            }
+            Delivery::Gap { ref seqs, .. } => {
+                standing.resume = Some(api::Start::At(seqs.end));
                 self.fold_into(&mut entry);
-                self.entries.push_back((self.turns, entry));
-                self.turns += 1;
+                self.enqueue(entry);
             }
         }
+    }
+
+    fn enqueue(&mut self, entry: Entry) {
+        self.entries.push_back((self.turns, entry));
+        self.turns += 1;
     }
 
     /// Adds time that the clock did not count to the ages of a stream's batches. Those that are lent are out of
@@ -197,12 +245,12 @@ impl Shared {
         self.streams.iter_mut().enumerate().find_map(|(stream, standing)| {
             let begin = standing.begin.take().map(Delivery::Begin);
             let delivery = begin.or_else(|| {
-                let state = match standing.reported? {
+                let state = match standing.reported {
                     _ if draining => StreamState::Silent,
                     _ if ended => return None,
                     _ if now >= standing.lease => StreamState::Silent,
-                    StreamState::Live if reached < standing.live_from => StreamState::Behind,
-                    state => state,
+                    Some(StreamState::Live) if reached < standing.live_from => StreamState::Behind,
+                    state => state?,
                 };
                 (standing.told.replace(state) != Some(state)).then_some(Delivery::State(state))
             })?;
@@ -211,18 +259,15 @@ impl Shared {
     }
 }
 
-/// One subscription's way into the queue. The queue ends when any of them is dropped.
+/// One subscription's way into the queue. Its lane drops it at the end.
 pub struct Inlet {
     queue: Queue,
     stream: usize,
 }
 
 impl Inlet {
-    /// The way in for the feed's next stream.
-    pub fn new(queue: &Queue) -> Self {
-        let mut shared = queue.lock();
-        shared.streams.push(Standing::default());
-        Self { queue: queue.clone(), stream: shared.streams.len() - 1 }
+    pub fn new(queue: &Queue, stream: usize) -> Self {
+        Self { queue: queue.clone(), stream }
     }
 
     pub fn push(&self, answer: Answer, arrived: Time) {
@@ -230,6 +275,8 @@ impl Inlet {
             Answer::Delivery(delivery) => shared.push(Entry { stream: self.stream, delivery, arrived }),
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
             Answer::ClockLost(lost) => shared.lose(self.stream, lost),
+            // A topology overtook the subscription, which then ends like one that had begun.
+            Answer::Failed(reason) if reason == Unavailable::NoLane.to_string() => {}
             Answer::Failed(reason) => shared.ended = Some(End::Refused(reason)),
             _ => {}
         });
@@ -238,7 +285,7 @@ impl Inlet {
 
 impl Drop for Inlet {
     fn drop(&mut self) {
-        self.queue.update(|shared| shared.ended = Some(End::Interrupted));
+        self.queue.update(|shared| shared.closed.push(self.stream));
     }
 }
 
@@ -294,10 +341,29 @@ mod tests {
         std::iter::from_fn(next).collect()
     }
 
+    fn add(queue: &Queue) -> Inlet {
+        queue.add_stream(Time(0));
+        Inlet::new(queue, queue.lock().streams.len() - 1)
+    }
+
+    #[test]
+    fn a_stream_that_cannot_begin_is_silent() {
+        let queue = Queue::default();
+        let inlet = add(&queue);
+        assert_eq!(drain(&queue, Take::Read, Time(0)), [""; 0]);
+        let due = queue.deadline().unwrap();
+        assert!(due <= LEASE);
+        assert_eq!(drain(&queue, Take::Read, due), ["0: State(Silent)"]);
+        inlet.push(Answer::Delivery(Delivery::Begin(7)), due);
+        inlet.push(Answer::Lease(due + BEHIND), due);
+        inlet.push(state(StreamState::Live), due);
+        assert_eq!(drain(&queue, Take::Read, due), ["0: Begin(7)", "0: State(Live)"]);
+    }
+
     /// A stream that is known to be live, with two events to read.
     fn live_with_two() -> (Queue, Inlet) {
         let queue = Queue::default();
-        let inlet = Inlet::new(&queue);
+        let inlet = add(&queue);
         inlet.push(Answer::Lease(LEASE), Time(0));
         inlet.push(state(StreamState::Live), Time(0));
         assert_eq!(drain(&queue, Take::Read, Time(0)), ["0: State(Live)"]);
@@ -348,7 +414,7 @@ mod tests {
     #[test]
     fn a_stop_of_the_clock_ages_what_waits_and_recalls_what_is_lent() {
         let (queue, lost) = (Queue::default(), Duration::from_secs(5));
-        let inlet = Inlet::new(&queue);
+        let inlet = add(&queue);
         let pop = |take| queue.poll_pop(take, Time(0), &mut Context::from_waker(Waker::noop()));
         inlet.push(
             Answer::Delivery(Delivery::Batch { batch: batch(), age: Some(BEHIND), stale: false }),
@@ -366,15 +432,15 @@ mod tests {
 
     #[test]
     fn what_is_left_of_an_ended_feed_is_not_live() {
-        let (queue, inlet) = live_with_two();
-        drop(inlet);
+        let (queue, _inlet) = live_with_two();
+        queue.interrupt();
         assert_eq!(drain(&queue, Take::Read, Time(0)), ["0: State(Silent)", "0: 1..2", "0: 2..3"]);
     }
 
     #[test]
     fn unread_notices_do_not_pile_up() {
         let queue = Queue::default();
-        let inlets = [Inlet::new(&queue), Inlet::new(&queue)];
+        let inlets = [add(&queue), add(&queue)];
         inlets.iter().for_each(|inlet| inlet.push(Answer::Lease(LEASE), Time(0)));
         for seq in 1..1000 {
             for inlet in &inlets {
@@ -392,7 +458,7 @@ mod tests {
     #[test]
     fn a_log_restart_stays_a_gap_of_its_own() {
         let queue = Queue::default();
-        let inlet = Inlet::new(&queue);
+        let inlet = add(&queue);
         inlet.push(gap(1..5, GapCause::Expired), Time(0));
         inlet.push(gap(5..9, GapCause::LogRestarted), Time(0));
         inlet.push(gap(9..12, GapCause::Expired), Time(0));
@@ -402,7 +468,7 @@ mod tests {
     #[test]
     fn a_refusal_outlasts_its_subscription() {
         let queue = Queue::default();
-        Inlet::new(&queue).push(Answer::Failed("beyond the head".into()), Time(0));
+        add(&queue).push(Answer::Failed("beyond the head".into()), Time(0));
         let end = queue.poll_pop(Take::Read, Time(0), &mut Context::from_waker(Waker::noop()));
         assert!(matches!(end, Poll::Ready(Err(Error::Refused(reason))) if reason == "beyond the head"));
     }

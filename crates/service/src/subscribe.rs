@@ -32,7 +32,8 @@ pub async fn open(
     let first = requests.message().await?.unwrap_or_default();
     let clock = PeerClock::new(first.clock_us, now().into());
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
-    let feed = Feed::new(node, starts.iter().map(|(name, start)| (name.as_str(), *start))).map_err(status)?;
+    let open = if first.wait_for_missing { Feed::waiting_for_missing } else { Feed::new };
+    let feed = open(node, starts.iter().map(|(name, start)| (name.as_str(), *start))).map_err(status)?;
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];
@@ -59,6 +60,7 @@ impl Call {
         while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
             let request = request?;
             self.clock.hear(request.clock_us, now().into());
+            request.leave.iter().for_each(|stream| self.feed.leave(stream));
             if let Some(window) = &mut self.window {
                 self.feed.confirm(window.advance(request.read));
                 self.owed = true;
@@ -79,13 +81,15 @@ impl Call {
         }
         // Read after the states, so that none goes out ahead of its lease.
         let leases = self.changed_leases();
-        if !std::mem::take(&mut self.owed) && events.is_empty() && leases.is_empty() {
+        let missing: Vec<_> = self.feed.take_missing().iter().map(ToString::to_string).collect();
+        if !std::mem::take(&mut self.owed) && events.is_empty() && leases.is_empty() && missing.is_empty() {
             return Poll::Pending;
         }
         Poll::Ready(Ok(proto::SubscribeReply {
             events,
             as_of_us: self.window.as_ref().map(|_| as_of_us),
             leases,
+            missing,
         }))
     }
 

@@ -57,12 +57,27 @@ def _encode(message: Message) -> bytes:
     return message.SerializeToString()
 
 
+class Owner:
+    """The process that made an object. A forked child has neither its threads nor a connection of its own."""
+
+    def __init__(self) -> None:
+        self._pid = os.getpid()
+
+    def is_parent(self) -> bool:
+        return self._pid != os.getpid()
+
+    def check(self, failure: type[Error] = Refused) -> None:
+        if self.is_parent():
+            raise failure("this was made before the process forked; make another in the child")
+
+
 class Connection:
     """Calls to one node, which fail with this package's errors."""
 
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
         self._folder: int | None = None
+        self._owner = Owner()
         if isinstance(endpoint, Remote):
             pem = [Path(file).read_bytes() for file in (endpoint.ca, endpoint.key, endpoint.certificate)]
             self._channel = grpc.secure_channel(
@@ -84,6 +99,7 @@ class Connection:
         return bytes(socket)
 
     def call(self, method: str, request: Message, reply: type[_Reply], timeout: float) -> _Reply:
+        self._owner.check()
         stub = self._channel.unary_unary(_SERVICE + method, _encode, reply.FromString)
         try:
             return stub(request, timeout=timeout)
@@ -116,6 +132,8 @@ class Connection:
         return kind(f"{self._endpoint}: {error.details()}")
 
     def close(self) -> None:
+        if self._owner.is_parent():
+            return
         self._channel.close()
         folder, self._folder = self._folder, None
         if folder is not None:
@@ -131,6 +149,13 @@ class Rotation:
         if not self._endpoints:
             raise ValueError("list at least one node")
         self._failures = 0
+
+    @property
+    def others(self) -> int:
+        return len(self._endpoints) - 1
+
+    def copy(self) -> "Rotation":
+        return Rotation(self._endpoints)
 
     def connect(self) -> Connection:
         return Connection(self._endpoints[0])

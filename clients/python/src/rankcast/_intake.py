@@ -1,8 +1,10 @@
 """One `Subscribe` call, read ahead so that states come first."""
 
+import logging
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
+from itertools import chain
 
 from . import rankcast_pb2 as pb
 from ._clock import INTERVAL_US, clock_us
@@ -18,9 +20,20 @@ _LONGEST_TRIP_US = 1_000_000
 # A shorter stop of the clock is within what ages may be off by.
 _LEAST_STOP_US = 100_000
 
+_log = logging.getLogger("rankcast")
+
 
 class Intake:
-    def __init__(self, connection: Connection, first: pb.SubscribeRequest) -> None:
+    """Its caller holds `changed`, which is notified when something has come."""
+
+    def __init__(
+        self, connection: Connection, first: pb.SubscribeRequest, changed: threading.Condition
+    ) -> None:
+        self.replied = 0
+        """All that the node had to say until then has come. On a slow line that is long ago."""
+        self.left: list[str] = []
+        """The streams that are now read elsewhere. The node is told, but some of their events still come."""
+        self._connection = connection
         self._beginnings: deque[pb.Event] = deque()
         self._standings = Standings()
         self._unread: deque[pb.Event] = deque()
@@ -33,40 +46,49 @@ class Intake:
         self._cue = threading.Event()
         self._closed = False
         self._failure: Exception | None = None
-        self._lock = threading.RLock()
-        self._changed = threading.Condition(self._lock)
+        self._changed = changed
+        self._drained = threading.Event()
         # gRPC cannot wait for a reply with a timeout, and a lease may end meanwhile.
         replies = connection.stream("Subscribe", self._requests(first), pb.SubscribeReply)
         threading.Thread(target=self._receive, args=[replies], name="rankcast-intake", daemon=True).start()
 
-    def next(self, all_live: Callable[[], bool]) -> pb.Event:
-        """The next beginning or state, or else the next batch or gap."""
-        with self._lock:
-            while True:
-                now = clock_us()
-                calm = now < self._standings.calm_until and not self._beginnings
-                if calm and self._unread and self._is_fresh(now):
-                    return self._take()
-                if self._standings.doubt(now):
-                    # A newer reading of the clock may be all that the lease lacks.
-                    self._tell()
-                if silence := self._standings.lapse(now):
-                    return silence
-                held_up = self._unread or self._beginnings or self._standings.have_news()
-                if held_up and self._is_fresh(now) and (event := self._pop(now)):
-                    return event
-                if self._untold_bytes and not self._unread and not all_live():
-                    self._tell()
-                if self._failure:
-                    raise self._failure
-                self._changed.notify()
-                self._changed.wait(self._standings.patience(now))
+    def poll(self, batches: bool, all_live: Callable[[], bool]) -> pb.Event | None:
+        """The next beginning or state, or else if `batches`, the next batch or gap. It never waits."""
+        now = clock_us()
+        calm = now < self._standings.calm_until and not self._beginnings
+        if calm and batches and self._unread and self._is_fresh(now):
+            return self._take()
+        if self._standings.doubt(now):
+            # A newer reading of the clock may be all that the lease lacks.
+            self._tell()
+        if silence := self._standings.lapse(now):
+            return silence
+        held_up = self._unread or self._beginnings or self._standings.have_news()
+        if held_up and self._is_fresh(now) and (event := self._pop(batches, now)):
+            return event
+        if self._untold_bytes and not self._unread and not all_live():
+            self._tell()
+        if self._failure and (batches or not self._unread):
+            raise self._failure
+        if self._as_of is None and not self._unread:
+            self._drained.set()
+        return None
+
+    def deadline(self) -> float:
+        """When to poll again, even if nothing comes."""
+        return self._standings.deadline()
+
+    def holds(self, stream: str) -> bool:
+        """Whether any event of this stream waits to be handed out, or news of its state that is true."""
+        waiting = chain(self._beginnings, self._unread)
+        return self._standings.is_heard(stream, clock_us()) or any(it.stream == stream for it in waiting)
 
     def close(self) -> None:
-        with self._lock:
-            self._closed = True
-            self._changed.notify()
+        self._closed = True
         self._cue.set()
+        self._drained.set()
+        # It may wait for the thread that receives, and that for the caller's lock.
+        threading.Thread(target=self._connection.close, name="rankcast-close", daemon=True).start()
 
     def _is_fresh(self, now: int) -> bool:
         """Whether the states are recent. If not, it asks for newer ones."""
@@ -89,14 +111,14 @@ class Intake:
             yield request
             self._cue.wait(INTERVAL_US / 1e6)
             self._cue.clear()
-            request = pb.SubscribeRequest()
+            request = pb.SubscribeRequest(leave=self.left)
 
-    def _pop(self, now: int) -> pb.Event | None:
+    def _pop(self, batches: bool, now: int) -> pb.Event | None:
         if self._beginnings:
             return self._beginnings.popleft()
         if news := self._standings.take_news(now):
             return news
-        return self._take() if self._unread and self._standings.hold(now) else None
+        return self._take() if batches and self._unread and self._standings.hold(now) else None
 
     def _take(self) -> pb.Event:
         event = self._unread.popleft()
@@ -113,16 +135,18 @@ class Intake:
     def _receive(self, replies: Iterator[pb.SubscribeReply]) -> None:
         try:
             for reply in replies:
-                with self._lock:
+                with self._changed:
                     self._sort(reply)
-                    self._changed.notify()
+                    self._changed.notify_all()
+                    self._drained.clear()
                     # A node that knows no windows would send without end.
-                    while self._as_of is None and self._unread and not self._closed:
-                        self._changed.wait()
+                    full = self._as_of is None and self._unread and not self._closed
+                if full:
+                    self._drained.wait()
         except Exception as failure:
-            with self._lock:
+            with self._changed:
                 self._failure = failure
-                self._changed.notify()
+                self._changed.notify_all()
 
     def _sort(self, reply: pb.SubscribeReply) -> None:
         # A node that knows no windows does not say when its states held.
@@ -136,6 +160,9 @@ class Intake:
             # A reply that nobody asked for does not know how long the unread have waited.
             if self._asked or not self._unread:
                 self._as_of = reply.as_of_us
+        self.replied = reply.as_of_us or clock_us()
+        for stream in reply.missing:
+            _log.warning("the receiver does not take %s, so it is silent; was it deleted or renamed?", stream)
         for lease in reply.leases:
             self._standings.renew(lease)
         for event in reply.events:

@@ -12,15 +12,15 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Self
 
 from . import rankcast_pb2 as pb
 from ._client import read_outcome
 from ._clock import PeerClock, clock_us
-from ._endpoint import Connection, Endpoint, Rotation
+from ._endpoint import Connection, Endpoint, Owner, Rotation
 from ._errors import NotSent, Refused, Unavailable, Unknown, unexpected
+from ._receipt import Callbacks, Receipt
 
 MAX_BATCH_BYTES = 49_152
 
@@ -32,18 +32,6 @@ _BUNDLE_BYTES = 512 << 10
 _REQUEST_BATCHES = 20
 
 _log = logging.getLogger("rankcast")
-
-
-class Receipt(Future[int | None]):
-    """Resolves to a batch's number once it is committed, or raises `NotSent` or `Unknown`.
-
-    The number is None if a long retry outlasted the source's memory of it.
-    """
-
-    def __init__(self, request: int) -> None:
-        super().__init__()
-        self.request = request
-        self.set_running_or_notify_cancel()
 
 
 @dataclass(slots=True)
@@ -135,6 +123,7 @@ class Publisher:
         # Since when the opening or a batch has waited for a source that serves.
         self._failing_since: float | None = None
         self._warned = False
+        self._owner = Owner()
         self._changed = threading.Condition()
         self._pending: deque[_Pending] = deque()
         self._ended: str | None = None
@@ -145,6 +134,7 @@ class Publisher:
         self._driver = threading.Thread(
             target=self._run, args=[self._call], name="rankcast-publish", daemon=True
         )
+        self._callbacks = Callbacks(self._driver)
         self._driver.start()
 
     @property
@@ -157,6 +147,7 @@ class Publisher:
 
         It raises `Refused` unless `batches` start with exactly those. Call it before any `send`.
         """
+        self._owner.check()
         sent, publisher, instance = (
             batches[: self._last_request],
             self._opening.publisher,
@@ -179,6 +170,7 @@ class Publisher:
         Its age runs from now, and past `valid_for` subscribers see it as stale.
         """
         made_us = clock_us()
+        self._owner.check(NotSent)
         if not 1 <= len(payload) <= MAX_BATCH_BYTES:
             raise NotSent(f"the batch has {len(payload)} bytes, and one holds 1 to {MAX_BATCH_BYTES}")
         valid_for_ms = None if valid_for is None else int(min(valid_for * 1e3, 2**32 - 1))
@@ -187,7 +179,7 @@ class Publisher:
             if self._ended is not None:
                 raise NotSent(self._ended)
             offer = pb.Offer(request=self._last_request + 1, payload=payload, valid_for_ms=valid_for_ms)
-            pending = _Pending(offer, Receipt(offer.request), made_us)
+            pending = _Pending(offer, Receipt(offer.request, self._owner, self._callbacks), made_us)
             self._last_request = offer.request
             self._pending.append(pending)
             if self._call:
@@ -195,7 +187,9 @@ class Publisher:
         return pending.receipt
 
     def close(self) -> None:
-        """Waits until every batch has its outcome, which its receipt holds."""
+        """Waits until every batch has its outcome, which its receipt holds, and its callbacks have run."""
+        if self._owner.is_parent():
+            return
         with self._changed:
             self._ended = self._ended or "the publisher is closed"
             self._changed.notify_all()
@@ -203,6 +197,7 @@ class Publisher:
             if self._call:
                 self._call.close()
         self._driver.join()
+        self._callbacks.wait()
 
     def __enter__(self) -> Self:
         return self
@@ -264,6 +259,8 @@ class Publisher:
         except Exception as error:  # Whatever the cause, no receipt may be left waiting.
             call.close()
             self._give_up(str(error))
+        finally:
+            self._callbacks.end()
 
     def _probe(self, call: _Call, last_request: int) -> None:
         """The log always checks a repeat of a publisher's last request, and may take earlier ones on trust.

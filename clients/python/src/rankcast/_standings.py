@@ -46,6 +46,11 @@ class Standings:
     def renew(self, lease: pb.Lease) -> None:
         self._streams[lease.stream].lease, self.calm_until = lease.until_us, -math.inf
 
+    def is_heard(self, stream: str, now: int) -> bool:
+        """Whether the node has reported the stream's source as heard, under a lease that still runs."""
+        standing = self._streams.get(stream, _Standing())
+        return standing.reported not in (None, pb.STATE_SILENT) and now < standing.lease
+
     def doubt(self, now: int) -> bool:
         """Notes which leases are in doubt, and returns whether one newly is."""
         newly = False
@@ -81,10 +86,9 @@ class Standings:
         """Whether every lease that the reader relies on still runs."""
         return now < self._first_end()
 
-    def patience(self, now: int) -> float | None:
-        """The seconds until a doubt or a lapse is next due."""
-        due = min((standing.deadline() for standing in self._streams.values()), default=math.inf)
-        return None if due == math.inf else (due - now) / 1e6
+    def deadline(self) -> float:
+        """When a doubt or a lapse is next due."""
+        return min((standing.deadline() for standing in self._streams.values()), default=math.inf)
 
     def _first_end(self) -> float:
         return min((standing.relied_on() for standing in self._streams.values()), default=math.inf)

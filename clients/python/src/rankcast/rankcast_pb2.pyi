@@ -169,30 +169,36 @@ class Start(_message.Message):
     def __init__(self, at: _Optional[_Union[Position, _Mapping]] = ..., oldest: _Optional[str] = ..., now: _Optional[str] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("starts", "headers", "clock_us", "window_bytes", "read", "leases")
+    __slots__ = ("starts", "headers", "clock_us", "window_bytes", "read", "leases", "wait_for_missing", "leave")
     STARTS_FIELD_NUMBER: _ClassVar[int]
     HEADERS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WINDOW_BYTES_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
     LEASES_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FOR_MISSING_FIELD_NUMBER: _ClassVar[int]
+    LEAVE_FIELD_NUMBER: _ClassVar[int]
     starts: _containers.RepeatedCompositeFieldContainer[Start]
     headers: bool
     clock_us: int
     window_bytes: int
     read: int
     leases: bool
-    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ..., window_bytes: _Optional[int] = ..., read: _Optional[int] = ..., leases: bool = ...) -> None: ...
+    wait_for_missing: bool
+    leave: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ..., window_bytes: _Optional[int] = ..., read: _Optional[int] = ..., leases: bool = ..., wait_for_missing: bool = ..., leave: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class SubscribeReply(_message.Message):
-    __slots__ = ("events", "as_of_us", "leases")
+    __slots__ = ("events", "as_of_us", "leases", "missing")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     AS_OF_US_FIELD_NUMBER: _ClassVar[int]
     LEASES_FIELD_NUMBER: _ClassVar[int]
+    MISSING_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
     as_of_us: int
     leases: _containers.RepeatedCompositeFieldContainer[Lease]
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., as_of_us: _Optional[int] = ..., leases: _Optional[_Iterable[_Union[Lease, _Mapping]]] = ...) -> None: ...
+    missing: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., as_of_us: _Optional[int] = ..., leases: _Optional[_Iterable[_Union[Lease, _Mapping]]] = ..., missing: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Lease(_message.Message):
     __slots__ = ("stream", "until_us")

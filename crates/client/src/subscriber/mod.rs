@@ -1,44 +1,31 @@
 //! A subscription that outlives its connections.
 
+mod cursor;
 mod intake;
+mod reading;
 mod standings;
 
-use std::{collections::VecDeque, pin::Pin, time::Duration};
+use std::{future::poll_fn, task::Poll, time::Duration};
 
-use tokio::time::Instant;
-
-use self::intake::Intake;
-use crate::{Endpoint, Error, Event, Kind, Position, Start, State, clock, endpoint::Rotation, proto};
+use self::{
+    cursor::Cursor,
+    reading::{Reading, Step},
+};
+use crate::{Endpoint, Error, Event, Kind, Position, Start, clock, endpoint::Rotation};
 
 /// Reads streams in order, with no repeat and no silent skip.
 ///
 /// It reports a stream as silent 3.5 s after the source was last heard, even if its receiver cannot.
-/// When it loses its receiver it reports each stream as [`State::Silent`], then resumes from its
+/// When it loses its receiver it reports each stream as [`Silent`](crate::State::Silent), then resumes from its
 /// own position at whichever listed receiver answers. It reads only as fast as [`next`](Self::next)
 /// is called, and states go ahead of the batches that are unread.
+///
+/// A stream that stays silent tries the other listed receivers, and one that is deleted is silent. Neither
+/// disturbs the other streams.
 pub struct Subscriber {
-    receivers: Rotation,
-    cursors: Vec<Cursor>,
-    headers: bool,
+    /// One, until a silent stream goes its own way.
+    readings: Vec<Reading>,
     as_of: Duration,
-    call: Call,
-    /// Events of the subscriber's own making.
-    notices: VecDeque<Event>,
-}
-
-enum Call {
-    /// To be opened, no sooner than this.
-    Due(Instant),
-    /// Kept here, so that a cancelled `next` does not start it over.
-    Opening(Pin<Box<dyn Future<Output = Result<Intake, Error>> + Send>>),
-    Open(Box<Intake>),
-}
-
-/// How far one stream has been read.
-struct Cursor {
-    start: Start,
-    begun: bool,
-    state: Option<State>,
 }
 
 impl Subscriber {
@@ -47,25 +34,23 @@ impl Subscriber {
         receivers: impl IntoIterator<Item = Endpoint>,
         starts: impl IntoIterator<Item = Start>,
     ) -> Self {
-        Self {
-            receivers: Rotation::new(receivers),
-            cursors: starts.into_iter().map(|start| Cursor { start, begun: false, state: None }).collect(),
-            headers: false,
-            as_of: clock::boot_time(),
-            call: Call::Due(Instant::now()),
-            notices: VecDeque::new(),
-        }
+        let cursors = starts.into_iter().enumerate().map(|(place, start)| Cursor::new(place, start));
+        let readings = vec![Reading::new(Rotation::new(receivers), cursors.collect())];
+        Self { readings, as_of: clock::boot_time() }
     }
 
     /// Sets whether batches come with their signed headers.
     #[must_use]
-    pub fn headers(self, headers: bool) -> Self {
-        Self { headers, ..self }
+    pub fn headers(mut self, headers: bool) -> Self {
+        self.readings.iter_mut().for_each(|reading| reading.headers = headers);
+        self
     }
 
     /// Where each stream resumes after the events returned so far. Save it with their effects.
     pub fn positions(&self) -> impl Iterator<Item = &Position> {
-        self.cursors.iter().filter_map(|cursor| match &cursor.start {
+        let mut cursors: Vec<_> = self.readings.iter().flat_map(|reading| &reading.cursors).collect();
+        cursors.sort_unstable_by_key(|cursor| cursor.place);
+        cursors.into_iter().filter_map(|cursor| match &cursor.start {
             Start::At(position) => Some(position),
             _ => None,
         })
@@ -90,74 +75,41 @@ impl Subscriber {
 
     async fn take(&mut self, batches: bool) -> Result<Event, Error> {
         loop {
-            if let Some(notice) = self.notices.pop_front() {
-                return Ok(notice);
-            }
-            match self.read(batches).await {
-                Ok(event) if self.advance(&event)? => return Ok(event),
-                Ok(_) => {}
-                Err(Error::Unavailable(reason)) => self.lost(&reason),
-                Err(error) => {
-                    self.call = Call::Due(Instant::now());
-                    return Err(error);
+            let (index, step) = match &mut self.readings[..] {
+                [only] => (0, only.next(batches).await),
+                several => race(several, batches).await,
+            };
+            match step? {
+                Step::Split(reading) => self.readings.push(reading),
+                Step::Event(event) => {
+                    if matches!(event.kind, Kind::Batch(_)) {
+                        self.as_of = self.readings[index].as_of;
+                    }
+                    // It goes last next time, so that a busy one starves no other.
+                    self.readings[index..].rotate_left(1);
+                    return Ok(event);
                 }
             }
         }
     }
+}
 
-    async fn read(&mut self, batches: bool) -> Result<Event, Error> {
-        let intake = loop {
-            match &mut self.call {
-                &mut Call::Due(time) => {
-                    let starts = self.cursors.iter().map(|cursor| cursor.start.clone().into()).collect();
-                    let first =
-                        proto::SubscribeRequest { starts, headers: self.headers, ..Default::default() };
-                    let receiver = self.receivers.current()?.clone();
-                    self.call = Call::Opening(Box::pin(async move {
-                        tokio::time::sleep_until(time).await;
-                        Intake::open(&receiver, first).await
-                    }));
+/// The first step that any of them takes, and which took it. A notice that is ready goes before any batch.
+async fn race(readings: &mut [Reading], batches: bool) -> (usize, Result<Step, Error>) {
+    let first = async |readings: &mut [Reading], batches: bool, waits: bool| {
+        let mut steps: Vec<_> = readings.iter_mut().map(|reading| Box::pin(reading.next(batches))).collect();
+        poll_fn(|context| {
+            for (index, step) in steps.iter_mut().enumerate() {
+                if let Poll::Ready(step) = step.as_mut().poll(context) {
+                    return Poll::Ready(Some((index, step)));
                 }
-                Call::Opening(opening) => self.call = Call::Open(Box::new(opening.await?)),
-                Call::Open(intake) => break intake,
             }
-        };
-        let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
-        let event = intake.next(batches, live).await?;
-        self.receivers.served();
-        if matches!(event.kind, Some(proto::event::Kind::Batch(_))) {
-            self.as_of = clock::boot_time();
-        }
-        Event::read(event, clock::now())
-    }
-
-    /// Moves past an event, and says whether it is news.
-    fn advance(&mut self, event: &Event) -> Result<bool, Error> {
-        let cursor = self.cursors.iter_mut().find(|cursor| cursor.start.stream() == event.stream);
-        let cursor = cursor.ok_or_else(|| Error::unexpected("a stream that was not asked for"))?;
-        match (&event.kind, &mut cursor.start) {
-            (Kind::State(state), _) => return Ok(cursor.state.replace(*state) != Some(*state)),
-            (Kind::Begin(begin), Start::At(at)) if begin == at => {
-                return Ok(!std::mem::replace(&mut cursor.begun, true));
-            }
-            (Kind::Begin(begin), Start::Oldest(_) | Start::Now(_)) => {
-                (cursor.start, cursor.begun) = (Start::At(begin.clone()), true);
-            }
-            (Kind::Batch(batch), Start::At(at)) if batch.seq == at.next => at.next += 1,
-            (Kind::Gap { seqs, .. }, Start::At(at)) if seqs.start == at.next => at.next = seqs.end,
-            _ => return Err(Error::unexpected("an event out of order")),
-        }
-        Ok(true)
-    }
-
-    fn lost(&mut self, reason: &str) {
-        self.call = Call::Due(Instant::now() + self.receivers.failed());
-        for cursor in &mut self.cursors {
-            if cursor.state.replace(State::Silent) != Some(State::Silent) {
-                let stream = cursor.start.stream().to_owned();
-                tracing::warn!(stream, "{reason}; trying again");
-                self.notices.push_back(Event { stream, kind: Kind::State(State::Silent) });
-            }
-        }
+            if waits { Poll::Pending } else { Poll::Ready(None) }
+        })
+        .await
+    };
+    match first(readings, false, false).await {
+        Some(notice) => notice,
+        None => first(readings, batches, true).await.expect("it waits for a step"),
     }
 }

@@ -32,6 +32,14 @@ impl Standings {
         self.0.entry(lease.stream).or_default().lease = Some(Duration::from_micros(lease.until_us));
     }
 
+    /// Whether the node has reported the stream's source as heard, under a lease that still runs.
+    pub fn is_heard(&self, stream: &str, now: Duration) -> bool {
+        self.0.get(stream).is_some_and(|standing| {
+            standing.reported.is_some_and(|state| state != SILENT)
+                && standing.lease.is_none_or(|end| now < end)
+        })
+    }
+
     /// Notes which leases are in doubt, and returns whether one newly is.
     pub fn doubt(&mut self, now: Duration) -> bool {
         let mut newly = false;

@@ -9,6 +9,7 @@ mod lab;
 mod leases;
 mod numbering;
 mod operating;
+mod outages;
 mod outcomes;
 mod pipes;
 mod ports;

@@ -1,0 +1,144 @@
+"""Some of a subscriber's streams, read in one call at one receiver after another.
+
+A receiver that is cut off still answers, and looks like one whose source is dead. So a silent stream tries
+the other receivers in turn. If other streams are heard, it does so in a call of its own, and they stay.
+"""
+
+import logging
+import threading
+from collections import deque
+from collections.abc import Callable
+
+from . import rankcast_pb2 as pb
+from ._clock import clock_us
+from ._cursor import Cursor
+from ._endpoint import Rotation
+from ._errors import Refused, Unavailable, unexpected
+from ._events import Event, State
+from ._intake import Intake
+
+# How long a receiver may bring nothing of a silent stream before the next is tried: enough to fetch a batch
+# from the keepers of a dead source, and a small part of the usual retention time.
+_STAY_US = 5_000_000
+
+_log = logging.getLogger("rankcast")
+
+
+class Reading:
+    """Its caller holds `changed`, which is notified when something has come."""
+
+    def __init__(
+        self, receivers: Rotation, cursors: list[Cursor], headers: bool, changed: threading.Condition
+    ) -> None:
+        self._receivers = receivers
+        self._cursors = {cursor.start.stream: cursor for cursor in cursors}
+        self._headers = headers
+        self._changed = changed
+        # With several streams, once a receiver has shown that none is misspelt, a deletion must not end it.
+        self._several, self._accepted = len(cursors) > 1, False
+        # How many more receivers may turn it away before it is back at one that it left of its own accord.
+        self._detours = 0
+        self._intake: Intake | None = None
+        self._open_at = 0.0
+        self._notices: deque[Event] = deque()
+
+    def poll(self, batches: bool, adopt: Callable[["Reading"], None]) -> Event | None:
+        """The next notice, or else if `batches`, the next batch or gap. It never waits."""
+        if self._notices:
+            return self._notices.popleft()
+        try:
+            if not self._all_heard():
+                self._move_on(adopt)
+                now = clock_us()
+                self._silence([it for it in self._cursors.values() if it.silent_from(now) <= now])
+            return self._notices.popleft() if self._notices else self._read(batches)
+        except Unavailable as error:
+            self._lose(error)
+        except Refused as error:
+            if not self._detours or (self._intake and self._intake.replied):
+                self.close()
+                raise
+            _log.warning("%s; trying the next receiver", error)
+            self._lose(error)
+        except BaseException as error:
+            # A signal's handler may have raised it between an event's taking and the move past it.
+            self._lose(error)
+            raise
+        return self._notices.popleft() if self._notices else None
+
+    def deadline(self) -> float:
+        """When to poll again, even if nothing comes."""
+        now = clock_us()
+        call = self._intake.deadline() if self._intake else self._open_at
+        return min([call, *(cursor.silent_from(now) for cursor in self._cursors.values())])
+
+    def close(self) -> None:
+        intake, self._intake = self._intake, None
+        if intake:
+            self._accepted |= intake.replied > 0
+            intake.close()
+
+    def _read(self, batches: bool) -> Event | None:
+        if not self._intake:
+            if clock_us() < self._open_at:
+                return None
+            first = pb.SubscribeRequest(
+                starts=[cursor.ask() for cursor in self._cursors.values()],
+                headers=self._headers,
+                wait_for_missing=self._several and self._accepted,
+            )
+            self._intake = Intake(self._receivers.connect(), first, self._changed)
+        intake = self._intake
+        while event := intake.poll(batches, self._all_live):
+            self._receivers.served()
+            self._detours = 0
+            if cursor := self._cursors.get(event.stream):
+                if news := cursor.advance(event):
+                    return news
+            elif event.stream not in intake.left:
+                raise unexpected("a stream that was not asked for")
+        return None
+
+    def _all_live(self) -> bool:
+        return all(cursor.state is State.LIVE for cursor in self._cursors.values())
+
+    def _all_heard(self) -> bool:
+        return all(cursor.state in (State.LIVE, State.BEHIND) for cursor in self._cursors.values())
+
+    def _move_on(self, adopt: Callable[["Reading"], None]) -> None:
+        """Sends a stream on to the next receiver, if this one has said for long enough that it has none."""
+        intake = self._intake
+        if not intake or not self._receivers.others:
+            return
+        silent = {stream: it for stream, it in self._cursors.items() if it.state is State.SILENT}
+        due = [stream for stream, it in silent.items() if intake.replied >= it.stirred + _STAY_US]
+        dry = [stream for stream in silent if due and not intake.holds(stream)]
+        stream = next((stream for stream in due if stream in dry), None)
+        if stream and len(dry) == len(self._cursors):
+            self._try_others()
+        elif stream:
+            split = Reading(self._receivers.copy(), [silent[stream]], self._headers, self._changed)
+            split._several = split._accepted = True
+            split._try_others()
+            intake.left.append(stream)
+            del self._cursors[stream]
+            adopt(split)
+
+    def _try_others(self) -> None:
+        self._detours = self._receivers.others
+        self._go_to_next()
+
+    def _go_to_next(self) -> None:
+        self.close()
+        self._open_at = clock_us() + self._receivers.failed() * 1e6
+
+    def _lose(self, error: BaseException) -> None:
+        self._detours = max(0, self._detours - 1)
+        self._go_to_next()
+        if self._silence(list(self._cursors.values())):
+            _log.warning("%s; trying again", error)
+
+    def _silence(self, cursors: list[Cursor]) -> bool:
+        changes = [change for cursor in cursors if (change := cursor.enter(State.SILENT))]
+        self._notices.extend(changes)
+        return bool(changes)

@@ -1,0 +1,87 @@
+"""No callback, fork, exception or exit leaves a program waiting, or ends its reading in silence."""
+
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import Future
+
+import pytest
+from conftest import Mesh
+
+import rankcast
+from rankcast import Batch, Now, Oldest, Publisher, Subscriber
+
+PATIENCE = 30
+
+
+def run(program: str, mesh: Mesh) -> int:
+    command = [sys.executable, "-c", f"import os, signal, rankcast\n{program}"]
+    return subprocess.run(command, cwd=mesh.root, timeout=PATIENCE).returncode
+
+
+def test_a_callback_may_use_its_publisher(mesh: Mesh) -> None:
+    publisher = Publisher("test", [mesh / "source-1"], window=1)
+    executed: Future[int | None] = Future()
+
+    def execute(_: object) -> None:
+        publisher.send(b"check")
+        seq = publisher.send(b"execute").result()
+        publisher.close()
+        executed.set_result(seq)
+
+    mesh.nodes["source-1"].send_signal(signal.SIGSTOP)
+    publisher.send(b"select").add_done_callback(execute)
+    mesh.nodes["source-1"].send_signal(signal.SIGCONT)
+    assert executed.result(PATIENCE) == 3
+
+
+def test_what_a_forked_child_inherits_raises(mesh: Mesh) -> None:
+    program = f"""
+publisher = rankcast.Publisher("test", ["source-1"])
+subscriber = rankcast.Subscriber(["receiver-1"], [rankcast.Oldest("north")])
+client = rankcast.Client("source-1")
+next(subscriber)
+os.kill({mesh.nodes["source-1"].pid}, signal.SIGSTOP)
+receipt = publisher.send(b"parent")
+if not (child := os.fork()):
+    signal.alarm({PATIENCE - 10})
+    for use in (lambda: publisher.send(b"child"), receipt.result, lambda: next(subscriber), client.describe):
+        try:
+            use()
+            os._exit(1)
+        except rankcast.Error as error:
+            assert "forked" in str(error)
+    publisher.close(), subscriber.close(), client.close()
+    os._exit(0)
+status = os.waitpid(child, 0)[1]
+os.kill({mesh.nodes["source-1"].pid}, signal.SIGCONT)
+assert (status, receipt.result()) == (0, 1)
+"""
+    assert run(program, mesh) == 0
+
+
+@pytest.mark.parametrize("read", ["for event in {}:", "kept = {}\nfor event in kept:"])
+def test_a_program_exits_with_its_subscriber_open(mesh: Mesh, read: str) -> None:
+    loop = read.format('rankcast.Subscriber(["receiver-1"], [rankcast.Oldest("north")])')
+    assert run(f"{loop}\n    raise ValueError(event)", mesh) == 1
+
+
+def test_a_subscriber_goes_on_after_an_exception(mesh: Mesh) -> None:
+    def interrupt(*_: object) -> None:
+        raise InterruptedError
+
+    with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+        before = signal.signal(signal.SIGUSR1, interrupt)
+        with pytest.raises(InterruptedError):
+            threading.Timer(1, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1]).start()
+            list(subscriber)
+        signal.signal(signal.SIGUSR1, before)
+        with Publisher("test", [mesh / "source-1"]) as publisher:
+            publisher.send(b"command")
+        assert any(isinstance(event, Batch) for event in subscriber)
+
+    with Subscriber([mesh / "receiver-1"], [Now("south")]) as refused:
+        for _ in range(2):
+            with pytest.raises(rankcast.Refused):
+                next(refused)

@@ -1,0 +1,103 @@
+"""A subscriber is told of every silence, and one stream's trouble is not another's."""
+
+import contextlib
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+
+import pytest
+from conftest import RANKCAST, Mesh
+
+from rankcast import Batch, Now, Oldest, Publisher, Start, State, StateChange, Subscriber
+
+PATIENCE = 60
+two_streams = pytest.mark.parametrize("mesh", [["--streams", "2"]], indirect=True)
+
+
+@contextlib.contextmanager
+def subscribe(mesh: Mesh, receivers: list[str], *starts: Start) -> Iterator[Subscriber]:
+    """A subscriber that ends if a test hangs."""
+    with Subscriber([mesh / name for name in receivers], starts) as subscriber:
+        watchdog = threading.Timer(PATIENCE, subscriber.close)
+        watchdog.start()
+        try:
+            yield subscriber
+        finally:
+            watchdog.cancel()
+
+
+def send(mesh: Mesh, source: str, payload: bytes) -> None:
+    with Publisher("test", [mesh / source]) as publisher:
+        publisher.send(payload).result()
+
+
+def await_live(subscriber: Subscriber, *streams: str) -> None:
+    live = {StateChange(stream, State.LIVE) for stream in streams}
+    while live:
+        live.discard(next(subscriber))
+
+
+def up_to_batch(subscriber: Subscriber) -> tuple[bytes, list[str]]:
+    """The next batch, and the streams that fell silent before it."""
+    silent = []
+    while not isinstance(event := next(subscriber), Batch):
+        if event == StateChange(event.stream, State.SILENT):
+            silent.append(event.stream)
+    return event.payload, silent
+
+
+def apply(mesh: Mesh, old: str, new: str, *flags: str) -> None:
+    topology = mesh / "topology.toml"
+    assert old in topology.read_text()
+    topology.write_text(topology.read_text().replace(old, new, 1))
+    subprocess.run([RANKCAST, "topology", "apply", mesh.root, "--yes", *flags], check=True)
+
+
+def test_a_subscription_that_starts_during_an_outage_is_silent(mesh: Mesh) -> None:
+    mesh.kill("relay-1", "relay-2")
+    with subscribe(mesh, ["receiver-1"], Now("north")) as subscriber:
+        assert next(subscriber) == StateChange("north", State.SILENT)
+        mesh.start("relay-1")
+        await_live(subscriber, "north")
+
+
+def test_a_subscriber_leaves_a_receiver_that_is_cut_off(mesh: Mesh) -> None:
+    def keygen(*arguments: object) -> str:
+        return subprocess.check_output([RANKCAST, "keygen", *map(str, arguments)], text=True).strip()
+
+    with subscribe(mesh, ["receiver-1", "receiver-2"], Oldest("north")) as subscriber:
+        await_live(subscriber, "north")
+        keys = keygen("show", mesh / "receiver-1"), keygen("node", mesh / "new", "--name", "receiver-1")
+        apply(mesh, *keys, "--wait", "2s")
+        assert StateChange("north", State.SILENT) in subscriber
+        send(mesh, "source-1", b"after")
+        assert up_to_batch(subscriber) == (b"after", [])
+
+
+@two_streams
+def test_a_dead_source_does_not_disturb_another_stream(mesh: Mesh) -> None:
+    with subscribe(mesh, ["receiver-1", "receiver-2"], Oldest("north"), Oldest("south")) as subscriber:
+        await_live(subscriber, "north", "south")
+        mesh.kill("source-2")
+        later = threading.Timer(11, send, [mesh, "source-1", b"north"])
+        later.start()
+        assert up_to_batch(subscriber) == (b"north", ["south"])
+        later.join()
+        mesh.start("source-2")
+        send(mesh, "source-2", b"south")
+        assert up_to_batch(subscriber) == (b"south", [])
+
+
+@two_streams
+def test_a_deleted_stream_is_silent_and_the_other_goes_on(mesh: Mesh) -> None:
+    with subscribe(mesh, ["receiver-1"], Oldest("north"), Oldest("south")) as subscriber:
+        await_live(subscriber, "north", "south")
+        apply(mesh, 'name = "south"', 'name = "east"', "--all", "--wait", "50s")
+        time.sleep(0.5)
+        send(mesh, "source-1", b"first")
+        assert up_to_batch(subscriber) == (b"first", ["south"])
+        mesh.kill("receiver-1")
+        mesh.start("receiver-1")
+        send(mesh, "source-1", b"second")
+        assert up_to_batch(subscriber) == (b"second", ["north"])

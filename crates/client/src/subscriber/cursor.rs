@@ -1,0 +1,63 @@
+//! How far one stream has been read, and how it stands.
+
+use std::time::Duration;
+
+use crate::{Error, Kind, Start, State, clock};
+
+/// A stream with no state by then is silent. A node says so itself after 3 s, unless it is old or cannot be heard.
+const TO_FIRST_STATE: Duration = Duration::from_millis(3100);
+/// A reader that was away finds its replies in this time.
+const GRACE: Duration = Duration::from_millis(150);
+
+pub(super) struct Cursor {
+    /// Its place among the subscriber's starts.
+    pub place: usize,
+    pub start: Start,
+    begun: bool,
+    pub state: Option<State>,
+    /// When it last had news, or was last asked for.
+    pub stirred: Duration,
+    /// When it was first asked for, and when it was found to have been without a state for too long.
+    asked: Option<Duration>,
+    doubted: Option<Duration>,
+}
+
+impl Cursor {
+    pub fn new(place: usize, start: Start) -> Self {
+        Self { place, start, begun: false, state: None, stirred: Duration::ZERO, asked: None, doubted: None }
+    }
+
+    /// Its start, for a new call.
+    pub fn ask(&mut self) -> Start {
+        self.stirred = clock::now();
+        self.asked.get_or_insert(self.stirred);
+        self.start.clone()
+    }
+
+    /// When a stream that has had no state is to be taken for silent.
+    pub fn silent_from(&mut self, now: Duration) -> Option<Duration> {
+        let due = self.asked.filter(|_| self.state.is_none())? + TO_FIRST_STATE;
+        Some(if now < due { due } else { *self.doubted.get_or_insert(now) + GRACE })
+    }
+
+    /// Moves past an event, and says whether it is news.
+    pub fn advance(&mut self, kind: &Kind) -> Result<bool, Error> {
+        let mut news = true;
+        match (kind, &mut self.start) {
+            (Kind::State(state), _) => news = self.state.replace(*state) != Some(*state),
+            (Kind::Begin(begin), Start::At(at)) if begin == at => {
+                news = !std::mem::replace(&mut self.begun, true);
+            }
+            (Kind::Begin(begin), Start::Oldest(_) | Start::Now(_)) => {
+                (self.start, self.begun) = (Start::At(begin.clone()), true);
+            }
+            (Kind::Batch(batch), Start::At(at)) if batch.seq == at.next => at.next += 1,
+            (Kind::Gap { seqs, .. }, Start::At(at)) if seqs.start == at.next => at.next = seqs.end,
+            _ => return Err(Error::unexpected("an event out of order")),
+        }
+        if news && self.state == Some(State::Silent) {
+            self.stirred = clock::now();
+        }
+        Ok(news)
+    }
+}

@@ -1,0 +1,188 @@
+//! Some of a subscriber's streams, read in one call at one receiver after another.
+//!
+//! A receiver that is cut off still answers, and looks like one whose source is dead. So a silent stream tries the
+//! other receivers in turn. If other streams are heard, it does so in a call of its own, and they stay as they are.
+
+use std::{collections::VecDeque, pin::Pin, time::Duration};
+
+use tokio::time::{Instant, timeout};
+
+use super::{cursor::Cursor, intake::Intake};
+use crate::{Error, Event, Kind, State, clock, endpoint::Rotation, proto};
+
+/// How long a receiver may bring nothing of a silent stream before the next is tried: enough to fetch a batch from the
+/// keepers of a dead source, and a small part of the usual retention time.
+const STAY: Duration = Duration::from_secs(5);
+
+pub(super) struct Reading {
+    receivers: Rotation,
+    pub cursors: Vec<Cursor>,
+    pub headers: bool,
+    /// When the age of its last batch held.
+    pub as_of: Duration,
+    /// Whether the subscriber has several streams, so that the deletion of one must not end it.
+    several: bool,
+    /// Whether a receiver has taken the subscription, so that no stream is misspelt.
+    accepted: bool,
+    /// How many more receivers may turn it away before it is back at one that it left of its own accord.
+    detours: usize,
+    call: Call,
+    /// Events of the subscriber's own making.
+    notices: VecDeque<Event>,
+}
+
+enum Call {
+    /// To be opened, no sooner than this.
+    Due(Instant),
+    /// Kept here, so that a cancelled `next` does not start it over.
+    Opening(Pin<Box<dyn Future<Output = Result<Intake, Error>> + Send>>),
+    Open(Box<Intake>),
+}
+
+/// What comes of waiting.
+pub(super) enum Step {
+    Event(Event),
+    /// A stream that goes its own way.
+    Split(Reading),
+}
+
+impl Reading {
+    pub fn new(receivers: Rotation, cursors: Vec<Cursor>) -> Self {
+        Self {
+            receivers,
+            several: cursors.len() > 1,
+            cursors,
+            headers: false,
+            as_of: Duration::ZERO,
+            accepted: false,
+            detours: 0,
+            call: Call::Due(Instant::now()),
+            notices: VecDeque::new(),
+        }
+    }
+
+    /// The next notice, or else if `batches`, the next batch or gap. This is cancel safe.
+    pub async fn next(&mut self, batches: bool) -> Result<Step, Error> {
+        loop {
+            if let Some(notice) = self.notices.pop_front() {
+                return Ok(Step::Event(notice));
+            }
+            if let Some(split) = self.move_on() {
+                return Ok(Step::Split(split));
+            }
+            self.open_if_due()?;
+            let read = match self.patience() {
+                None => self.read(batches).await,
+                Some(_) if !self.notices.is_empty() => continue,
+                Some(patience) => timeout(patience, self.read(batches)).await.unwrap_or(Ok(None)),
+            };
+            match read {
+                Ok(Some(event)) => return Ok(Step::Event(event)),
+                Ok(None) => {}
+                Err(Error::Unavailable(reason)) => self.lost(&reason),
+                Err(error) if self.detours > 0 && matches!(self.call, Call::Opening(_)) => {
+                    tracing::warn!("{error}; trying the next receiver");
+                    self.lost(&error.to_string());
+                }
+                Err(error) => {
+                    self.call = Call::Due(Instant::now());
+                    return Err(error);
+                }
+            }
+        }
+    }
+
+    fn open_if_due(&mut self) -> Result<(), Error> {
+        let Call::Due(time) = self.call else { return Ok(()) };
+        let first = proto::SubscribeRequest {
+            starts: self.cursors.iter_mut().map(|cursor| cursor.ask().into()).collect(),
+            headers: self.headers,
+            wait_for_missing: self.several && self.accepted,
+            ..Default::default()
+        };
+        let receiver = self.receivers.current()?.clone();
+        self.call = Call::Opening(Box::pin(async move {
+            tokio::time::sleep_until(time).await;
+            Intake::open(&receiver, first).await
+        }));
+        Ok(())
+    }
+
+    /// The call's next event, if that is news.
+    async fn read(&mut self, batches: bool) -> Result<Option<Event>, Error> {
+        if let Call::Opening(opening) = &mut self.call {
+            self.call = Call::Open(Box::new(opening.await?));
+            (self.accepted, self.detours) = (true, 0);
+        }
+        let Call::Open(intake) = &mut self.call else { return Ok(None) };
+        let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
+        let event = intake.next(batches, live).await?;
+        self.receivers.served();
+        let Some(cursor) = self.cursors.iter_mut().find(|cursor| cursor.start.stream() == event.stream)
+        else {
+            let left = intake.has_left(&event.stream).then_some(None);
+            return left.ok_or_else(|| Error::unexpected("a stream that was not asked for"));
+        };
+        if matches!(event.kind, Some(proto::event::Kind::Batch(_))) {
+            self.as_of = clock::boot_time();
+        }
+        let event = Event::read(event, clock::now())?;
+        Ok(cursor.advance(&event.kind)?.then_some(event))
+    }
+
+    /// Silences the streams whose first state is overdue, and says how soon to look at the streams again, if at all.
+    fn patience(&mut self) -> Option<Duration> {
+        let mut patience = None;
+        for cursor in
+            self.cursors.iter_mut().filter(|cursor| matches!(cursor.state, None | Some(State::Silent)))
+        {
+            let now = clock::now();
+            let wait = cursor.silent_from(now).map(|due| due.saturating_sub(now));
+            if wait == Some(Duration::ZERO) {
+                self.notices.extend(silence(cursor));
+            }
+            let to_move_on = (self.receivers.others() > 0).then_some(clock::INTERVAL);
+            patience = [patience, wait, to_move_on].into_iter().flatten().min();
+        }
+        patience
+    }
+
+    /// Sends a stream on to the next receiver, if this one has said for long enough that it has nothing of it.
+    fn move_on(&mut self) -> Option<Self> {
+        let Call::Open(intake) = &mut self.call else { return None };
+        let is_dry =
+            |cursor: &Cursor| cursor.state == Some(State::Silent) && !intake.holds(cursor.start.stream());
+        let is_due = |cursor: &Cursor| intake.replied() >= cursor.stirred + STAY && is_dry(cursor);
+        let index = self.cursors.iter().position(is_due).filter(|_| self.receivers.others() > 0)?;
+        if self.cursors.iter().all(is_dry) {
+            self.try_others();
+            return None;
+        }
+        let cursor = self.cursors.remove(index);
+        intake.leave(cursor.start.stream());
+        let alone = Self::new(self.receivers.clone(), vec![cursor]);
+        let mut split = Self { headers: self.headers, several: true, accepted: true, ..alone };
+        split.try_others();
+        Some(split)
+    }
+
+    fn try_others(&mut self) {
+        self.call = Call::Due(Instant::now() + self.receivers.failed());
+        self.detours = self.receivers.others();
+    }
+
+    fn lost(&mut self, reason: &str) {
+        self.call = Call::Due(Instant::now() + self.receivers.failed());
+        self.detours = self.detours.saturating_sub(1);
+        for notice in self.cursors.iter_mut().filter_map(silence) {
+            tracing::warn!(stream = notice.stream, "{reason}; trying again");
+            self.notices.push_back(notice);
+        }
+    }
+}
+
+/// Takes a stream for silent, and gives the notice if that is news.
+fn silence(cursor: &mut Cursor) -> Option<Event> {
+    let kind = Kind::State(State::Silent);
+    (cursor.advance(&kind) == Ok(true)).then(|| Event { stream: cursor.start.stream().into(), kind })
+}

@@ -1,0 +1,81 @@
+//! A connection that fails when nothing comes. HTTP/2's own check counts only whole frames and answers to pings,
+//! which on a slow line can each take many seconds.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{Interval, MissedTickBehavior, interval},
+};
+
+/// The quiet is counted in ticks, so that a stop of this process, which sends no pings either, counts as one.
+const TICK: Duration = Duration::from_millis(100);
+/// A node that is paused or cut off is noticed within 3 s.
+const QUIET_TICKS: u32 = 30;
+
+pub(crate) struct Watched<S> {
+    stream: S,
+    ticks: Interval,
+    quiet: u32,
+}
+
+impl<S> Watched<S> {
+    pub(crate) fn new(stream: S) -> Self {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        Self { stream, ticks, quiet: 0 }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(context, buffer) {
+            self.quiet = 0;
+            return Poll::Ready(read);
+        }
+        while self.quiet < QUIET_TICKS {
+            ready!(self.ticks.poll_tick(context));
+            self.quiet += 1;
+        }
+        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "nothing came from it for 3 s")))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,185 @@
+//! A subscriber is told of every silence, and one stream's trouble is not another's.
+
+use std::{future::poll_fn, time::Duration};
+
+use rankcast_client::{Endpoint, Kind, Start, State, Subscriber, transport::ShortPath};
+use rankcast_embed::{Delivery, Feed, Receiver, StreamState};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{UnixListener, UnixStream},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    grid::{Grid, PATIENCE, noise},
+    silence::next,
+};
+
+const APPLY: &str = "topology apply --yes --all --wait 50s";
+const BOTH: [&str; 2] = ["receiver-1", "receiver-2"];
+const SILENT: Kind = Kind::State(State::Silent);
+
+fn two_streams() -> Grid {
+    let mut grid = Grid::empty();
+    grid.ok(&format!("init . --streams 2 --rate 100 --address {}", grid.address));
+    let nodes = std::fs::read_dir(grid.path("")).unwrap().map(|entry| entry.unwrap().file_name());
+    let nodes = nodes.map(|name| name.into_string().unwrap());
+    let nodes: Vec<_> = nodes.filter(|name| grid.path(name).join("node.toml").exists()).collect();
+    grid.start(&nodes.join(" "));
+    grid
+}
+
+/// A subscriber to whom each of the streams is live.
+async fn live<const N: usize>(grid: &Grid, receivers: [&str; N], streams: &[&str]) -> Subscriber {
+    let starts = streams.iter().map(|&stream| Start::Oldest(stream.into()));
+    let (mut subscriber, mut left) = (Subscriber::new(grid.endpoints(receivers), starts), streams.to_vec());
+    while !left.is_empty() {
+        let event = timeout(PATIENCE, subscriber.next()).await.unwrap().unwrap();
+        left.retain(|&stream| event.stream != stream || event.kind != Kind::State(State::Live));
+    }
+    subscriber
+}
+
+/// The streams that fall silent, and then the next batch.
+async fn up_to_batch(subscriber: &mut Subscriber) -> Vec<String> {
+    let mut told = Vec::new();
+    loop {
+        let event = timeout(PATIENCE, subscriber.next()).await.unwrap().unwrap();
+        match event.kind {
+            SILENT => told.push(format!("{} silent", event.stream)),
+            Kind::Batch(batch) => {
+                return [told, vec![String::from_utf8(batch.payload.into()).unwrap()]].concat();
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn recv(feed: &mut Feed) -> (String, Delivery) {
+    let event = timeout(PATIENCE, poll_fn(|context| feed.poll_recv(context))).await.unwrap().unwrap();
+    (event.stream.to_string(), event.delivery)
+}
+
+fn send(grid: &Grid, source: &str, payload: &str) {
+    grid.pipe(&format!("publish {source} --timeout 50s"), payload.as_bytes());
+}
+
+#[tokio::test]
+async fn a_subscription_that_starts_during_an_outage_is_silent() {
+    let mut grid = Grid::running();
+    grid.kill("relay-1 relay-2 receiver-2");
+    let embedded = Receiver::start(grid.path("receiver-2")).unwrap();
+    let mut feed = embedded.feed([("north", rankcast_embed::Start::Now)]).unwrap();
+    let mut subscriber = Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Now("north".into())]);
+    let (told, (_, fed)) = tokio::join!(next(&mut subscriber), recv(&mut feed));
+    assert!(told == SILENT && matches!(fed, Delivery::State(StreamState::Silent)), "{told:?}, {fed:?}");
+    grid.start("relay-1");
+    while next(&mut subscriber).await != Kind::State(State::Live) {}
+    while !matches!(recv(&mut feed).await.1, Delivery::State(StreamState::Live)) {}
+}
+
+#[tokio::test]
+async fn a_subscriber_leaves_a_receiver_that_is_cut_off() {
+    let grid = Grid::running();
+    let mut subscriber = live(&grid, BOTH, &["north"]).await;
+    let [old, new] =
+        ["show receiver-1", "node new --name receiver-1"].map(|how| grid.ok(&format!("keygen {how}")));
+    grid.edit("topology.toml", old.trim(), new.trim());
+    grid.ok("topology apply --yes --wait 2s");
+    while next(&mut subscriber).await != SILENT {}
+    send(&grid, "source-1", "after");
+    assert_eq!(up_to_batch(&mut subscriber).await, ["after"]);
+}
+
+#[tokio::test]
+async fn one_stream_moves_to_another_receiver_and_the_other_is_not_disturbed() {
+    let grid = two_streams();
+    let mut subscriber = live(&grid, BOTH, &["north", "south"]).await;
+    grid.edit("topology.toml", "name = \"receiver-1\"\n", "name = \"receiver-1\"\ntakes = [\"north\"]\n");
+    grid.ok(APPLY);
+    send(&grid, "source-2", "south");
+    assert_eq!(up_to_batch(&mut subscriber).await, ["south silent", "south"]);
+    send(&grid, "source-1", "north");
+    assert_eq!(up_to_batch(&mut subscriber).await, ["north"]);
+    let positions: Vec<_> = subscriber.positions().map(|at| (at.stream.as_str(), at.next)).collect();
+    assert_eq!(positions, [("north", 2), ("south", 2)]);
+}
+
+#[tokio::test]
+async fn a_fallback_that_refuses_does_not_end_a_subscriber_whose_source_is_away() {
+    let mut grid = Grid::new();
+    grid.write("receiver-2/node.toml", "name = 'receiver-2'\n[api]\nsubscribe = []");
+    grid.start_all();
+    let mut subscriber = live(&grid, BOTH, &["north"]).await;
+    grid.kill("source-1");
+    while next(&mut subscriber).await != SILENT {}
+    let event = timeout(Duration::from_secs(7), subscriber.next()).await;
+    assert!(event.is_err(), "{event:?}");
+    grid.start("source-1");
+    send(&grid, "source-1", "back");
+    assert_eq!(up_to_batch(&mut subscriber).await, ["back"]);
+}
+
+#[tokio::test]
+async fn a_deleted_stream_is_silent_until_it_is_back_and_the_other_goes_on() {
+    let mut grid = two_streams();
+    let mut subscriber = live(&grid, ["receiver-1"], &["north", "south"]).await;
+    grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
+    grid.ok(APPLY);
+    send(&grid, "source-1", "first");
+    assert_eq!(up_to_batch(&mut subscriber).await, ["south silent", "first"]);
+
+    // A program that restarts, and one that reconnects.
+    let saved: Vec<_> = subscriber.positions().cloned().map(Start::At).collect();
+    let mut restarted = Subscriber::new(grid.endpoints(["receiver-2"]), saved);
+    grid.kill("receiver-1");
+    grid.start("receiver-1");
+    send(&grid, "source-1", "second");
+    assert_eq!(up_to_batch(&mut subscriber).await, ["north silent", "second"]);
+    assert_eq!(up_to_batch(&mut restarted).await, ["south silent", "second"]);
+
+    grid.edit("topology.toml", "name = \"east\"", "name = \"south\"");
+    grid.ok(APPLY);
+    send(&grid, "source-2", "back");
+    assert_eq!(up_to_batch(&mut restarted).await, ["back"]);
+}
+
+#[tokio::test]
+async fn nor_does_it_end_an_embedded_feed() {
+    let mut grid = two_streams();
+    grid.kill("receiver-2");
+    let embedded = Receiver::start(grid.path("receiver-2")).unwrap();
+    let mut feed =
+        embedded.feed(["north", "south"].map(|name| (name, rankcast_embed::Start::Oldest))).unwrap();
+    grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
+    grid.ok(APPLY);
+    send(&grid, "source-1", "north");
+    while !matches!(recv(&mut feed).await, (name, Delivery::State(StreamState::Silent)) if name == "south") {}
+    while !matches!(recv(&mut feed).await.1, Delivery::Batch { .. }) {}
+}
+
+#[tokio::test]
+async fn batches_cross_a_line_that_takes_seconds_for_each() {
+    /// About 80 kbit/s, so a batch takes longer than a lost receiver is waited for.
+    const BYTES_A_TENTH: usize = 1000;
+    let grid = Grid::running();
+    let sent = noise(48_000);
+    grid.pipe("publish source-1 --timeout 50s", &sent);
+    let [near, far] =
+        ["slow.sock", "receiver-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
+    let listener = UnixListener::bind(&near).unwrap();
+    tokio::spawn(async move {
+        let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
+        let (mut replies, mut to_node) = UnixStream::connect(&far).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
+        let mut buffer = [0; BYTES_A_TENTH];
+        while let Ok(len @ 1..) = replies.read(&mut buffer).await {
+            _ = to_client.write_all(&buffer[..len]).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    // A fallback must not tempt it away either.
+    let receivers = ["slow.sock", "absent"].map(|name| Endpoint::local(grid.path(name)));
+    let mut subscriber = Subscriber::new(receivers, [Start::Oldest("north".into())]);
+    while !matches!(next(&mut subscriber).await, Kind::Batch(batch) if batch.payload == sent) {}
+}
