@@ -8,8 +8,8 @@ use std::{
 use rankcast_client::{proto::rankcast_client::RankcastClient, transport::ShortPath};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tokio::time::timeout;
-use tonic::{Code, client::Grpc};
-use tonic_prost::ProstCodec;
+use tonic::{Code, body::Body, codegen::http::Request};
+use tower::ServiceExt;
 
 use crate::{
     grid::{Grid, PATIENCE},
@@ -129,12 +129,15 @@ async fn a_call_without_its_grant_is_refused_before_its_request_has_come() {
     let mut grid = Grid::new();
     grant(&grid, "receiver-1", "publish = []\noperate = []");
     grid.start("receiver-1");
-    let mut client = Grpc::new(channel(&grid, "receiver-1/api.sock").await);
+    let channel = channel(&grid, "receiver-1/api.sock").await;
     for method in ["ApplyTopology", "GetStatus", "GetTopology", "Takeover", "GetOutcome", "GetLastRequest"] {
-        client.ready().await.unwrap();
-        let path = format!("/rankcast.v1.Rankcast/{method}").try_into().unwrap();
-        let endless = tonic::Request::new(tokio_stream::pending());
-        let call = client.client_streaming(endless, path, ProstCodec::<(), ()>::default());
+        // The stubs of these methods would end their request, so that of another is sent to their path.
+        let mut client =
+            RankcastClient::new(channel.clone().map_request(move |mut request: Request<Body>| {
+                *request.uri_mut() = format!("/rankcast.v1.Rankcast/{method}").parse().unwrap();
+                request
+            }));
+        let call = client.check_sent(tokio_stream::pending());
         let refusal = timeout(PATIENCE, call).await.expect(method).unwrap_err();
         assert_eq!(refusal.code(), Code::PermissionDenied, "{method}");
     }
