@@ -77,6 +77,9 @@ impl<R: BufRead> Batches<R> {
     }
 
     fn line(&mut self) -> Result<Vec<u8>> {
+        // A first line of UTF-16 may have its only NUL just past what looks like its end.
+        let mut after_end = self.input.fill_buf()?.iter().skip_while(|&&byte| byte != b'\n').skip(1);
+        let is_cut_within = self.count == 1 && after_end.next() == Some(&0);
         let mut line = Vec::new();
         let longest = BYTE_ORDER_MARK.len() + MAX_BATCH_BYTES + b"\r\n".len();
         self.input.by_ref().take(longest as u64).read_until(b'\n', &mut line)?;
@@ -85,6 +88,11 @@ impl<R: BufRead> Batches<R> {
         ensure!(
             self.count > 1 || !matches!(line[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]),
             "it is UTF-16, whose lines would be cut within a character; save it as UTF-8"
+        );
+        ensure!(
+            !is_cut_within && !line.contains(&0),
+            "line {} has a NUL, so it is not text; if it is UTF-16, save it as UTF-8",
+            self.count
         );
         if self.count == 1 && line.starts_with(BYTE_ORDER_MARK) {
             line.drain(..BYTE_ORDER_MARK.len());
@@ -146,6 +154,18 @@ mod tests {
             assert!(cut(&[b'x'; MAX_BATCH_BYTES + 1], framing).unwrap_err().contains("49152"));
             assert!(cut(&[b'x'; 2 * MAX_BATCH_BYTES], framing).unwrap_err().contains("49152"));
         }
+    }
+
+    #[test]
+    fn no_line_of_utf_16_is_sent_though_it_has_no_mark() {
+        for text in ["breaker-7 open\r\n", "a", "\nopen", "\u{5f00}\u{5173}\nopen"] {
+            for bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+                let input: Vec<_> = text.encode_utf16().flat_map(bytes).collect();
+                let first = Batches::new(&input[..], Framing::Lines, 2).next().unwrap();
+                assert!(first.unwrap_err().to_string().contains("UTF-16"), "{text:?}");
+            }
+        }
+        assert!(cut(b"a\nb\0c\n", Framing::Lines).unwrap_err().contains("line 2"));
     }
 
     #[test]

@@ -81,8 +81,9 @@ impl Shared {
 impl Read for Input {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         // A look must not miss bytes that have left the pipe and are not yet counted, nor wait for a read.
+        // This also waits for the first writer of a named pipe.
         if self.is_watched {
-            poll(&mut [PollFd::new(&self.shared.file, PollFlags::IN)], None)?;
+            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&self.shared.file, PollFlags::IN)], None))?;
         }
         let mut progress = self.shared.lock();
         let len = (&self.shared.file).read(buffer)?;

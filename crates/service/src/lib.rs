@@ -10,7 +10,11 @@ mod publish;
 mod sessions;
 mod subscribe;
 
-use std::{io, path::Path, sync::Arc};
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use rankcast_node::{Config, Folder, Hooks};
 use tokio::signal::unix::{SignalKind, signal};
@@ -68,4 +72,13 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Set by the handler of SIGTERM or Ctrl-C itself, so before any runtime has heard of it.
+pub fn stop_flag() -> io::Result<Arc<AtomicBool>> {
+    let flag = Arc::default();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        signal_hook::flag::register(kind.as_raw_value(), Arc::clone(&flag))?;
+    }
+    Ok(flag)
 }

@@ -1,27 +1,33 @@
 //! `rankcast publish`
 
 use std::{
-    fs::File,
-    io::{self, BufReader, BufWriter, Write},
+    fmt,
+    io::{self, BufReader, BufWriter, Stdout, Write},
     os::fd::AsFd,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
     thread,
     time::Duration,
 };
 
 use anstream::eprintln;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::value_parser;
 use futures_util::{FutureExt, stream};
-use rankcast_client::{Error, MAX_BATCH_BYTES, Publisher, Receipt, clock};
-use tokio::sync::mpsc;
+use rankcast_client::{Endpoint, Error, MAX_BATCH_BYTES, Publisher, Receipt, clock};
+use rustix::fs::{Mode, OFlags};
+use tokio::sync::{Notify, mpsc};
 
 use crate::{
     block_on,
     connect::TlsArgs,
     framing::{Batches, Framing},
     input::Input,
+    stop,
 };
 
 const READ_BYTES: usize = 64 << 10;
@@ -29,6 +35,7 @@ const READ_BYTES: usize = 64 << 10;
 /// Small batches would only grow old in a wide one.
 const LARGE_BYTES: usize = 8 << 10;
 const PIPE_BYTES: usize = 1 << 20;
+const INTERRUPTED: &str = "it was interrupted";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -70,21 +77,71 @@ struct Batch {
     made: Duration,
 }
 
+/// How far the job has come.
+#[derive(Default)]
+struct Account {
+    offered: AtomicU64,
+    committed: AtomicU64,
+}
+
+impl fmt::Display for Account {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let committed = self.committed.load(SeqCst);
+        match self.offered.load(SeqCst) - committed {
+            0 => write!(f, "{committed} batches were committed, and none after them was sent"),
+            more => write!(
+                f,
+                "{committed} batches were committed, and up to {more} after them may have been sent"
+            ),
+        }
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     let sources = args.tls.endpoints(&args.source, &args.standby)?;
-    let input = read_ahead(&args)?;
+    let mut input = read_ahead(&args)?;
+    let account = Arc::new(Account::default());
+    let so_far = Arc::clone(&account);
+    let stop = stop::signal(move || format!("{so_far}: {INTERRUPTED}"))?;
+    let stopped = rankcast_service::stop_flag()?;
     block_on(async {
-        let publisher = match &args.id {
-            Some(id) => Publisher::builder(id, sources),
-            None => Publisher::temporary(sources),
+        let mut stop = std::pin::pin!(stop);
+        let publisher = tokio::select! {
+            publisher = open(sources, &mut input, &args) => publisher?,
+            () = &mut stop => bail!("{account}: {INTERRUPTED}"),
         };
-        let publisher = publisher.give_up_after(args.timeout).open().await?;
         let id = publisher.id().to_owned();
-        let (receipts, sent) = mpsc::channel(1024);
-        // Batches before a bad one have been sent, so they are still waited for.
-        let sending = async { Ok(send(publisher, input, receipts, &args).await) };
-        tokio::try_join!(sending, report(sent, &id, args.quiet))?.0
+        let ((receipts, sent), cannot_print) = (mpsc::channel(1024), Notify::new());
+        // Whatever ends the sending, the batches that are on their way are still waited for.
+        let sending = async {
+            Ok(tokio::select! {
+                biased;
+                () = stop => Err(anyhow!(INTERRUPTED)),
+                () = cannot_print.notified() => Ok(()),
+                end = send(publisher, input, receipts, args.valid_for, &account, &stopped) => end,
+            })
+        };
+        let mut out = Printer { out: BufWriter::new(io::stdout()), printed: Ok(()), failed: &cannot_print };
+        let (sent, ()) = tokio::try_join!(sending, report(sent, &id, args.quiet, &mut out, &account))?;
+        sent.and(out.printed.context("cannot write to standard output"))
+            .map_err(|cause| anyhow!("{account}: {cause:#}"))
     })
+}
+
+async fn open(
+    sources: Vec<Endpoint>,
+    input: &mut mpsc::Receiver<Result<Batch>>,
+    args: &Args,
+) -> Result<Publisher> {
+    let publisher = match &args.id {
+        Some(id) => Publisher::builder(id, sources),
+        None => Publisher::temporary(sources),
+    };
+    let publisher = publisher.give_up_after(args.timeout).open().await?;
+    if args.resume {
+        skip_sent(&publisher, input).await?;
+    }
+    Ok(publisher)
 }
 
 /// Reads the inputs on a thread of their own. A bad file stops the command before anything is sent,
@@ -92,15 +149,9 @@ pub fn run(args: Args) -> Result<()> {
 fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
     let (format, size) = (args.format, args.size as usize);
     let began = clock::now();
-    let open = move |file: &Path| -> Result<_> {
-        let (name, input) = match file.to_str() {
-            Some("-") => ("standard input".into(), io::stdin().as_fd().try_clone_to_owned().map(File::from)),
-            _ => (file.display().to_string(), File::open(file)),
-        };
-        // Opening a named pipe waits for its writer.
-        let began = if file == Path::new("-") || file.is_file() { began } else { clock::now() };
-        let input = input.and_then(|input| Input::new(input, began));
-        let input = input.with_context(|| format!("cannot read {name}"))?;
+    let open = move |file: &Path, watched: Option<Input>| -> Result<_> {
+        let name = name(file);
+        let input = watched.map_or_else(|| watch(file, began), Ok)?;
         let mut batches = Batches::new(BufReader::with_capacity(READ_BYTES, input), format, size);
         let mut narrow = file == Path::new("-");
         Ok(std::iter::from_fn(move || {
@@ -115,33 +166,64 @@ fn read_ahead(args: &Args) -> Result<mpsc::Receiver<Result<Batch>>> {
         }))
     };
     let files = if args.files.is_empty() { vec!["-".into()] } else { args.files.clone() };
-    // A pipe can be read only once.
-    for file in
-        files.iter().filter(|&file| file != "-" && (file.is_file() || file.is_dir() || !file.exists()))
-    {
-        open(file)?.next().transpose()?;
+    // A pipe can be read only once, and what is written to it ages while the inputs before it are sent.
+    let mut inputs: Vec<(PathBuf, Option<Input>)> = Vec::new();
+    for file in files {
+        let mut watched = None;
+        if file != Path::new("-") && (file.is_file() || file.is_dir() || !file.exists()) {
+            open(&file, None)?.next().transpose()?;
+        } else if inputs.iter().all(|(earlier, _)| *earlier != file) {
+            watched = Some(watch(&file, began)?);
+        }
+        inputs.push((file, watched));
     }
     let (batches, input) = mpsc::channel(64);
     thread::spawn(move || {
-        let read = |file: &PathBuf| open(file)?.try_for_each(|batch| Ok(batches.blocking_send(Ok(batch?))?));
-        if let Err(error) = files.iter().try_for_each(read) {
+        let read = |(file, watched): (PathBuf, _)| {
+            open(&file, watched)?.try_for_each(|batch| Ok(batches.blocking_send(Ok(batch?))?))
+        };
+        if let Err(error) = inputs.into_iter().try_for_each(read) {
             let _ = batches.blocking_send(Err(error));
         }
     });
     Ok(input)
 }
 
+fn name(file: &Path) -> String {
+    if file == Path::new("-") { "standard input".into() } else { file.display().to_string() }
+}
+
+/// Opens an input, without waiting for a named pipe's writer.
+fn watch(file: &Path, began: Duration) -> Result<Input> {
+    let open = || -> io::Result<_> {
+        if file == Path::new("-") {
+            return io::stdin().as_fd().try_clone_to_owned();
+        }
+        let opened =
+            rustix::fs::open(file, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+        rustix::fs::fcntl_setfl(&opened, OFlags::empty())?;
+        Ok(opened)
+    };
+    open()
+        .and_then(|opened| Input::new(opened.into(), began))
+        .with_context(|| format!("cannot read {}", name(file)))
+}
+
+/// This is cancel safe: each batch that it has offered has its receipt passed on.
 async fn send(
     mut publisher: Publisher,
     mut input: mpsc::Receiver<Result<Batch>>,
     receipts: mpsc::Sender<Receipt>,
-    args: &Args,
+    valid_for: Option<Duration>,
+    account: &Account,
+    stopped: &AtomicBool,
 ) -> Result<()> {
-    if args.resume {
-        skip_sent(&publisher, &mut input).await?;
-    }
     while let Some(Batch { payload, made }) = input.recv().await.transpose()? {
-        receipts.send(publisher.send_made(payload, args.valid_for, made).await?).await?;
+        let place = receipts.reserve().await?;
+        // The same signal may have ended a pipe's writer within this batch.
+        ensure!(!stopped.load(SeqCst), INTERRUPTED);
+        place.send(publisher.send_made(payload, valid_for, made).await?);
+        account.offered.fetch_add(1, SeqCst);
     }
     Ok(())
 }
@@ -160,38 +242,59 @@ async fn skip_sent(publisher: &Publisher, input: &mut mpsc::Receiver<Result<Batc
 }
 
 /// Prints each batch's number as it is committed.
-async fn report(mut sent: mpsc::Receiver<Receipt>, id: &str, quiet: bool) -> Result<()> {
-    let mut out = BufWriter::new(io::stdout());
-    let mut committed = 0_u64;
-    while let Some(receipt) = flush_if_idle(sent.recv(), &mut out).await? {
+async fn report(
+    mut sent: mpsc::Receiver<Receipt>,
+    id: &str,
+    quiet: bool,
+    out: &mut Printer<'_>,
+    account: &Account,
+) -> Result<()> {
+    while let Some(receipt) = out.flush_if_idle(sent.recv()).await {
         let request = receipt.request;
-        let seq = match flush_if_idle(receipt, &mut out).await? {
+        let seq = match out.flush_if_idle(receipt).await {
             Ok(receipt) => receipt.seq,
             Err(error) => {
                 let rest = match error {
                     Error::Unknown(_) => "; some after it may have been sent too",
                     _ => "; none after it was sent",
                 };
-                return Err(anyhow!(
+                let committed = account.committed.load(SeqCst);
+                bail!(
                     "{committed} batches were committed, then request {request} of {id:?} failed{rest}: {error}"
-                ));
+                );
             }
         };
-        committed += 1;
+        account.committed.fetch_add(1, SeqCst);
         match seq {
             _ if quiet => {}
-            Some(seq) => writeln!(out, "committed {seq}")?,
-            None => writeln!(out, "committed")?,
+            Some(seq) => out.attempt(|out| writeln!(out, "committed {seq}")),
+            None => out.attempt(|out| writeln!(out, "committed")),
         }
     }
-    Ok(out.flush()?)
+    out.attempt(Write::flush);
+    Ok(())
 }
 
-async fn flush_if_idle<T>(work: impl Future<Output = T>, out: &mut impl Write) -> io::Result<T> {
-    let mut work = std::pin::pin!(work);
-    if let Some(done) = work.as_mut().now_or_never() {
-        return Ok(done);
+/// Standard output. A failure ends the sending, but not the counting.
+struct Printer<'a> {
+    out: BufWriter<Stdout>,
+    printed: io::Result<()>,
+    failed: &'a Notify,
+}
+
+impl Printer<'_> {
+    fn attempt(&mut self, write: impl FnOnce(&mut BufWriter<Stdout>) -> io::Result<()>) {
+        if self.printed.is_ok() {
+            self.printed = write(&mut self.out).inspect_err(|_| self.failed.notify_one());
+        }
     }
-    out.flush()?;
-    Ok(work.await)
+
+    async fn flush_if_idle<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        if let Some(done) = work.as_mut().now_or_never() {
+            return done;
+        }
+        self.attempt(Write::flush);
+        work.await
+    }
 }

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::Value;
 
 use crate::grid::{Grid, Running, noise};
@@ -126,4 +127,31 @@ fn git_takes_no_private_key() {
     let added = git(&["add", "--dry-run", "."]);
     assert!(added.contains("topology.toml") && added.contains("spare/node.toml"), "{added}");
     assert!(!["key", "second", "third"].iter().any(|name| added.contains(name)), "{added}");
+}
+
+#[test]
+fn a_command_ages_in_a_pipe_that_waits_for_its_turn() {
+    const WAIT: Duration = Duration::from_millis(1500);
+    let grid = Grid::running();
+    for name in ["second", "third"] {
+        mkfifoat(CWD, grid.path(name), Mode::RWXU).unwrap();
+    }
+    // With both ends open it takes bytes at once, like a shell's `<(...)`.
+    let mut second = std::fs::File::options().read(true).write(true).open(grid.path("second")).unwrap();
+    let mut publish = publishing(&grid, "--valid-for 1s - second third");
+    give(&mut publish, "first\n");
+    publish.prints("committed 1");
+    second.write_all(b"old\n").unwrap();
+    thread::sleep(WAIT);
+    drop(publish.0.stdin.take());
+    publish.prints("committed 2");
+    drop(second);
+    let written = std::time::Instant::now();
+    grid.write("third", "new\n");
+    assert!(publish.wait().success());
+    let events = grid.ok("subscribe receiver-1 --from oldest --format json --count 3");
+    let events = events.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let ages: Vec<_> = events.filter(|event| event["seq"].is_u64()).map(|it| it["age_us"].as_u64()).collect();
+    let [old, new] = [ages[1], ages[2]].map(|age| Duration::from_micros(age.unwrap()));
+    assert!(old >= WAIT && new < written.elapsed() + WAIT, "{old:?}, {new:?}");
 }

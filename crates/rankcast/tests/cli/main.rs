@@ -16,5 +16,6 @@ mod ports;
 mod reshaping;
 mod setup;
 mod silence;
+mod stops;
 mod stored;
 mod upgrade;

@@ -14,7 +14,7 @@ use self::{
     output::{Output, OutputArgs},
     positions::PositionFile,
 };
-use crate::{block_on, connect::TlsArgs};
+use crate::{block_on, connect::TlsArgs, stop};
 
 /// A crash repeats at most this much of the output.
 const SAVE_INTERVAL: Duration = Duration::from_millis(200);
@@ -68,61 +68,101 @@ impl FromStr for Origin {
 pub fn run(args: Args) -> Result<()> {
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
     let saved = args.position.as_deref().map(PositionFile::open).transpose()?;
+    let stop =
+        stop::signal(|| "stopped while a write was stuck, so the next start may repeat some batches".into())?;
     block_on(async {
+        let mut stop = std::pin::pin!(stop);
         let streams = match &args.from {
             _ if !args.streams.is_empty() => args.streams.clone(),
             Some(Origin::At(position)) => vec![position.stream.clone()],
-            _ => streams_taken(&receivers).await?,
+            _ => tokio::select! {
+                streams = streams_taken(&receivers) => streams?,
+                () = &mut stop => return Ok(()),
+            },
         };
         let starts = streams.into_iter().map(|stream| start(stream, saved.as_ref(), args.from.as_ref()));
         let starts = starts.collect::<Result<Vec<_>>>()?;
         let subscriber = Subscriber::new(receivers, starts).headers(args.output.headers);
-        follow(subscriber, Output::new(&args.output)?, saved, args.count.unwrap_or(u64::MAX)).await
+        follow(subscriber, Output::new(&args.output)?, saved, args.count.unwrap_or(u64::MAX), stop).await
     })
 }
 
-/// Writes events until a signal, or until `left` batches are out.
+/// Writes events until `stop`, a failure, or `count` batches are out. However it ends, it saves the position after the
+/// last event that was written whole.
 async fn follow(
     mut subscriber: Subscriber,
     mut output: Output<'_>,
     mut saved: Option<PositionFile>,
-    mut left: u64,
+    count: u64,
+    stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let mut stop = std::pin::pin!(rankcast_service::stop_signal()?);
+    let writing = async {
+        let end = pump(&mut subscriber, &mut output, saved.as_mut(), count).await;
+        // What was accepted before a bad batch or a refusal is still written.
+        if end.is_ok() {
+            output.stdout.finish();
+            output.stdout.drain().await?;
+        }
+        end?
+    };
+    let end = tokio::select! {
+        biased;
+        () = stop => None,
+        end = writing => Some(end),
+    };
+    let halted = output.stdout.halt().await;
+    if let Some(file) = &mut saved {
+        if end.is_none() {
+            output.stdout.await_reader().await?;
+        }
+        file.save(output.stdout.delivered()?, || output.sync())?;
+    }
+    end.unwrap_or(Ok(halted?))
+}
+
+/// Gives events to the output. The outer error is that of a write or a save, after which nothing more may be written.
+async fn pump(
+    subscriber: &mut Subscriber,
+    output: &mut Output<'_>,
+    mut saved: Option<&mut PositionFile>,
+    mut left: u64,
+) -> Result<Result<()>> {
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
     saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut save_due, only) = (false, left == 1);
-    // A failed write returns at once: the position must not pass what was not written.
-    let end = loop {
+    while left > 0 {
         if left <= LAST_BATCHES {
             output.stdout.finish();
         }
-        if let Some(file) = saved.as_mut().filter(|_| save_due && output.stdout.is_written()) {
-            file.save(subscriber.positions(), || output.sync())?;
-            save_due = false;
+        if let Some(file) = saved.as_mut().filter(|_| std::mem::take(&mut save_due)) {
+            file.save(output.stdout.taken()?, || output.sync())?;
         }
-        let busy = save_due || output.stdout.is_full();
+        let busy = output.stdout.is_full();
         tokio::select! {
             biased;
-            () = &mut stop => break Ok(()),
             _ = saves.tick(), if saved.is_some() => save_due = true,
             event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
-                let Ok(mut event) = event else { break event.map(drop) };
-                output.write(&mut event, subscriber.as_of(), only)?;
-                // A crash before the first save would let `--from now` skip all until the restart.
-                save_due |= saved.is_some() && matches!(event.kind, Kind::Begin(_));
+                let written = event.map_err(Into::into).and_then(|mut event| {
+                    Ok((output.write(&mut event, subscriber.as_of(), only)?, event))
+                });
+                let Ok((bytes, event)) = written else { return Ok(written.map(drop)) };
                 left -= u64::from(matches!(event.kind, Kind::Batch(_)));
-                if left == 0 {
-                    break Ok(());
+                let Some(file) = &mut saved else { continue };
+                let after = subscriber.positions().find(|position| position.stream == event.stream);
+                match (event.kind, after) {
+                    // A crash before the first save would let `--from now` skip all until the restart.
+                    (Kind::Begin(_), Some(position)) => {
+                        file.set(position.clone());
+                        save_due = true;
+                    }
+                    (Kind::Batch(_) | Kind::Gap { .. }, Some(position)) => file.set_after(bytes, position.clone()),
+                    _ => {}
                 }
             }
             drained = output.stdout.drain(), if !output.stdout.is_written() => drained?,
         }
-    };
-    output.stdout.finish();
-    output.stdout.drain().await?;
-    saved.map(|mut file| file.save(subscriber.positions(), || output.sync())).transpose()?;
-    Ok(end?)
+    }
+    Ok(Ok(()))
 }
 
 /// Asks the first receiver that answers.
@@ -142,8 +182,10 @@ async fn streams_taken(receivers: &[Endpoint]) -> Result<Vec<String>> {
 
 fn start(stream: String, saved: Option<&PositionFile>, from: Option<&Origin>) -> Result<Start> {
     Ok(match (saved.and_then(|file| file.get(&stream)), from) {
-        (Some(position), _) => Start::At(position.clone()),
-        (None, Some(Origin::At(position))) if position.stream == stream => Start::At(position.clone()),
+        (Some(position), _) => Start::At(Position { stream, ..position.clone() }),
+        (None, Some(Origin::At(position))) if position.stream.eq_ignore_ascii_case(&stream) => {
+            Start::At(Position { stream, ..position.clone() })
+        }
         (None, Some(Origin::Oldest)) => Start::Oldest(stream),
         (None, Some(Origin::Now)) => Start::Now(stream),
         (None, _) => bail!("stream {stream} has no position yet: add --from oldest or --from now"),

@@ -64,7 +64,8 @@ impl<'a> Output<'a> {
     }
 
     /// A batch's age held at `as_of`. If it is the `only` one, it cannot be confused with another.
-    pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<()> {
+    /// It returns how many bytes standard output has been given by the event's end.
+    pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<u64> {
         if let (Kind::Batch(batch), Some(max_age)) = (&mut event.kind, self.args.max_age) {
             batch.stale = !batch.is_fresh(max_age);
         }
@@ -99,7 +100,7 @@ impl<'a> Output<'a> {
                 eprintln!("{stream}: numbers {} to {} will never come: {why}", seqs.start, seqs.end - 1);
             }
         }
-        Ok(())
+        Ok(self.stdout.end_event())
     }
 
     fn write_bytes(&mut self, payload: &[u8]) -> io::Result<()> {

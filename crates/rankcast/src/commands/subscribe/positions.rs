@@ -1,7 +1,7 @@
 //! The position file: one line for each stream.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs::File,
     path::{Path, PathBuf},
 };
@@ -13,7 +13,11 @@ use rankcast_topology::text;
 
 pub struct PositionFile {
     path: PathBuf,
+    /// By [`key`].
     positions: BTreeMap<String, Position>,
+    unsaved: bool,
+    /// Positions that hold once so many bytes of the output have been taken.
+    ahead: VecDeque<(u64, Position)>,
     /// Two subscribers would overwrite each other's progress.
     _lock: File,
 }
@@ -27,35 +31,54 @@ impl PositionFile {
         lock.try_lock().with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
         let text = if path.exists() { text::read(path)?.text } else { String::new() };
-        let mut positions = BTreeMap::new();
+        let mut spellings = BTreeMap::new();
         for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
             let position: Position = line.parse().with_context(|| format!("{name}:{number}"))?;
-            if let Some(earlier) = positions.insert(position.stream.clone(), position) {
+            if let Some(earlier) = spellings.insert(position.stream.clone(), position) {
                 bail!("{name}:{number}: stream {} has two positions; keep one", earlier.stream);
             }
         }
-        Ok(Self { path: path.into(), positions, _lock: lock })
+        // Earlier releases kept a line for each spelling. All before the furthest has been written.
+        let mut saved: Vec<_> = spellings.into_values().collect();
+        saved.sort_by_key(|position| position.next);
+        let positions = saved.into_iter().map(|position| (key(&position.stream), position)).collect();
+        Ok(Self { path: path.into(), positions, unsaved: false, ahead: VecDeque::new(), _lock: lock })
     }
 
     pub fn get(&self, stream: &str) -> Option<&Position> {
-        self.positions.get(stream)
+        self.positions.get(&key(stream))
     }
 
-    /// If any stream has moved, makes the output durable with `sync_output`, and then the positions.
-    pub fn save<'a>(
-        &mut self,
-        positions: impl Iterator<Item = &'a Position>,
-        sync_output: impl FnOnce() -> Result<()>,
-    ) -> Result<()> {
-        let moved: Vec<_> =
-            positions.filter(|&position| self.get(&position.stream) != Some(position)).collect();
-        if moved.is_empty() {
-            return Ok(());
-        }
-        sync_output()?;
-        self.positions.extend(moved.into_iter().map(|position| (position.stream.clone(), position.clone())));
-        let text: String = self.positions.values().map(|position| format!("{position}\n")).collect();
-        folder::replace(&self.path, text.as_bytes())
-            .with_context(|| format!("cannot write {}", self.path.display()))
+    /// Notes a position that holds at once.
+    pub fn set(&mut self, position: Position) {
+        let key = key(&position.stream);
+        self.unsaved |= self.positions.get(&key) != Some(&position);
+        self.positions.insert(key, position);
     }
+
+    /// Notes a position that holds once `bytes` of the output have been taken.
+    pub fn set_after(&mut self, bytes: u64, position: Position) {
+        self.ahead.push_back((bytes, position));
+    }
+
+    /// If any stream has moved within the bytes `taken`, makes the output durable with `sync_output`, and then the
+    /// positions.
+    pub fn save(&mut self, taken: u64, sync_output: impl FnOnce() -> Result<()>) -> Result<()> {
+        while let Some((_, position)) = self.ahead.pop_front_if(|(bytes, _)| *bytes <= taken) {
+            self.set(position);
+        }
+        if self.unsaved {
+            sync_output()?;
+            let text: String = self.positions.values().map(|position| format!("{position}\n")).collect();
+            folder::replace(&self.path, text.as_bytes())
+                .with_context(|| format!("cannot write {}", self.path.display()))?;
+            self.unsaved = false;
+        }
+        Ok(())
+    }
+}
+
+/// Nodes take a stream's name in any letter case.
+fn key(stream: &str) -> String {
+    stream.to_ascii_lowercase()
 }

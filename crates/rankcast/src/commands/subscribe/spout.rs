@@ -4,19 +4,22 @@
 //! of a second of its reader's work, and must have run dry before the next event is taken.
 
 use std::{
-    fs::File,
-    io::{self, Write},
+    fs::{File, FileType},
+    io::{self, Seek, Write},
     os::{fd::AsFd, unix::fs::FileTypeExt},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     thread,
     time::{Duration, Instant},
 };
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::task::JoinHandle;
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// How often a pipe is looked at until it is dry: often at first, for a quick reader's sake.
@@ -27,10 +30,19 @@ const BUFFER_BYTES: usize = 1 << 20;
 /// A reader that takes this much in a round gets a longer pipe. The usual one holds a single large batch, so
 /// the two ends take turns.
 const QUICK_ROUND_BYTES: usize = 4 * BUFFER_BYTES;
+/// The longest pipe that any user may have. A quick reader's is half of that, so that a stop finds room to end a batch.
+const LONGEST_PIPE_BYTES: usize = 1 << 20;
+/// A pipe takes so much whole or not at all, so events are written in runs of this size, and larger ones alone.
+const RUN_BYTES: usize = 4096;
+/// How long a stop waits for a write, and then for a pipe's reader to read on or go.
+const TO_END_WRITE: Duration = Duration::from_secs(1);
+const TO_READ_OR_GO: Duration = Duration::from_secs(2);
 
 pub struct Spout {
     end: Arc<End>,
     buffer: Vec<u8>,
+    /// Where each event in it ends.
+    ends: Vec<usize>,
     /// The bytes that a pipe may be given in this round.
     allowance: Option<usize>,
     given: usize,
@@ -44,21 +56,83 @@ struct End {
     /// Not `Stdout`, which would search every batch for line feeds.
     file: File,
     opened: Instant,
+    kind: FileType,
     finishing: AtomicBool,
+    /// No further event is to be begun.
+    halted: AtomicBool,
+    written: AtomicU64,
 }
 
 impl Spout {
     pub fn new() -> io::Result<Self> {
         let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let allowance = file.metadata()?.file_type().is_fifo().then_some(0);
+        let (kind, began) = (file.metadata()?.file_type(), Instant::now());
+        let allowance = kind.is_fifo().then_some(0);
+        let end = Arc::new(End {
+            file,
+            opened: began,
+            kind,
+            finishing: false.into(),
+            halted: false.into(),
+            written: 0.into(),
+        });
+        Ok(Self {
+            end,
+            buffer: Vec::new(),
+            ends: Vec::new(),
+            allowance,
+            given: 0,
+            total: 0,
+            began,
+            writing: None,
+        })
+    }
+
+    /// Ends an event, and says how many bytes it has been given by then.
+    pub fn end_event(&mut self) -> u64 {
+        if self.buffer.len() > self.ends.last().copied().unwrap_or(0) {
+            self.ends.push(self.buffer.len());
+        }
+        self.total + self.buffer.len() as u64
+    }
+
+    /// How many bytes have been written, less those that still lie in a pipe.
+    pub fn taken(&self) -> io::Result<u64> {
+        let written = self.end.written.load(SeqCst);
+        Ok(written.saturating_sub(self.end.unread()?))
+    }
+
+    /// Lets the event that is being written end, and writes no more. It fails if that event is left cut short.
+    pub async fn halt(&mut self) -> io::Result<()> {
+        self.end.halted.store(true, SeqCst);
+        self.finish();
+        let Some((writing, _)) = self.writing.take() else { return Ok(()) };
+        // It may be no pipe.
+        _ = rustix::pipe::fcntl_setpipe_size(&self.end.file, LONGEST_PIPE_BYTES);
+        let stuck = |_| io::Error::other("the output is not being read, and its last batch may be cut short");
+        match timeout(TO_END_WRITE, writing).await.map_err(stuck)?? {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives a pipe's reader, which may have had the same signal, time to read the rest or to go without it.
+    pub async fn await_reader(&self) -> io::Result<()> {
         let began = Instant::now();
-        let end = Arc::new(End { file, opened: began, finishing: false.into() });
-        Ok(Self { end, buffer: Vec::new(), allowance, given: 0, total: 0, began, writing: None })
+        while self.end.unread()? > 0 && !self.end.is_closed()? && began.elapsed() < TO_READ_OR_GO {
+            sleep(LOOKS[1]).await;
+        }
+        Ok(())
+    }
+
+    /// How many bytes its reader has had or can still have, once it has halted.
+    pub fn delivered(&self) -> io::Result<u64> {
+        if self.end.is_closed()? { self.taken() } else { Ok(self.end.written.load(SeqCst)) }
     }
 
     /// From now on it does not wait for a pipe to run dry.
     pub fn finish(&self) {
-        self.end.finishing.store(true, Relaxed);
+        self.end.finishing.store(true, SeqCst);
     }
 
     /// Whether all that it was given has been written.
@@ -82,15 +156,17 @@ impl Spout {
                 Some(ref mut writing) => writing,
                 None => self.start(),
             };
-            let (mut written, ends_round) = (writing.await??, *ends_round);
-            (self.writing, self.given) = (None, self.given + written.len());
+            let (written, ends_round) = (writing.await, *ends_round);
+            self.writing = None;
+            let mut written = written??;
+            self.given += written.len();
             if ends_round {
                 let pace = ROUND.div_duration_f64(self.began.elapsed()).min(2.0);
                 (self.allowance, self.given) = (Some((self.given as f64 * pace) as usize), 0);
                 self.began = Instant::now();
                 if self.allowance >= Some(QUICK_ROUND_BYTES) {
                     // The kernel may refuse, which only costs speed.
-                    _ = rustix::pipe::fcntl_setpipe_size(&self.end.file, BUFFER_BYTES);
+                    _ = rustix::pipe::fcntl_setpipe_size(&self.end.file, LONGEST_PIPE_BYTES / 2);
                 }
             }
             if self.buffer.is_empty() {
@@ -105,9 +181,9 @@ impl Spout {
         let (ends_round, end, bytes) =
             (self.ends_round(), self.end.clone(), std::mem::take(&mut self.buffer));
         self.total += bytes.len() as u64;
-        let total = self.total;
+        let (total, ends) = (self.total, std::mem::take(&mut self.ends));
         let write = move || {
-            (&end.file).write_all(&bytes)?;
+            end.write(&bytes, &ends)?;
             let [mut pause, longest] = LOOKS;
             while ends_round && end.is_draining(total)? {
                 thread::sleep(pause);
@@ -120,18 +196,58 @@ impl Spout {
 
     /// Makes what was written outlast a power cut, if it went to a file.
     pub fn sync(&self) -> io::Result<()> {
-        if self.end.file.metadata()?.is_file() { self.end.file.sync_data() } else { Ok(()) }
+        if self.end.kind.is_file() { self.end.file.sync_data() } else { Ok(()) }
     }
 }
 
 impl End {
+    /// Writes events that end at `ends`, up to a halt.
+    fn write(&self, bytes: &[u8], ends: &[usize]) -> io::Result<()> {
+        let (run, mut at) = (if self.kind.is_file() { bytes.len() } else { RUN_BYTES }, 0);
+        while at < bytes.len() && !self.halted.load(SeqCst) {
+            let next = ends.partition_point(|&end| end <= at);
+            let last = ends.partition_point(|&end| end <= at + run).saturating_sub(1);
+            let end = ends[next.max(last)];
+            while at < end {
+                match (&self.file).write(&bytes[at..end]) {
+                    Ok(len) => {
+                        at += len;
+                        self.written.fetch_add(len as u64, SeqCst);
+                    }
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    Err(error) => {
+                        let whole = ends.iter().rfind(|&&end| end <= at).copied().unwrap_or(0);
+                        return self.take_back((at - whole) as u64).and(Err(error));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the start of an event off the end of a file, or the next run would join it to the whole event.
+    fn take_back(&self, bytes: u64) -> io::Result<()> {
+        let len = self.file.metadata()?.len();
+        if bytes > 0 && self.kind.is_file() && (&self.file).stream_position()? == len {
+            self.file.set_len(len.saturating_sub(bytes))?;
+        }
+        Ok(())
+    }
+
+    fn unread(&self) -> io::Result<u64> {
+        Ok(if self.kind.is_fifo() { rustix::io::ioctl_fionread(&self.file)? } else { 0 })
+    }
+
+    fn is_closed(&self) -> io::Result<bool> {
+        let look = || poll(&mut [PollFd::new(&self.file, PollFlags::empty())], Some(&Timespec::default()));
+        Ok(rustix::io::retry_on_intr(look)? > 0)
+    }
+
     /// Whether a pipe that has been given `total` bytes is worth waiting for. Linux has no event for a dry one.
     fn is_draining(&self, total: u64) -> io::Result<bool> {
-        let left = rustix::io::ioctl_fionread(&self.file)?;
+        let left = self.unread()?;
         let unheeded = left >= total && self.opened.elapsed() >= FIRST_READ;
-        let closed =
-            poll(&mut [PollFd::new(&self.file, PollFlags::empty())], Some(&Timespec::default()))? > 0;
-        Ok(left > 0 && !unheeded && !closed && !self.finishing.load(Relaxed))
+        Ok(left > 0 && !unheeded && !self.is_closed()? && !self.finishing.load(SeqCst))
     }
 }
 

@@ -1,0 +1,135 @@
+//! However `subscribe` stops, its next start repeats and skips nothing. However `publish` does, it says what it sent.
+
+use std::{
+    fs::File,
+    io::{Read, Write},
+    process::{Command, Stdio},
+};
+
+use rustix::{io::ioctl_fionread, process::Signal};
+
+use crate::grid::{Grid, Running, eventually};
+
+const SUBSCRIBE: &str = "subscribe receiver-1 --from oldest --position at";
+
+/// Publishes numbered lines of this size, and returns them.
+fn publish(grid: &Grid, count: usize, size: usize) -> String {
+    let lines: String = (1..=count).map(|number| format!("{number:<size$}\n")).collect();
+    grid.pipe("publish source-1 --format lines --quiet --timeout 50s", lines.as_bytes());
+    lines
+}
+
+/// What the next start writes, up to the end of `sent`.
+fn rest(grid: &Grid, sent: &str) -> String {
+    let next: usize = grid.read("at").split('/').nth(2).unwrap().trim().parse().unwrap();
+    grid.ok(&format!("{SUBSCRIBE} --format lines --count {}", sent.lines().count() + 1 - next))
+}
+
+#[test]
+fn a_batch_that_is_not_text_stops_it_after_those_before() {
+    let grid = Grid::running();
+    grid.pipe("publish source-1 --format lines --timeout 50s", b"a\nb\nc\nM\xfchle\n");
+    grid.ok("subscribe receiver-1 --from oldest --format json --count 4");
+    for expected in ["a\nb\nc\n", ""] {
+        let run = grid.run(SUBSCRIBE, b"");
+        assert!(run.err.contains("batch 4 of stream north is not"), "{}", run.err);
+        assert_eq!(run.out, expected.as_bytes());
+    }
+}
+
+#[test]
+fn a_reader_that_goes_is_given_what_it_had_not_read() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 300, 999);
+    for signal in [None, Some(Signal::INT)] {
+        _ = std::fs::remove_file(grid.path("at"));
+        let mut subscribe = grid.spawn(SUBSCRIBE);
+        let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 100 * 1000]);
+        pipe.read_exact(&mut read).unwrap();
+        eventually("more in the pipe", || ioctl_fionread(&pipe).unwrap() > 0);
+        signal.into_iter().for_each(|signal| subscribe.signal(signal));
+        drop(pipe);
+        subscribe.wait();
+        assert!(String::from_utf8(read).unwrap() + &rest(&grid, &sent) == sent, "{signal:?}");
+    }
+}
+
+#[test]
+fn a_signal_ends_it_on_a_full_pipe_with_no_batch_cut_short() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 40, 48_000);
+    let mut subscribe = grid.spawn(SUBSCRIBE);
+    let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), String::new());
+    eventually("a full pipe", || ioctl_fionread(&pipe).unwrap() > 48_001);
+    subscribe.signal(Signal::TERM);
+    assert!(subscribe.wait().success());
+    pipe.read_to_string(&mut read).unwrap();
+    assert!(read + &rest(&grid, &sent) == sent);
+}
+
+#[test]
+fn a_file_that_cannot_grow_is_left_with_whole_batches() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 100, 999);
+    let mut limited = Command::new("sh");
+    limited.current_dir(grid.path("")).stdout(File::create(grid.path("out")).unwrap()).stderr(Stdio::null());
+    limited.arg("-c").arg(format!("trap '' XFSZ; ulimit -f 41; exec \"$0\" {SUBSCRIBE}")).arg(&grid.binary);
+    assert_eq!(Running(limited.spawn().unwrap()).wait().code(), Some(1));
+    assert!(grid.read("out") + &rest(&grid, &sent) == sent);
+}
+
+#[test]
+fn a_position_holds_however_its_stream_is_spelt() {
+    let grid = Grid::running();
+    grid.publish("a b c d");
+    let next = |stream: &str| grid.ok(&format!("{SUBSCRIBE} --count 1 --stream {stream}"));
+    assert_eq!([next("north"), next("NORTH")], ["a", "b"]);
+    // As earlier releases left it.
+    let saved = grid.read("at");
+    grid.write("at", saved.clone() + &saved.replace("NORTH/3", "north/2"));
+    assert_eq!(next("North"), "c");
+    assert_eq!(grid.read("at").lines().count(), 1);
+    grid.fails(&format!("{SUBSCRIBE} --stream north --stream North"), "two starts");
+}
+
+#[test]
+fn publish_says_what_it_committed_when_it_is_interrupted_or_cannot_print() {
+    let mut grid = Grid::with_rate(200);
+    grid.start_all();
+    grid.publish("first");
+    grid.write("job", "command\n".repeat(100_000));
+    let head =
+        || grid.ok("publish source-1 topology.toml")["committed ".len()..].trim().parse::<u64>().unwrap();
+    for interrupted in [true, false] {
+        let (before, mut command) = (head(), grid.command("publish source-1 job --format lines"));
+        let mut publish = Running(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+        publish.prints("committed");
+        if interrupted {
+            publish.signal(Signal::INT);
+        } else {
+            drop(publish.0.stdout.take());
+        }
+        assert_eq!(publish.wait().code(), Some(1));
+        let said = std::io::read_to_string(publish.0.stderr.take().unwrap()).unwrap();
+        let mut counts = said.lines().last().unwrap().split(' ').filter_map(|word| word.parse::<u64>().ok());
+        let (committed, in_doubt) = (counts.next().unwrap(), counts.next().unwrap_or(0));
+        assert!((committed..=committed + in_doubt).contains(&(head() - before - 1)), "{said}");
+    }
+}
+
+#[test]
+fn a_line_that_an_interrupt_cuts_short_is_not_published() {
+    let grid = Grid::running();
+    for _ in 0..10 {
+        let mut command = grid.command("publish source-1 --format lines --timeout 50s");
+        let mut publish = Running(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        let mut input = publish.0.stdin.take().unwrap();
+        input.write_all(b"whole\nopen breaker 7").unwrap();
+        publish.prints("committed");
+        publish.signal(Signal::INT);
+        drop(input);
+        publish.wait();
+    }
+    grid.publish("end");
+    grid.delivers("receiver-1", &("whole ".repeat(10) + "end"));
+}
