@@ -102,8 +102,9 @@ pub struct Annex {
     history: History,
 }
 
-fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<History, D::Error> {
-    Ok(History::deserialize(rest).unwrap_or_default())
+/// Reads a last field that earlier releases did not write.
+pub fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(rest).unwrap_or_default())
 }
 
 pub fn is_temporary(publisher: &str) -> bool {

@@ -350,7 +350,8 @@ impl Store {
         let due = aged || active.bequeathed.is_none_or(|(at, _)| active.len - at >= BEQUEST_BYTES);
         let bequest = self.bequest.clone().filter(|_| due);
         active.bequeathed = bequest.as_ref().map(|left| (active.len, left.rank())).or(active.bequeathed);
-        let record = (Record::State(state), Some(Seal { bequest, ..active.sealer.seal(active.len) }));
+        let start = active.len - self.waiting_bytes;
+        let record = (Record::State(state), Some(Seal { bequest, start, ..active.sealer.seal(active.len) }));
         let end = active.len as usize + frame(&record).len();
         let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
         let padding = Bytes::from_static(&PADDING[..padding]);

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{entry::FRAME_HEAD, message::Bequest};
+use crate::{entry::FRAME_HEAD, ledger::unless_ended, message::Bequest};
 
 /// Follows the state that ends a group, as an `Option`, so that the zeros or nothing that releases
 /// up to 0.2.0 stored read as none.
@@ -14,6 +14,9 @@ pub struct Seal {
     /// A checksum of the heads of all the segment's earlier frames, and so of their bytes.
     pub chain: u32,
     pub bequest: Option<Bequest>,
+    /// Where its group begins. All before that had been synced. Releases before 0.4.0 stored zeros or nothing.
+    #[serde(deserialize_with = "unless_ended")]
+    pub start: u64,
 }
 
 /// Follows a segment's frames, as they are written or read.
@@ -33,6 +36,6 @@ impl Sealer {
 
     /// The seal of a frame that comes next, at this offset.
     pub fn seal(&self, offset: u64) -> Seal {
-        Seal { at: (self.segment, offset), chain: self.chain.clone().finalize(), bequest: None }
+        Seal { at: (self.segment, offset), chain: self.chain.clone().finalize(), bequest: None, start: 0 }
     }
 }
