@@ -1,5 +1,7 @@
 //! Holds a stream to its declared rate, in batches and in bytes, and spreads it so that links can carry it.
 
+use std::time::Duration;
+
 use rankcast_topology::Stream;
 use rankcast_wire::{Budget, Time};
 
@@ -15,6 +17,9 @@ const MOST_FILL: f64 = 0.92;
 const MOST_QUEUE_US: f64 = 50_000.0;
 /// Coefficients, padding and evidence cost a link about as much as this many more bytes in each batch.
 const OVERHEAD_BYTES: f64 = 8_000.0;
+/// No batch holds up the next for longer, in microseconds. That is the gap at the lowest rate, and well within
+/// what publishers wait for an answer.
+const LONGEST_WAIT_US: u64 = 1_000_000;
 
 /// A budget whose tokens are microseconds of the stream's time.
 struct Limit {
@@ -25,8 +30,12 @@ struct Limit {
 }
 
 impl Limit {
+    fn cost(&self, len: u32) -> u64 {
+        (self.batch_us + self.byte_us * f64::from(len)) as u64
+    }
+
     fn charge(&mut self, len: u32, at: Time) {
-        self.budget.charge(at, (self.batch_us + self.byte_us * f64::from(len)) as u64);
+        self.budget.charge(at, self.cost(len).min(LONGEST_WAIT_US));
     }
 
     fn repaid(&self) -> Time {
@@ -42,6 +51,9 @@ pub struct Admission {
     batches: Limit,
     bytes: Limit,
     wire: Limit,
+    /// What batches have cost beyond the longest wait. Only other such batches wait for it.
+    outsize: Budget,
+    charged_at: Time,
     /// When a batch last found nothing owed. A wait before that was not for admission, and earns no credit.
     idle_at: Time,
     /// The share of the fullest link that the declared rate takes.
@@ -51,8 +63,15 @@ pub struct Admission {
 impl Admission {
     pub fn new(stream: &Stream) -> Self {
         let limit = || Limit { budget: Budget::new(1e6, 0), batch_us: 0.0, byte_us: 0.0, burst_us: 0 };
-        let mut admission =
-            Self { batches: limit(), bytes: limit(), wire: limit(), idle_at: Time(0), fill: 0.0 };
+        let mut admission = Self {
+            batches: limit(),
+            bytes: limit(),
+            wire: limit(),
+            outsize: limit().budget,
+            charged_at: Time(0),
+            idle_at: Time(0),
+            fill: 0.0,
+        };
         admission.adjust(stream, None);
         admission
     }
@@ -73,7 +92,26 @@ impl Admission {
 
     /// When the next batch may go.
     pub fn opens(&self) -> Time {
-        self.latest(|limit| Time(limit.repaid().0.saturating_sub(limit.burst_us - 1)))
+        // A debt may be from when the burst was larger, as it is until a new writer has its plan.
+        let repaid = self.latest(|limit| Time(limit.repaid().0.saturating_sub(limit.burst_us - 1)));
+        repaid.min(self.charged_at + Duration::from_micros(LONGEST_WAIT_US))
+    }
+
+    fn excess(&self, len: u32) -> u64 {
+        self.bytes.cost(len).max(self.wire.cost(len)).saturating_sub(LONGEST_WAIT_US)
+    }
+
+    /// Why a batch is too large for now, if it is.
+    pub fn refusal(&self, len: u32, now: Time) -> Option<String> {
+        let wait =
+            self.outsize.holds_at(0).since(now).saturating_sub(Duration::from_micros(self.bytes.burst_us));
+        (self.excess(len) > 0 && !wait.is_zero()).then(|| {
+            format!(
+                "a batch of {len} bytes is far above what the stream declares, and the last such is not paid for until {} s \
+                 from now; offer it then, or raise the stream's `batch_bytes`",
+                wait.as_secs() + 1
+            )
+        })
     }
 
     fn latest(&self, time: impl Fn(&Limit) -> Time) -> Time {
@@ -87,6 +125,7 @@ impl Admission {
 
     /// Takes on what an earlier writer owed, and the batches that it admitted after it had said so.
     pub fn resume(&mut self, owed: u64, later_batches: u64, now: Time) {
+        self.charged_at = now;
         // Word may be old, and so miss any number of batches that have long been paid for.
         let later_us = later_batches as f64 * self.batches.batch_us;
         for limit in [&mut self.batches, &mut self.bytes, &mut self.wire] {
@@ -104,6 +143,8 @@ impl Admission {
         self.batches.charge(len, since);
         self.bytes.charge(len, since);
         self.wire.charge(len, now);
+        self.outsize.charge(now, self.excess(len));
+        self.charged_at = now;
     }
 }
 

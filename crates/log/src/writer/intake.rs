@@ -9,6 +9,7 @@ use rankcast_wire::{
 };
 
 use super::{
+    admission::Admission,
     boarding::Numbered,
     register::{Register, Standing},
 };
@@ -128,14 +129,21 @@ impl Intake {
     }
 
     /// Takes up the next request. Batches below `oldest` have expired.
-    pub fn take(&mut self, register: &mut Register, oldest: Seq, now: Time) -> Option<Taken> {
+    pub fn take(
+        &mut self,
+        register: &mut Register,
+        admission: &Admission,
+        oldest: Seq,
+        now: Time,
+    ) -> Option<Taken> {
         let Queued { ticket, ask, arrived } = self.queue.pop_front()?;
         self.queued_bytes -= ask.bytes();
         let all = register.ledger.next;
         let (answer, next, taken) = match ask {
             Ask::Publish { batch, resumes, made } => {
                 let receipt = Receipt::of(batch.info());
-                match objection(register, &receipt, resumes, oldest) {
+                let too_large = || Some((not_sent(admission.refusal(batch.info().len, now)?, true), 0));
+                match objection(register, &receipt, resumes, oldest).or_else(too_large) {
                     Some((answer, next)) => (answer, next, Taken::Nothing),
                     None => {
                         let (seq, made) = (register.number(receipt), made.unwrap_or(arrived).min(arrived));

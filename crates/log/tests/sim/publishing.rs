@@ -271,3 +271,20 @@ fn a_source_that_is_fenced_unawares_confirms_nothing_and_answers_no_question() {
     assert!(world.alarms.iter().all(|&(host, ..)| host == SOURCE), "{:?}", world.alarms);
     assert!(world.writer(SOURCE).unwrap().confirmed_at() <= Some(cut_at));
 }
+
+#[test]
+fn a_batch_far_above_the_declared_size_holds_up_only_others_like_it() {
+    let world = &mut World::new(1, 3);
+    world.order(|stream| (stream.rate, stream.batch_bytes) = (10, 60));
+    world.run(ms(1000));
+    let sized =
+        |publisher, request, len| Publish { payload: vec![7; len].into(), ..publish(publisher, request) };
+    let began = world.now;
+    assert_eq!(offer(world, SOURCE, sized("large", 1, 48_000)), Outcome::Committed(Some(1)));
+    assert_not_sent(offer(world, SOURCE, sized("large", 2, 48_000)), "`batch_bytes`", true);
+    assert_eq!(offer(world, SOURCE, sized("large", 1, 48_000)), Outcome::Committed(Some(1)));
+    assert_eq!(offer(world, SOURCE, sized("small", 1, 60)), Outcome::Committed(Some(2)));
+    assert!(world.now.since(began) < ms(1100));
+    world.run(ms(65_000));
+    assert_eq!(offer(world, SOURCE, sized("large", 2, 48_000)), Outcome::Committed(Some(3)));
+}
