@@ -41,8 +41,8 @@ pub struct Claim {
 pub struct Candidacy {
     /// The last epoch that this run claimed.
     claimed: Epoch,
-    /// The last that it won.
-    won: Epoch,
+    /// The last that it opened.
+    opened: Epoch,
     /// When the last attempt is given up, unless its opening is committed.
     until: Time,
     /// How long that attempt gets for the promises, and again for the opening.
@@ -241,9 +241,9 @@ impl Writer {
         if next < self.acknowledged {
             return self.lose_log(out);
         }
-        // It knows more than the keepers do of its own epochs.
+        // It knows more than the keepers do of an epoch that it opened. In any other, full keepers run the clock.
         if let Some(Bequest { ages, owed, charged, .. }) =
-            bequest.take_if(|left| left.epoch > self.candidacy.won)
+            bequest.take_if(|left| left.epoch > self.candidacy.opened)
         {
             self.expiry.resume(ages, next, out.now);
             // It may not live to its next beat.
@@ -251,7 +251,7 @@ impl Writer {
             let charged = ledger.voids.last().map_or(charged, |void| void.end.max(charged));
             self.admission.resume(owed, ledger.next.saturating_sub(charged), out.now);
         }
-        (self.candidacy.won, self.candidacy.until) = (epoch, out.now + self.candidacy.span);
+        self.candidacy.until = out.now + self.candidacy.span;
         ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
         let (pipeline, register) =
             (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts));
@@ -265,6 +265,7 @@ impl Writer {
             self.next_beat = self.next_beat.min(now + self.beat_gap(now));
         }
         let candidacy = &mut self.candidacy;
+        candidacy.opened = candidacy.claimed;
         (candidacy.has_led, candidacy.failures, candidacy.until) = (true, 0, Time(0));
     }
 
