@@ -48,6 +48,9 @@ pub struct Candidacy {
     /// How long that attempt gets for the promises, and again for the opening.
     span: Duration,
     failures: u32,
+    /// The keepers whose logs attempts have continued since the last opening. The others may be unable to copy those,
+    /// so they are not asked again while a majority can do without them.
+    tried: Vec<NodeId>,
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
     pub has_led: bool,
     witnessed: Witnessed,
@@ -141,6 +144,9 @@ impl Writer {
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
     pub(super) fn contend(&mut self, out: &mut Outbox) {
         self.candidacy.waits_until = self.awaits_relays(out.now);
+        if self.epoch().is_none() && !self.roll.present_without(&self.candidacy.tried, &self.group, out.now) {
+            self.candidacy.tried.clear();
+        }
         let Candidacy { claimed, until, span, .. } = self.candidacy;
         if !matches!(self.role, Role::Waiting) {
             if era(claimed) != self.group.stream.era {
@@ -206,7 +212,9 @@ impl Writer {
 
     pub(super) fn send_claim(&self, out: &mut Outbox) {
         if let Role::Claiming(Claim { epoch, promises, .. }) = &self.role {
-            let silent = self.group.stream.keepers.iter().filter(|keeper| !promises.contains_key(keeper));
+            let asked =
+                self.group.stream.keepers.iter().filter(|keeper| !self.candidacy.tried.contains(keeper));
+            let silent = asked.filter(|keeper| !promises.contains_key(keeper));
             silent.for_each(|&keeper| {
                 let trailer = self.group.trailer(0, &[keeper], out.now);
                 self.group.send(keeper, &(Message::Claim { epoch: *epoch, run: self.run }, trailer), out)
@@ -234,8 +242,9 @@ impl Writer {
         }
         promises.values().for_each(|promise| self.expiry.inherit(promise.state.oldest));
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
-        let best = std::mem::take(promises).into_values().max_by_key(|promise| promise.ledger.at);
-        let Some(Promise { mut ledger, receipts, .. }) = best else { return };
+        let best = std::mem::take(promises).into_iter().max_by_key(|(_, promise)| promise.ledger.at);
+        let Some((holder, Promise { mut ledger, receipts, .. })) = best else { return };
+        self.candidacy.tried.push(holder);
         let (epoch, adopted, history) = (*epoch, ledger.at, ledger.history);
         let next = ledger.next.max(era_start(era(epoch)));
         if next < self.acknowledged {
@@ -266,6 +275,7 @@ impl Writer {
         }
         let candidacy = &mut self.candidacy;
         candidacy.opened = candidacy.claimed;
+        candidacy.tried.clear();
         (candidacy.has_led, candidacy.failures, candidacy.until) = (true, 0, Time(0));
     }
 

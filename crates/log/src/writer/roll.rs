@@ -80,6 +80,11 @@ impl Roll {
         self.counting(group, now).filter(|(_, report)| test(report)).count() >= group.quorum()
     }
 
+    /// Whether a majority counts without these.
+    pub fn present_without(&self, keepers: &[NodeId], group: &Group, now: Time) -> bool {
+        self.counting(group, now).filter(|(keeper, _)| !keepers.contains(keeper)).count() >= group.quorum()
+    }
+
     /// Why there is no majority, for clients and operators.
     pub fn explain(&self, group: &Group, now: Time) -> String {
         if self.present(group, now, |_| true) {
