@@ -103,6 +103,17 @@ impl Group {
         (f64::from(self.stream.rate) * f64::from(self.stream.batch_bytes) * span.as_secs_f64()) as u64
     }
 
+    /// The declared round trip to a member.
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        let link = self.link_to(node).and_then(|link| self.mesh.links.get(&link));
+        link.map_or(Duration::ZERO, |link| 2 * link.delay)
+    }
+
+    /// The same, to the furthest keeper that it reaches.
+    pub fn longest_round_trip(&self) -> Duration {
+        self.peers().map(|keeper| self.round_trip(keeper)).max().unwrap_or_default()
+    }
+
     /// A message's sender, the message, and the bytes after it.
     pub fn receive(&self, link: LinkId, bytes: &Bytes, out: &mut Outbox) -> Option<(NodeId, Message, Bytes)> {
         let parsed = self.mesh.neighbour(self.me, link).zip(Message::parse(bytes));

@@ -13,8 +13,10 @@ use crate::epoch::Position;
 
 /// A full flight, with ample room for its header.
 const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_BATCHES + 1) * MAX_BATCH_BYTES;
-/// Twice a writer's widest window. Past this all are dropped, and the writer sends them again.
-const MAX_BYTES: usize = 32 << 20;
+/// A writer's widest window. It carries 2,000 of the largest batches a second over a round trip of half a second.
+pub const MAX_WINDOW: u64 = 64 << 20;
+/// Past this all pieces are dropped, and the writer sends them again.
+const MAX_BYTES: usize = 2 * MAX_WINDOW as usize;
 
 /// Cuts what is `parts` end to end, to suit the worst of `links`.
 pub fn cut<'a>(at: Position, parts: &[Bytes], links: impl IntoIterator<Item = &'a Link>) -> Vec<Bytes> {

@@ -15,12 +15,15 @@ use crate::{
     epoch::Position,
     group::Group,
     message::{Bequest, Echo, Mark, Message, Report},
+    pieces::MAX_WINDOW,
 };
 
-/// How long a committed entry is kept for a keeper that lags. After that it copies from its peers.
+/// How long a committed entry is kept for a keeper that lags, beyond two round trips. After that it copies from its peers.
 const HOLD: Duration = Duration::from_millis(500);
 /// The most entries that may be uncommitted.
 const MAX_UNCOMMITTED: u64 = 1024;
+/// The widest window for messages, which must fit in a link's queue.
+const MAX_POSTED: u64 = 16 << 20;
 
 /// The writer's end of the log.
 pub struct Pipeline {
@@ -47,9 +50,11 @@ pub struct Pipeline {
     pub confirmed: Option<Time>,
 }
 
-/// The most unsynced bytes that one keeper is sent.
+/// The most unsynced bytes that one keeper is sent: enough for a slow sync, and for two round trips, since a loss
+/// costs a second one.
 fn window(group: &Group) -> u64 {
-    group.declared_bytes(Duration::from_millis(100)).clamp(1 << 20, 16 << 20)
+    let syncing = group.declared_bytes(Duration::from_millis(100)).clamp(1 << 20, MAX_POSTED);
+    (syncing + group.declared_bytes(2 * group.longest_round_trip())).min(MAX_WINDOW)
 }
 
 impl Pipeline {
@@ -140,6 +145,7 @@ impl Pipeline {
 
     /// Sends each keeper what its window allows.
     pub fn send(&mut self, roll: &Roll, group: &Group, out: &mut Outbox) {
+        let window = window(group);
         for &keeper in &group.stream.keepers {
             let synced = self.synced(keeper, roll);
             let mut follower = self.followers.remove(&keeper).unwrap_or_default();
@@ -149,7 +155,8 @@ impl Pipeline {
                 follower.review(link, synced, out.now);
                 // Flights are no use to a keeper until it has the log that this epoch continues.
                 let last = if synced > self.adopted.index { self.tip() } else { self.adopted.index + 1 };
-                let limit = self.bytes_upto(synced) + window(group);
+                let limit =
+                    self.bytes_upto(synced) + if follower.framed { window } else { window.min(MAX_POSTED) };
                 while follower.sent < last && self.bytes_upto(follower.sent) < limit {
                     let held = &mut self.held[(follower.sent - self.dropped) as usize];
                     if follower.framed && held.is_urgent() {
@@ -253,8 +260,9 @@ impl Pipeline {
         }
         let linked = group.stream.keepers.iter().filter(|&&keeper| group.link_to(keeper).is_some());
         let everywhere = linked.map(|&keeper| self.synced(keeper, roll)).min().unwrap_or(0);
+        let hold = HOLD + 2 * group.longest_round_trip();
         let spent = |held: &Held, index| {
-            held.committed.is_some_and(|at| index < everywhere || out.now.since(at) > HOLD)
+            held.committed.is_some_and(|at| index < everywhere || out.now.since(at) > hold)
         };
         while let Some(held) = self.held.pop_front_if(|held| spent(held, self.dropped)) {
             (self.dropped, self.dropped_history) = (self.dropped + 1, held.history);
