@@ -126,6 +126,7 @@ impl Replica {
     pub fn counts(&self) -> bool {
         self.merge.is_none()
             && !self.store.is_failing()
+            && !self.store.is_hung()
             && self.store.synced().is_some_and(|state| state.counts)
     }
 
@@ -323,6 +324,12 @@ impl Replica {
 
     pub fn beat(&mut self, group: &mut Group, out: &mut Outbox) {
         self.next_beat = out.now + BEAT;
+        self.store.beat();
+        if self.store.is_hung() {
+            let detail =
+                "a write has not returned for 5 s, and this keeper stays out until it does. Check its disk";
+            group.alarm("disk_failed", detail, out);
+        }
         self.store.sum_towards(self.commit);
         self.expire(group, out.now);
         self.give_up_damage(group, out);

@@ -43,6 +43,9 @@ const TIDY_GAP: Duration = Duration::from_secs(5);
 /// How long to wait after a failed write.
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
+/// About 5 s: longer than a busy disk's stalls, and publishers would long have been turned away if commits needed it.
+const HUNG_BEATS: u32 = 50;
+
 /// A bequest is stored again in a new epoch, once this many bytes have followed it, or once it is this old.
 /// So it takes little room, and whatever fills the disk is matched by time on the stored clock.
 const BEQUEST_BYTES: u64 = 16 << 10;
@@ -81,6 +84,8 @@ struct Writing {
     entries: u64,
     needs: u64,
     error: Option<String>,
+    /// How many of the keeper's beats it has taken. A pause of the whole process adds none.
+    beats: u32,
 }
 
 /// The index, and the files that back it.
@@ -174,6 +179,15 @@ impl Store {
 
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
+    }
+
+    pub fn beat(&mut self) {
+        self.writing.iter_mut().for_each(|writing| writing.beats = writing.beats.saturating_add(1));
+    }
+
+    /// Whether a write has taken far too long. It may still land.
+    pub fn is_hung(&self) -> bool {
+        self.writing.as_ref().is_some_and(|writing| writing.beats >= HUNG_BEATS)
     }
 
     pub fn is_failing(&self) -> bool {
@@ -340,8 +354,14 @@ impl Store {
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });
         out.disk(token::SYNC, Op::Sync { file });
         self.waiting_bytes = 0;
-        self.writing =
-            Some(Writing { entries: state.tip.index, state, end: (number, len), needs, error: None });
+        self.writing = Some(Writing {
+            entries: state.tip.index,
+            state,
+            end: (number, len),
+            needs,
+            error: None,
+            beats: 0,
+        });
     }
 
     fn end_group(&mut self, state: State) {
@@ -376,7 +396,8 @@ impl Store {
     ) -> Option<Result<(), String>> {
         let writing = self.writing.as_mut()?;
         writing.error = writing.error.take().or(error);
-        let Writing { state, end, entries, needs, error } = self.writing.take_if(|_| token == token::SYNC)?;
+        let Writing { state, end, entries, needs, error, .. } =
+            self.writing.take_if(|_| token == token::SYNC)?;
         if let Some(error) = error {
             // Nothing since the last sync can be trusted, or was told to anyone.
             self.cut(self.synced_entries);

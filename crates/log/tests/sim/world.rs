@@ -50,7 +50,8 @@ pub struct Host {
     pub paused_until: Time,
     run: u64,
     started: Time,
-    disk_free: Time,
+    /// When its disk has done all that it was asked. Setting it makes the disk hang.
+    pub disk_free: Time,
 }
 
 enum Input {
