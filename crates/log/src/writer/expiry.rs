@@ -1,7 +1,10 @@
 //! When batches expire. Time is kept on the log's clock, which each writer runs on from where the
 //! keepers last heard it. It stands still between writers, and so never gains on real time.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rankcast_wire::{Seq, Time};
 
@@ -14,6 +17,8 @@ use crate::{
 const GRAIN: Duration = Duration::from_millis(100);
 /// It hands them on rounded up to the retention time over this, so that they fit in every mark.
 const HANDED_GRAINS: u32 = 16;
+/// How long a batch is owed after an acknowledgement. That is six sevenths of the shortest retention time.
+const OWED: Duration = Duration::from_secs(30);
 
 /// By each time, everything below its number had been acknowledged.
 #[derive(Default)]
@@ -33,6 +38,10 @@ impl Stamps {
 #[derive(Default)]
 pub struct Expiry {
     oldest: Seq,
+    /// Where the mark would be, but for `holds`.
+    due: Seq,
+    /// Until each time, nothing expires from its number on.
+    holds: BTreeMap<Time, Seq>,
     /// What the log's clock showed, and when.
     set: (Time, Time),
     /// When it stops, unless the epoch has opened. Until then no retry can be answered.
@@ -60,7 +69,7 @@ impl Expiry {
     pub fn resume(&mut self, ages: Ages, next: Seq, now: Time) {
         let stamps: VecDeque<_> = ages.stamps.into_iter().map(|(by, seq)| (by, seq.min(next))).collect();
         (self.own, self.handed) = (Stamps(stamps.clone()), Stamps(stamps));
-        (self.set, self.stops) = ((ages.clock, now), Some(now + BEAT));
+        (self.set, self.stops, self.holds) = ((ages.clock, now), Some(now + BEAT), BTreeMap::new());
     }
 
     /// What a later writer may go on from.
@@ -80,12 +89,36 @@ impl Expiry {
         }
     }
 
+    /// Notes that a batch is acknowledged again, maybe with no number. Its publisher may have seen no other answer.
+    /// Once its own time is up it is held no further, so repeats cannot put expiry off for ever.
+    pub fn repeat(&mut self, seq: Option<Seq>, retention: Duration, now: Time) {
+        let (first, owed) = (self.due.max(self.oldest()), OWED.min(retention * 6 / 7));
+        let until = self.clock(now) + owed;
+        if seq.is_none_or(|seq| seq >= first) {
+            let held = self
+                .holds
+                .entry(Time(until.0.next_multiple_of(GRAIN.as_micros() as u64)))
+                .or_insert(Seq::MAX);
+            *held = seq.unwrap_or(first).min(*held);
+        }
+        if let Some(seq) = seq.filter(|&seq| seq >= first) {
+            let earliest = Time(until.0.saturating_sub(retention.as_micros() as u64));
+            self.handed
+                .0
+                .iter_mut()
+                .filter(|(_, next)| *next > seq)
+                .for_each(|(at, _)| *at = earliest.max(*at));
+        }
+    }
+
     /// Moves the mark.
     pub fn advance(&mut self, retention: Duration, now: Time) {
         let clock = self.clock(now);
         while let Some((_, next)) = self.own.0.pop_front_if(|(time, _)| *time + retention <= clock) {
-            self.inherit(next);
+            self.due = self.due.max(next);
         }
+        self.holds.retain(|&until, _| until > clock);
+        self.inherit(self.holds.values().copied().fold(self.due, Seq::min));
         self.handed.0.retain(|&(_, next)| next > self.oldest);
     }
 }

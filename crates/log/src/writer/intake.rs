@@ -95,7 +95,9 @@ pub enum Taken {
     Batch(Numbered, Time),
     /// An answer waits for the keepers' confirmation.
     Question,
-    /// A publish was a repeat, or was refused.
+    /// A publish was a repeat of the batch with this number, if that is known.
+    Repeat(Option<Seq>),
+    /// A publish was refused.
     Nothing,
 }
 
@@ -144,6 +146,9 @@ impl Intake {
                 let receipt = Receipt::of(batch.info());
                 let too_large = || Some((not_sent(admission.refusal(batch.info().len, now)?, true), 0));
                 match objection(register, &receipt, resumes, oldest).or_else(too_large) {
+                    Some((Answer::Outcome(Outcome::Committed(seq)), next)) => {
+                        (committed(seq), next, Taken::Repeat(seq))
+                    }
                     Some((answer, next)) => (answer, next, Taken::Nothing),
                     None => {
                         let (seq, made) = (register.number(receipt), made.unwrap_or(arrived).min(arrived));
