@@ -131,8 +131,7 @@ impl Writer {
 
     fn lose_log(&mut self, out: &mut Outbox) {
         self.candidacy.lost = Some(era(self.candidacy.claimed));
-        self.role = Role::Waiting;
-        self.intake.abandon(Duration::ZERO, LOST, out);
+        self.resign(LOST, out);
         self.group.alarm("log_diverged", LOST, out);
     }
 
@@ -150,7 +149,7 @@ impl Writer {
         let Candidacy { claimed, until, span, .. } = self.candidacy;
         if !matches!(self.role, Role::Waiting) {
             if era(claimed) != self.group.stream.era {
-                self.step_down("operators have restarted the log", out);
+                self.resign("operators have restarted the log", out);
             } else if self.roll.highest.epoch > claimed {
                 self.step_down("another writer has taken the stream", out);
             } else if self.is_forgetful() {
@@ -206,6 +205,10 @@ impl Writer {
             let active = self.active().map(|node| self.group.mesh.node_name(node)).unwrap_or_default();
             self.group.alarm("fenced", format!("{reason}. The active source is {active}"), out);
         }
+        self.resign(reason, out);
+    }
+
+    fn resign(&mut self, reason: &str, out: &mut Outbox) {
         self.role = Role::Waiting;
         self.intake.abandon(Duration::ZERO, reason, out);
     }
