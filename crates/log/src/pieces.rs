@@ -13,7 +13,7 @@ use crate::epoch::Position;
 
 /// A full flight, with ample room for its header.
 const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_BATCHES + 1) * MAX_BATCH_BYTES;
-/// A writer's widest window. It carries 2,000 of the largest batches a second over a round trip of half a second.
+/// A writer's widest window. It holds two thirds of a second of 2,000 of the largest batches a second.
 pub const MAX_WINDOW: u64 = 64 << 20;
 /// Past this all pieces are dropped, and the writer sends them again.
 const MAX_BYTES: usize = 2 * MAX_WINDOW as usize;
