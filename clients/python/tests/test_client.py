@@ -242,3 +242,18 @@ def test_a_publisher_that_returns_leaves_its_replacement_alone(mesh: Mesh) -> No
             way.symlink_to("standby-1")
             assert receipt.exception()
             assert new.send(b"new 2").result() == 2
+
+
+def test_a_position_from_another_history_is_refused(mesh: Mesh) -> None:
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        for payload in (b"a", b"b", b"c"):
+            publisher.send(payload).result()
+    with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+        saved = Position.parse(str(batches(subscriber, 1)[0].position))
+    assert saved.last and saved.last[0] == 1
+    other = replace(saved, last=(1, saved.last[1] ^ 1))
+    with Subscriber([mesh / "receiver-2"], [other]) as subscriber, pytest.raises(rankcast.Refused):
+        batches(subscriber, 1)
+    for start, payload in (saved, b"b"), (replace(other, next=3), b"c"):
+        with Subscriber([mesh / "receiver-2"], [start]) as subscriber:
+            assert batches(subscriber, 1)[0].payload == payload

@@ -111,7 +111,7 @@ impl Batch {
     }
 
     fn read(batch: proto::Batch, clock: Duration) -> Self {
-        let proto::Batch { seq, payload, publisher, request, valid_for_ms, age, stale, header } = batch;
+        let proto::Batch { seq, payload, publisher, request, valid_for_ms, age, stale, header, .. } = batch;
         let valid_for = valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
         let age = age.map(|age| {
             Duration::from_micros(age.at_most_us) + clock.saturating_sub(Duration::from_micros(age.as_of_us))

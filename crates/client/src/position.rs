@@ -9,10 +9,15 @@ use crate::{
 
 pub use proto::Position;
 
-/// Shows as `deployment/stream/next`, which parses back.
+/// Shows as `deployment/stream/next`, which parses back. If it knows its last batch, `+seq.history` follows
+/// the deployment.
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}/{}", self.deployment, self.stream, self.next)
+        f.write_str(&self.deployment)?;
+        if let Some(proto::LastBatch { seq, history }) = self.last {
+            write!(f, "+{seq}.{history:016x}")?;
+        }
+        write!(f, "/{}/{}", self.stream, self.next)
     }
 }
 
@@ -23,7 +28,20 @@ impl FromStr for Position {
         let parse = || {
             let (deployment, rest) = text.trim().split_once('/')?;
             let (stream, next) = rest.rsplit_once('/')?;
-            Some(Self { deployment: deployment.into(), stream: stream.into(), next: next.parse().ok()? })
+            let (deployment, last) = match deployment.split_once('+') {
+                Some((deployment, last)) => {
+                    let (seq, history) = last.split_once('.')?;
+                    let history = u64::from_str_radix(history, 16).ok()?;
+                    (deployment, Some(proto::LastBatch { seq: seq.parse().ok()?, history }))
+                }
+                None => (deployment, None),
+            };
+            Some(Self {
+                deployment: deployment.into(),
+                stream: stream.into(),
+                next: next.parse().ok()?,
+                last,
+            })
         };
         parse().ok_or_else(|| {
             Error::Refused(format!("{text:?} is not a position: write DEPLOYMENT/STREAM/NUMBER"))
@@ -68,13 +86,25 @@ mod tests {
 
     #[test]
     fn a_position_parses_back() {
-        let position = Position { deployment: "ab12".into(), stream: "north/east".into(), next: 7 };
-        assert_eq!(format!(" {position}\r").parse(), Ok(position));
+        for last in [None, Some(proto::LastBatch { seq: 6, history: u64::MAX })] {
+            let position = Position { deployment: "ab12".into(), stream: "north/east".into(), next: 7, last };
+            assert_eq!(format!(" {position}\r").parse(), Ok(position));
+        }
     }
 
     #[test]
     fn other_text_is_not_a_position() {
-        for text in ["", "7", "north/7", "ab12/north/", "ab12/north/-1"] {
+        for text in [
+            "",
+            "7",
+            "north/7",
+            "ab12/north/",
+            "ab12/north/-1",
+            "ab12+/north/7",
+            "ab12+6./north/7",
+            "ab12+.1/north/7",
+            "ab12+6.x/north/7",
+        ] {
             assert!(text.parse::<Position>().is_err(), "{text}");
         }
     }

@@ -48,6 +48,15 @@ pub enum Start {
         /// The first number that has not been seen.
         next: Seq,
     },
+    /// At the position after a batch. Unlike `At`, it fails if the stream has since given that batch's number to another.
+    After {
+        /// The deployment that the position belongs to.
+        deployment: DeploymentId,
+        /// The first number that has not been seen.
+        next: Seq,
+        /// That batch's [`history`](crate::Batch::history).
+        history: u64,
+    },
     /// At the oldest batch that has not expired.
     Oldest,
     /// At the next batch to be committed.
@@ -142,7 +151,7 @@ impl Feed {
                 return Err(Error::Refused(format!("a subscription has {MAX_STREAMS} streams at most")));
             }
             let id = taken(&mesh, node.node(), name);
-            if id.is_none() && !waits && !matches!(start, Start::At { .. }) {
+            if id.is_none() && !waits && matches!(start, Start::Oldest | Start::Now) {
                 return Err(not_taken(&mesh, node.node(), name));
             }
             feed.queue.add_stream(now());
@@ -172,7 +181,10 @@ impl Feed {
             inlet.push(answer, as_of);
             0
         };
-        let from = self.queue.resume(index).unwrap_or(stream.from);
+        let from = match (self.queue.resume(index), stream.from) {
+            (Some(api::Start::At(begun)), from @ api::Start::After { next, .. }) if begun == next => from,
+            (resume, from) => resume.unwrap_or(from),
+        };
         let subscription =
             self.node.subscribe(id, from, CREDIT, on_answer).map_err(|_| Error::Interrupted)?;
         stream.subscription = Some((id, subscription));
@@ -320,12 +332,17 @@ impl Feed {
 impl Start {
     fn within(self, ours: DeploymentId) -> Result<api::Start, Error> {
         match self {
-            Self::At { deployment, .. } if deployment != ours => Err(Error::Refused(format!(
-                "the position is from deployment {deployment}, and this receiver is in {ours}; \
+            Self::At { deployment, .. } | Self::After { deployment, .. } if deployment != ours => {
+                Err(Error::Refused(format!(
+                    "the position is from deployment {deployment}, and this receiver is in {ours}; \
                  use a receiver of that deployment, or start at oldest or now"
-            ))),
-            Self::At { next: 0, .. } => Err(Error::Refused("a position's number is 1 or more".into())),
-            Self::At { next, .. } => Ok(api::Start::At(next)),
+                )))
+            }
+            Self::At { next: 0, .. } | Self::After { next: 0, .. } => {
+                Err(Error::Refused("a position's number is 1 or more".into()))
+            }
+            Self::At { next, .. } | Self::After { next, history: 0, .. } => Ok(api::Start::At(next)),
+            Self::After { next, history, .. } => Ok(api::Start::After { next, history }),
             Self::Oldest => Ok(api::Start::Oldest),
             Self::Now => Ok(api::Start::Now),
         }

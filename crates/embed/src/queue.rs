@@ -179,7 +179,7 @@ impl Shared {
             }
             Delivery::State(state) => (standing.reported, standing.live_from) = (Some(state), self.turns),
             Delivery::Batch { ref batch, .. } => {
-                standing.resume = Some(api::Start::At(batch.seq() + 1));
+                standing.resume = Some(api::Start::After { next: batch.seq() + 1, history: batch.history() });
                 self.enqueue(entry);
             }
             Delivery::Gap { ref seqs, .. } => {

@@ -150,11 +150,13 @@ impl Window {
 fn read_start(start: proto::Start) -> Result<(String, Start), Status> {
     use proto::start::Kind;
     match start.kind {
-        Some(Kind::At(proto::Position { deployment, stream, next })) => {
+        Some(Kind::At(proto::Position { deployment, stream, next, last })) => {
             let deployment = deployment.parse().map_err(|cause| {
                 Status::invalid_argument(format!("the position in stream {stream:?} is damaged: {cause}"))
             })?;
-            Ok((stream, Start::At { deployment, next }))
+            let history =
+                last.filter(|last| last.seq.checked_add(1) == Some(next)).map_or(0, |last| last.history);
+            Ok((stream, Start::After { deployment, next, history }))
         }
         Some(Kind::Oldest(stream)) => Ok((stream, Start::Oldest)),
         Some(Kind::Now(stream)) => Ok((stream, Start::Now)),
@@ -176,6 +178,7 @@ fn to_proto(event: Event, deployment: DeploymentId, as_of_us: u64, headers: bool
             deployment: deployment.to_string(),
             stream: stream.clone(),
             next,
+            last: None,
         }),
         Delivery::Batch { batch, age, stale } => event::Kind::Batch(proto::Batch {
             seq: batch.seq(),
@@ -185,6 +188,7 @@ fn to_proto(event: Event, deployment: DeploymentId, as_of_us: u64, headers: bool
             valid_for_ms: batch.info().valid_for_ms,
             age: age.map(|age| proto::Age { at_most_us: age.as_micros() as u64, as_of_us }),
             stale,
+            history: batch.history(),
             header: if headers { encode(batch.header().signed()) } else { Default::default() },
         }),
         Delivery::Gap { seqs, cause, notice } => {

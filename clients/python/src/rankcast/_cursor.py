@@ -49,9 +49,11 @@ class Cursor:
             case "begin", Position(next=seq) if seq == event.begin.next and self._begun:
                 return None
             case "begin", start if not isinstance(start, Position) or start.next == event.begin.next:
-                news = Begin(stream, Position(event.begin.deployment, stream, event.begin.next))
+                last = start.last if isinstance(start, Position) else None
+                news = Begin(stream, Position(event.begin.deployment, stream, event.begin.next, last))
             case "batch", Position(deployment, _, seq) if seq == event.batch.seq:
-                news = _batch(event.batch, Position(deployment, stream, seq + 1))
+                last = (seq, event.batch.history) if event.batch.history else None
+                news = _batch(event.batch, Position(deployment, stream, seq + 1, last))
             case "gap", Position(deployment, _, seq) if seq == event.gap.first and event.gap.cause in _CAUSES:
                 gap = event.gap
                 after = Position(deployment, stream, gap.next)
@@ -72,8 +74,9 @@ class Cursor:
 
 def _start(start: Start) -> pb.Start:
     match start:
-        case Position(deployment, stream, seq):
-            return pb.Start(at=pb.Position(deployment=deployment, stream=stream, next=seq))
+        case Position(deployment, stream, seq, last):
+            before = pb.LastBatch(seq=last[0], history=last[1]) if last else None
+            return pb.Start(at=pb.Position(deployment=deployment, stream=stream, next=seq, last=before))
         case Oldest(stream):
             return pb.Start(oldest=stream)
         case Now(stream):

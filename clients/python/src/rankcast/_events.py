@@ -1,7 +1,8 @@
 """Where a subscription starts, and what it is told."""
 
 import enum
-from dataclasses import dataclass
+import re
+from dataclasses import dataclass, field
 from typing import Self, TypeAlias
 
 
@@ -13,16 +14,19 @@ class Position:
     stream: str
     next: int
     """The first number that has not been seen."""
+    last: tuple[int, int] | None = field(default=None, compare=False)
+    """The number and history of the batch before it. Resuming fails if that number has been used again."""
 
     def __str__(self) -> str:
-        return f"{self.deployment}/{self.stream}/{self.next}"
+        last = "+{}.{:016x}".format(*self.last) if self.last else ""
+        return f"{self.deployment}{last}/{self.stream}/{self.next}"
 
     @classmethod
     def parse(cls, text: str) -> Self:
         """Reads what `str` wrote."""
-        match text.strip().split("/"):
-            case [deployment, stream, number] if number.isdecimal():
-                return cls(deployment, stream, int(number))
+        if found := re.fullmatch(r"([^/+]*)(?:\+(\d+)\.([0-9a-fA-F]{1,16}))?/([^/]*)/(\d+)", text.strip()):
+            deployment, seq, history, stream, number = found.groups()
+            return cls(deployment, stream, int(number), (int(seq), int(history, 16)) if seq else None)
         raise ValueError(f"{text!r} is not a position: write DEPLOYMENT/STREAM/NUMBER")
 
 

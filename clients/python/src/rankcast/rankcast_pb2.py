@@ -24,15 +24,15 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17rankcast/rankcast.proto\x12\x0brankcast.v1\"\x11\n\x0f\x44\x65scribeRequest\"h\n\x0b\x44\x65scription\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x0c\n\x04node\x18\x02 \x01(\t\x12\x0c\n\x04role\x18\x03 \x01(\t\x12\x0f\n\x07streams\x18\x04 \x03(\t\x12\x18\n\x10topology_version\x18\x05 \x01(\x04\"\'\n\tPublisher\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\"U\n\x0ePublishRequest\x12\x1f\n\x04open\x18\x01 \x01(\x0b\x32\x11.rankcast.v1.Open\x12\"\n\x06offers\x18\x02 \x03(\x0b\x32\x12.rankcast.v1.Offer\"\x80\x01\n\x04Open\x12)\n\tpublisher\x18\x01 \x01(\x0b\x32\x16.rankcast.v1.Publisher\x12\x10\n\x08instance\x18\x02 \x01(\x04\x12\r\n\x05\x63lock\x18\x03 \x01(\x08\x12\x1a\n\rreturns_after\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x10\n\x0e_returns_after\"w\n\x05Offer\x12\x0f\n\x07request\x18\x01 \x01(\x04\x12\x0f\n\x07payload\x18\x02 \x01(\x0c\x12\x19\n\x0cvalid_for_ms\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x14\n\x07made_us\x18\x04 \x01(\x04H\x01\x88\x01\x01\x42\x0f\n\r_valid_for_msB\n\n\x08_made_us\"\x97\x01\n\x0cPublishReply\x12(\n\x06opened\x18\x01 \x01(\x0b\x32\x18.rankcast.v1.LastRequest\x12&\n\x08outcomes\x18\x02 \x03(\x0b\x32\x14.rankcast.v1.Outcome\x12\x11\n\tbundle_us\x18\x03 \x01(\r\x12\x15\n\x08\x63lock_us\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x0b\n\t_clock_us\"E\n\x0bLastRequest\x12\x0f\n\x07request\x18\x01 \x01(\x04\x12\x0c\n\x04next\x18\x02 \x01(\x04\x12\x17\n\x0f\x66orgotten_below\x18\x03 \x01(\x04\"s\n\x10\x43heckSentRequest\x12)\n\tpublisher\x18\x01 \x01(\x0b\x32\x16.rankcast.v1.Publisher\x12\x10\n\x08payloads\x18\x02 \x03(\x0c\x12\x15\n\x08instance\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\x0b\n\t_instance\"\x10\n\x0e\x43heckSentReply\"L\n\x0eOutcomeRequest\x12)\n\tpublisher\x18\x01 \x01(\x0b\x32\x16.rankcast.v1.Publisher\x12\x0f\n\x07request\x18\x02 \x01(\x04\"\xa6\x02\n\x07Outcome\x12\x0f\n\x07request\x18\x01 \x01(\x04\x12\x33\n\tcommitted\x18\x02 \x01(\x0b\x32\x1e.rankcast.v1.Outcome.CommittedH\x00\x12\x30\n\x08not_sent\x18\x03 \x01(\x0b\x32\x1c.rankcast.v1.Outcome.NotSentH\x00\x12/\n\x07unknown\x18\x04 \x01(\x0b\x32\x1c.rankcast.v1.Outcome.UnknownH\x00\x1a%\n\tCommitted\x12\x10\n\x03seq\x18\x01 \x01(\x04H\x00\x88\x01\x01\x42\x06\n\x04_seq\x1a(\n\x07NotSent\x12\x0e\n\x06reason\x18\x01 \x01(\t\x12\r\n\x05retry\x18\x02 \x01(\x08\x1a\x19\n\x07Unknown\x12\x0e\n\x06reason\x18\x01 \x01(\tB\x06\n\x04kind\"<\n\x08Position\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x0c\n\x04next\x18\x03 \x01(\x04\"U\n\x05Start\x12#\n\x02\x61t\x18\x01 \x01(\x0b\x32\x15.rankcast.v1.PositionH\x00\x12\x10\n\x06oldest\x18\x02 \x01(\tH\x00\x12\r\n\x03now\x18\x03 \x01(\tH\x00\x42\x06\n\x04kind\"\xb6\x01\n\x10SubscribeRequest\x12\"\n\x06starts\x18\x01 \x03(\x0b\x32\x12.rankcast.v1.Start\x12\x0f\n\x07headers\x18\x02 \x01(\x08\x12\x10\n\x08\x63lock_us\x18\x03 \x01(\x04\x12\x14\n\x0cwindow_bytes\x18\x04 \x01(\r\x12\x0c\n\x04read\x18\x05 \x01(\x04\x12\x0e\n\x06leases\x18\x06 \x01(\x08\x12\x18\n\x10wait_for_missing\x18\x07 \x01(\x08\x12\r\n\x05leave\x18\x08 \x03(\t\"\x8d\x01\n\x0eSubscribeReply\x12\"\n\x06\x65vents\x18\x01 \x03(\x0b\x32\x12.rankcast.v1.Event\x12\x15\n\x08\x61s_of_us\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\"\n\x06leases\x18\x03 \x03(\x0b\x32\x12.rankcast.v1.Lease\x12\x0f\n\x07missing\x18\x04 \x03(\tB\x0b\n\t_as_of_us\")\n\x05Lease\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x10\n\x08until_us\x18\x02 \x01(\x04\"\xb2\x01\n\x05\x45vent\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12&\n\x05\x62\x65gin\x18\x02 \x01(\x0b\x32\x15.rankcast.v1.PositionH\x00\x12#\n\x05\x62\x61tch\x18\x03 \x01(\x0b\x32\x12.rankcast.v1.BatchH\x00\x12\x1f\n\x03gap\x18\x04 \x01(\x0b\x32\x10.rankcast.v1.GapH\x00\x12#\n\x05state\x18\x05 \x01(\x0e\x32\x12.rankcast.v1.StateH\x00\x42\x06\n\x04kind\"\xb3\x01\n\x05\x42\x61tch\x12\x0b\n\x03seq\x18\x01 \x01(\x04\x12\x0f\n\x07payload\x18\x02 \x01(\x0c\x12\x11\n\tpublisher\x18\x03 \x01(\t\x12\x0f\n\x07request\x18\x04 \x01(\x04\x12\x19\n\x0cvalid_for_ms\x18\x05 \x01(\rH\x00\x88\x01\x01\x12\x1d\n\x03\x61ge\x18\x06 \x01(\x0b\x32\x10.rankcast.v1.Age\x12\r\n\x05stale\x18\x07 \x01(\x08\x12\x0e\n\x06header\x18\x08 \x01(\x0c\x42\x0f\n\r_valid_for_ms\"+\n\x03\x41ge\x12\x12\n\nat_most_us\x18\x01 \x01(\x04\x12\x10\n\x08\x61s_of_us\x18\x02 \x01(\x04\"\xa5\x01\n\x03Gap\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0c\n\x04next\x18\x02 \x01(\x04\x12%\n\x05\x63\x61use\x18\x03 \x01(\x0e\x32\x16.rankcast.v1.Gap.Cause\x12\x0e\n\x06notice\x18\x04 \x01(\x0c\"J\n\x05\x43\x61use\x12\x15\n\x11\x43\x41USE_UNSPECIFIED\x10\x00\x12\x11\n\rCAUSE_EXPIRED\x10\x01\x12\x17\n\x13\x43\x41USE_LOG_RESTARTED\x10\x02\"!\n\x0fTakeoverRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"\x1e\n\rTakeoverReply\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\"\x0f\n\rStatusRequest\"\x1b\n\x0bStatusReply\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x11\n\x0fTopologyRequest\"\"\n\x0eSignedTopology\x12\x10\n\x08topology\x18\x01 \x01(\x0c\"\x1d\n\nApplyReply\x12\x0f\n\x07version\x18\x01 \x01(\x04*R\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n\nSTATE_LIVE\x10\x01\x12\x10\n\x0cSTATE_BEHIND\x10\x02\x12\x10\n\x0cSTATE_SILENT\x10\x03\x32\xcc\x05\n\x08Rankcast\x12\x42\n\x08\x44\x65scribe\x12\x1c.rankcast.v1.DescribeRequest\x1a\x18.rankcast.v1.Description\x12\x45\n\x07Publish\x12\x1b.rankcast.v1.PublishRequest\x1a\x19.rankcast.v1.PublishReply(\x01\x30\x01\x12?\n\nGetOutcome\x12\x1b.rankcast.v1.OutcomeRequest\x1a\x14.rankcast.v1.Outcome\x12\x42\n\x0eGetLastRequest\x12\x16.rankcast.v1.Publisher\x1a\x18.rankcast.v1.LastRequest\x12I\n\tCheckSent\x12\x1d.rankcast.v1.CheckSentRequest\x1a\x1b.rankcast.v1.CheckSentReply(\x01\x12K\n\tSubscribe\x12\x1d.rankcast.v1.SubscribeRequest\x1a\x1b.rankcast.v1.SubscribeReply(\x01\x30\x01\x12\x44\n\x08Takeover\x12\x1c.rankcast.v1.TakeoverRequest\x1a\x1a.rankcast.v1.TakeoverReply\x12\x41\n\tGetStatus\x12\x1a.rankcast.v1.StatusRequest\x1a\x18.rankcast.v1.StatusReply\x12H\n\x0bGetTopology\x12\x1c.rankcast.v1.TopologyRequest\x1a\x1b.rankcast.v1.SignedTopology\x12\x45\n\rApplyTopology\x12\x1b.rankcast.v1.SignedTopology\x1a\x17.rankcast.v1.ApplyReplyb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17rankcast/rankcast.proto\x12\x0brankcast.v1\"\x11\n\x0f\x44\x65scribeRequest\"h\n\x0b\x44\x65scription\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x0c\n\x04node\x18\x02 \x01(\t\x12\x0c\n\x04role\x18\x03 \x01(\t\x12\x0f\n\x07streams\x18\x04 \x03(\t\x12\x18\n\x10topology_version\x18\x05 \x01(\x04\"\'\n\tPublisher\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\"U\n\x0ePublishRequest\x12\x1f\n\x04open\x18\x01 \x01(\x0b\x32\x11.rankcast.v1.Open\x12\"\n\x06offers\x18\x02 \x03(\x0b\x32\x12.rankcast.v1.Offer\"\x80\x01\n\x04Open\x12)\n\tpublisher\x18\x01 \x01(\x0b\x32\x16.rankcast.v1.Publisher\x12\x10\n\x08instance\x18\x02 \x01(\x04\x12\r\n\x05\x63lock\x18\x03 \x01(\x08\x12\x1a\n\rreturns_after\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x10\n\x0e_returns_after\"w\n\x05Offer\x12\x0f\n\x07request\x18\x01 \x01(\x04\x12\x0f\n\x07payload\x18\x02 \x01(\x0c\x12\x19\n\x0cvalid_for_ms\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x14\n\x07made_us\x18\x04 \x01(\x04H\x01\x88\x01\x01\x42\x0f\n\r_valid_for_msB\n\n\x08_made_us\"\x97\x01\n\x0cPublishReply\x12(\n\x06opened\x18\x01 \x01(\x0b\x32\x18.rankcast.v1.LastRequest\x12&\n\x08outcomes\x18\x02 \x03(\x0b\x32\x14.rankcast.v1.Outcome\x12\x11\n\tbundle_us\x18\x03 \x01(\r\x12\x15\n\x08\x63lock_us\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x0b\n\t_clock_us\"E\n\x0bLastRequest\x12\x0f\n\x07request\x18\x01 \x01(\x04\x12\x0c\n\x04next\x18\x02 \x01(\x04\x12\x17\n\x0f\x66orgotten_below\x18\x03 \x01(\x04\"s\n\x10\x43heckSentRequest\x12)\n\tpublisher\x18\x01 \x01(\x0b\x32\x16.rankcast.v1.Publisher\x12\x10\n\x08payloads\x18\x02 \x03(\x0c\x12\x15\n\x08instance\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\x0b\n\t_instance\"\x10\n\x0e\x43heckSentReply\"L\n\x0eOutcomeRequest\x12)\n\tpublisher\x18\x01 \x01(\x0b\x32\x16.rankcast.v1.Publisher\x12\x0f\n\x07request\x18\x02 \x01(\x04\"\xa6\x02\n\x07Outcome\x12\x0f\n\x07request\x18\x01 \x01(\x04\x12\x33\n\tcommitted\x18\x02 \x01(\x0b\x32\x1e.rankcast.v1.Outcome.CommittedH\x00\x12\x30\n\x08not_sent\x18\x03 \x01(\x0b\x32\x1c.rankcast.v1.Outcome.NotSentH\x00\x12/\n\x07unknown\x18\x04 \x01(\x0b\x32\x1c.rankcast.v1.Outcome.UnknownH\x00\x1a%\n\tCommitted\x12\x10\n\x03seq\x18\x01 \x01(\x04H\x00\x88\x01\x01\x42\x06\n\x04_seq\x1a(\n\x07NotSent\x12\x0e\n\x06reason\x18\x01 \x01(\t\x12\r\n\x05retry\x18\x02 \x01(\x08\x1a\x19\n\x07Unknown\x12\x0e\n\x06reason\x18\x01 \x01(\tB\x06\n\x04kind\"b\n\x08Position\x12\x12\n\ndeployment\x18\x01 \x01(\t\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x0c\n\x04next\x18\x03 \x01(\x04\x12$\n\x04last\x18\x04 \x01(\x0b\x32\x16.rankcast.v1.LastBatch\")\n\tLastBatch\x12\x0b\n\x03seq\x18\x01 \x01(\x04\x12\x0f\n\x07history\x18\x02 \x01(\x06\"U\n\x05Start\x12#\n\x02\x61t\x18\x01 \x01(\x0b\x32\x15.rankcast.v1.PositionH\x00\x12\x10\n\x06oldest\x18\x02 \x01(\tH\x00\x12\r\n\x03now\x18\x03 \x01(\tH\x00\x42\x06\n\x04kind\"\xb6\x01\n\x10SubscribeRequest\x12\"\n\x06starts\x18\x01 \x03(\x0b\x32\x12.rankcast.v1.Start\x12\x0f\n\x07headers\x18\x02 \x01(\x08\x12\x10\n\x08\x63lock_us\x18\x03 \x01(\x04\x12\x14\n\x0cwindow_bytes\x18\x04 \x01(\r\x12\x0c\n\x04read\x18\x05 \x01(\x04\x12\x0e\n\x06leases\x18\x06 \x01(\x08\x12\x18\n\x10wait_for_missing\x18\x07 \x01(\x08\x12\r\n\x05leave\x18\x08 \x03(\t\"\x8d\x01\n\x0eSubscribeReply\x12\"\n\x06\x65vents\x18\x01 \x03(\x0b\x32\x12.rankcast.v1.Event\x12\x15\n\x08\x61s_of_us\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\"\n\x06leases\x18\x03 \x03(\x0b\x32\x12.rankcast.v1.Lease\x12\x0f\n\x07missing\x18\x04 \x03(\tB\x0b\n\t_as_of_us\")\n\x05Lease\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x10\n\x08until_us\x18\x02 \x01(\x04\"\xb2\x01\n\x05\x45vent\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12&\n\x05\x62\x65gin\x18\x02 \x01(\x0b\x32\x15.rankcast.v1.PositionH\x00\x12#\n\x05\x62\x61tch\x18\x03 \x01(\x0b\x32\x12.rankcast.v1.BatchH\x00\x12\x1f\n\x03gap\x18\x04 \x01(\x0b\x32\x10.rankcast.v1.GapH\x00\x12#\n\x05state\x18\x05 \x01(\x0e\x32\x12.rankcast.v1.StateH\x00\x42\x06\n\x04kind\"\xc4\x01\n\x05\x42\x61tch\x12\x0b\n\x03seq\x18\x01 \x01(\x04\x12\x0f\n\x07payload\x18\x02 \x01(\x0c\x12\x11\n\tpublisher\x18\x03 \x01(\t\x12\x0f\n\x07request\x18\x04 \x01(\x04\x12\x19\n\x0cvalid_for_ms\x18\x05 \x01(\rH\x00\x88\x01\x01\x12\x1d\n\x03\x61ge\x18\x06 \x01(\x0b\x32\x10.rankcast.v1.Age\x12\r\n\x05stale\x18\x07 \x01(\x08\x12\x0e\n\x06header\x18\x08 \x01(\x0c\x12\x0f\n\x07history\x18\t \x01(\x06\x42\x0f\n\r_valid_for_ms\"+\n\x03\x41ge\x12\x12\n\nat_most_us\x18\x01 \x01(\x04\x12\x10\n\x08\x61s_of_us\x18\x02 \x01(\x04\"\xa5\x01\n\x03Gap\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0c\n\x04next\x18\x02 \x01(\x04\x12%\n\x05\x63\x61use\x18\x03 \x01(\x0e\x32\x16.rankcast.v1.Gap.Cause\x12\x0e\n\x06notice\x18\x04 \x01(\x0c\"J\n\x05\x43\x61use\x12\x15\n\x11\x43\x41USE_UNSPECIFIED\x10\x00\x12\x11\n\rCAUSE_EXPIRED\x10\x01\x12\x17\n\x13\x43\x41USE_LOG_RESTARTED\x10\x02\"!\n\x0fTakeoverRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"\x1e\n\rTakeoverReply\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\"\x0f\n\rStatusRequest\"\x1b\n\x0bStatusReply\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x11\n\x0fTopologyRequest\"\"\n\x0eSignedTopology\x12\x10\n\x08topology\x18\x01 \x01(\x0c\"\x1d\n\nApplyReply\x12\x0f\n\x07version\x18\x01 \x01(\x04*R\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n\nSTATE_LIVE\x10\x01\x12\x10\n\x0cSTATE_BEHIND\x10\x02\x12\x10\n\x0cSTATE_SILENT\x10\x03\x32\xcc\x05\n\x08Rankcast\x12\x42\n\x08\x44\x65scribe\x12\x1c.rankcast.v1.DescribeRequest\x1a\x18.rankcast.v1.Description\x12\x45\n\x07Publish\x12\x1b.rankcast.v1.PublishRequest\x1a\x19.rankcast.v1.PublishReply(\x01\x30\x01\x12?\n\nGetOutcome\x12\x1b.rankcast.v1.OutcomeRequest\x1a\x14.rankcast.v1.Outcome\x12\x42\n\x0eGetLastRequest\x12\x16.rankcast.v1.Publisher\x1a\x18.rankcast.v1.LastRequest\x12I\n\tCheckSent\x12\x1d.rankcast.v1.CheckSentRequest\x1a\x1b.rankcast.v1.CheckSentReply(\x01\x12K\n\tSubscribe\x12\x1d.rankcast.v1.SubscribeRequest\x1a\x1b.rankcast.v1.SubscribeReply(\x01\x30\x01\x12\x44\n\x08Takeover\x12\x1c.rankcast.v1.TakeoverRequest\x1a\x1a.rankcast.v1.TakeoverReply\x12\x41\n\tGetStatus\x12\x1a.rankcast.v1.StatusRequest\x1a\x18.rankcast.v1.StatusReply\x12H\n\x0bGetTopology\x12\x1c.rankcast.v1.TopologyRequest\x1a\x1b.rankcast.v1.SignedTopology\x12\x45\n\rApplyTopology\x12\x1b.rankcast.v1.SignedTopology\x1a\x17.rankcast.v1.ApplyReplyb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'rankcast.rankcast_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_STATE']._serialized_start=2576
-  _globals['_STATE']._serialized_end=2658
+  _globals['_STATE']._serialized_start=2674
+  _globals['_STATE']._serialized_end=2756
   _globals['_DESCRIBEREQUEST']._serialized_start=40
   _globals['_DESCRIBEREQUEST']._serialized_end=57
   _globals['_DESCRIPTION']._serialized_start=59
@@ -64,39 +64,41 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_OUTCOME_UNKNOWN']._serialized_start=1245
   _globals['_OUTCOME_UNKNOWN']._serialized_end=1270
   _globals['_POSITION']._serialized_start=1280
-  _globals['_POSITION']._serialized_end=1340
-  _globals['_START']._serialized_start=1342
-  _globals['_START']._serialized_end=1427
-  _globals['_SUBSCRIBEREQUEST']._serialized_start=1430
-  _globals['_SUBSCRIBEREQUEST']._serialized_end=1612
-  _globals['_SUBSCRIBEREPLY']._serialized_start=1615
-  _globals['_SUBSCRIBEREPLY']._serialized_end=1756
-  _globals['_LEASE']._serialized_start=1758
-  _globals['_LEASE']._serialized_end=1799
-  _globals['_EVENT']._serialized_start=1802
-  _globals['_EVENT']._serialized_end=1980
-  _globals['_BATCH']._serialized_start=1983
-  _globals['_BATCH']._serialized_end=2162
-  _globals['_AGE']._serialized_start=2164
-  _globals['_AGE']._serialized_end=2207
-  _globals['_GAP']._serialized_start=2210
-  _globals['_GAP']._serialized_end=2375
-  _globals['_GAP_CAUSE']._serialized_start=2301
-  _globals['_GAP_CAUSE']._serialized_end=2375
-  _globals['_TAKEOVERREQUEST']._serialized_start=2377
-  _globals['_TAKEOVERREQUEST']._serialized_end=2410
-  _globals['_TAKEOVERREPLY']._serialized_start=2412
-  _globals['_TAKEOVERREPLY']._serialized_end=2442
-  _globals['_STATUSREQUEST']._serialized_start=2444
-  _globals['_STATUSREQUEST']._serialized_end=2459
-  _globals['_STATUSREPLY']._serialized_start=2461
-  _globals['_STATUSREPLY']._serialized_end=2488
-  _globals['_TOPOLOGYREQUEST']._serialized_start=2490
-  _globals['_TOPOLOGYREQUEST']._serialized_end=2507
-  _globals['_SIGNEDTOPOLOGY']._serialized_start=2509
-  _globals['_SIGNEDTOPOLOGY']._serialized_end=2543
-  _globals['_APPLYREPLY']._serialized_start=2545
-  _globals['_APPLYREPLY']._serialized_end=2574
-  _globals['_RANKCAST']._serialized_start=2661
-  _globals['_RANKCAST']._serialized_end=3377
+  _globals['_POSITION']._serialized_end=1378
+  _globals['_LASTBATCH']._serialized_start=1380
+  _globals['_LASTBATCH']._serialized_end=1421
+  _globals['_START']._serialized_start=1423
+  _globals['_START']._serialized_end=1508
+  _globals['_SUBSCRIBEREQUEST']._serialized_start=1511
+  _globals['_SUBSCRIBEREQUEST']._serialized_end=1693
+  _globals['_SUBSCRIBEREPLY']._serialized_start=1696
+  _globals['_SUBSCRIBEREPLY']._serialized_end=1837
+  _globals['_LEASE']._serialized_start=1839
+  _globals['_LEASE']._serialized_end=1880
+  _globals['_EVENT']._serialized_start=1883
+  _globals['_EVENT']._serialized_end=2061
+  _globals['_BATCH']._serialized_start=2064
+  _globals['_BATCH']._serialized_end=2260
+  _globals['_AGE']._serialized_start=2262
+  _globals['_AGE']._serialized_end=2305
+  _globals['_GAP']._serialized_start=2308
+  _globals['_GAP']._serialized_end=2473
+  _globals['_GAP_CAUSE']._serialized_start=2399
+  _globals['_GAP_CAUSE']._serialized_end=2473
+  _globals['_TAKEOVERREQUEST']._serialized_start=2475
+  _globals['_TAKEOVERREQUEST']._serialized_end=2508
+  _globals['_TAKEOVERREPLY']._serialized_start=2510
+  _globals['_TAKEOVERREPLY']._serialized_end=2540
+  _globals['_STATUSREQUEST']._serialized_start=2542
+  _globals['_STATUSREQUEST']._serialized_end=2557
+  _globals['_STATUSREPLY']._serialized_start=2559
+  _globals['_STATUSREPLY']._serialized_end=2586
+  _globals['_TOPOLOGYREQUEST']._serialized_start=2588
+  _globals['_TOPOLOGYREQUEST']._serialized_end=2605
+  _globals['_SIGNEDTOPOLOGY']._serialized_start=2607
+  _globals['_SIGNEDTOPOLOGY']._serialized_end=2641
+  _globals['_APPLYREPLY']._serialized_start=2643
+  _globals['_APPLYREPLY']._serialized_end=2672
+  _globals['_RANKCAST']._serialized_start=2759
+  _globals['_RANKCAST']._serialized_end=3475
 # @@protoc_insertion_point(module_scope)

@@ -149,14 +149,24 @@ class Outcome(_message.Message):
     def __init__(self, request: _Optional[int] = ..., committed: _Optional[_Union[Outcome.Committed, _Mapping]] = ..., not_sent: _Optional[_Union[Outcome.NotSent, _Mapping]] = ..., unknown: _Optional[_Union[Outcome.Unknown, _Mapping]] = ...) -> None: ...
 
 class Position(_message.Message):
-    __slots__ = ("deployment", "stream", "next")
+    __slots__ = ("deployment", "stream", "next", "last")
     DEPLOYMENT_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
     deployment: str
     stream: str
     next: int
-    def __init__(self, deployment: _Optional[str] = ..., stream: _Optional[str] = ..., next: _Optional[int] = ...) -> None: ...
+    last: LastBatch
+    def __init__(self, deployment: _Optional[str] = ..., stream: _Optional[str] = ..., next: _Optional[int] = ..., last: _Optional[_Union[LastBatch, _Mapping]] = ...) -> None: ...
+
+class LastBatch(_message.Message):
+    __slots__ = ("seq", "history")
+    SEQ_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    seq: int
+    history: int
+    def __init__(self, seq: _Optional[int] = ..., history: _Optional[int] = ...) -> None: ...
 
 class Start(_message.Message):
     __slots__ = ("at", "oldest", "now")
@@ -223,7 +233,7 @@ class Event(_message.Message):
     def __init__(self, stream: _Optional[str] = ..., begin: _Optional[_Union[Position, _Mapping]] = ..., batch: _Optional[_Union[Batch, _Mapping]] = ..., gap: _Optional[_Union[Gap, _Mapping]] = ..., state: _Optional[_Union[State, str]] = ...) -> None: ...
 
 class Batch(_message.Message):
-    __slots__ = ("seq", "payload", "publisher", "request", "valid_for_ms", "age", "stale", "header")
+    __slots__ = ("seq", "payload", "publisher", "request", "valid_for_ms", "age", "stale", "header", "history")
     SEQ_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     PUBLISHER_FIELD_NUMBER: _ClassVar[int]
@@ -232,6 +242,7 @@ class Batch(_message.Message):
     AGE_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
     HEADER_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     seq: int
     payload: bytes
     publisher: str
@@ -240,7 +251,8 @@ class Batch(_message.Message):
     age: Age
     stale: bool
     header: bytes
-    def __init__(self, seq: _Optional[int] = ..., payload: _Optional[bytes] = ..., publisher: _Optional[str] = ..., request: _Optional[int] = ..., valid_for_ms: _Optional[int] = ..., age: _Optional[_Union[Age, _Mapping]] = ..., stale: bool = ..., header: _Optional[bytes] = ...) -> None: ...
+    history: int
+    def __init__(self, seq: _Optional[int] = ..., payload: _Optional[bytes] = ..., publisher: _Optional[str] = ..., request: _Optional[int] = ..., valid_for_ms: _Optional[int] = ..., age: _Optional[_Union[Age, _Mapping]] = ..., stale: bool = ..., header: _Optional[bytes] = ..., history: _Optional[int] = ...) -> None: ...
 
 class Age(_message.Message):
     __slots__ = ("at_most_us", "as_of_us")

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Error, Kind, Start, State, clock};
+use crate::{Error, Kind, Start, State, clock, proto::LastBatch};
 
 /// A stream with no state by then is silent. A node says so itself after 3 s, unless it is old or cannot be heard.
 const TO_FIRST_STATE: Duration = Duration::from_millis(3100);
@@ -40,19 +40,27 @@ impl Cursor {
         Some(if now < due { due } else { *self.doubted.get_or_insert(now) + GRACE })
     }
 
-    /// Moves past an event, and says whether it is news.
-    pub fn advance(&mut self, kind: &Kind) -> Result<bool, Error> {
+    /// Moves past an event, and says whether it is news. A batch comes with its `history`.
+    pub fn advance(&mut self, kind: &mut Kind, history: u64) -> Result<bool, Error> {
         let mut news = true;
         match (kind, &mut self.start) {
             (Kind::State(state), _) => news = self.state.replace(*state) != Some(*state),
-            (Kind::Begin(begin), Start::At(at)) if begin == at => {
+            (Kind::Begin(begin), Start::At(at))
+                if (&begin.deployment, begin.next) == (&at.deployment, at.next) =>
+            {
+                begin.last = at.last;
                 news = !std::mem::replace(&mut self.begun, true);
             }
             (Kind::Begin(begin), Start::Oldest(_) | Start::Now(_)) => {
                 (self.start, self.begun) = (Start::At(begin.clone()), true);
             }
-            (Kind::Batch(batch), Start::At(at)) if batch.seq == at.next => at.next += 1,
-            (Kind::Gap { seqs, .. }, Start::At(at)) if seqs.start == at.next => at.next = seqs.end,
+            (Kind::Batch(batch), Start::At(at)) if batch.seq == at.next => {
+                at.last = (history != 0).then_some(LastBatch { seq: batch.seq, history });
+                at.next += 1;
+            }
+            (Kind::Gap { seqs, .. }, Start::At(at)) if seqs.start == at.next => {
+                (at.next, at.last) = (seqs.end, None)
+            }
             _ => return Err(Error::unexpected("an event out of order")),
         }
         if news && self.state == Some(State::Silent) {

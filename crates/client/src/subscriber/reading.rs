@@ -123,11 +123,12 @@ impl Reading {
             let left = intake.has_left(&event.stream).then_some(None);
             return left.ok_or_else(|| Error::unexpected("a stream that was not asked for"));
         };
-        if matches!(event.kind, Some(proto::event::Kind::Batch(_))) {
-            self.as_of = clock::boot_time();
+        let mut history = 0;
+        if let Some(proto::event::Kind::Batch(batch)) = &event.kind {
+            (self.as_of, history) = (clock::boot_time(), batch.history);
         }
-        let event = Event::read(event, clock::now())?;
-        Ok(cursor.advance(&event.kind)?.then_some(event))
+        let mut event = Event::read(event, clock::now())?;
+        Ok(cursor.advance(&mut event.kind, history)?.then_some(event))
     }
 
     /// Silences the streams whose first state is overdue, and says how soon to look at the streams again, if at all.
@@ -183,6 +184,6 @@ impl Reading {
 
 /// Takes a stream for silent, and gives the notice if that is news.
 fn silence(cursor: &mut Cursor) -> Option<Event> {
-    let kind = Kind::State(State::Silent);
-    (cursor.advance(&kind) == Ok(true)).then(|| Event { stream: cursor.start.stream().into(), kind })
+    let mut kind = Kind::State(State::Silent);
+    (cursor.advance(&mut kind, 0) == Ok(true)).then(|| Event { stream: cursor.start.stream().into(), kind })
 }

@@ -6,6 +6,7 @@ use std::{
     process::{Command, Stdio},
 };
 
+use rankcast_client::Position;
 use rustix::{io::ioctl_fionread, process::Signal};
 
 use crate::grid::{Grid, Running, eventually};
@@ -132,4 +133,21 @@ fn a_line_that_an_interrupt_cuts_short_is_not_published() {
     }
     grid.publish("end");
     grid.delivers("receiver-1", &("whole ".repeat(10) + "end"));
+}
+
+#[test]
+fn a_saved_position_is_refused_by_a_stream_with_another_history() {
+    let grid = Grid::running();
+    ["a", "b", "c"].iter().for_each(|word| grid.publish(word));
+    let next = format!("{SUBSCRIBE} --count 1");
+    assert_eq!(grid.ok(&next), "a");
+    let mut other: Position = grid.read("at").parse().unwrap();
+    other.last.as_mut().unwrap().history ^= 1;
+    grid.write("at", other.to_string());
+    // A start that fails must not forget why.
+    for _ in 0..2 {
+        grid.fails(&next, "again");
+    }
+    grid.edit("at", "/north/2", "/north/3");
+    assert_eq!(grid.ok(&next), "c");
 }
