@@ -145,12 +145,12 @@ impl Group {
 
     /// A trailer with what is known of some keepers' clocks.
     pub fn trailer(&self, history: History, keepers: &[NodeId], now: Time) -> Trailer {
-        Trailer { history, sightings: self.sightings.tell(keepers, now) }
+        Trailer { history, sightings: self.sightings.tell(keepers, now), first_known: None }
     }
 
     /// Takes a trailer's sightings, and returns its history.
     pub fn take_trailer(&mut self, trailer: Option<Trailer>, now: Time) -> History {
-        let Trailer { history, sightings } = trailer.unwrap_or_default();
+        let Trailer { history, sightings, .. } = trailer.unwrap_or_default();
         self.sightings.hear(sightings, &self.stream.keepers, now);
         history
     }

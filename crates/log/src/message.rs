@@ -50,6 +50,8 @@ pub struct Trailer {
     /// The history up to a report's tip, or up to what a mark or gossip says is committed.
     pub history: History,
     pub sightings: Vec<(NodeId, Sighting)>,
+    /// In gossip to a keeper that has joined three, the first incarnation of it that the sender has known since.
+    pub first_known: Option<Incarnation>,
 }
 
 /// Orders a keeper's reports.

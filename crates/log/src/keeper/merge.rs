@@ -49,6 +49,11 @@ impl Replica {
         if keepers.len() < self.incarnations.len() {
             self.merge = Some(Merge::new(out.now));
         }
+        if keepers.len() > self.incarnations.len() && self.counts() {
+            let new = keepers.iter().filter(|keeper| !self.incarnations.contains_key(keeper));
+            self.joined = new.map(|&keeper| (keeper, (group.stream.era, Incarnation::default()))).collect();
+        }
+        self.joined.retain(|keeper, (era, _)| keepers.contains(keeper) && *era == group.stream.era);
         let known = |keeper: &NodeId| (*keeper, self.incarnations.get(keeper).copied().unwrap_or_default());
         self.incarnations = keepers.iter().map(known).collect();
         self.peers.retain(|peer, _| keepers.contains(peer));
@@ -97,8 +102,12 @@ impl Replica {
     }
 
     /// Takes a peer's state. This is how incarnations are registered, too.
-    pub fn gossip(&mut self, from: NodeId, state: State, group: &Group, out: &mut Outbox) {
+    pub fn gossip(&mut self, from: NodeId, peer: Peer, group: &Group, out: &mut Outbox) {
+        let state = &peer.state;
         for (&keeper, &theirs) in &state.incarnations {
+            if let Some((_, first)) = self.joined.get_mut(&keeper).filter(|(_, first)| first.count == 0) {
+                *first = theirs;
+            }
             match self.incarnations.get_mut(&keeper) {
                 Some(ours) if *ours < theirs && keeper != group.me => *ours = theirs,
                 Some(ours) if *ours < theirs => self.reincarnate(theirs, group, out),
@@ -108,18 +117,18 @@ impl Replica {
         self.oldest = self.oldest.max(state.oldest);
         let commit = (state.commit, state.commit_history);
         self.learn_commit(commit);
-        let registered = self.has_registered(from, &state, group);
+        let registered = self.has_registered(from, state, group);
         if let Some(merge) = &mut self.merge {
             self.fence = self.fence.max(state.fence);
             let of = self.incarnations.get(&from).copied().unwrap_or_default();
-            let State { whole, counts, tip, .. } = state;
+            let State { whole, counts, tip, .. } = *state;
             let outdated =
                 |old: &Target| old.of != of || tip < old.tip || (whole, counts) > (old.whole, old.counts);
             if registered && merge.targets.get(&from).is_none_or(outdated) {
                 merge.targets.insert(from, Target { of, whole, counts, tip, commit });
             }
         }
-        self.peers.insert(from, Peer { state, heard: out.now });
+        self.peers.insert(from, peer);
     }
 
     /// Whether `state` is from a peer's latest incarnation, and from after it registered this one's.
@@ -158,13 +167,18 @@ impl Replica {
         // Every majority that counted an earlier run holds one of these peers. But the disk of one that does not count
         // may be old and seem whole, so those are enough only when no peer is left out.
         let covered = if everyone { whole } else { counting } > keepers - quorum;
+        // A keeper that joins three needs only a majority of those, if it has never counted among the five. Any run of it
+        // that has counted is known to two of the three.
+        let is_first =
+            |peer: &NodeId| self.peers[peer].first_known == self.incarnations.get(&group.me).copied();
+        let joining = merged.iter().filter(|(peer, _, target)| target.counts && is_first(peer)).count() >= 2;
         // Until a source has claimed an epoch in this era, there is nothing of it to have lost. All
         // keepers together can tell that. So can a majority that kept its disks, if an operator
         // has given up on the rest.
         let by_order =
             era > 0 && whole + usize::from(self.whole) >= quorum && out.now.since(began) >= SILENCE;
         let founding = !self.fence.reached(era) && (everyone || by_order);
-        if !covered && !founding {
+        if !covered && !joining && !founding {
             return;
         }
         let commits: Vec<_> = merged.iter().map(|(_, _, target)| target.commit).collect();

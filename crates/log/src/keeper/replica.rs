@@ -37,6 +37,8 @@ struct Grant {
 pub struct Peer {
     pub state: State,
     pub heard: Time,
+    /// See [`Trailer::first_known`].
+    pub first_known: Option<Incarnation>,
 }
 
 /// A running keeper. Its fields are ahead of the disk, so others hear only `store.synced()`.
@@ -50,6 +52,8 @@ pub struct Replica {
     pub commit: u64,
     pub oldest: Seq,
     pub peers: BTreeMap<NodeId, Peer>,
+    /// The keepers that this run has seen join three, each with the era then and its first incarnation since, or else the default.
+    pub joined: BTreeMap<NodeId, (u16, Incarnation)>,
     /// Present until this incarnation counts.
     pub merge: Option<Merge>,
     pub catch_up: CatchUp,
@@ -93,6 +97,7 @@ impl Replica {
             commit,
             oldest: oldest.max(1),
             peers: BTreeMap::new(),
+            joined: BTreeMap::new(),
             merge: Some(Merge::new(now)),
             catch_up,
             reads: Reads::default(),
@@ -153,9 +158,10 @@ impl Replica {
             }
             Message::Gossip(mut state) => {
                 let trailer = decode::<(Bequest, Trailer)>(&rest).map(|(_, trailer)| trailer);
+                let first_known = trailer.as_ref().and_then(|trailer| trailer.first_known);
                 state.commit_history = self.take_trailer(trailer, group, out);
                 decode(&rest).into_iter().for_each(|bequest| self.store.bequeath(bequest));
-                self.gossip(from, state, group, out);
+                self.gossip(from, Peer { state, heard: out.now, first_known }, group, out);
             }
             Message::Fetch { shape, bytes, label } => {
                 self.answer_fetch(from, &shape, bytes, label, group, out)
@@ -395,7 +401,9 @@ impl Replica {
 
     fn send_gossip(&self, to: NodeId, group: &Group, out: &mut Outbox) {
         let Some(state) = self.told() else { return };
-        let trailer = group.trailer(state.commit_history, &[group.me, to], out.now);
+        let first_known = self.joined.get(&to).map(|&(_, first)| first);
+        let trailer =
+            Trailer { first_known, ..group.trailer(state.commit_history, &[group.me, to], out.now) };
         match self.store.bequest() {
             Some(bequest) => group.send(to, &(Message::Gossip(state), bequest, trailer), out),
             None => group.send(to, &Message::Gossip(state), out),

@@ -1,0 +1,15 @@
+# With one keeper dead, rotating another's key or going to five halted the stream
+
+**How it showed.** Each halted publishing until the dead keeper was back, and undoing the change to five did not help.
+
+**Causes.** A new key started every lane afresh, and a keeper that starts needs both peers. A keeper that joined needed three peers, as it cannot tell that it never had a disk to lose.
+
+**Fix.** A keeper's lane now outlives its key: only the signer of its heads needs the new one. Old keepers tell one that joins the first incarnation of it that they have known. Any run that has counted is known to two of the
+old three, so if two name its present run it has never counted, and merging from those two is enough. No empty keeper counts before it has merged.
+
+**Cost.** A byte in each log message's trailer.
+
+**What is left.** Going from five to three of which one is dead still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
+keeper that leaves would have to stay and be merged from, and its lane ends with the version that drops it. Going to three that all run works.
+
+**Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` the three that call `go_to_five_with_one_dead`. The last is an expected failure.
