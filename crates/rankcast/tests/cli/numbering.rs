@@ -90,7 +90,8 @@ fn a_lost_topology_is_taken_from_the_history_and_one_without_it_is_refused() {
 fn await_notes(grid: &Grid, next: u8) {
     for source in ["source-1", "standby-1"] {
         let note = grid.path(source).join("data/high-water-north");
-        eventually("the sources' notes", || fs::read(&note).is_ok_and(|note| note.ends_with(&[next])));
+        // The number follows the frame's head and the deployment's id.
+        eventually("the sources' notes", || fs::read(&note).is_ok_and(|note| note.get(24) == Some(&next)));
     }
 }
 
