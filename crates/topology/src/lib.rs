@@ -31,3 +31,4 @@ pub use rewiring::Wiring;
 #[cfg(feature = "sample")]
 pub use sample::Sample;
 pub use signed::{Rejected, Signable, Signed, Verified};
+pub use validate::{MAX_HOPS, MAX_PROOF_BYTES};

@@ -1,7 +1,8 @@
 //! The rules that every signed topology keeps, so that nodes can rely on them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    net::{Ipv4Addr, SocketAddr},
     time::Duration,
 };
 
@@ -15,6 +16,13 @@ const FRAME_HEAD_BYTES: usize = 6;
 const MAX_KEEPER_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The field's degree, which bounds n.
 const MAX_N: usize = 51;
+/// The most links between a receiver and a source or keeper. No audit's route is longer, and a request for repair
+/// lives for 80.
+pub const MAX_HOPS: usize = 64;
+/// The largest encoded proof. One for a batch of 48,000 B is about 70 KB.
+pub const MAX_PROOF_BYTES: usize = 2 << 20;
+/// A proof holds the packets that a relay mixed: for each n, as many as two feeds bring with half as many spares.
+const PROOF_PACKETS_PER_N: usize = 3;
 
 /// Where a rule is broken.
 #[derive(Clone, Copy)]
@@ -72,6 +80,12 @@ fn settings(topology: &Topology, revoked: &[PublicKey]) -> Checked {
         t >= 1 && topology.code.n() <= MAX_N,
         Place::Key("t"),
         "t is {t}, and must be at least 1, with k + 2t at most {MAX_N} (k is {k})"
+    );
+    require!(
+        PROOF_PACKETS_PER_N * topology.code.n() * topology.code.packet_len(MAX_BATCH_BYTES)
+            <= MAX_PROOF_BYTES,
+        Place::Key("k"),
+        "with k = {k} and t = {t}, a proof against a relay could be too large to send; raise k, or lower t"
     );
     let retention = topology.retention.as_secs();
     require!(
@@ -141,9 +155,16 @@ fn links(topology: &Topology) -> Result<Adjacent, (Place, String)> {
         );
         for (near, far) in [(a, b), (b, a)] {
             require!(
-                !near.address.ip().is_unspecified() && near.address.port() != 0,
+                is_unicast(near.address),
                 at,
                 "{} is not an address that a neighbour can send to",
+                near.address
+            );
+            // A scope is one machine's number for an interface, and the signed topology has no room for it.
+            require!(
+                !matches!(near.address, SocketAddr::V6(it) if it.ip().is_unicast_link_local() || it.scope_id() != 0),
+                at,
+                "{} is link-local or has a scope; give the interface a global or unique local address, and use that",
                 near.address
             );
             if let Some(other) = pairs.insert((near.address, far.address), &link.name) {
@@ -159,6 +180,11 @@ fn links(topology: &Topology) -> Result<Adjacent, (Place, String)> {
         Some((&id, _)) => Err((Place::Node(id), "it has no link, so nothing can reach it".into())),
         None => Ok(adjacent),
     }
+}
+
+fn is_unicast(address: SocketAddr) -> bool {
+    let ip = address.ip().to_canonical();
+    !ip.is_unspecified() && !ip.is_multicast() && ip != Ipv4Addr::BROADCAST && address.port() != 0
 }
 
 fn members(topology: &Topology, at: Place, stream: &Stream, adjacent: &Adjacent) -> Checked {
@@ -215,18 +241,26 @@ fn near_keepers(topology: &Topology, at: Place, stream: &Stream) -> Checked {
 /// Only relays forward, so each of a stream's sources and keepers must reach its receivers through them.
 fn reach(topology: &Topology, id: StreamId, stream: &Stream, adjacent: &Adjacent) -> Checked {
     for &start in stream.sources.iter().chain(&stream.keepers) {
-        let mut reached = BTreeSet::from([start]);
-        let mut frontier = vec![start];
-        while let Some(node) = frontier.pop() {
-            let fresh = adjacent[&node].iter().filter(|&&next| reached.insert(next));
-            frontier.extend(fresh.filter(|next| topology.nodes[next].role == Role::Relay));
+        let mut hops = BTreeMap::from([(start, 0)]);
+        let mut frontier = VecDeque::from([start]);
+        while let Some(node) = frontier.pop_front() {
+            for &next in &adjacent[&node] {
+                if !hops.contains_key(&next) {
+                    hops.insert(next, hops[&node] + 1);
+                    frontier.extend((topology.nodes[&next].role == Role::Relay).then_some(next));
+                }
+            }
         }
-        for (&node, _) in topology.nodes.iter().filter(|(_, node)| node.role == Role::Receiver) {
+        let receivers = topology.nodes.iter().filter(|(_, node)| node.role == Role::Receiver);
+        for (&node, _) in receivers.filter(|&(&node, _)| topology.carries(node, id)) {
+            let (at, from) = (Place::Node(node), || topology.node_name(start));
+            require!(hops.contains_key(&node), at, "no path through relays leads to it from {}", from());
             require!(
-                reached.contains(&node) || !topology.carries(node, id),
-                Place::Node(node),
-                "no path through relays leads to it from {}",
-                topology.node_name(start)
+                hops[&node] <= MAX_HOPS,
+                at,
+                "it is {} hops from {}, and repairs and audits need {MAX_HOPS} at most; add a shorter path",
+                hops[&node],
+                from()
             );
         }
     }

@@ -76,6 +76,43 @@ fn an_unreachable_receiver_is_named() {
 }
 
 #[test]
+fn a_receiver_that_repairs_and_audits_cannot_reach_is_refused() {
+    let chain = |hops: usize| {
+        let relays =
+            (1..hops - 1).fold(sample(), |it, at| it.link(&format!("r{at}"), &format!("r{}", at + 1)));
+        let mut chain = relays.receiver("far", &[&format!("r{}", hops - 1)]);
+        chain.draft.links.remove(sample().draft.links.len());
+        chain
+    };
+    chain(64).mesh();
+    assert!(refusal(&chain(65), None).starts_with("node far: it is 65 hops from north"));
+}
+
+#[test]
+fn an_address_that_no_node_could_use_is_refused() {
+    for (address, cause) in [
+        ("[fe80::9]:7000", "link-local"),
+        ("[fe80::9%2]:7000", "link-local"),
+        ("[fd00::9%2]:7000", "has a scope"),
+        ("[ff02::1]:7000", "not an address that a neighbour can send to"),
+    ] {
+        let mut edited = sample();
+        edited.draft.links[0].addresses = Some([address, "[fd00::8]:7000"].map(|it| it.parse().unwrap()));
+        assert!(refusal(&edited, None).contains(cause), "{address}");
+    }
+}
+
+#[test]
+fn a_code_whose_proofs_could_not_be_sent_is_refused() {
+    let mut edited = sample();
+    edited.draft.links.iter_mut().for_each(|link| link.mtu = 50_000);
+    edited.draft.k = Some(1);
+    edited.mesh();
+    edited.draft.t = 25;
+    assert!(refusal(&edited, None).contains("too large to send"));
+}
+
+#[test]
 fn a_source_that_is_too_far_from_its_keepers_is_refused() {
     let mut far = sample();
     for (keeper, fits) in [("north--north-k1", true), ("north--north-k2", false)] {

@@ -24,6 +24,6 @@ pub fn widen(footings: &mut [Footing], graph: &Graph, rate: f64, hops: usize) {
         .filter(|(footing, way)| way.capacity.is_infinite() && !footing.carriage.top_ups)
     {
         let loss = &mut footing.carriage.loss;
-        loss.permille += loss.permille.min(MARGIN_PERMILLE);
+        loss.permille = loss.permille.saturating_add(loss.permille.min(MARGIN_PERMILLE));
     }
 }

@@ -166,3 +166,18 @@ fn a_fast_stream_on_a_long_uncapped_path_gets_more_spares() {
         assert_eq!(usual, [49].into());
     }
 }
+
+#[test]
+fn no_reported_loss_overflows_the_margin_of_a_fast_stream() {
+    let mut sample = two_paths(PlanKind::Lean);
+    sample.draft.streams[0].rate = 100_000;
+    // This link has all the spares that a feed can, so a report of any loss stands as it is.
+    let link = sample.draft.links.last_mut().unwrap();
+    (link.loss, link.burst, link.delay_ms) = (0.5, Some(255.0), 2000.0);
+    let mesh = sample.mesh();
+    let loss = [(direction(&mesh, "a", "y"), Loss { permille: u16::MAX, burst: 1 })].into();
+    assert!(
+        !uplinks(&mesh, only(&plan_under(&mesh, &Conditions { loss, ..Conditions::default() })), "x")
+            .is_empty()
+    );
+}

@@ -72,6 +72,16 @@ fn it_finds_keepers_on_one_site_and_a_standby_that_is_too_narrow() {
 }
 
 #[test]
+fn a_site_is_the_same_in_any_letter_case_and_spacing() {
+    let mut sample = sample();
+    for (keeper, site) in [("s-k1", "östra quay"), ("s-k2", "Östra  Quay ")] {
+        sample.draft.nodes.iter_mut().find(|node| node.name == keeper).unwrap().site = Some(site.into());
+    }
+    let text = Report::new(&sample.mesh()).to_string();
+    assert!(text.contains("\"östra quay\": s-k1, s-k2"), "{text}");
+}
+
+#[test]
 fn the_links_to_most_keepers_limit_the_rate_too() {
     let mut sample = sample();
     cap(&mut sample, 20.0, &[["s", "s-k1"]]);
