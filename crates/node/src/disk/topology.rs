@@ -1,13 +1,16 @@
 //! The threads that save topologies and read keys. Each is apart from the lanes' disk work and from the other, so
 //! that a write which hangs holds up neither a version nor a new key.
 
-use std::sync::mpsc::Receiver;
+use std::{
+    sync::mpsc::{Receiver, RecvTimeoutError},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use rankcast_topology::{Mesh, SecretKey};
+use rankcast_topology::Mesh;
 
 use crate::{
-    Error, folder,
+    folder,
     mailbox::{Mail, NetMail},
     shared::Shared,
 };
@@ -18,18 +21,38 @@ pub(crate) enum Save {
     Links(Bytes),
 }
 
+/// How soon a save that failed is tried again.
+const RETRY: Duration = Duration::from_secs(2);
+/// Its alarm is raised again after so many tries, which is every five minutes as for other lasting faults.
+const TRIES_PER_ALARM: u64 = 150;
+
 pub(crate) fn save(shared: &Shared, jobs: Receiver<Save>) {
-    for job in jobs {
-        match job {
-            Save::Topology(mesh) => {
-                let key = save_topology(shared, &mesh).map(Box::new);
-                shared.mailboxes[0].post(Mail::Net(NetMail::Saved(mesh, key)));
+    // The newest of each kind, for as long as it is not on disk.
+    let (mut topology, mut links) = (None::<(Mesh, u64)>, None::<Bytes>);
+    let save_links = |bytes: &Bytes| folder::replace(&shared.folder.join(folder::KNOWN_LINKS), bytes);
+    loop {
+        match jobs.recv_timeout(if topology.is_some() || links.is_some() { RETRY } else { Duration::MAX }) {
+            Ok(Save::Topology(mesh)) => {
+                let key = folder::listed_key(&shared.folder, &mesh, shared.node);
+                let key = key.map_err(|error| shared.alarm("key_not_listed", error.to_string())).ok();
+                topology = (!save_topology(shared, &mesh, 0)).then(|| (mesh.clone(), 0));
+                // It is put in force all the same, since staying behind would keep revoked neighbours in.
+                shared.mailboxes[0].post(Mail::Net(NetMail::Saved(mesh, key.map(Box::new))));
             }
-            Save::Links(bytes) => {
-                if let Err(error) = folder::replace(&shared.folder.join(folder::KNOWN_LINKS), &bytes) {
+            Ok(Save::Links(bytes)) => {
+                links = save_links(&bytes).err().map(|error| {
                     shared.events.log("link", format!("cannot save {}: {error}", folder::KNOWN_LINKS));
-                }
+                    bytes
+                });
             }
+            Err(RecvTimeoutError::Timeout) => {
+                topology.take_if(|(mesh, tries)| {
+                    *tries += 1;
+                    save_topology(shared, mesh, *tries)
+                });
+                links.take_if(|bytes| save_links(bytes).is_ok());
+            }
+            Err(RecvTimeoutError::Disconnected) => return,
         }
     }
 }
@@ -41,13 +64,16 @@ pub(crate) fn read_keys(shared: &Shared, requests: Receiver<()>) {
     }
 }
 
-/// Saves a topology, and returns the node's key under it. A version that cannot be saved is still
-/// put in force, since staying behind would keep revoked neighbours in.
-fn save_topology(shared: &Shared, mesh: &Mesh) -> Option<SecretKey> {
-    let alarm = |kind| move |error: Error| shared.alarm(kind, error.to_string());
-    let key = folder::listed_key(&shared.folder, mesh, shared.node).map_err(alarm("key_not_listed")).ok();
-    folder::write_topology(&shared.folder.join(folder::TOPOLOGY), mesh)
-        .and_then(|()| key.iter().try_for_each(|key| folder::promote(&shared.folder, key)))
-        .unwrap_or_else(alarm("topology_not_saved"));
-    key
+/// Saves a topology and makes its key the current one. Returns whether that worked.
+fn save_topology(shared: &Shared, mesh: &Mesh, tries_before: u64) -> bool {
+    let saved = folder::write_topology(&shared.folder.join(folder::TOPOLOGY), mesh).and_then(|()| {
+        let key = folder::listed_key(&shared.folder, mesh, shared.node);
+        key.iter().try_for_each(|key| folder::promote(&shared.folder, key))
+    });
+    if let Err(error) = &saved
+        && tries_before.is_multiple_of(TRIES_PER_ALARM)
+    {
+        shared.alarm("topology_not_saved", error.to_string());
+    }
+    saved.is_ok()
 }

@@ -162,3 +162,17 @@ fn a_key_that_is_slow_to_read_is_taken_up_when_it_comes() {
     r.reaches(&x, STREAM, link);
     eventually("its promotion", || !site.path("r").join(NEXT_KEY).exists());
 }
+
+#[test]
+fn a_version_that_could_not_be_saved_is_saved_once_it_can_be() {
+    let mut site = Site::new();
+    let (r, obstacle) = (site.start("r", 1), site.path("r").join(".topology.signed.new"));
+    std::fs::create_dir(&obstacle).unwrap();
+    folder::write_key(&site.path("r").join(NEXT_KEY), &Sample::key("new")).unwrap();
+    rotate(&mut site, "r");
+    r.adopt(&site.mesh);
+    eventually("the alarm", || site.events("r").contains(r#""kind":"topology_not_saved""#));
+    std::fs::remove_dir(&obstacle).unwrap();
+    eventually("the key's promotion", || !site.path("r").join(NEXT_KEY).exists());
+    assert_eq!(site.folder("r").mesh.version, 2);
+}
