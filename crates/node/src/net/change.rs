@@ -19,13 +19,13 @@ impl Net {
     /// Ends the links that are not wanted as they are, or lets them linger, and adds the missing ones.
     pub(super) fn rewire(&mut self, local: &mut Worker) {
         let plan = self.known.plan(clock::now());
-        let leaves = |&id: &LinkId, slot: &mut Slot| plan.slot_for(id, slot.link.terms()) != Some(id);
+        let leaves = |&id: &LinkId, slot: &mut Slot| plan.slot_for(id, &slot.link) != Some(id);
         let mut totals = BTreeMap::new();
         for (id, mut slot) in Vec::from_iter(self.links.extract_if(.., leaves)) {
             let route = (slot.link.terms().near, slot.link.terms().far);
             self.broadcast(local, || Mail::Down(id));
             totals.insert(id, slot.link.health());
-            if let Some(former) = plan.slot_for(id, slot.link.terms()) {
+            if let Some(former) = plan.slot_for(id, &slot.link) {
                 self.routes.insert(route, former);
                 self.links.insert(former, Slot { lingers: true, ..slot });
             } else {

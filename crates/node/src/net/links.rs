@@ -74,11 +74,14 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// The slot in which a link that is open goes on, if any.
-    pub fn slot_for(&self, slot: LinkId, open: &Terms) -> Option<LinkId> {
+    /// The slot in which a link that is open goes on, if any. It is told of what can change while it runs.
+    pub fn slot_for(&self, slot: LinkId, link: &rankcast_link::Link) -> Option<LinkId> {
+        let open = link.terms();
         let ends = |terms: &Terms| (terms.near, terms.far, terms.peer, terms.dials);
         let (&to, terms) = self.wanted.iter().find(|(_, terms)| ends(terms) == ends(open))?;
-        let unchanged = || *terms == Terms { former_ids: terms.former_ids.clone(), ..open.clone() };
+        link.gate().set_sparse(terms.sparse);
+        let unchanged =
+            || *terms == Terms { former_ids: terms.former_ids.clone(), sparse: terms.sparse, ..open.clone() };
         (is_former(to) || to == slot && (!self.settled || unchanged())).then_some(to)
     }
 }

@@ -73,8 +73,7 @@ def test_a_lower_rate_leaves_nobody_unserved(grid):
     def unserved():
         return any(alarm["kind"] == "unserved" for alarm in grid.events("source-1", "alarm")[len(before) :])
 
-    with known_bug("a false alarm"):
-        assert not within(5, unserved)
+    assert not within(5, unserved)
 
 
 def test_a_lower_rate_takes_no_link_down(grid):
@@ -84,8 +83,7 @@ def test_a_lower_rate_takes_no_link_down(grid):
     running(grid)
     before = downs()
     lower_the_rate(grid)
-    with known_bug("a receiver's links drop"):
-        assert not within(8, lambda: downs() > before)
+    assert not within(8, lambda: downs() > before)
 
 
 def with_an_expired_certificate(grid):

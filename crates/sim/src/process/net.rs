@@ -400,7 +400,7 @@ impl Process {
     pub(super) fn rewire(&mut self, outside: &mut Outside) {
         let (now, mut totals) = (self.now(), BTreeMap::<_, LinkHealth>::new());
         let plan = self.net.known.plan(now);
-        let slots = self.net.ports.iter().map(|(&link, port)| (link, plan.slot_for(link, port.link.terms())));
+        let slots = self.net.ports.iter().map(|(&link, port)| (link, plan.slot_for(link, &port.link)));
         for (link, slot) in Vec::from_iter(slots.filter(|&(link, slot)| slot != Some(link))) {
             self.take_down(link, outside);
             let mut port = self.net.ports.remove(&link).expect("it was just listed");

@@ -1,6 +1,7 @@
 //! Edits that replace all of a node's links must still reach it, whether it runs, is away or goes back in time.
 
 use rankcast_topology::{Mesh, Role, Sample};
+use rankcast_wire::{Counter, Event};
 
 use crate::rig::Rig;
 
@@ -121,4 +122,23 @@ fn a_former_link_brings_nothing_to_a_key_that_was_replaced() {
         rig.wait(5000);
         assert_eq!(rig.world.mesh(rig.id("x")).version, 2, "{what}");
     }
+}
+
+#[test]
+fn a_change_of_rate_takes_no_link_down() {
+    let mut sample = before(1.0);
+    let mut rig = Rig::new(&sample);
+    for rate in [10, 100] {
+        sample.draft.streams[0].rate = rate;
+        rig.change(&sample, "operator");
+        for _ in 0..20 {
+            rig.load(20);
+            rig.wait(200);
+        }
+    }
+    rig.drain();
+    assert_eq!(rig.world.counters(rig.id("x"))[Counter::LinkDowns], 0);
+    let logged =
+        rig.events.iter().filter(|(_, event)| matches!(event, Event::Alarm { .. } | Event::BadLink { .. }));
+    assert_eq!(logged.count(), 0, "{:?}", rig.events);
 }
