@@ -95,6 +95,10 @@ impl Pipeline {
         }
     }
 
+    pub fn committed_history(&self) -> Option<History> {
+        self.history_at(self.committed)
+    }
+
     /// The history that the next flight follows.
     pub fn history(&self) -> History {
         self.held.back().map_or(self.dropped_history, |held| held.history)

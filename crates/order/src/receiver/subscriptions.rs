@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use rankcast_wire::{
-    Batch, Counter, Event, Extent, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
+    Batch, Counter, Event, Extent, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
     api::{Answer, GapCause, Reply, Start, Ticket},
+    conflict,
 };
 
 use super::{clock::Clock, cursor::Cursor, horizon::Horizon, seen::Seen};
@@ -113,6 +114,12 @@ impl Subscriptions {
     /// The log has gone back to `next`, and its writer goes on from there.
     pub fn went_back(&mut self, next: Seq) {
         self.cursors.iter_mut().for_each(|cursor| cursor.forked |= cursor.position > next);
+    }
+
+    /// The log has this history up to `next`. An idle stream has no next batch to show a subscription that.
+    pub fn compare(&mut self, next: Seq, history: History) {
+        let there = self.cursors.iter_mut().filter(|cursor| cursor.position == next);
+        there.for_each(|cursor| cursor.forked |= conflict(cursor.history, history));
     }
 
     /// Ends the subscriptions that would skip batches, as their numbers have been used twice.

@@ -57,6 +57,7 @@ fn a_recorded_head_does_not_tell_a_receiver_where_now_is() {
             nonces,
             stamps,
             stops: Vec::new(),
+            history: None,
         };
         Verified::sign(head, &Sample::key("s-k1")).signed().clone()
     };

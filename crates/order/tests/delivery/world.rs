@@ -323,8 +323,12 @@ impl World {
         match side {
             Side::Source(source) if id == self.log.writer => {
                 self.log.expire(self.now);
-                let writing =
-                    Writing { epoch: self.log.epoch, extent: self.log.extent.clone(), confirmed: out.now };
+                let writing = Writing {
+                    epoch: self.log.epoch,
+                    extent: self.log.extent.clone(),
+                    history: 0,
+                    confirmed: out.now,
+                };
                 source.set_writing(Some(writing), out);
             }
             Side::Keeper(keeper) => {

@@ -86,6 +86,7 @@ impl Source {
         Some(Writing {
             epoch: self.writer.epoch()?,
             extent: self.writer.extent()?,
+            history: self.writer.history()?,
             confirmed: self.writer.confirmed_at()?,
         })
     }

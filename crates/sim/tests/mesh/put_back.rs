@@ -129,21 +129,20 @@ fn a_dead_relay_halts_nothing_and_a_subscriber_is_told_when_it_is_back() {
         assert_eq!(grid.committed[..3], [1, 2, 2]);
         grid.restart(&["r"]);
         grid.wait(8000);
-        // With nothing after the number that was used twice, the two histories cannot be compared yet.
-        assert!(later.is_empty() || grid.ended.is_some());
-        grid.publish("last");
-        assert!(grid.got == ["first", "old"] && grid.diverged);
+        grid.assert_told();
     }
 }
 
 #[test]
 fn a_saved_position_is_told_though_no_node_remembers() {
-    let mut grid = Grid::put_back();
-    grid.restart(&["r", "x"]);
-    grid.restart(&LOG);
-    grid.wait(2000);
-    ["new", "newer"].into_iter().for_each(|text| grid.publish(text));
-    grid.subscribe();
-    grid.wait(3000);
-    grid.assert_told();
+    for texts in [&["new"][..], &["new", "newer"]] {
+        let mut grid = Grid::put_back();
+        grid.restart(&["r", "x"]);
+        grid.restart(&LOG);
+        grid.wait(2000);
+        texts.iter().for_each(|text| grid.publish(text));
+        grid.subscribe();
+        grid.wait(3000);
+        grid.assert_told();
+    }
 }
