@@ -176,12 +176,16 @@ impl Worker {
         }
     }
 
-    /// A machine holds its key for life, so a new key starts every lane afresh.
+    /// Most machines hold their key for life, so a new key starts their lanes afresh.
     fn adopt(&mut self, mesh: Mesh, key: SecretKey) {
         let rekeyed = key.public() != self.identity.key.public();
         let wanted = lanes(&mesh, self.identity.node);
-        for (_, ended) in self.lanes.extract_if(.., |lane, _| rekeyed || !wanted.contains(lane)) {
+        let restarts = |lane| rekeyed && !rankcast_protocol::outlives_key(&self.identity, lane);
+        for (_, ended) in self.lanes.extract_if(.., |lane, _| restarts(*lane) || !wanted.contains(lane)) {
             self.ended.merge(ended.counters());
+        }
+        if rekeyed {
+            self.tell_all(|| Input::Key(Box::new(key.clone())));
         }
         // A lane that starts again must not repeat the randomness of its earlier start.
         self.identity.entropy = self.identity.seed("next topology");

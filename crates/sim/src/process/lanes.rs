@@ -80,11 +80,15 @@ impl Process {
         }
     }
 
-    /// A machine holds its key for life, so a new key starts every lane afresh.
+    /// Most machines hold their key for life, so a new key starts their lanes afresh.
     pub(super) fn adopt(&mut self, mesh: Mesh, key: SecretKey, rekeyed: bool, outside: &mut Outside) {
         let wanted = lanes(&mesh, self.identity.node);
-        for (_, ended) in self.lanes.extract_if(.., |lane, _| rekeyed || !wanted.contains(lane)) {
+        let restarts = |lane| rekeyed && !rankcast_protocol::outlives_key(&self.identity, lane);
+        for (_, ended) in self.lanes.extract_if(.., |lane, _| restarts(*lane) || !wanted.contains(lane)) {
             self.counted.merge(ended.counters());
+        }
+        if rekeyed {
+            self.tell_lanes(&Input::Key(Box::new(key.clone())), outside);
         }
         self.identity.entropy = outside.rng.random();
         (self.identity.mesh, self.identity.key) = (mesh.clone(), key);
