@@ -39,5 +39,7 @@ An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a re
 In `log/tests/sim/restoring.rs`: `a_source_restored_to_a_recent_snapshot_uses_no_number_twice`, `what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing`,
 `a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up` and `nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace`.
 
+`nor_with_a_machine_that_is_put_back_to_a_snapshot` in `chaos.rs` restores one in the middle of random faults, and passes on 1,500 seeds. It guards the new rules only: 300 seeds did not find the old bugs.
+
 The change shifted the random draws of `links_that_lose_every_frame_get_messages_until_they_mend`, which then failed, as it did before on 2 seeds of 8. A keeper that commits could do without
 was sent frames in vain until the next beat. While frames are on probation it is now asked at once, and 24 seeds of 24 pass.

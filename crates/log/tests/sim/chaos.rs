@@ -245,15 +245,16 @@ impl Chaos {
     }
 }
 
-fn run(seed: u64, always: &[u32]) {
+/// A run that draws its faults from some of the first `kinds`, and from `always`.
+fn begin(seed: u64, kinds: u32, always: &[u32]) -> Chaos {
     let mut world = World::new(seed, if seed % 4 == 3 { 5 } else { 3 });
     if always.len() > 1 && !seed.is_multiple_of(3) {
         world.declare_heavy();
     }
     let share = world.rng.random_range(0.2..1.0);
-    let kinds = (0..18).filter(|_| world.rng.random_bool(share)).chain(always.iter().copied()).collect();
+    let kinds = (0..kinds).filter(|_| world.rng.random_bool(share)).chain(always.iter().copied()).collect();
     let unmerged = world.keepers();
-    let mut chaos = Chaos {
+    Chaos {
         world,
         load: Load::new(),
         snapshots: Vec::new(),
@@ -261,7 +262,11 @@ fn run(seed: u64, always: &[u32]) {
         kinds,
         replaced: false,
         unmerged,
-    };
+    }
+}
+
+fn run(seed: u64, always: &[u32]) {
+    let mut chaos = begin(seed, 18, always);
     (0..60).for_each(|_| chaos.step());
     if seed % 5 == 4 {
         chaos.disaster();
@@ -271,25 +276,50 @@ fn run(seed: u64, always: &[u32]) {
     assert!(chaos.world.alarms.iter().all(|(_, kind, _)| kind != "log_diverged") || seed % 5 == 4);
 }
 
-fn run_seeds(usual: &str, always: &[u32]) {
+/// Puts the source or a keeper back to its memory and disk of a few faults ago.
+fn run_with_a_restore(seed: u64) {
+    let [mut snapshot, mut chaos] = [(); 2].map(|()| begin(seed, 13, &[12]));
+    (0..10).for_each(|_| snapshot.step());
+    (0..11 + seed % 3).for_each(|_| chaos.step());
+    let host = if seed % 7 < 4 { SOURCE } else { chaos.any_keeper() };
+    if snapshot.world.hosts[host].process.is_some() && chaos.unmerged.is_empty() {
+        // No machine is restored within a round trip.
+        chaos.world.kill(host);
+        chaos.world.run(ms(20));
+        chaos.world.hosts[host].disk = snapshot.world.hosts[host].disk.clone();
+        chaos.world.restore(host, snapshot.world, true);
+        chaos.world.checker.may_repeat = host == SOURCE;
+        chaos.bad_disk = Some((host, false)).filter(|_| host != SOURCE);
+    }
+    (0..15).for_each(|_| chaos.step());
+    chaos.converge();
+    assert!(chaos.world.alarms.iter().all(|(_, kind, _)| kind != "log_diverged"));
+}
+
+fn run_seeds(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed, always)).is_ok(), "seed {seed} failed");
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
     }
 }
 
 #[test]
 fn random_faults_break_no_promise() {
-    run_seeds("0..40", &[2]);
+    run_seeds("0..40", |seed| run(seed, &[2]));
 }
 
 #[test]
 fn nor_do_they_with_failing_syncs_and_padded_groups() {
-    run_seeds("44..56", &[2, 11, 18, 19]);
+    run_seeds("44..56", |seed| run(seed, &[2, 11, 18, 19]));
 }
 
 #[test]
 fn nor_with_disks_that_all_fill_up() {
-    run_seeds("60..68", &[2, 11, 20]);
+    run_seeds("60..68", |seed| run(seed, &[2, 11, 20]));
+}
+
+#[test]
+fn nor_with_a_machine_that_is_put_back_to_a_snapshot() {
+    run_seeds("0..12", run_with_a_restore);
 }

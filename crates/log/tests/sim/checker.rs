@@ -25,6 +25,8 @@ pub struct Checker {
     /// When its header says that it was published.
     pub accepted: BTreeMap<Seq, Time>,
     pub flights: usize,
+    /// A source has been restored in the middle of its work, so it may answer and release the same batches again.
+    pub may_repeat: bool,
 }
 
 impl Checker {
@@ -55,7 +57,8 @@ impl Checker {
         self.saw(flight);
         self.flights += 1;
         for seq in flight.header().seqs() {
-            assert!(self.released.insert(seq, now).is_none(), "{seq} was released twice");
+            assert!(!self.released.contains_key(&seq) || self.may_repeat, "{seq} was released twice");
+            self.released.entry(seq).or_insert(now);
             self.accepted.insert(seq, flight.header().accepted);
         }
     }

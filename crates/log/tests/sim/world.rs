@@ -241,7 +241,21 @@ impl World {
         let this = &mut self.hosts[host];
         this.process = earlier.hosts[host].process.take();
         if clock_goes_back {
-            this.started = this.started + self.now.since(earlier.now);
+            this.started = earlier.hosts[host].started + self.now.since(earlier.now);
+        }
+        // Its disk goes on with what it had been asked.
+        let (run, was) = (this.run, earlier.hosts[host].run);
+        for (_, input) in earlier.agenda.into_values().filter(|&(to, _)| to == host) {
+            match input {
+                Input::Disk(of, request) if of == was => {
+                    self.schedule(self.now, host, Input::Disk(run, request))
+                }
+                Input::ReadDone(of, done) if of == was => {
+                    self.schedule(self.now, host, Input::ReadDone(run, done))
+                }
+                Input::LinkUp(_) => self.schedule(self.now, host, input),
+                _ => {}
+            }
         }
     }
 
@@ -425,7 +439,9 @@ impl World {
                 let (at, run) = (this.disk_free, this.run);
                 self.schedule(at, host, Input::Disk(run, request));
             }
-            Action::Reply(reply) => assert!(self.answers.insert(reply.ticket, reply.answer).is_none()),
+            Action::Reply(reply) => {
+                assert!(self.answers.insert(reply.ticket, reply.answer).is_none() || self.checker.may_repeat)
+            }
             Action::Event(Event::Alarm { kind, detail }) => self.alarms.push((host, kind, detail)),
             other => panic!("unexpected {other:?}"),
         }
