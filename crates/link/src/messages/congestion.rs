@@ -19,6 +19,7 @@ use quinn_proto::{
 use super::{
     jitter::Jitter,
     loss::{Finding, Loss, Tally},
+    repeats::LONG,
     reports::{MOST_LAG, Report},
     share::Share,
 };
@@ -194,6 +195,14 @@ impl Yielding {
         self.round.fate.flight.max(self.last_round.fate.flight)
     }
 
+    /// Whether there is room for copies. Where packets queue, the path is full, and they would only add to its loss.
+    fn is_idle(&self) -> bool {
+        // A copy that stands in for its packet comes late, so only a round's least sample shows a queue.
+        let empty = self.base.unwrap_or_default() + self.far.wait();
+        let is_unqueued = self.last_round.round_trip.is_some_and(|least| least < empty + QUEUE);
+        2.0 * self.flight() < self.window && (self.busy < QUEUE || is_unqueued && empty >= LONG)
+    }
+
     /// The queue that messages may cause, given the one that stands.
     fn allowed_queue(&mut self, now: Instant, standing: Duration) -> Duration {
         self.shallow.take_if(|(_, at)| now - *at > SHALLOW_FOR);
@@ -275,12 +284,12 @@ impl Controller for Yielding {
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
         self.round.fate.flight = self.round.fate.flight.max(in_flight as f64 / self.packet);
+        self.gate.idle.store(self.is_idle(), Relaxed);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost: u64) {
         self.read_reports(now);
-        // Where packets queue, the path is full, and copies would only add to its loss.
-        if 2.0 * self.flight() < self.window && self.busy < QUEUE {
+        if self.is_idle() {
             self.gate.idle_loss.fetch_add(lost, Relaxed);
         }
         self.count(now, sent, 0, lost);

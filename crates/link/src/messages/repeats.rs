@@ -3,29 +3,34 @@
 //! Each loss of a packet holds up its stream for another round trip. On a long and very lossy path, some packet
 //! is always being lost for the third or fourth time. A copy costs only the share that is lost, and squares that chance.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use quinn_proto::Connection;
 use rankcast_wire::{Time, earliest};
 
 use super::congestion::HOST_DELAY;
-use crate::{Terms, liveness::LEAST_PATIENCE};
+use crate::{Gate, Terms, liveness::LEAST_PATIENCE};
 
 /// The last copy waits for this part of a round trip, to get clear of a burst. QUIC gives its original up after an eighth.
 const SPACING: u32 = 16;
 /// A resending on a longer path costs more of the 3 s that a repair may take. So each such part of a round trip adds
 /// a copy, and copies as many bytes again of what follows.
-const LONG: Duration = Duration::from_millis(400);
+pub(super) const LONG: Duration = Duration::from_millis(400);
 /// These leave one in a thousand of what a path that loses a quarter has to resend.
 const MOST_COPIES: u128 = 4;
 /// So that copying ends soon after the loss does.
 const MOST_OWED: u64 = 256 << 10;
-
 /// Loss is remembered for this many round trips, in which a packet can be lost again several times.
 const MEMORY: u32 = 16;
+/// A long link that loses a tenth of this many packets copies everything. Copies hide the loss, so that lasts for the
+/// whole [`MEMORY`].
+const JUDGED: u64 = 120;
 
 pub(crate) struct Repeats {
+    /// The packets that had been sent and lost when loss was last judged, and when it was last a tenth.
+    judged: (u64, u64),
+    heavy_at: Option<Time>,
     /// How many packets QUIC has lost, when it last did, and when a ping should follow what has been sent since.
     lost_packets: u64,
     lost_at: Option<Time>,
@@ -43,6 +48,8 @@ impl Repeats {
     pub(crate) fn new(terms: &Terms) -> Self {
         let (owed, waiting) = ((terms.round_trip > LEAST_PATIENCE).into(), VecDeque::new());
         Self {
+            judged: (0, 0),
+            heavy_at: None,
             lost_packets: 0,
             lost_at: None,
             ping_at: None,
@@ -52,8 +59,8 @@ impl Repeats {
         }
     }
 
-    /// Notes a batch that was sent after so many more bytes were `lost`. QUIC resends before it sends anything new.
-    pub(crate) fn sent(&mut self, now: Time, lost: u64, quic: &Connection, batch: &[u8], segment: usize) {
+    /// Notes a batch that was sent. QUIC resends before it sends anything new.
+    pub(crate) fn sent(&mut self, now: Time, gate: &Gate, quic: &Connection, batch: &[u8], segment: usize) {
         let round_trip = quic.min_rtt();
         let longest = round_trip.max(self.declared_round_trip) + HOST_DELAY;
         let path = quic.stats().path;
@@ -61,10 +68,19 @@ impl Repeats {
             self.lost_at = Some(now);
         }
         self.ping_at = self.lost_at.filter(|&at| now < at + MEMORY * longest).map(|_| now + 2 * longest);
+        let heavy = 10 * (path.lost_packets - self.judged.1) >= JUDGED;
+        if heavy || path.sent_packets - self.judged.0 >= JUDGED {
+            self.judged = (path.sent_packets, path.lost_packets);
+            self.heavy_at = if heavy { Some(now) } else { self.heavy_at };
+        }
         // Those that the link has had no room for are too late by now.
         while self.waiting.pop_front_if(|(due, ..)| *due + round_trip < now).is_some() {}
         let copies = 1 + (round_trip.as_millis() / LONG.as_millis()).min(MOST_COPIES - 1) as u32;
-        self.owed = (self.owed + lost * u64::from(copies)).min(MOST_OWED);
+        self.owed = (self.owed + gate.idle_loss.swap(0, Relaxed) * u64::from(copies)).min(MOST_OWED);
+        let is_lossy = self.heavy_at.is_some_and(|at| now < at + MEMORY * longest);
+        if round_trip >= LONG && is_lossy && gate.idle.load(Relaxed) {
+            self.owed = self.owed.max(batch.len() as u64);
+        }
         if self.owed > 0 {
             let len = batch.len().min((self.owed as usize).next_multiple_of(segment));
             self.owed = self.owed.saturating_sub(len as u64);
