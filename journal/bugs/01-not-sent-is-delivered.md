@@ -19,6 +19,9 @@ used the id elsewhere.
 Both clients settle every request whose number the log has before they offer a higher one. A takeover ends every `Publish` call at
 that source, so each publisher reads its numbering again. Rule 2 of api.md says the same.
 
+An older source does not end its calls at a takeover. So if a batch is refused for good with others on offer behind it, the clients
+report them all as unknown. `upgrade.rs` tests that against a release.
+
 ## Cost
 
 One more round trip on a reconnection that finds requests already in the log. Publishers at a source reconnect when it is told to

@@ -42,6 +42,8 @@ use crate::{
 
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 const MAX_TOPOLOGY_BYTES: usize = 16 << 20;
+/// Any grant will do for it, and its request is empty. This leaves room for later fields.
+const MAX_DESCRIBE_BYTES: usize = 1 << 10;
 const MAX_CALLS_ON_A_CONNECTION: u32 = 64;
 /// Users with no grant get this many connections between them, for long enough to be told so.
 const MAX_STRANGERS: usize = 8;
@@ -112,7 +114,11 @@ fn admit(request: &mut http::Request<Body>, access: &Access, porch: &Porch) -> R
     let who = access.admit(request.extensions())?;
     let method = request.uri().path().rsplit('/').next().unwrap_or_default();
     access.require(&who, method, request.extensions())?;
-    let limit = if method == "ApplyTopology" { MAX_TOPOLOGY_BYTES } else { MAX_REQUEST_BYTES };
+    let limit = match method {
+        "ApplyTopology" => MAX_TOPOLOGY_BYTES,
+        "Describe" => MAX_DESCRIBE_BYTES,
+        _ => MAX_REQUEST_BYTES,
+    };
     if let Some(&Connection { peer: Peer::Address(address), .. }) = request.extensions().get() {
         porch.admit(address);
     }

@@ -249,7 +249,7 @@ class Publisher:
                         self._repeat(call, last_request)
                         self._resume(call)
                     for outcome in call.reply().outcomes:
-                        self._settle(outcome)
+                        self._settle(outcome, more_offered=True)
                 except Unavailable as error:
                     with self._changed:
                         self._call = None
@@ -303,7 +303,7 @@ class Publisher:
                 self._offer(call, pending)
             self._call = call
 
-    def _settle(self, outcome: pb.Outcome) -> None:
+    def _settle(self, outcome: pb.Outcome, more_offered: bool = False) -> None:
         """Takes the outcome of the oldest batch on offer."""
         with self._changed:
             if not self._pending or self._pending[0].receipt.request != outcome.request:
@@ -311,7 +311,9 @@ class Publisher:
             try:
                 seq = read_outcome(outcome)
             except NotSent as error:
-                self._pending[0].in_doubt -= 1
+                # If its number is another program's, those behind it were next in turn, and stay in doubt.
+                if outcome.not_sent.retry or not more_offered or len(self._pending) == 1:
+                    self._pending[0].in_doubt -= 1
                 raise (Unavailable if outcome.not_sent.retry else Refused)(str(error)) from None
             except Unknown as error:
                 raise Unavailable(str(error)) from None

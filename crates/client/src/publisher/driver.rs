@@ -156,7 +156,12 @@ impl Driver {
             tokio::select! {
                 biased;
                 outcome = call.outcome() => {
-                    self.settle(outcome?)?;
+                    let settled = self.settle(outcome?);
+                    // Its number may be another program's, and then those behind it were next in turn.
+                    if matches!(settled, Err(Error::Refused(_))) && self.offered.len() > 1 {
+                        self.offered[0].in_doubt += 1;
+                    }
+                    settled?;
                     overdue.as_mut().reset(Instant::now() + PATIENCE);
                 }
                 pending = self.queue.recv(), if more => match pending {

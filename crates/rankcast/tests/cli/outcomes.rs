@@ -29,7 +29,7 @@ pub async fn channel(grid: &Grid, socket: &str) -> Channel {
     Channel::from_static("http://localhost").connect_with_connector(connect).await.unwrap()
 }
 
-async fn open(grid: &Grid, source: &str) -> Publisher {
+pub async fn open(grid: &Grid, source: &str) -> Publisher {
     Publisher::builder("shared", grid.endpoints([source])).give_up_after(PATIENCE).open().await.unwrap()
 }
 
@@ -37,7 +37,7 @@ async fn client(grid: &Grid) -> Client {
     Client::connect(&grid.endpoints(["source-1"])[0]).await.unwrap()
 }
 
-async fn offer_three(publisher: &mut Publisher) -> Vec<rankcast_client::Receipt> {
+pub async fn offer_three(publisher: &mut Publisher) -> Vec<rankcast_client::Receipt> {
     let mut receipts = Vec::new();
     for step in ["open breaker", "open isolator", "close earth switch"] {
         receipts.push(publisher.send(step.into(), None).await.unwrap());

@@ -2,6 +2,7 @@
 
 use std::{env, mem, path::PathBuf};
 
+use rankcast_client::{Client, Error};
 use rankcast_protocol::status::Status;
 use rankcast_wire::LinkFault;
 
@@ -98,4 +99,25 @@ fn nodes_are_upgraded_one_at_a_time_from_the_keepers_on() {
 #[ignore = "needs a release's binary"]
 fn nodes_are_upgraded_one_at_a_time_from_the_sources_on() {
     upgrade(NODES.rsplit(' '));
+}
+
+#[tokio::test]
+#[ignore = "needs a release's binary"]
+async fn what_an_older_source_may_commit_behind_a_refused_batch_is_not_reported_as_not_sent() {
+    let mut grid = Grid::empty();
+    grid.binary = released();
+    grid.ok(&format!("init . --address {}", grid.address));
+    grid.start_all();
+    // An older source leaves the call open through these.
+    let mut first = crate::outcomes::open(&grid, "source-1").await;
+    grid.ok("takeover standby-1");
+    grid.pipe("publish standby-1 --id shared", b"other");
+    grid.ok("takeover source-1");
+    for receipt in crate::outcomes::offer_three(&mut first).await.into_iter().skip(1) {
+        let request = receipt.request;
+        if let Err(Error::NotSent(_)) = receipt.await {
+            let mut source = Client::connect(&grid.endpoints(["source-1"])[0]).await.unwrap();
+            assert!(source.last_request("", "shared").await.unwrap() < request);
+        }
+    }
 }
