@@ -40,8 +40,7 @@ def test_one_large_batch_shuts_no_publisher_out(grid):
     grid.run("publish", "source-1", given="x" * 48_000)
     # It may commit or be refused, but it must end.
     done = grid.run("publish", "source-1", "--timeout", "5s", given="open breaker 7", under=["timeout", "15"])
-    with known_bug("the source answers nobody"):
-        assert done.returncode != 124
+    assert done.returncode != 124
 
 
 def running(grid):
@@ -56,8 +55,7 @@ def test_a_restart_of_the_log_does_not_call_its_writer_fenced(grid):
     assert "fenced" not in grid.alarms("source-1")
     grid.ok("log", "restart", "north", "--yes", "--all")
     grid.publish("second")
-    with known_bug("a false alarm"):
-        assert not within(3, lambda: "fenced" in grid.alarms("source-1"))
+    assert not within(3, lambda: "fenced" in grid.alarms("source-1"))
 
 
 def lower_the_rate(grid):
