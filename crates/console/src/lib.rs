@@ -4,7 +4,7 @@ mod guard;
 mod routes;
 
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::SocketAddr,
     path::Path,
     pin::Pin,
 };
@@ -22,8 +22,7 @@ pub type Serving = Pin<Box<dyn Future<Output = std::io::Result<()>> + Send>>;
 /// Starts to listen. Off loopback that takes TLS and a login.
 pub async fn bind(config: &ConsoleConfig, folder: &Path, node: Handle) -> Result<Serving> {
     let (guard, tls) = protection(config, folder).await?;
-    let listener = TcpListener::bind(config.listen)
-        .with_context(|| format!("the console cannot listen on {}", config.listen))?;
+    let listener = node.listen(config.listen, "the console")?;
     listener.set_nonblocking(true)?;
     let door = Door::default();
     let router = routes::router(node, folder).layer(from_fn_with_state((guard, door.clone()), guard::check));

@@ -66,7 +66,23 @@ impl Error {
         }
     }
 
+    /// Whether a disk is read-only or full. A node runs on with one, and so it starts with one too.
+    pub(crate) fn is_unwritable(&self) -> bool {
+        matches!(self, Self::File { cause, .. } if is_unwritable(cause))
+    }
+
+    /// Whether the machine lacks an address, as it does until the interface is up.
+    pub(crate) fn is_missing_address(&self) -> bool {
+        matches!(self, Self::Listen { cause, .. } if cause.kind() == io::ErrorKind::AddrNotAvailable)
+    }
+
     pub(crate) fn invalid(path: &Path, cause: impl ToString) -> Self {
         Self::Invalid { path: path.into(), cause: cause.to_string() }
     }
+}
+
+/// Whether an error comes of a disk that is read-only or full, and not of a mistake in setting up.
+pub fn is_unwritable(error: &io::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    matches!(error.kind(), ReadOnlyFilesystem | StorageFull | QuotaExceeded)
 }

@@ -1,8 +1,11 @@
 //! How the rest of a process talks to its running node.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU32, Ordering::SeqCst},
+use std::{
+    net::{SocketAddr, TcpListener},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::SeqCst},
+    },
 };
 
 use rankcast_topology::{LinkId, Mesh, NodeId, StreamId};
@@ -12,7 +15,9 @@ use rankcast_wire::{
 };
 
 use crate::{
+    Error,
     mailbox::{Class, Mail},
+    net::listen_ahead,
     now,
     shared::{Shared, lock},
 };
@@ -67,6 +72,29 @@ impl Caller {
 impl Handle {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self { shared }
+    }
+
+    /// Writes a line to the node's log, without waiting for whoever reads that.
+    pub fn log(&self, kind: &'static str, text: String) {
+        self.shared.events.log(kind, text);
+    }
+
+    /// Raises an alarm.
+    pub fn alarm(&self, kind: &str, detail: String) {
+        self.shared.alarm(kind, detail);
+    }
+
+    /// Listens on a TCP port for some `purpose`. If the machine lacks the address, that raises an alarm, and the port
+    /// works once it has come.
+    pub fn listen(&self, address: SocketAddr, purpose: &str) -> Result<TcpListener, Error> {
+        let failed = || Error::listen(address, purpose.into());
+        match TcpListener::bind(address).map_err(failed()) {
+            Err(error) if error.is_missing_address() => {
+                self.alarm("cannot_listen", error.to_string());
+                listen_ahead(address).map_err(failed())
+            }
+            bound => bound,
+        }
     }
 
     /// Sends a request that has one answer. Requests from one thread reach a lane in order.

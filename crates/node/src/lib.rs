@@ -10,6 +10,7 @@
 //! ```
 
 mod api_config;
+mod certificate;
 mod clock;
 mod config;
 mod console_config;
@@ -46,7 +47,7 @@ pub use api_config::*;
 pub use clock::{now, wall};
 pub use config::Config;
 pub use console_config::{ConsoleConfig, RemoteConsole};
-pub use error::Error;
+pub use error::{Error, is_unwritable};
 pub use folder::Folder;
 pub use handle::{Handle, Subscription, Unavailable};
 pub use hooks::{Disk, Hooks, Reading, Shaper, Wire};

@@ -99,7 +99,7 @@ impl Rankcast for Calls {
     async fn takeover(&self, request: Request<proto::TakeoverRequest>) -> Reply<proto::TakeoverReply> {
         let operator = caller(&request)?;
         let lane = Lane::Stream(own_stream(&self.node, &request.get_ref().stream)?);
-        tracing::info!(%operator, "takeover ordered");
+        self.node.log("operator", format!("takeover ordered by {operator}"));
         self.sessions.end_for_takeover(&Connection::of(&request)?);
         match ask(&self.node, lane, |ticket| api::Request::Takeover { ticket }).await? {
             Answer::TookOver(epoch) => Ok(Response::new(proto::TakeoverReply { epoch })),
@@ -120,7 +120,7 @@ impl Rankcast for Calls {
 
     async fn apply_topology(&self, request: Request<proto::SignedTopology>) -> Reply<proto::ApplyReply> {
         let operator = caller(&request)?;
-        tracing::info!(%operator, "topology offered");
+        self.node.log("operator", format!("topology offered by {operator}"));
         let topology = request.into_inner().topology;
         match ask(&self.node, Lane::Mesh, |ticket| api::Request::Apply { ticket, topology }).await? {
             Answer::Applied(version) => Ok(Response::new(proto::ApplyReply { version })),

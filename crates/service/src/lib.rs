@@ -38,7 +38,7 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
             None => Box::pin(std::future::pending()),
         };
         // Last, so that a node whose socket answers is wholly ready.
-        let listeners = Listeners::bind(folder, &config, access)?;
+        let listeners = Listeners::bind(folder, &config, access, &node.handle())?;
         node.notify_ready();
         tokio::select! {
             served = listeners.serve(node.handle()) => served,

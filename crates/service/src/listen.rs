@@ -14,14 +14,15 @@ use anyhow::{Context, Result};
 use futures_util::{
     Stream, StreamExt,
     future::{self, Either},
+    stream,
 };
 use rankcast_client::{
     proto::rankcast_server::RankcastServer,
     transport::{CALL_WINDOW, CONNECTION_WINDOW, FRAME_BYTES, ShortPath},
 };
-use rankcast_node::{ApiConfig, Handle, Porch, TlsConfig, folder::API_SOCKET};
+use rankcast_node::{ApiConfig, Handle, Porch, TlsConfig, folder::API_SOCKET, is_unwritable};
 use tokio::{
-    net::{UnixListener, UnixStream},
+    net::{TcpListener, UnixListener, UnixStream},
     sync::Semaphore,
     time::sleep,
 };
@@ -54,7 +55,8 @@ const TCP_KEEPALIVE: Duration = Duration::from_secs(30);
 
 pub struct Listeners {
     access: Arc<Access>,
-    local: UnixListener,
+    /// None if the folder cannot be written to.
+    local: Option<UnixListener>,
     remote: Option<(Server, TcpIncoming)>,
     _file: SocketFile,
 }
@@ -69,18 +71,27 @@ impl Drop for SocketFile {
 }
 
 impl Listeners {
-    pub fn bind(folder: &Path, config: &ApiConfig, access: Arc<Access>) -> Result<Self> {
-        let remote = config.tls.as_ref().map(|tls| bind_remote(folder, tls)).transpose()?;
+    pub fn bind(folder: &Path, config: &ApiConfig, access: Arc<Access>, node: &Handle) -> Result<Self> {
+        let remote = config.tls.as_ref().map(|tls| bind_remote(folder, tls, node)).transpose()?;
         let socket = folder.join(API_SOCKET);
-        let local =
-            bind_local(&socket, &access).with_context(|| format!("cannot listen on {}", socket.display()))?;
+        let cannot = format!("cannot listen on {}", socket.display());
+        let local = match bind_local(&socket, &access) {
+            Err(cause) if is_unwritable(&cause) => {
+                node.alarm(
+                    "cannot_listen",
+                    format!("{cannot}: {cause}. Mend the disk, and restart the node"),
+                );
+                None
+            }
+            bound => Some(bound.context(cannot)?),
+        };
         Ok(Self { access, local, remote, _file: SocketFile(socket) })
     }
 
     pub async fn serve(self, node: Handle) -> Result<()> {
         let Self { access, local, remote, _file } = self;
         let (connections, porch) = (Connections::default(), Porch::default());
-        let calls = RankcastServer::new(Calls::new(node, connections.clone()));
+        let calls = RankcastServer::new(Calls::new(node.clone(), connections.clone()));
         let (grants, known) = (Arc::clone(&access), porch.clone());
         let service = tower::service_fn(move |mut request: http::Request<Body>| {
             let limit = match admit(&mut request, &grants, &known) {
@@ -91,14 +102,15 @@ impl Listeners {
         });
 
         let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
-        let incoming = paced(UnixListenerStream::new(local), |stream| {
+        let local = stream::iter(local).flat_map(UnixListenerStream::new).chain(stream::pending());
+        let incoming = paced(local, &node, |stream| {
             let uid = screen(&stream, &access, &strangers)?;
             Some(connections.accept(stream, Peer::User(uid)))
         });
         let local = server().serve_with_incoming(service.clone(), incoming);
         let remote = async {
             let Some((server, incoming)) = remote else { return Ok(()) };
-            let incoming = paced(incoming, |stream| {
+            let incoming = paced(incoming, &node, |stream| {
                 let address = porch.enter(&stream).and(stream.peer_addr()).ok()?;
                 Some(connections.accept(stream, Peer::Address(address)))
             });
@@ -161,10 +173,11 @@ pub fn tls_server(folder: &Path, config: &TlsConfig) -> Result<Server> {
     )
 }
 
-fn bind_remote(folder: &Path, config: &TlsConfig) -> Result<(Server, TcpIncoming)> {
+fn bind_remote(folder: &Path, config: &TlsConfig, node: &Handle) -> Result<(Server, TcpIncoming)> {
     let server = tls_server(folder, config)?;
-    let incoming = TcpIncoming::bind(config.listen)
-        .with_context(|| format!("cannot listen on {}; change `listen` under [api.tls]", config.listen))?;
+    let listener = node.listen(config.listen, "`listen` under [api.tls]")?;
+    listener.set_nonblocking(true)?;
+    let incoming = TcpIncoming::from(TcpListener::from_std(listener)?);
     Ok((server, incoming.with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE))))
 }
 
@@ -172,11 +185,12 @@ fn bind_remote(folder: &Path, config: &TlsConfig) -> Result<(Server, TcpIncoming
 /// instead of spinning on it.
 fn paced<S, T>(
     incoming: impl Stream<Item = io::Result<S>>,
+    node: &Handle,
     mut take: impl FnMut(S) -> Option<T>,
 ) -> impl Stream<Item = io::Result<T>> {
-    incoming.map(move |connection| connection.map(&mut take)).filter_map(|connection| async {
+    incoming.map(move |connection| connection.map(&mut take)).filter_map(move |connection| async move {
         if let Err(cause) = &connection {
-            tracing::warn!(%cause, "cannot accept a client");
+            node.log("client", format!("cannot accept a client: {cause}"));
             sleep(Duration::from_secs(1)).await;
         }
         connection.ok().flatten().map(Ok)

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, btree_map::Entry},
     fs::{self, File, OpenOptions},
     io::{self, ErrorKind, IoSlice, Write},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -14,7 +14,7 @@ use rankcast_wire::disk::{BLOCK_BYTES, Op, Outcome};
 use rustix::fs::{Advice, fadvise};
 
 use super::{direct::Direct, remover::Remover};
-use crate::{Disk, Error, Reading, folder};
+use crate::{Disk, Error, Reading, folder, is_unwritable};
 
 /// Linux grows a table of 64 descriptors only after a pause of about 15 ms, so a keeper stays within it.
 const MAX_OPEN_FILES: usize = 16;
@@ -30,6 +30,8 @@ struct Open {
     file: Arc<File>,
     /// Whether this process has seen to it that the file's name is durable.
     named: bool,
+    /// Linux makes a file system read-only after errors. What it holds can still be served.
+    writable: bool,
 }
 
 impl Files {
@@ -38,6 +40,7 @@ impl Files {
         if !folder.is_dir() {
             fs::create_dir(&folder)
                 .and_then(|()| folder::sync_parent(&folder))
+                .or_else(|error| if is_unwritable(&error) { Ok(()) } else { Err(error) })
                 .map_err(Error::file(&folder))?;
         }
         Ok(Self { folder, open: BTreeMap::new(), direct: Direct::default(), remover: Remover::start()? })
@@ -119,13 +122,24 @@ impl Files {
         if self.open.len() >= MAX_OPEN_FILES && !self.open.contains_key(&name) {
             self.open.pop_first();
         }
+        if create && self.open.get(&name).is_some_and(|open| !open.writable) {
+            self.open.remove(&name);
+        }
         Ok(match self.open.entry(name) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let file = OpenOptions::new().read(true).append(true).create(create).open(path)?;
+                // A keeper's log holds every batch in the clear.
+                let opened =
+                    OpenOptions::new().read(true).append(true).create(create).mode(0o600).open(&path);
+                let (file, writable) = match opened {
+                    Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem && !create => {
+                        (File::open(path)?, false)
+                    }
+                    opened => (opened?, true),
+                };
                 // Readers ask for much at a time, and pace themselves. Reading megabytes further would hold up syncs.
                 _ = fadvise(&file, 0, None, Advice::Random);
-                entry.insert(Open { file: file.into(), named: false })
+                entry.insert(Open { file: file.into(), named: false, writable })
             }
         })
     }

@@ -10,6 +10,8 @@ use rankcast_field::Engine;
 
 use crate::{
     Config, Error, Folder,
+    certificate::Certificate,
+    clock,
     folder::{KEY, NEXT_KEY, PREVIOUS_KEY},
     sizing::Placement,
 };
@@ -50,6 +52,7 @@ pub fn examine(path: &Path) -> Vec<Finding> {
     let mut findings = vec![configuration(&folder), kernel()];
     findings.extend([KEY, NEXT_KEY, PREVIOUS_KEY].into_iter().filter_map(|name| key(path, name)));
     findings.extend(secrets(&folder).chain(foreign_files(path)));
+    findings.extend(Certificate::all(&folder).iter().map(certificate));
     findings.push(storage::room(&folder));
     findings.extend(memory::Memory::here().and_then(|memory| memory.judge(&folder.mesh, folder.node)));
     match folder.lock() {
@@ -108,6 +111,12 @@ fn secrets(Folder { path, config, .. }: &Folder) -> impl Iterator<Item = Finding
         (fs::metadata(&file).ok()?.mode() & 0o004 != 0)
             .then(|| finding(Verdict::Fault, name.display(), advice))
     })
+}
+
+fn certificate(certificate: &Certificate) -> Finding {
+    let valid = || (Verdict::Good, format!("valid until {}", certificate.until));
+    let (verdict, detail) = certificate.trouble(clock::wall()).unwrap_or_else(valid);
+    finding(verdict, certificate.file.display(), detail)
 }
 
 /// The node runs as its folder's owner, whoever runs the doctor. Root's files are the usual mistake.

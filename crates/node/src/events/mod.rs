@@ -1,6 +1,7 @@
-//! The event log and the tracing log. One thread writes both, so a slow disk or terminal never
-//! holds up traffic.
+//! The event log and the tracing log. Each has a thread, so a slow disk or terminal holds up neither
+//! traffic nor the other.
 
+mod lines;
 mod series;
 
 use std::{
@@ -11,20 +12,17 @@ use std::{
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender},
     },
-    time::Duration,
 };
 
-use rankcast_wire::{Event, Time};
+use rankcast_wire::Event;
 use serde::Serialize;
 
-use self::series::Series;
 pub(crate) use self::series::most_bytes;
+use self::{lines::Lines, series::Series};
 use crate::{Error, clock, shared::lock};
 
 /// Refusals, reports and log lines come in floods, so they may fill only half of the queue.
 const QUEUED: usize = 16_384;
-/// The tracing log takes this many lines of one kind in this time.
-const LOG_RATE: (u32, Duration) = (20, Duration::from_secs(10));
 
 enum Record {
     Event { at_us: u64, event: Event },
@@ -56,10 +54,10 @@ pub(crate) struct EventLog {
 impl EventLog {
     pub(crate) fn open(folder: &Path, node: &str) -> Result<(Self, Writer), Error> {
         let (sender, receiver) = mpsc::channel();
-        let (events, progress) = (Series::events(folder)?, Series::progress(folder));
+        let (events, progress) = (Series::events(folder), Series::progress(folder));
         let tally = Arc::<Tally>::default();
-        let (node, rates) = (node.into(), BTreeMap::new());
-        Ok((Self { sender, tally: tally.clone() }, Writer { receiver, tally, node, events, progress, rates }))
+        let (lines, node) = (Lines::start(node)?, node.into());
+        Ok((Self { sender, tally: tally.clone() }, Writer { receiver, tally, node, events, progress, lines }))
     }
 
     pub(crate) fn event(&self, event: Event) {
@@ -126,17 +124,21 @@ pub(crate) struct Writer {
     events: Series,
     /// Apart from the events, which its bulk would push out.
     progress: Series,
-    /// For each kind of line: when its period began, and the lines offered since.
-    rates: BTreeMap<String, (Time, u32)>,
+    lines: Lines,
 }
 
 impl Writer {
+    /// Opens the event log now, and not at the first event.
+    pub(crate) fn open(&mut self) -> Result<(), Error> {
+        self.events.newest().map(drop)
+    }
+
     pub(crate) fn run(mut self) {
         while let Ok(record) = self.receiver.recv() {
             self.tally.queued.fetch_sub(1, Relaxed);
             match record {
                 Record::Event { at_us, event } => self.event(at_us, &event),
-                Record::Log { kind, text } => self.log(kind, false, &text),
+                Record::Log { kind, text } => self.lines.log(kind, false, &text),
                 Record::Stop => return,
             }
         }
@@ -148,30 +150,14 @@ impl Writer {
         let series = if is_progress { &mut self.progress } else { &mut self.events };
         if let Err(error) = series.append((line + "\n").as_bytes(), lasting(event)) {
             self.tally.dropped.fetch_add(1, Relaxed);
-            self.log("event_log", true, &format!("cannot write {error}"));
+            self.lines.log("event_log", true, &format!("cannot write {error}"));
         }
         if !is_progress {
             let fields = serde_json::to_value(event).expect("events encode");
             let kind = fields.get("kind").or(fields.get("event")).and_then(|kind| kind.as_str());
             // Another node chose some of these words, and must not start a line of its own.
             let text = event.to_string().replace(char::is_control, " ");
-            self.log(kind.unwrap_or_default(), !matches!(event, Event::Topology { .. }), &text);
-        }
-    }
-
-    fn log(&mut self, kind: &str, warning: bool, text: &str) {
-        let now = clock::now();
-        let (since, lines) = self.rates.entry(kind.into()).or_insert((now, 0));
-        let mut suppressed = None;
-        if now.since(*since) > LOG_RATE.1 {
-            suppressed = lines.checked_sub(LOG_RATE.0).filter(|&over| over > 0);
-            (*since, *lines) = (now, 0);
-        }
-        *lines += 1;
-        match (*lines <= LOG_RATE.0, warning) {
-            (true, true) => tracing::warn!(node = self.node, kind, suppressed, "{text}"),
-            (true, false) => tracing::info!(node = self.node, kind, suppressed, "{text}"),
-            (false, _) => {}
+            self.lines.log(kind.unwrap_or_default(), !matches!(event, Event::Topology { .. }), &text);
         }
     }
 }

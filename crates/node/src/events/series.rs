@@ -39,12 +39,9 @@ pub(super) struct Series {
 }
 
 impl Series {
-    /// It is opened at once, so a node that could not log a naming does not start.
-    pub(super) fn events(folder: &Path) -> Result<Self, Error> {
+    pub(super) fn events(folder: &Path) -> Self {
         let kept = Self::new(folder.join(KEPT_EVENTS), KEPT_EVENT_PARTS, None);
-        let mut series = Self::new(folder.join(EVENTS), RECENT_PARTS, Some(kept));
-        series.newest()?;
-        Ok(series)
+        Self::new(folder.join(EVENTS), RECENT_PARTS, Some(kept))
     }
 
     pub(super) fn progress(folder: &Path) -> Self {
@@ -69,7 +66,7 @@ impl Series {
         written.map_err(Error::file(&self.path))
     }
 
-    fn newest(&mut self) -> Result<&mut (File, u64), Error> {
+    pub(super) fn newest(&mut self) -> Result<&mut (File, u64), Error> {
         let newest = self.newest.take().map_or_else(|| open(&self.path), Ok);
         Ok(self.newest.insert(newest.map_err(Error::file(&self.path))?))
     }
@@ -155,14 +152,14 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(EVENTS);
         fs::write(&path, "{}\n\0\0\0lost\"}\n{}\n{\"torn\0\0").unwrap();
-        Series::events(folder.path()).unwrap().append(b"[]\n", false).unwrap();
+        Series::events(folder.path()).append(b"[]\n", false).unwrap();
         assert_eq!(fs::read_to_string(path).unwrap(), "{}\n{}\n[]\n");
     }
 
     #[test]
     fn a_flood_pushes_out_no_naming_and_fills_no_disk() {
         let folder = tempfile::tempdir().unwrap();
-        let mut series = Series { part_bytes: 1000, ..Series::events(folder.path()).unwrap() };
+        let mut series = Series { part_bytes: 1000, ..Series::events(folder.path()) };
         let lasting = line(1, "named", "") + &line(2, "topology", "");
         series.append(lasting.as_bytes(), true).unwrap();
         (3..1000).for_each(|at| series.append(line(at, "reported", "x").as_bytes(), false).unwrap());

@@ -25,7 +25,7 @@ use rankcast_topology::{LinkId, Mesh, SecretKey};
 use rankcast_wire::{Counter, Lane, Time, Topic, earliest};
 use rustix::event::{PollFd, PollFlags};
 use shelf::{Read, Shelf};
-pub(crate) use socket::{Batch, READ_BYTES, Socket};
+pub(crate) use socket::{Batch, READ_BYTES, Socket, listen_ahead};
 
 use crate::{
     Error, Folder, clock,
@@ -104,13 +104,19 @@ impl Net {
             passing: Backlog::new(BACKLOG_BYTES),
             shelf: Shelf::new(sizing::stocked_bytes(&folder.mesh, folder.node).min(BACKLOG_BYTES)),
             buffer: Vec::new(),
-            upkeep: upkeep::Upkeep::default(),
+            upkeep: upkeep::Upkeep::new(folder),
             drops: drops::Drops::new(),
             retry_at: None,
         };
         net.show_keys();
         let plan = net.known.plan(clock::now());
-        net.add_links(plan, &BTreeMap::new())?;
+        match net.add_links(plan, &BTreeMap::new()) {
+            // It is tried again, and the other links carry the traffic meanwhile.
+            Err(error) if error.is_missing_address() && !net.links.is_empty() => {
+                net.alarm("cannot_listen", None, error.to_string());
+            }
+            added => added?,
+        }
         net.publish(clock::now());
         Ok(net)
     }

@@ -15,6 +15,7 @@ use crate::{Shaper, clock, shared::lock};
 
 pub(crate) struct Outlet {
     pub(crate) gate: Arc<Gate>,
+    /// The link's own, or the shared one if the process has no descriptor to spare.
     socket: Arc<Socket>,
     far: SocketAddr,
     dscp: u8,
@@ -25,6 +26,7 @@ pub(crate) struct Outlet {
 impl Outlet {
     pub(crate) fn new(link: &Link, socket: Arc<Socket>, shaper: Option<Box<dyn Shaper>>) -> Self {
         let (gate, far, dscp) = (link.gate().clone(), link.terms().far, link.terms().dscp);
+        let socket = socket.sender().map_or(socket, Arc::new);
         Self { gate, socket, far, dscp, shaper: shaper.map(Mutex::new), errors: Mutex::default() }
     }
 

@@ -2,8 +2,8 @@
 
 use std::{
     io::{self, IoSlice, IoSliceMut},
-    net::{SocketAddr, UdpSocket},
-    os::fd::{AsFd, AsRawFd, BorrowedFd},
+    net::{SocketAddr, TcpListener, UdpSocket},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
@@ -19,9 +19,12 @@ use nix::{
     sys::time::{TimeVal, TimeValLike},
 };
 use rankcast_wire::Time;
-use rustix::net::{
-    AddressFamily, SocketFlags, SocketType,
-    sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery},
+use rustix::{
+    net::{
+        AddressFamily, SocketFlags, SocketType,
+        sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery},
+    },
+    process::{Resource, getrlimit},
 };
 
 use crate::clock;
@@ -66,10 +69,7 @@ impl Socket {
 
     /// A second socket at this address, which takes what `far` sends into a buffer of its own.
     pub(crate) fn branch(&self, far: SocketAddr) -> io::Result<Self> {
-        let family = if self.address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-        let udp =
-            UdpSocket::from(rustix::net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?);
-        sockopt::set_socket_reuseaddr(&udp, true)?;
+        let udp = UdpSocket::from(unbound(self.address, SocketType::DGRAM)?);
         // While the first socket refuses to share, no other process can take the port.
         sockopt::set_socket_reuseaddr(&self.udp, true)?;
         let bound = rustix::net::bind(&udp, &self.address);
@@ -77,6 +77,15 @@ impl Socket {
         bound?;
         udp.connect(far)?;
         Self::new(udp, self.address, Some(far))
+    }
+
+    /// A second socket at this address, which only sends. The kernel charges an interface's queue to the sender's
+    /// buffer, so links that shared one would all stall behind the slowest. Half of the descriptors stay for other uses.
+    pub(crate) fn sender(&self) -> io::Result<Self> {
+        // It takes only what comes from its own address, which is nothing.
+        let sender = self.branch(self.address)?;
+        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
+        if sender.udp.as_raw_fd() as u64 > most { Err(Errno::EMFILE.into()) } else { Ok(sender) }
     }
 
     fn new(udp: UdpSocket, address: SocketAddr, only: Option<SocketAddr>) -> io::Result<Self> {
@@ -148,14 +157,35 @@ impl Socket {
             sendmsg(self.udp.as_raw_fd(), &[IoSlice::new(bytes)], control, MsgFlags::empty(), Some(&to))
                 .map(drop)
         };
-        if batch.len() > segment && self.segments.load(Relaxed) {
-            match send(batch, &control) {
-                Err(Errno::EIO) => self.segments.store(false, Relaxed),
-                sent => return sent,
-            }
+        let singly = || batch.chunks(segment.max(1)).try_for_each(|datagram| send(datagram, &control[..1]));
+        if batch.len() <= segment || !self.segments.load(Relaxed) {
+            return singly();
         }
-        batch.chunks(segment.max(1)).try_for_each(|datagram| send(datagram, &control[..1]))
+        match send(batch, &control) {
+            // Datagrams that are too large give `EINVAL` too, and then the offload is not at fault.
+            Err(Errno::EIO | Errno::EINVAL) => singly().inspect(|()| self.segments.store(false, Relaxed)),
+            sent => sent,
+        }
     }
+}
+
+/// Listens at an address that the machine does not have yet.
+pub(crate) fn listen_ahead(address: SocketAddr) -> io::Result<TcpListener> {
+    let tcp = unbound(address, SocketType::STREAM)?;
+    // It holds for IPv6 too.
+    sockopt::set_ip_freebind(&tcp, true)?;
+    rustix::net::bind(&tcp, &address)?;
+    // The kernel lowers this to its own limit.
+    rustix::net::listen(&tcp, i32::MAX)?;
+    Ok(tcp.into())
+}
+
+/// A socket for this address, which others may be using.
+fn unbound(address: SocketAddr, kind: SocketType) -> io::Result<OwnedFd> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = rustix::net::socket_with(family, kind, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    Ok(socket)
 }
 
 fn ip_address(address: &SockaddrStorage) -> Option<SocketAddr> {

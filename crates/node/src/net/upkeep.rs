@@ -8,6 +8,8 @@ use rankcast_wire::{Counter, Lane, Time};
 
 use super::{Net, advice, links::is_former};
 use crate::{
+    Folder,
+    certificate::Certificate,
     clock,
     mailbox::{Class, Mail},
     shared::lock,
@@ -27,6 +29,14 @@ pub(super) struct Upkeep {
     refusals: BTreeMap<LinkId, u32>,
     /// What to do about a socket whose buffer is too small, which lasts until a restart.
     pub(super) small_buffer: Option<String>,
+    /// Those that the node serves with, which it reads only at its start.
+    certificates: Vec<Certificate>,
+}
+
+impl Upkeep {
+    pub(super) fn new(folder: &Folder) -> Self {
+        Self { certificates: Certificate::all(folder), ..Self::default() }
+    }
 }
 
 impl Net {
@@ -47,6 +57,10 @@ impl Net {
             self.alarm("send_error", Some(link), advice::send_error(error));
         }
         self.report_small_buffer();
+        let troubles = self.upkeep.certificates.iter().filter_map(|it| it.trouble(clock::wall()));
+        if let Some((_, advice)) = troubles.max() {
+            self.alarm("certificate", None, advice);
+        }
         self.publish(now);
         let links = lock(&self.shared.view).links.iter().map(|&(link, _, health)| (link, health)).collect();
         let health = Input::Health { links, counters: Box::new(self.shared.totals()) };

@@ -33,8 +33,7 @@ def test_a_keeper_whose_disk_hangs_is_shown_as_out(grid):
     def shown_as_out():
         return grid.shown("keeper-1")["alarms"] and not grid.is_live("keeper-1")
 
-    with known_bug("it shows as live, with no alarm"):
-        assert within(20, shown_as_out)
+    assert within(20, shown_as_out)
 
 
 def test_a_bad_block_among_synced_batches_is_not_taken_for_a_torn_write(grid):
@@ -49,8 +48,7 @@ def test_a_bad_block_among_synced_batches_is_not_taken_for_a_torn_write(grid):
         segment.write(bytes(4096))
     grid.start("keeper-1")
     eventually("an alarm", lambda: grid.alarms("keeper-1") & {"disk_torn", "disk_damaged"})
-    with known_bug("it is reported as a normal torn write"):
-        assert "disk_damaged" in grid.alarms("keeper-1")
+    assert "disk_damaged" in grid.alarms("keeper-1")
 
 
 def test_a_keeper_on_a_read_only_disk_serves_what_it_has(grid):
@@ -67,8 +65,7 @@ def test_a_keeper_on_a_read_only_disk_serves_what_it_has(grid):
     eventually("the keeper", lambda: grid.answers("keeper-1"))
     grid.start("relay-1", "relay-2", "receiver-1")
     deployment = tomllib.loads((grid / "topology.toml").read_text())["deployment"]
-    with known_bug("it serves nothing"):
-        assert grid.first("receiver-1", start=f"{deployment}/north/1") == "open breaker 7"
+    assert grid.first("receiver-1", start=f"{deployment}/north/1") == "open breaker 7"
 
 
 def test_a_relay_starts_and_forwards_from_a_read_only_folder(grid):
@@ -80,8 +77,7 @@ def test_a_relay_starts_and_forwards_from_a_read_only_folder(grid):
     grid.publish("open breaker 7")
     if within(5, lambda: grid.nodes["relay-1"].poll() is not None):
         assert "Read-only file system" in (grid / "relay.log").read_text()
-    with known_bug("it exits"):
-        assert grid.nodes["relay-1"].poll() is None
+    assert grid.nodes["relay-1"].poll() is None
     assert grid.first("receiver-1", 60) == "open breaker 7"
 
 
@@ -93,5 +89,4 @@ def test_other_users_cannot_read_a_keepers_log(grid):
     eventually("a segment", lambda: segments(grid, "keeper-1"))
     segment = segments(grid, "keeper-1")[0]
     reachable = all(folder.stat().st_mode & stat.S_IXOTH for folder in segment.parents[:2])
-    with known_bug("every user can read it"):
-        assert not (reachable and segment.stat().st_mode & stat.S_IROTH)
+    assert not (reachable and segment.stat().st_mode & stat.S_IROTH)

@@ -2,8 +2,9 @@
 
 import re
 from pathlib import Path
+from urllib.request import urlopen
 
-from grid import eventually, known_bug, sh, within
+from grid import eventually, sh, within
 
 
 def test_a_slow_interface_stalls_no_other_link(grid):
@@ -32,8 +33,7 @@ def test_a_slow_interface_stalls_no_other_link(grid):
         "tc class add dev near parent 1: classid 1:1 htb rate 20mbit",
     )
     within(20, stalled)
-    with known_bug("sends fail on its sound links"):
-        assert not stalled()
+    assert not stalled()
 
 
 def test_a_receiver_runs_on_one_uplink_until_the_other_has_its_address(grid):
@@ -48,8 +48,7 @@ def test_a_receiver_runs_on_one_uplink_until_the_other_has_its_address(grid):
     eventually("its start", lambda: receiver.poll() is not None or grid.answers("receiver-1"))
     if receiver.poll() is not None:
         assert "10.15.0.9" in (grid / "receiver.log").read_text()
-    with known_bug("it exits"):
-        assert receiver.poll() is None
+    assert receiver.poll() is None
     grid.start()
     grid.publish("early")
     assert grid.first("receiver-1", 60) == "early"
@@ -79,5 +78,16 @@ def test_a_node_sends_singly_if_offload_fails_with_eio(grid):
 def test_a_node_sends_singly_if_offload_fails_with_einval(grid):
     delivers = delivers_without_offload(grid, "EINVAL", 15)
     assert delivers or "send_error" in grid.alarms("source-1")
-    with known_bug("it sends no batch"):
-        assert delivers
+    assert delivers
+
+
+def test_a_node_runs_until_its_metrics_have_their_address(grid):
+    grid.init()
+    config = grid / "receiver-1/node.toml"
+    others = re.sub(r"(?m)^metrics = .*\n", "", config.read_text())
+    config.write_text(f'metrics = "10.15.0.7:9100"\n{others}')
+    grid.start("receiver-1")
+    eventually("the alarm", lambda: "cannot_listen" in grid.alarms("receiver-1"))
+    sh("ip address add 10.15.0.7/32 dev lo")
+    with urlopen("http://10.15.0.7:9100/metrics", timeout=60) as page:
+        assert b"rankcast_topology_version" in page.read()

@@ -27,8 +27,7 @@ def test_a_monitor_whose_standard_error_is_blocked_logs_events_and_stops_when_to
     logged = within(10, lambda: grid.events("monitor", "named"))
     grid.nodes["monitor"].terminate()
     stopped = within(10, lambda: grid.nodes["monitor"].poll() is not None)
-    with known_bug("it hangs"):
-        assert (logged, stopped) == (True, True)
+    assert (logged, stopped) == (True, True)
 
 
 def test_one_large_batch_shuts_no_publisher_out(grid):
@@ -103,16 +102,14 @@ def test_the_doctor_finds_an_expired_certificate(grid):
     with_an_expired_certificate(grid)
     report = grid.run("doctor", "receiver-1")
     assert "configuration" in report.stdout
-    with known_bug("it says nothing"):
-        assert "expired" in report.stdout
+    assert "expired" in report.stdout
     assert report.returncode == 1
 
 
 def test_a_node_reports_its_expired_certificate(grid):
     with_an_expired_certificate(grid)
     grid.start("receiver-1")
-    with known_bug("it raises no alarm"):
-        assert within(5, lambda: any("certificate" in kind for kind in grid.alarms("receiver-1")))
+    assert within(5, lambda: any("certificate" in kind for kind in grid.alarms("receiver-1")))
 
 
 def test_the_doctors_memory_figure_counts_what_each_link_may_hold(grid):
@@ -122,5 +119,4 @@ def test_the_doctors_memory_figure_counts_what_each_link_may_hold(grid):
         return int(re.search(r"takes about (\d+) MB", report)[1])
 
     few, many = figure(1), figure(9)
-    with known_bug("it leaves links out"):
-        assert many > few
+    assert many > few
