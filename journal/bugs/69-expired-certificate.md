@@ -5,7 +5,7 @@
 **Cause.** A TLS server does not look at its own certificate's dates. The figure counted only the node's own queues.
 
 **Fix.** `doctor` and the running node read the dates of the chains for clients and the console. From 14 days before the end, `doctor` warns and the node raises `certificate` every 5 minutes. After it, `doctor` fails.
-The clients' authority is not judged, as TLS does not go by a trusted root's dates. The figure now has 64 MiB for each link.
+The clients' authority is not judged, as TLS does not go by a trusted root's dates. The figure now has 64 MiB for each link to a relay or receiver, which are those that ask for repairs.
 
 **Cost.** One more library, `x509-parser`. `doctor` asks for more memory on a relay with many links, and may fail one that it passed.
 

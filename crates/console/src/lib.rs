@@ -3,11 +3,7 @@
 mod guard;
 mod routes;
 
-use std::{
-    net::SocketAddr,
-    path::Path,
-    pin::Pin,
-};
+use std::{net::SocketAddr, path::Path, pin::Pin};
 
 use anyhow::{Context, Result, ensure};
 use axum::middleware::from_fn_with_state;

@@ -4,7 +4,7 @@ import os
 import stat
 import tomllib
 
-from grid import LOG, eventually, known_bug, read_only, within
+from grid import LOG, eventually, read_only, within
 
 
 def segments(grid, keeper):
