@@ -2,11 +2,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeBounds,
+    ops::{RangeBounds, RangeInclusive},
     time::Duration,
 };
 
-use rankcast_topology::{LinkId, Mesh, NodeId, Rejected, Role, Signed, StreamId, Verified};
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, Rejected, Role, Signed, StreamId, Verified};
 use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
 
 use super::{
@@ -26,6 +26,12 @@ const REPORTS_IN_A_ROW: u64 = 4;
 const LEAST_PASSED_PER_SECOND: f64 = 1.0;
 /// How long a charge of withholding waits for the sender's word that it was starved itself.
 const SETTLE: Duration = Duration::from_millis(400);
+
+/// Neighbours compare reports in this many groups, so that the few which are on their way bring no others again.
+const GROUPS: u32 = 64;
+
+/// For each group of signers, the sum of its reports' hashes.
+pub type Digest = BTreeMap<u8, u64>;
 
 /// A link's direction, named by the node that receives.
 pub type Direction = (LinkId, NodeId);
@@ -47,8 +53,11 @@ impl Held {
         let (origin, Some(far)) = (self.report.node, me.mesh.neighbour(me.node, link)) else { return false };
         let forwards =
             origin == me.node || me.mesh.nodes.get(&me.node).is_some_and(|node| node.role == Role::Relay);
-        let wants = matches!(far.role, Role::Relay | Role::Source | Role::Monitor);
-        forwards && (far.node == origin || (wants && self.findings == self.report.findings))
+        forwards && (far.node == origin || (holds_all(far.role) && self.findings == self.report.findings))
+    }
+
+    fn group(&self) -> u8 {
+        (self.report.node.0 % GROUPS) as u8
     }
 }
 
@@ -175,6 +184,42 @@ impl Board {
         }
     }
 
+    /// Sums up the reports that both ends of a link should hold.
+    pub fn digest(&self, me: &Identity, link: LinkId) -> Digest {
+        let mut digest = Digest::new();
+        for held in self.shared(me, link) {
+            let hash = held.report.hash().0;
+            *digest.entry(held.group()).or_default() ^=
+                u64::from_le_bytes(std::array::from_fn(|at| hash[at]));
+        }
+        digest
+    }
+
+    /// Sends the groups that differ to a neighbour with the same topology, and returns how many reports that took.
+    /// Sources and monitors do so too, as they may be the last to remember a restarted node's numbers.
+    pub fn mend(&self, me: &Identity, link: LinkId, theirs: &Digest, out: &mut Outbox) -> u64 {
+        let ours = self.digest(me, link);
+        // That neighbour acquits as this node does, unless it may run release 0.3.0.
+        let safe = |held: &Held| me.mesh.format >= Format::Three || held.findings == held.report.findings;
+        let differs = |held: &Held| ours.get(&held.group()) != theirs.get(&held.group());
+        let due = self.shared(me, link).filter(|held| differs(held) && safe(held));
+        due.map(|held| out.send(link, Topic::Gossip, &Message::Report(held.report.signed().clone()))).count()
+            as u64
+    }
+
+    fn shared(&self, me: &Identity, link: LinkId) -> impl Iterator<Item = &Held> {
+        let signers = || -> Option<RangeInclusive<NodeId>> {
+            let far = me.mesh.neighbour(me.node, link)?;
+            match (holds_all(me.mesh.nodes.get(&me.node)?.role), holds_all(far.role)) {
+                (true, true) => Some(NodeId(0)..=NodeId(!0)),
+                (true, false) => Some(far.node..=far.node),
+                (false, true) => Some(me.node..=me.node),
+                (false, false) => None,
+            }
+        };
+        signers().into_iter().flat_map(|signers| self.held.range(signers)).map(|(_, held)| held)
+    }
+
     /// Drops the reports of keys that the topology no longer lists, and what others have reported of those keys.
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
         self.held.retain(|&node, _| mesh.key(node) == before.key(node));
@@ -248,6 +293,11 @@ impl Board {
             .map(|(&charge, _)| charge)
             .collect()
     }
+}
+
+/// Whether it holds every node's report, and not only its own.
+fn holds_all(role: Role) -> bool {
+    matches!(role, Role::Relay | Role::Source | Role::Monitor)
 }
 
 /// How many reports a second a node may make.

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, time::Duration};
 
-use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified};
+use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified, take_decoded};
 use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode};
 
 use super::{
@@ -34,17 +34,25 @@ pub fn work(bytes: usize) -> u64 {
 }
 
 impl MeshLane {
-    pub(super) fn hello(&self, link: LinkId, out: &mut Outbox) {
+    fn greeting(&self) -> Message {
         let mesh = &self.me.mesh;
-        out.send(
-            link,
-            Topic::Gossip,
-            &Message::Hello { version: mesh.version, topology: mesh.hash(), named: self.docket.offered() },
-        );
+        Message::Hello { version: mesh.version, topology: mesh.hash(), named: self.docket.offered() }
+    }
+
+    pub(super) fn hello(&self, link: LinkId, out: &mut Outbox) {
+        out.send(link, Topic::Gossip, &self.greeting());
+    }
+
+    /// Says hello to every neighbour, and asks for any link reports that have been lost on the way.
+    pub(super) fn greet_all(&self, out: &mut Outbox) {
+        let hello = self.greeting();
+        for far in self.me.mesh.neighbours(self.me.node) {
+            out.send(far.link, Topic::Gossip, &(&hello, self.board.digest(&self.me, far.link)));
+        }
     }
 
     pub(super) fn gossip(&mut self, link: LinkId, bytes: &[u8], out: &mut Output) {
-        let message = decode(bytes);
+        let (message, rest) = take_decoded(bytes).unzip();
         let account = match message {
             Some(Message::Progress { .. }) => Account::Progress,
             Some(Message::Report(_)) => Account::Reports,
@@ -53,17 +61,23 @@ impl MeshLane {
         if !self.budget(link, account).take(out.io.now, work(bytes.len())) {
             return out.io.count(Counter::Throttled, 1);
         }
-        if message.and_then(|message| self.take(link, message, out)).is_none() {
+        if message.and_then(|message| self.take(link, message, rest?, out)).is_none() {
             out.io.count(Counter::Malformed, 1);
             self.budget(link, account).take(out.io.now, 20);
         }
     }
 
-    /// Returns `None` for a message that no honest neighbour with this topology sends.
-    fn take(&mut self, link: LinkId, message: Message, out: &mut Output) -> Option<()> {
+    /// Takes a message and what follows it. Returns `None` for one that no honest neighbour with this topology sends.
+    fn take(&mut self, link: LinkId, message: Message, rest: &[u8], out: &mut Output) -> Option<()> {
         match message {
             Message::Hello { version, topology, named } => {
-                self.compare(link, (version, topology), &named, &mut out.io)
+                self.compare(link, (version, topology), &named, &mut out.io);
+                if let Some(digest) = decode(rest).filter(|_| topology == self.me.mesh.hash())
+                    && self.afford(link, HEAVY, &out.io)
+                {
+                    let sent = self.board.mend(&self.me, link, &digest, &mut out.io);
+                    self.budget(link, Account::Other).charge(out.io.now, sent);
+                }
             }
             Message::Topology(signed) => match self.versions.offer(&self.me.mesh, signed, &mut out.io) {
                 Offer::Newer(mesh) => self.adopt(mesh, out),

@@ -9,7 +9,8 @@ use super::{progress::Progress, report::Report};
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
-    /// What the sender holds. Large things cross a link only when the far end lacks them.
+    /// What the sender holds. Large things cross a link only when the far end lacks them. A digest of link
+    /// reports may follow it, which releases before 0.4.0 do not read.
     Hello {
         version: u64,
         topology: Hash,

@@ -6,6 +6,7 @@ mod forks;
 mod hostile;
 mod junk;
 mod known_bugs;
+mod monitoring;
 mod parts;
 mod put_back;
 mod reinstating;

@@ -190,7 +190,6 @@ fn a_node_that_once_started_with_a_fast_clock_is_heard_with_an_empty_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the monitor's links are out of date")]
 fn a_relays_link_reports_count_after_it_restarted_with_its_neighbour() {
     let relays = Sample::new().stream("s", &["a"]).link("a", "b").attach("m", Role::Monitor, &["a"]);
     let mut rig = Rig::new(&relays.receiver("x", &["b"]).receiver("y", &["b"]));
@@ -211,5 +210,5 @@ fn a_relays_link_reports_count_after_it_restarted_with_its_neighbour() {
     rig.wait(5000);
     rig.world.kill(rig.id("y"));
     rig.wait(120_000);
-    assert_eq!(bad_links(&mut rig), ["b--y".into()].into(), "known bug: the monitor's links are out of date");
+    assert_eq!(bad_links(&mut rig), ["b--y".into()].into(), "the monitor's links are out of date");
 }
