@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rankcast_topology::{Mesh, NodeId, Rejected, Role, Signed};
 use rankcast_wire::{Budget, Time};
 
-use super::{gossip::work, progress::Progress};
+use super::{calls::Newest, gossip::work, progress::Progress};
 
 /// An honest node sends five at most in a second, and they are seldom large.
 const WORK_PER_SECOND: f64 = 6.0;
@@ -15,7 +15,7 @@ const WORK_BURST: u64 = 30;
 const MEMORY: Duration = Duration::from_secs(60);
 
 struct Passed {
-    number: (u64, u64),
+    newest: Newest,
     at: Time,
     turn: u64,
     budget: Budget,
@@ -46,12 +46,15 @@ impl Forwarder {
         mesh.nodes.get(&monitor).filter(|node| node.role == Role::Monitor).ok_or(Rejected::Malformed)?;
         let progress = Progress::verify(signed, mesh)?;
         let budget = Budget::new(WORK_PER_SECOND, WORK_BURST);
-        let fresh = Passed { number: (0, 0), at: now, turn: progress.number.1, budget };
+        let fresh = Passed { newest: Newest::default(), at: now, turn: progress.number.1, budget };
         let passed = self.0.entry((progress.node, monitor)).or_insert(fresh);
-        if progress.number <= passed.number && now.since(passed.at) < MEMORY {
+        if now.since(passed.at) >= MEMORY {
+            passed.newest = Newest::default();
+        }
+        if !passed.newest.take(&progress, monitor) {
             return Ok(Verdict::Old);
         }
-        (passed.number, passed.at) = (progress.number, now);
+        passed.at = now;
         if !passed.budget.take(now, work(progress.signed().size())) {
             return Ok(Verdict::Excess);
         }

@@ -55,7 +55,7 @@ impl MeshLane {
         let (message, rest) = take_decoded(bytes).unzip();
         let account = match message {
             Some(Message::Progress { .. }) => Account::Progress,
-            Some(Message::Report(_)) => Account::Reports,
+            Some(Message::Report(_) | Message::Call(_)) => Account::Reports,
             _ => Account::Other,
         };
         if !self.budget(link, account).take(out.io.now, work(bytes.len())) {
@@ -88,6 +88,7 @@ impl MeshLane {
                 self.board.offer(&self.me.mesh, link, signed, &mut out.io).ok()?;
                 self.review_soon(out.io.now);
             }
+            Message::Call(signed) => self.calls.offer(&self.me, link, signed, &mut out.io).ok()?,
             Message::WantProof { relay, topology } if self.afford(link, HEAVY, &out.io) => {
                 self.docket.send(relay, topology, link, &mut out.io);
             }
@@ -98,7 +99,7 @@ impl MeshLane {
             Message::WantProof { .. } | Message::Proof { .. } => out.io.count(Counter::Throttled, 1),
             Message::Progress { monitor, progress } => match self.role? {
                 Role::Monitor if monitor == self.me.node => {
-                    self.overview.offer(&self.me.mesh, progress, &mut out.io).ok()?
+                    self.overview.offer(&self.me, progress, &self.calls, &mut out.io).ok()?
                 }
                 Role::Relay => {
                     match self.forwarder.judge(&self.me.mesh, monitor, progress.clone(), out.io.now).ok()? {

@@ -30,6 +30,7 @@ pub struct Heard {
 
 impl Heard {
     pub fn new(progress: Verified<Progress>, mut last: Option<Self>, at: Time) -> Self {
+        let at = last.as_ref().map_or(at, |last| last.at.max(at));
         let mut alarms = last.as_mut().map(|last| std::mem::take(&mut last.alarms)).unwrap_or_default();
         alarms.retain(|_, raised| at.since(*raised) < ALARM_SHOWN);
         for (_, json) in &progress.events {
@@ -71,6 +72,8 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
         heard.iter().flat_map(|heard| heard.progress.counters.clone()).collect();
     let mut rates = heard.map(Heard::rates).unwrap_or_default();
     rates.remove(TOPOLOGY_HASH);
+    counters.retain(|name, _| !name.starts_with('_'));
+    rates.retain(|name, _| !name.starts_with('_'));
     let [missed, seconds_ago] = [missed::TOTAL, missed::SECONDS_AGO].map(|name| {
         rates.remove(name);
         counters.remove(name)

@@ -5,7 +5,7 @@ use rankcast_plan::Plan;
 use rankcast_topology::{Hash, NodeId, PublicKey, Signed, Topology};
 use serde::{Deserialize, Serialize};
 
-use super::{progress::Progress, report::Report};
+use super::{calls::Call, progress::Progress, report::Report};
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -33,4 +33,6 @@ pub enum Message {
         monitor: NodeId,
         progress: Signed<Progress>,
     },
+    /// It needs topology format 4.
+    Call(Signed<Call>),
 }

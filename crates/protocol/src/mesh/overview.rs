@@ -11,6 +11,7 @@ use rankcast_wire::{Event, Identity, LinkFault, Outbox, Time};
 use super::{
     allowance::Allowances,
     board::{Board, Direction},
+    calls::{Calls, Newest},
     docket::Docket,
     entries::Entries,
     heard::{Heard, node_status},
@@ -27,6 +28,7 @@ const DOUBT: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Overview {
     heard: BTreeMap<NodeId, Heard>,
+    newest: BTreeMap<NodeId, Newest>,
     allowances: Allowances,
     recorder: Recorder,
     faults: BTreeSet<(Direction, LinkFault)>,
@@ -40,12 +42,19 @@ pub struct Overview {
 
 impl Overview {
     /// Takes another node's progress, and logs its new events.
-    pub fn offer(&mut self, mesh: &Mesh, signed: Signed<Progress>, out: &mut Outbox) -> Result<(), Rejected> {
+    pub fn offer(
+        &mut self,
+        me: &Identity,
+        signed: Signed<Progress>,
+        calls: &Calls,
+        out: &mut Outbox,
+    ) -> Result<(), Rejected> {
+        let mesh = &me.mesh;
         let progress = Progress::verify(signed, mesh)?;
-        let last = self.heard.get(&progress.node).map(|heard| heard.progress.clone());
-        if last.as_ref().is_some_and(|last| last.number >= progress.number) {
+        if !self.newest.entry(progress.node).or_default().take(&progress, me.node) {
             return Ok(());
         }
+        let last = self.heard.get(&progress.node).map(|heard| heard.progress.clone());
         let same_run = last.filter(|last| last.number.0 == progress.number.0);
         let logged = same_run.and_then(|last| last.events.last().map(|&(number, _)| number)).unwrap_or(0);
         let fresh = progress.events.iter().filter(|&&(number, _)| number > logged);
@@ -64,7 +73,8 @@ impl Overview {
             }
         }
         self.recorder.offer(mesh, &progress, out);
-        self.keep(progress, out.now);
+        let at = calls.said_by(me, &progress, out.now);
+        self.keep(progress, at);
         Ok(())
     }
 
@@ -87,6 +97,7 @@ impl Overview {
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
         let same = |node: &NodeId| mesh.key(*node) == before.key(*node);
         self.heard.retain(|node, _| same(node));
+        self.newest.retain(|node, _| same(node));
         self.witnesses.retain(|node, _| same(node));
         self.witnesses.values_mut().for_each(|witnesses| witnesses.retain(same));
         self.unverifiable.retain(|node, _| same(node));

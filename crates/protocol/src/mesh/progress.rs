@@ -39,7 +39,8 @@ pub struct Progress {
     pub version: u64,
     /// Its monotonic clock.
     pub clock: Time,
-    /// By name, so that versions with other counters still understand each other.
+    /// By name, so that versions with other counters still understand each other. A name that starts with `_` is
+    /// other news for monitors, and is not shown.
     pub counters: Vec<(String, u64)>,
     pub streams: Vec<(StreamId, Standing)>,
     /// Where the latest errors may have entered.
@@ -62,6 +63,10 @@ impl Progress {
             let node = mesh.nodes.get(&progress.node)?;
             (progress.deployment == mesh.deployment && progress.is_modest(node.role)).then_some(node.key)
         })
+    }
+
+    pub(super) fn counter(&self, name: &str) -> Option<u64> {
+        self.counters.iter().find(|(other, _)| other == name).map(|&(_, value)| value)
     }
 
     fn is_modest(&self, role: Role) -> bool {
@@ -156,8 +161,13 @@ impl Teller {
         self.due
     }
 
-    /// A new account, if one is due.
-    pub fn tell(&mut self, me: &Identity, out: &mut Outbox) -> Option<Verified<Progress>> {
+    /// A new account, if one is due, with `news` among its counters.
+    pub fn tell(
+        &mut self,
+        me: &Identity,
+        news: impl Iterator<Item = (String, u64)>,
+        out: &mut Outbox,
+    ) -> Option<Verified<Progress>> {
         if out.now < self.due {
             return None;
         }
@@ -170,7 +180,7 @@ impl Teller {
         }
         let counted = Counter::ALL.iter().filter(|&&counter| self.counters[counter] > 0);
         let totals = counted.map(|&counter| (counter.name().into(), self.counters[counter]));
-        let totals = totals.chain(self.missed.counters(out.now));
+        let totals = totals.chain(self.missed.counters(out.now)).chain(news);
         let totals = totals.chain([(TOPOLOGY_HASH.into(), short_hash(&me.mesh))]);
         // A lane whose thread hangs cannot take back that it is live.
         let believed = |(standing, at): (Standing, Time)| Standing {

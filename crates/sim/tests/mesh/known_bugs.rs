@@ -1,6 +1,6 @@
 //! What monitors should learn, and do not yet. See "Known bugs" in `docs/testing.md`.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use rankcast_lab::scenario::LieKind;
 use rankcast_protocol::{Findings, Input, MeshMessage, Note, Report};
@@ -180,10 +180,6 @@ fn two_lying_receivers_do_not_get_their_honest_uplink_named() {
     assert_eq!(named(&mut rig), [""; 0], "known bug: an honest relay is named");
 }
 
-fn one_relay() -> Sample {
-    Sample::new().stream("s", &["a"]).receiver("x", &["a"]).attach("m", Role::Monitor, &["a"])
-}
-
 fn is_progress_of_another(bytes: &bytes::Bytes, me: &Identity) -> bool {
     matches!(decode(bytes), Some(MeshMessage::Progress { progress, .. }) if progress.peek().unwrap().node != me.node)
 }
@@ -204,39 +200,6 @@ fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
     });
     rig.wait(60_000);
     assert_eq!(unheard(&mut rig), [""; 0], "known bug: running nodes are unheard");
-}
-
-#[test]
-#[should_panic(expected = "known bug: a dead node is shown as heard")]
-fn a_sole_uplink_cannot_show_a_nodes_past_as_its_present() {
-    let mut rig = rig_with(&one_relay(), &["a"], |honest, me, _| {
-        let (me, mut held, mut words) = (me.clone(), VecDeque::new(), 0);
-        let x = me.mesh.node_named("x").unwrap();
-        // For each word of the source's, it passes on a third of one of the receiver's.
-        tampered(honest, move |honest, input, out| {
-            let speaker = match &input {
-                Input::Message { bytes, .. } => match decode(bytes) {
-                    Some(MeshMessage::Progress { progress, .. }) => Some(progress.peek().unwrap().node),
-                    _ => None,
-                },
-                _ => None,
-            };
-            if speaker == Some(x) {
-                return held.push_back(input);
-            }
-            honest.handle(input, out);
-            if speaker == me.mesh.node_named("s") {
-                words += 1;
-                if let Some(old) = held.pop_front_if(|_| words % 3 == 0) {
-                    honest.handle(old, out);
-                }
-            }
-        })
-    });
-    rig.wait(60_000);
-    rig.world.kill(rig.id("x"));
-    rig.wait(30_000);
-    assert!(unheard(&mut rig).contains(&"x".into()), "known bug: a dead node is shown as heard");
 }
 
 fn a_trunk() -> Rig {

@@ -1,8 +1,11 @@
 //! What monitors learn in spite of lost messages, restarts, and relays that hold words back.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU32, Ordering},
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
 use rankcast_protocol::{Input, MeshMessage};
@@ -60,4 +63,67 @@ fn a_link_report_that_was_shed_comes_again() {
     rig.wait(120_000);
     assert_eq!(to_shed.load(Ordering::Relaxed), 0);
     assert_eq!(bad_links(&mut rig), [""; 0], "a sound link is shown as bad");
+}
+
+#[test]
+fn a_sole_uplink_cannot_show_a_nodes_past_as_its_present() {
+    let mut rig = rig_with(&one_relay(), &["a"], |honest, me, _| {
+        let (me, mut held, mut words) = (me.clone(), VecDeque::new(), 0);
+        let x = me.mesh.node_named("x").unwrap();
+        // For each word of the source's, it passes on a third of one of the receiver's.
+        tampered(honest, move |honest, input, out| {
+            let speaker = match &input {
+                Input::Message { bytes, .. } => match decode(bytes) {
+                    Some(MeshMessage::Progress { progress, .. }) => Some(progress.peek().unwrap().node),
+                    _ => None,
+                },
+                _ => None,
+            };
+            if speaker == Some(x) {
+                return held.push_back(input);
+            }
+            honest.handle(input, out);
+            if speaker == me.mesh.node_named("s") {
+                words += 1;
+                if let Some(old) = held.pop_front_if(|_| words % 3 == 0) {
+                    honest.handle(old, out);
+                }
+            }
+        })
+    });
+    rig.wait(60_000);
+    rig.world.kill(rig.id("x"));
+    rig.wait(30_000);
+    assert!(unheard(&mut rig).contains(&"x".into()), "a dead node is shown as heard");
+}
+
+/// Starts a node with an empty disk, and its wall clock so many seconds ahead.
+fn restart_with_clock(rig: &mut Rig, name: &str, clock: &AtomicU32, ahead: u32) {
+    rig.world.kill(rig.id(name));
+    *rig.world.disk(rig.id(name)) = Default::default();
+    clock.store(ahead, Ordering::Relaxed);
+    rig.world.start(rig.id(name));
+}
+
+#[test]
+fn nobody_is_unheard_for_long_after_a_run_with_a_fast_clock() {
+    for names in [&["x"], &["a"], &["m"]] {
+        let clock = Arc::new(AtomicU32::new(0));
+        let shared = Arc::clone(&clock);
+        let mut rig = rig_with(&one_relay(), names, move |honest, _, _| {
+            let ahead = u64::from(shared.load(Ordering::Relaxed)) * 1_000_000;
+            tampered(honest, move |honest, input, out| {
+                out.io.wall += ahead;
+                honest.handle(input, out);
+                out.io.wall -= ahead;
+            })
+        });
+        for ahead in [86_400, 0] {
+            restart_with_clock(&mut rig, names[0], &clock, ahead);
+            for _ in 0..3 {
+                rig.wait(10_000);
+                assert_eq!(unheard(&mut rig), [""; 0], "{names:?}, {ahead} s ahead");
+            }
+        }
+    }
 }

@@ -170,7 +170,6 @@ fn a_named_relay_explains_only_its_own_errors() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it stays unheard")]
 fn a_node_that_once_started_with_a_fast_clock_is_heard_with_an_empty_disk() {
     let mut rig = Rig::new(&two_paths());
     let x = rig.id("x");
@@ -186,7 +185,7 @@ fn a_node_that_once_started_with_a_fast_clock_is_heard_with_an_empty_disk() {
     rig.world.start(x);
     // Relays forget a number after a minute.
     rig.wait(120_000);
-    assert!(!status_of_x(&mut rig).unheard, "known bug: it stays unheard");
+    assert!(!status_of_x(&mut rig).unheard, "it stays unheard");
 }
 
 #[test]

@@ -1,0 +1,162 @@
+//! Monitors' calls, which flood the mesh. Each node quotes the newest in its progress, which dates that by the
+//! monitor's own clock. A node's own numbers cannot: they go back with its clock and its disk.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use rankcast_topology::{
+    DeploymentId, Format, LinkId, Mesh, NodeId, Rejected, Role, Signable, Signed, Verified,
+};
+use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{message::Message, progress::Progress};
+
+/// Half of the time after which a node is unheard, so that one whose numbers went back is heard again within it.
+const PERIOD: Duration = Duration::from_secs(4);
+/// How long a word that quotes a call may be new. That leaves room for one lost call, and a slow mesh.
+const CURRENT_FOR: Duration = Duration::from_secs(10);
+/// A word that quotes an older call than these is long past being heard.
+const REMEMBERED: usize = 16;
+/// How many of one monitor's calls a relay passes on, each second and at once: several times what it needs.
+const PASSED: (f64, u64) = (1.0, 8);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    deployment: DeploymentId,
+    monitor: NodeId,
+    /// It rises, also across restarts: whoever holds a higher one hands that back.
+    number: u64,
+}
+
+impl Signable for Call {
+    const CONTEXT: &'static str = "rankcast call 1";
+}
+
+#[derive(Default)]
+pub struct Calls {
+    /// Each monitor's newest.
+    held: BTreeMap<NodeId, Verified<Call>>,
+    passed: BTreeMap<NodeId, Budget>,
+    /// When this run made its first call, and its latest ones.
+    began: Option<Time>,
+    made: VecDeque<(u64, Time)>,
+    due: Time,
+}
+
+impl Calls {
+    /// When this node next calls. Releases before format 4 would count a call as malformed.
+    pub fn deadline(&self, me: &Identity) -> Option<Time> {
+        (me.mesh.format >= Format::Four && has_role(&me.mesh, me.node, Role::Monitor)).then_some(self.due)
+    }
+
+    /// Makes a call, if one is due.
+    pub fn call(&mut self, me: &Identity, out: &mut Outbox) {
+        if self.deadline(me).is_none_or(|due| out.now < due) {
+            return;
+        }
+        let number = self.held.get(&me.node).map_or(0, |last| last.number.saturating_add(1)).max(out.wall);
+        let call = Verified::sign(Call { deployment: me.mesh.deployment, monitor: me.node, number }, &me.key);
+        flood(me, &call, None, out);
+        self.held.insert(me.node, call);
+        self.began.get_or_insert(out.now);
+        self.made.truncate(REMEMBERED - 1);
+        self.made.push_front((number, out.now));
+        self.due = out.now + PERIOD;
+    }
+
+    /// Takes a neighbour's copy of a call.
+    pub fn offer(
+        &mut self,
+        me: &Identity,
+        link: LinkId,
+        signed: Signed<Call>,
+        out: &mut Outbox,
+    ) -> Result<(), Rejected> {
+        let claimed = signed.peek()?;
+        if let Some(held) = self.held.get(&claimed.monitor).filter(|held| held.number >= claimed.number) {
+            if held.number > claimed.number {
+                out.send(link, Topic::Gossip, &Message::Call(held.signed().clone()));
+            }
+            return Ok(());
+        }
+        let entitled =
+            claimed.deployment == me.mesh.deployment && has_role(&me.mesh, claimed.monitor, Role::Monitor);
+        let call = signed.verify(|call| me.mesh.key(call.monitor).filter(|_| entitled))?;
+        let passed = self.passed.entry(call.monitor).or_insert(Budget::new(PASSED.0, PASSED.1));
+        if call.monitor == me.node {
+            self.due = out.now;
+        } else if has_role(&me.mesh, me.node, Role::Relay) && passed.take(out.now, 1) {
+            flood(me, &call, Some(link), out);
+        }
+        self.held.insert(call.monitor, call);
+        Ok(())
+    }
+
+    /// Brings a neighbour up to date.
+    pub fn sync(&self, me: &Identity, link: LinkId, out: &mut Outbox) {
+        let forwards = has_role(&me.mesh, me.node, Role::Relay);
+        for call in self.held.values().filter(|call| forwards || call.monitor == me.node) {
+            out.send(link, Topic::Gossip, &Message::Call(call.signed().clone()));
+        }
+    }
+
+    /// Forgets the calls of keys that the topology no longer lists.
+    pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
+        self.held.retain(|&monitor, _| mesh.key(monitor) == before.key(monitor));
+        self.passed.retain(|monitor, _| self.held.contains_key(monitor));
+    }
+
+    /// What this node's progress quotes, among its counters.
+    pub fn quotes(&self) -> impl Iterator<Item = (String, u64)> {
+        self.held.values().map(|call| (quote_name(call.monitor), call.number))
+    }
+
+    /// On a monitor: the latest time at which a word that has just come counts as said.
+    pub fn said_by(&self, me: &Identity, progress: &Progress, now: Time) -> Time {
+        let call = quoted(progress, me.node);
+        let made = self.made.iter().find(|&&(number, _)| number == call).map(|&(_, at)| at);
+        made.or(self.began)
+            .filter(|_| self.deadline(me).is_some())
+            .map_or(now, |at| now.min(at + CURRENT_FOR))
+    }
+}
+
+/// How far one node's words to one monitor have got.
+#[derive(Clone, Copy, Default)]
+pub struct Newest {
+    /// The highest number.
+    number: (u64, u64),
+    /// The highest call that was quoted, and the highest number with it.
+    called: (u64, (u64, u64)),
+}
+
+impl Newest {
+    /// Whether a word is news. No word is that twice.
+    pub fn take(&mut self, progress: &Progress, monitor: NodeId) -> bool {
+        let (before, called) = (*self, (quoted(progress, monitor), progress.number));
+        *self = Self { number: before.number.max(progress.number), called: before.called.max(called) };
+        progress.number > before.number || called > before.called
+    }
+}
+
+fn quote_name(monitor: NodeId) -> String {
+    format!("_call_{}", monitor.0)
+}
+
+fn quoted(progress: &Progress, monitor: NodeId) -> u64 {
+    progress.counter(&quote_name(monitor)).unwrap_or(0)
+}
+
+fn has_role(mesh: &Mesh, node: NodeId, role: Role) -> bool {
+    mesh.nodes.get(&node).is_some_and(|node| node.role == role)
+}
+
+fn flood(me: &Identity, call: &Verified<Call>, from: Option<LinkId>, out: &mut Outbox) {
+    let message = encode(&Message::Call(call.signed().clone()));
+    for far in me.mesh.neighbours(me.node).iter().filter(|far| Some(far.link) != from) {
+        out.send_bytes(far.link, Topic::Gossip, message.clone());
+    }
+}
