@@ -21,14 +21,14 @@ struct Passed {
     budget: Budget,
 }
 
-/// The newest progress of each node, on its way to each monitor.
+/// The newest progress of each node, on its way to each monitor, by the shortest way and by a detour.
 #[derive(Default)]
-pub struct Forwarder(BTreeMap<(NodeId, NodeId), Passed>);
+pub struct Forwarder(BTreeMap<(NodeId, NodeId, bool), Passed>);
 
 /// What to do with a node's true progress.
 pub enum Verdict {
     /// Send it on. Each node has turns of its own, so that none always falls on the same link.
-    Pass { turn: u64 },
+    Pass { node: NodeId, turn: u64 },
     /// It has been here before, which also ends any loop.
     Old,
     /// Its node has sent more than its share.
@@ -39,7 +39,7 @@ impl Forwarder {
     pub fn judge(
         &mut self,
         mesh: &Mesh,
-        monitor: NodeId,
+        (monitor, by_detour): (NodeId, bool),
         signed: Signed<Progress>,
         now: Time,
     ) -> Result<Verdict, Rejected> {
@@ -47,7 +47,7 @@ impl Forwarder {
         let progress = Progress::verify(signed, mesh)?;
         let budget = Budget::new(WORK_PER_SECOND, WORK_BURST);
         let fresh = Passed { newest: Newest::default(), at: now, turn: progress.number.1, budget };
-        let passed = self.0.entry((progress.node, monitor)).or_insert(fresh);
+        let passed = self.0.entry((progress.node, monitor, by_detour)).or_insert(fresh);
         if now.since(passed.at) >= MEMORY {
             passed.newest = Newest::default();
         }
@@ -59,12 +59,13 @@ impl Forwarder {
             return Ok(Verdict::Excess);
         }
         passed.turn = passed.turn.wrapping_add(1);
-        Ok(Verdict::Pass { turn: passed.turn })
+        Ok(Verdict::Pass { node: progress.node, turn: passed.turn })
     }
 
     /// Forgets the numbers of keys that the topology no longer lists.
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
-        self.0
-            .retain(|&(node, monitor), _| mesh.key(node) == before.key(node) && mesh.key(monitor).is_some());
+        self.0.retain(|&(node, monitor, _), _| {
+            mesh.key(node) == before.key(node) && mesh.key(monitor).is_some()
+        });
     }
 }

@@ -101,13 +101,7 @@ impl MeshLane {
                 Role::Monitor if monitor == self.me.node => {
                     self.overview.offer(&self.me, progress, &self.calls, &mut out.io).ok()?
                 }
-                Role::Relay => {
-                    match self.forwarder.judge(&self.me.mesh, monitor, progress.clone(), out.io.now).ok()? {
-                        Verdict::Pass { turn } => self.pass_on(monitor, turn, progress, &mut out.io),
-                        Verdict::Excess => out.io.count(Counter::Throttled, 1),
-                        Verdict::Old => {}
-                    }
-                }
+                Role::Relay => self.forward(link, monitor, progress, rest, &mut out.io)?,
                 _ => return None,
             },
         }
@@ -155,14 +149,57 @@ impl MeshLane {
         }
     }
 
+    /// Passes on another node's progress. The first relay that it reaches sends a copy by a detour, so that no one
+    /// relay can hide the nodes behind it.
+    fn forward(
+        &mut self,
+        link: LinkId,
+        monitor: NodeId,
+        progress: Signed<Progress>,
+        rest: &[u8],
+        out: &mut Outbox,
+    ) -> Option<()> {
+        let detour = decode::<Vec<LinkId>>(rest).filter(|links| links.len() <= self.me.mesh.nodes.len());
+        let way = (monitor, detour.is_some());
+        match (self.forwarder.judge(&self.me.mesh, way, progress.clone(), out.now).ok()?, detour) {
+            (Verdict::Pass { .. }, Some(links)) => self.pass_along(monitor, &links, progress, out),
+            (Verdict::Pass { node, turn }, None) => {
+                self.pass_on(monitor, turn, progress.clone(), out);
+                if self.me.mesh.neighbour(self.me.node, link).is_some_and(|far| far.node == node) {
+                    self.send_by_detour(monitor, progress, out);
+                }
+            }
+            (Verdict::Excess, _) => out.count(Counter::Throttled, 1),
+            (Verdict::Old, _) => {}
+        }
+        Some(())
+    }
+
+    fn send_by_detour(&mut self, monitor: NodeId, progress: Signed<Progress>, out: &mut Outbox) {
+        if let Some(links) = self.routes().detour(monitor).map(<[_]>::to_vec) {
+            self.pass_along(monitor, &links, progress, out);
+        }
+    }
+
+    fn pass_along(&self, monitor: NodeId, links: &[LinkId], progress: Signed<Progress>, out: &mut Outbox) {
+        if let [link, rest @ ..] = links
+            && let Some(far) = self.me.mesh.neighbour(self.me.node, *link)
+            && (far.role == Role::Relay || far.node == monitor)
+            && self.watch.is_up(*link)
+        {
+            out.send(*link, Topic::Gossip, &(Message::Progress { monitor, progress }, rest));
+        }
+    }
+
     pub(super) fn tell_monitors(&mut self, progress: &Verified<Progress>, out: &mut Outbox) {
         self.routes.take_if(|(revision, _)| *revision != self.board.revision);
         let (monitors, before) = (self.routes().monitors(), out.actions.len());
         for &monitor in &monitors {
             self.pass_on(monitor, self.teller.told, progress.signed().clone(), out);
+            self.send_by_detour(monitor, progress.signed().clone(), out);
         }
         if monitors.is_empty() || out.actions.len() > before {
-            self.teller.sent();
+            self.teller.sent(out.now);
         }
     }
 

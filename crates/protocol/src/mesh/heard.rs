@@ -7,14 +7,12 @@ use rankcast_wire::{Counter, Event, Standing, State, Time};
 
 use super::{
     missed,
-    progress::{PERIOD, Progress, QUIET, TOPOLOGY_HASH, is_word},
+    progress::{ALARM_SHOWN, PERIOD, Progress, QUIET, TOPOLOGY_HASH, alarm_counter, is_word},
 };
 use crate::status::NodeStatus;
 
 /// How long a receiver that missed batches is shown so. That outlasts an outage of the monitor or its scraper.
 const GAP_SHOWN: Duration = Duration::from_secs(3600);
-/// How long an alarm is shown: twice the time after which a lasting one is raised again.
-const ALARM_SHOWN: Duration = Duration::from_secs(600);
 /// Kinds become labels of metrics. No role has more of them, or longer ones.
 const MOST_ALARMS: usize = 16;
 const MOST_KIND_BYTES: usize = 32;
@@ -24,7 +22,7 @@ pub struct Heard {
     /// An earlier word from the same run, to take rates from.
     before: Option<Verified<Progress>>,
     at: Time,
-    /// When each kind was last heard of.
+    /// Until when each kind is shown.
     alarms: BTreeMap<String, Time>,
 }
 
@@ -32,14 +30,15 @@ impl Heard {
     pub fn new(progress: Verified<Progress>, mut last: Option<Self>, at: Time) -> Self {
         let at = last.as_ref().map_or(at, |last| last.at.max(at));
         let mut alarms = last.as_mut().map(|last| std::mem::take(&mut last.alarms)).unwrap_or_default();
-        alarms.retain(|_, raised| at.since(*raised) < ALARM_SHOWN);
+        alarms.retain(|_, until| at < *until);
         for (_, json) in &progress.events {
             if let Ok(Event::Alarm { kind, .. }) = serde_json::from_str(json)
                 && kind.len() <= MOST_KIND_BYTES
                 && is_word(&kind)
                 && (alarms.len() < MOST_ALARMS || alarms.contains_key(&kind))
             {
-                alarms.insert(kind, at);
+                let left = progress.counter(&alarm_counter(&kind)).map_or(ALARM_SHOWN, Duration::from_secs);
+                alarms.insert(kind, at + left.min(ALARM_SHOWN));
             }
         }
         let before = last.filter(|last| last.progress.number.0 == progress.number.0).and_then(|last| {
@@ -98,10 +97,7 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
         missed: missed.or(counters.get(Counter::Expired.name()).copied()).unwrap_or(0),
         missed_seconds_ago: missed_ago.map(|ago| ago.as_secs()),
         gap: missed_ago.is_some_and(|ago| ago < GAP_SHOWN),
-        alarms: alarms
-            .filter(|&(_, &at)| now.since(at) < ALARM_SHOWN)
-            .map(|(kind, _)| kind.clone())
-            .collect(),
+        alarms: alarms.filter(|&(_, &until)| now < until).map(|(kind, _)| kind.clone()).collect(),
         counters,
         rates,
     }

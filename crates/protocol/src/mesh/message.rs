@@ -28,7 +28,7 @@ pub enum Message {
         plan: Signed<Plan>,
         topology: Option<Signed<Topology>>,
     },
-    /// On its way to one monitor.
+    /// On its way to one monitor. On a detour, the links that it has yet to cross follow it.
     Progress {
         monitor: NodeId,
         progress: Signed<Progress>,

@@ -28,6 +28,9 @@ const MAX_EVENTS: usize = 8;
 const MAX_EVENT_BYTES: usize = 2 << 10;
 /// Each event and sighting goes out this often, by different paths where there are any.
 const REPEATS: u8 = 3;
+/// How long an alarm is shown: twice the time after which a lasting one is raised again. The newest of each kind goes
+/// out for as long, since a node cannot tell whether any monitor has it.
+pub const ALARM_SHOWN: Duration = Duration::from_secs(600);
 
 /// A node's signed account of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,12 +90,19 @@ pub fn is_word(name: &str) -> bool {
     name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
 }
 
+/// The counter that gives the seconds for which an alarm is still to be shown.
+pub fn alarm_counter(kind: &str) -> String {
+    format!("_alarm_{kind}")
+}
+
 /// An event that has yet to go out.
 struct Untold {
     number: u64,
     kind: String,
     json: String,
     repeats: u8,
+    /// For the newest alarm of its kind: until when it goes out after its repeats.
+    until: Option<Time>,
 }
 
 #[derive(Default)]
@@ -128,6 +138,10 @@ impl Teller {
         else {
             return;
         };
+        self.events.retain_mut(|held| {
+            held.until.take_if(|_| held.kind == kind(event));
+            held.repeats > 0 || held.until.is_some()
+        });
         if self.events.len() == MAX_EVENTS {
             // The oldest of the commonest kind goes, so a flood of one kind hides no other.
             let alike =
@@ -141,6 +155,7 @@ impl Teller {
             kind: kind(event).into(),
             json,
             repeats: REPEATS,
+            until: matches!(event, Event::Alarm { kind, .. } if is_word(kind)).then_some(now),
         });
         self.hurry(now);
     }
@@ -182,6 +197,9 @@ impl Teller {
         let totals = counted.map(|&counter| (counter.name().into(), self.counters[counter]));
         let totals = totals.chain(self.missed.counters(out.now)).chain(news);
         let totals = totals.chain([(TOPOLOGY_HASH.into(), short_hash(&me.mesh))]);
+        let standing = self.events.iter().filter(|event| event.repeats == 0);
+        let alarms = standing
+            .filter_map(|event| Some((alarm_counter(&event.kind), event.until?.since(out.now).as_secs())));
         // A lane whose thread hangs cannot take back that it is live.
         let believed = |(standing, at): (Standing, Time)| Standing {
             state: if out.now.since(at) > QUIET { State::Silent } else { standing.state },
@@ -193,7 +211,10 @@ impl Teller {
             number: self.number,
             clock: out.now,
             version: me.mesh.version,
-            counters: totals.chain([(NEWEST_FORMAT.into(), u8::from(Format::NEWEST).into())]).collect(),
+            counters: totals
+                .chain(alarms)
+                .chain([(NEWEST_FORMAT.into(), u8::from(Format::NEWEST).into())])
+                .collect(),
             streams: self.streams.iter().map(|(&stream, &said)| (stream, believed(said))).collect(),
             sightings: self.sightings.iter().map(|(sighting, _)| sighting.clone()).collect(),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),
@@ -202,12 +223,16 @@ impl Teller {
     }
 
     /// The last account has left the node. Until then its events wait, as a node that is cut off has the most to tell.
-    pub fn sent(&mut self) {
-        let again = |repeats: &mut u8| {
+    pub fn sent(&mut self, now: Time) {
+        self.events.retain_mut(|event| {
+            if event.repeats > 0 {
+                (event.repeats, event.until) = (event.repeats - 1, event.until.map(|_| now + ALARM_SHOWN));
+            }
+            event.repeats > 0 || event.until.is_some_and(|until| now < until)
+        });
+        self.sightings.retain_mut(|(_, repeats)| {
             *repeats -= 1;
             *repeats > 0
-        };
-        self.events.retain_mut(|event| again(&mut event.repeats));
-        self.sightings.retain_mut(|(_, repeats)| again(repeats));
+        });
     }
 }

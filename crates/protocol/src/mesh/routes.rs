@@ -18,6 +18,8 @@ type Distance = (u32, u32);
 #[derive(Default)]
 pub struct Routes {
     toward: BTreeMap<NodeId, Vec<(LinkId, u32)>>,
+    /// On a relay: for each monitor, a second way, if one avoids any relay of the shortest.
+    detours: BTreeMap<NodeId, Vec<LinkId>>,
 }
 
 impl Routes {
@@ -26,16 +28,22 @@ impl Routes {
         let links = |monitor| {
             let distances = distances(mesh, monitor, down, named);
             // Only relays forward, so any other node may use any of its uplinks without making a loop.
-            let own = distances.get(&me).filter(|_| relay);
+            let own = distances.get(&me).filter(|_| relay).map(|(own, _)| own);
             let nearer = mesh.neighbours(me).iter().filter_map(|far| {
-                let distance =
-                    distances.get(&far.node).filter(|&distance| own.is_none_or(|own| distance < own))?;
+                let (distance, _) =
+                    distances.get(&far.node).filter(|(distance, _)| own.is_none_or(|own| distance < own))?;
                 Some((far.link, distance.0))
             });
             nearer.collect()
         };
         let monitors = mesh.nodes.iter().filter(|&(&id, node)| node.role == Role::Monitor && id != me);
-        Self { toward: monitors.map(|(&id, _)| (id, links(id))).collect() }
+        let toward: BTreeMap<_, _> = monitors.map(|(&id, _)| (id, links(id))).collect();
+        let detour = |&monitor| Some((monitor, detour(mesh, [me, monitor], down, named)?));
+        Self { detours: toward.keys().filter(|_| relay).filter_map(detour).collect(), toward }
+    }
+
+    pub fn detour(&self, monitor: NodeId) -> Option<&[LinkId]> {
+        self.detours.get(&monitor).map(Vec::as_slice)
     }
 
     pub fn monitors(&self) -> Vec<NodeId> {
@@ -51,26 +59,46 @@ impl Routes {
     }
 }
 
+/// The way that shares the fewest relays with the shortest, unless it shares them all.
+fn detour(
+    mesh: &Mesh,
+    [me, monitor]: [NodeId; 2],
+    down: &BTreeSet<LinkId>,
+    named: &BTreeSet<NodeId>,
+) -> Option<Vec<LinkId>> {
+    let way = |shunned: &BTreeSet<NodeId>| -> (Vec<LinkId>, BTreeSet<NodeId>) {
+        let distances = distances(mesh, monitor, down, shunned);
+        let step = |node| distances.get(&node)?.1;
+        std::iter::successors(step(me), |&(_, node)| step(node)).unzip()
+    };
+    let (_, shortest) = way(named);
+    let (links, relays) = way(&(named | &shortest));
+    (!shortest.is_subset(&relays)).then_some(links)
+}
+
+/// A link that leads nearer to a monitor, and the node at its far end.
+type Step = Option<(LinkId, NodeId)>;
+
 /// From the monitor to itself and to each relay that may reach it.
 fn distances(
     mesh: &Mesh,
     monitor: NodeId,
     down: &BTreeSet<LinkId>,
     named: &BTreeSet<NodeId>,
-) -> BTreeMap<NodeId, Distance> {
+) -> BTreeMap<NodeId, (Distance, Step)> {
     let mut distances = BTreeMap::new();
-    let mut heap = BinaryHeap::from([Reverse(((0, 0), monitor))]);
-    while let Some(Reverse(((downs, hops), node))) = heap.pop() {
+    let mut heap = BinaryHeap::from([Reverse(((0, 0), monitor, None))]);
+    while let Some(Reverse(((downs, hops), node, step))) = heap.pop() {
         if distances.contains_key(&node) {
             continue;
         }
-        distances.insert(node, (downs, hops));
+        distances.insert(node, ((downs, hops), step));
         for far in mesh.neighbours(node).iter().filter(|far| far.role == Role::Relay) {
             let is_down = down.contains(&far.link);
             // A monitor's own links are never held down, so their reports are true.
             if !(is_down && node == monitor) {
                 let hops = hops + if named.contains(&far.node) { NAMED_HOPS } else { 1 };
-                heap.push(Reverse(((downs + u32::from(is_down), hops), far.node)));
+                heap.push(Reverse(((downs + u32::from(is_down), hops), far.node, Some((far.link, node)))));
             }
         }
     }

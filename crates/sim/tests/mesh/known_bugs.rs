@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use rankcast_lab::scenario::LieKind;
 use rankcast_protocol::{Findings, Input, MeshMessage, Note, Report};
-use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, StreamId, Verified};
-use rankcast_wire::{Action, Counter, Event, Identity, Lane, Topic, decode};
+use rankcast_wire::{Action, Counter, Event, Lane, Topic};
 
 use crate::{
     hostile::Deaf,
@@ -178,67 +177,6 @@ fn two_lying_receivers_do_not_get_their_honest_uplink_named() {
     });
     rig.wait(10_000);
     assert_eq!(named(&mut rig), [""; 0], "known bug: an honest relay is named");
-}
-
-fn is_progress_of_another(bytes: &bytes::Bytes, me: &Identity) -> bool {
-    matches!(decode(bytes), Some(MeshMessage::Progress { progress, .. }) if progress.peek().unwrap().node != me.node)
-}
-
-#[test]
-#[should_panic(expected = "known bug: running nodes are unheard")]
-fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
-    // From `a`, the monitor is two hops away by `h`, and three by `b` and `c`.
-    let relays = Sample::new().stream("s", &["a"]).link("a", "h").link("a", "b").link("b", "c");
-    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h"]);
-    let mut rig = rig_with(&sample, &["h"], |honest, me, _| {
-        let me = me.clone();
-        tampered(honest, move |honest, input, out| {
-            honest.handle(input, out);
-            let hidden = |action: &Action| matches!(action, Action::Message { bytes, .. } if is_progress_of_another(bytes, &me));
-            out.io.actions.retain(|action| !hidden(action));
-        })
-    });
-    rig.wait(60_000);
-    assert_eq!(unheard(&mut rig), [""; 0], "known bug: running nodes are unheard");
-}
-
-fn a_trunk() -> Rig {
-    let relays = Sample::new().stream("s", &["a"]).link("a", "b");
-    Rig::new(&relays.receiver("x", &["b"]).attach("m", Role::Monitor, &["a"]))
-}
-
-fn raised(rig: &Rig, name: &str, alarm: &str) -> bool {
-    let mut own = rig.events.iter().filter(|(node, _)| node == name);
-    own.any(|(_, event)| matches!(event, Event::Alarm { kind, .. } if kind == alarm))
-}
-
-#[test]
-#[should_panic(expected = "known bug: the alarm never arrives")]
-fn an_alarm_that_is_raised_behind_a_cut_trunk_reaches_the_monitor_afterwards() {
-    let mut rig = a_trunk();
-    for blocked in [true, false] {
-        for (from, to) in [("a", "b"), ("b", "a")] {
-            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
-        }
-        rig.wait(30_000);
-    }
-    assert!(raised(&rig, "x", "not_connected"));
-    assert_eq!(alarms(&mut rig, "x"), ["not_connected"], "known bug: the alarm never arrives");
-}
-
-#[test]
-#[should_panic(expected = "known bug: the alarm never arrives")]
-fn a_keepers_alarm_outlasts_a_monitors_restart() {
-    let mut rig = a_trunk();
-    rig.load(1000);
-    ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
-    *rig.world.disk(rig.id("s-k1")) = Default::default();
-    rig.world.start(rig.id("s-k1"));
-    rig.load(15_000);
-    rig.world.start(rig.id("m"));
-    rig.wait(30_000);
-    assert!(raised(&rig, "s-k1", "disk_refilled"));
-    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"], "known bug: the alarm never arrives");
 }
 
 #[test]

@@ -9,8 +9,9 @@ use std::{
 };
 
 use rankcast_protocol::{Input, MeshMessage};
+use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample};
-use rankcast_wire::decode;
+use rankcast_wire::{Action, Event, Identity, decode};
 
 use crate::{
     rig::{Rig, two_paths},
@@ -126,4 +127,62 @@ fn nobody_is_unheard_for_long_after_a_run_with_a_fast_clock() {
             }
         }
     }
+}
+
+fn is_progress_of_another(bytes: &bytes::Bytes, me: &Identity) -> bool {
+    matches!(decode(bytes), Some(MeshMessage::Progress { progress, .. }) if progress.peek().unwrap().node != me.node)
+}
+
+fn a_trunk() -> Rig {
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b");
+    Rig::new(&relays.receiver("x", &["b"]).attach("m", Role::Monitor, &["a"]))
+}
+
+fn raised(rig: &Rig, name: &str, alarm: &str) -> bool {
+    let mut own = rig.events.iter().filter(|(node, _)| node == name);
+    own.any(|(_, event)| matches!(event, Event::Alarm { kind, .. } if kind == alarm))
+}
+
+#[test]
+fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
+    // From `a`, the monitor is two hops away by `h`, and three by `b` and `c`.
+    let relays = Sample::new().stream("s", &["a"]).link("a", "h").link("a", "b").link("b", "c");
+    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h"]);
+    let mut rig = rig_with(&sample, &["h"], |honest, me, _| {
+        let me = me.clone();
+        tampered(honest, move |honest, input, out| {
+            honest.handle(input, out);
+            let hidden = |action: &Action| matches!(action, Action::Message { bytes, .. } if is_progress_of_another(bytes, &me));
+            out.io.actions.retain(|action| !hidden(action));
+        })
+    });
+    rig.wait(60_000);
+    assert_eq!(unheard(&mut rig), [""; 0], "running nodes are unheard");
+}
+
+#[test]
+fn an_alarm_that_is_raised_behind_a_cut_trunk_reaches_the_monitor_afterwards() {
+    let mut rig = a_trunk();
+    for blocked in [true, false] {
+        for (from, to) in [("a", "b"), ("b", "a")] {
+            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+        }
+        rig.wait(30_000);
+    }
+    assert!(raised(&rig, "x", "not_connected"));
+    assert_eq!(alarms(&mut rig, "x"), ["not_connected"], "the alarm never arrives");
+}
+
+#[test]
+fn a_keepers_alarm_outlasts_a_monitors_restart() {
+    let mut rig = a_trunk();
+    rig.load(1000);
+    ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    *rig.world.disk(rig.id("s-k1")) = Default::default();
+    rig.world.start(rig.id("s-k1"));
+    rig.load(15_000);
+    rig.world.start(rig.id("m"));
+    rig.wait(30_000);
+    assert!(raised(&rig, "s-k1", "disk_refilled"));
+    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"], "the alarm never arrives");
 }
