@@ -17,11 +17,10 @@ use super::{
     heard::{Heard, node_status},
     progress::Progress,
     record::Recorder,
+    witnesses::{Witnesses, accused},
 };
 use crate::status::{BadLink, Named, Status};
 
-/// One receiver's word could be a fault of its own.
-const WITNESSES: usize = 2;
 /// How long a relay stays listed as unverifiable.
 const DOUBT: Duration = Duration::from_secs(60);
 
@@ -34,8 +33,7 @@ pub struct Overview {
     faults: BTreeSet<(Direction, LinkFault)>,
     /// Those that stand, and have yet to be logged.
     unlogged: BTreeSet<(Direction, LinkFault)>,
-    /// For each relay, the receivers that got false bytes from it.
-    witnesses: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    pub witnesses: Witnesses,
     entries: Entries,
     unverifiable: BTreeMap<NodeId, Time>,
 }
@@ -72,6 +70,7 @@ impl Overview {
                 out.event(Event::Reported { by: mesh.node_name(progress.node), what: Box::new(event) });
             }
         }
+        accused(mesh, &progress).into_iter().for_each(|relay| self.witness(me, relay, progress.node, out));
         self.recorder.offer(mesh, &progress, out);
         let at = calls.said_by(me, &progress, out.now);
         self.keep(progress, at);
@@ -98,8 +97,7 @@ impl Overview {
         let same = |node: &NodeId| mesh.key(*node) == before.key(*node);
         self.heard.retain(|node, _| same(node));
         self.newest.retain(|node, _| same(node));
-        self.witnesses.retain(|node, _| same(node));
-        self.witnesses.values_mut().for_each(|witnesses| witnesses.retain(same));
+        self.witnesses.retain(same);
         self.unverifiable.retain(|node, _| same(node));
         self.entries.forget(|relay| !same(&relay));
         self.faults.retain(|&((link, node), kind)| {
@@ -124,9 +122,12 @@ impl Overview {
             let BadLink { link, ends, .. } = bad_link(mesh, direction, kind);
             out.event(Event::BadLink { link, ends, kind });
         }
-        for &(direction, kind) in faults.difference(&known) {
-            if kind == LinkFault::FalsePackets && board.is_about_present_keys(mesh, direction.1) {
-                self.witness(me, direction, out);
+        for &((link, node), kind) in faults.difference(&known) {
+            if kind == LinkFault::FalsePackets
+                && board.is_about_present_keys(mesh, node)
+                && let Some(sender) = mesh.neighbour(node, link).filter(|sender| sender.role == Role::Relay)
+            {
+                self.witness(me, sender.node, node, out);
             }
         }
         self.faults = faults;
@@ -134,15 +135,9 @@ impl Overview {
     }
 
     /// The node that got false bytes knows who sent them. A monitor needs the word of two receivers.
-    fn witness(&mut self, me: &Identity, (link, witness): Direction, out: &mut Outbox) {
-        let mesh = &me.mesh;
-        let Some(sender) = mesh.neighbour(witness, link).filter(|sender| sender.role == Role::Relay) else {
-            return;
-        };
-        let witnesses = self.witnesses.entry(sender.node).or_default();
-        let is_new = mesh.nodes[&witness].role == Role::Receiver && witnesses.insert(witness);
-        if witness == me.node || (is_new && witnesses.len() == WITNESSES) {
-            out.event(Event::Named { relay: mesh.node_name(sender.node), proof: None });
+    fn witness(&mut self, me: &Identity, relay: NodeId, witness: NodeId, out: &mut Outbox) {
+        if self.witnesses.add(&me.mesh, relay, witness, out) == Some(true) || witness == me.node {
+            out.event(Event::Named { relay: me.mesh.node_name(relay), proof: None });
         }
     }
 
@@ -177,22 +172,19 @@ impl Overview {
     fn named(&self, mesh: &Mesh, docket: &Docket) -> Vec<Named> {
         let named = |relay, proof, offence| {
             let (entry_links, affected) = self.entries.of(mesh, relay);
-            let witnesses =
-                self.witnesses.get(&relay).into_iter().flatten().map(|&node| mesh.node_name(node)).collect();
+            let witnesses = self.witnesses.of(relay).map(|node| mesh.node_name(node)).collect();
             Named { relay: mesh.node_name(relay), proof, offence, entry_links, affected, witnesses }
         };
         let cases = docket.cases();
         let proven = cases
             .iter()
             .map(|(&relay, case)| named(relay, Some(case.path.clone()), case.offence.to_string()));
-        let witnessed = self
-            .witnesses
-            .iter()
-            .filter(|&(relay, seen)| seen.len() >= WITNESSES && !cases.contains_key(relay));
+        let witnessed = self.witnesses.named().filter(|relay| !cases.contains_key(relay));
         proven
-            .chain(witnessed.map(|(&relay, _)| {
-                named(relay, None, "it sent receivers bytes that it had not signed".into())
-            }))
+            .chain(
+                witnessed
+                    .map(|relay| named(relay, None, "it sent receivers bytes that it had not signed".into())),
+            )
             .collect()
     }
 }

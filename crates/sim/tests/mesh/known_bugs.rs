@@ -1,17 +1,11 @@
 //! What monitors should learn, and do not yet. See "Known bugs" in `docs/testing.md`.
 
-use std::time::Duration;
-
 use rankcast_lab::scenario::LieKind;
 use rankcast_protocol::{Findings, Input, MeshMessage, Note, Report};
 use rankcast_topology::{Role, Sample, StreamId, Verified};
-use rankcast_wire::{Action, Counter, Event, Lane, Topic};
+use rankcast_wire::{Action, Counter, Lane, Topic};
 
-use crate::{
-    hostile::Deaf,
-    rig::{Rig, two_paths},
-    tamper::*,
-};
+use crate::{hostile::Deaf, rig::two_paths, tamper::*};
 
 /// An honest relay lies between two liars, and no plan can avoid the first.
 fn two_liars() -> Sample {
@@ -67,69 +61,6 @@ fn a_second_liar_that_drops_auditors_requests_is_named_with_no_way_round_it() {
 fn a_second_liar_is_named_while_the_shortest_way_round_it_is_down() {
     let sample = detour(detour(two_liars(), &["detour"]), &["far1", "far2"]);
     assert!(second_liar_is_named(&sample, false, &["detour"]), "known bug: the second liar is not named");
-}
-
-fn two_witnesses() -> Sample {
-    let relays = Sample::new().stream("s", &["liar"]).link("liar", "a");
-    relays.receiver("x", &["liar"]).receiver("y", &["liar"]).attach("m", Role::Monitor, &["a"])
-}
-
-/// `liar` seals bytes that it has not signed.
-fn false_bytes(sample: &Sample) -> Rig {
-    rig_with(sample, &["liar"], |honest, me, lane| lying(honest, me, lane, LieKind::FalseBytes))
-}
-
-#[test]
-#[should_panic(expected = "known bug: the naming is lost")]
-fn a_naming_by_two_witnesses_outlasts_a_monitors_restart() {
-    let mut rig = false_bytes(&two_witnesses());
-    rig.load(1000);
-    rig.wait(70_000);
-    assert_eq!(named(&mut rig), ["liar"]);
-    rig.world.kill(rig.id("m"));
-    rig.world.start(rig.id("m"));
-    rig.wait(30_000);
-    assert_eq!(named(&mut rig), ["liar"], "known bug: the naming is lost");
-}
-
-#[test]
-#[should_panic(expected = "known bug: the naming is lost")]
-fn a_naming_by_two_witnesses_reaches_a_monitor_that_was_down_for_over_a_minute() {
-    let mut rig = false_bytes(&two_witnesses());
-    rig.world.kill(rig.id("m"));
-    rig.load(1000);
-    rig.wait(70_000);
-    rig.world.start(rig.id("m"));
-    rig.wait(30_000);
-    assert!(!unheard(&mut rig).contains(&"x".into()));
-    assert_eq!(named(&mut rig), ["liar"], "known bug: the naming is lost");
-}
-
-/// Each witness has a thousandth of the mesh's links, as a substation of the whole grid has.
-#[test]
-#[should_panic(expected = "known bug: the naming is late")]
-fn two_witnesses_name_a_liar_in_time_after_their_links_flapped_in_a_large_mesh() {
-    let mut sample = two_witnesses().link("a", "hub0");
-    for hub in 1..46 {
-        sample =
-            (0..hub).fold(sample, |sample, other| sample.link(&format!("hub{other}"), &format!("hub{hub}")));
-    }
-    let mut rig = false_bytes(&sample);
-    for _ in 0..2 {
-        rig.world.kill(rig.id("liar"));
-        rig.wait(4000);
-        rig.world.start(rig.id("liar"));
-        rig.wait(2000);
-    }
-    rig.load(400);
-    let twentieth = rig.world.now();
-    let names = |(node, event): &(String, Event)| node == "m" && matches!(event, Event::Named { .. });
-    while !rig.events.iter().any(names) {
-        assert!(rig.world.now().since(twentieth).as_secs() < 60, "it is never named");
-        rig.load(200);
-    }
-    let took = rig.world.now().since(twentieth);
-    assert!(took <= Duration::from_secs(5), "known bug: the naming is late, at {took:?}");
 }
 
 /// What the monitor names, 5 s after the liar's 20th false generation. It must show one of these links by then.

@@ -65,3 +65,8 @@ pub fn unheard(rig: &mut Rig) -> Vec<String> {
 pub fn alarms(rig: &mut Rig, name: &str) -> Vec<String> {
     rig.status("m").nodes.into_iter().find(|node| node.name == name).unwrap().alarms
 }
+
+/// `liar` seals bytes that it has not signed.
+pub fn false_bytes(sample: &Sample) -> Rig {
+    rig_with(sample, &["liar"], |honest, me, lane| lying(honest, me, lane, LieKind::FalseBytes))
+}
