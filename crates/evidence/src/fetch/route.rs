@@ -2,10 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rankcast_topology::{LinkId, Mesh, NodeId, Role};
-
-/// The most links in a route.
-const MAX_HOPS: usize = 64;
+use rankcast_topology::{LinkId, MAX_HOPS, Mesh, NodeId, Role};
 
 /// Up to two routes that share no relay on the way and cross none of `shunned`. Where there is none, the
 /// shortest route of all, since a suspect may be honest.

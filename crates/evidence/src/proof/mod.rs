@@ -5,6 +5,7 @@ mod file;
 use bytes::Bytes;
 pub use file::{BadFile, MAX_PROOF_FILE_BYTES, ProofFile};
 use rankcast_plan::BoundPlan;
+pub use rankcast_topology::MAX_PROOF_BYTES;
 use rankcast_topology::{Hash, NodeId, PublicKey, Signed, StreamId};
 use rankcast_wire::{FlightHeader, Seq};
 use serde::{Deserialize, Serialize};
@@ -13,9 +14,6 @@ use crate::{
     Claim, Inadmissible, Input, Statement, Terms, admissible, admissible::well_formed, leaves::Opening,
     step::Step,
 };
-
-/// The largest encoded proof. One for a batch of 48,000 B is about 70 KB.
-pub const MAX_PROOF_BYTES: usize = 2 << 20;
 
 /// A relay's signed statement, and enough of what it cites to show that it is a lie.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
