@@ -3,7 +3,7 @@
 //! A receiver that is behind says so to its uplinks, and so does a relay whose children all have. A parent then leaves
 //! the feed out, and keeps the stream if it can. But while the child's requests wait on something further up,
 //! that would free nothing and add to them. So the feed stays on, and the receiver stores it.
-//! Only a child that is overloaded goes without it in any case, as it would have to drop it and then fetch it.
+//! Only a child that is overloaded, or whose store is full, goes without it in any case, as it would have to drop it and then fetch it.
 //! What a child says lapses unless it is renewed, so a lost message or a restart never leaves a feed off.
 
 use std::{
@@ -92,6 +92,11 @@ impl Muted {
     /// Those of `children` whose feed is not left out.
     pub fn fed<'a>(&self, children: impl Iterator<Item = &'a Feed>, now: Time) -> Vec<&'a Feed> {
         children.filter(|child| child.link.is_none_or(|link| !self.has(link, now))).collect()
+    }
+
+    /// The children that go without the feed whatever waits further up.
+    pub fn refusing(&self, now: Time) -> impl Iterator<Item = LinkId> {
+        self.behind(now).filter(|link| self.behind[link].1)
     }
 
     pub fn behind(&self, now: Time) -> impl Iterator<Item = LinkId> {

@@ -46,6 +46,8 @@ pub(super) struct Subscriptions {
     seen: Seen,
     /// What any subscription has had an expiry notice for. It may have been held once, and not fitted.
     expired: Seen,
+    /// Whether the store has overflowed, and the foremost subscription still lags by more than it holds.
+    overflows: bool,
 }
 
 impl Subscriptions {
@@ -195,7 +197,17 @@ impl Subscriptions {
                 cursor.fetched_to = cursor.fetched_to.min(seq);
             }
             out.count(Counter::Evicted, 1);
+            self.overflows |= self.front().is_some_and(|front| front.position <= seq);
         }
+        self.overflows = self.overflows
+            && self.front().is_some_and(|front| {
+                horizon.lag(front.position) > self.store.room(routes.store_bytes(), routes.batch_bytes())
+            });
+    }
+
+    /// Whether batches from the live feed would only be evicted.
+    pub fn overflows(&self) -> bool {
+        self.overflows
     }
 
     /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes.
