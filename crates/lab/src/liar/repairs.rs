@@ -70,8 +70,8 @@ fn alter(body: &mut Body, shape: Shape, mut error: Error) {
             altered.chunks_exact_mut(shape.packet_len()).for_each(|packet| error.add_to(packet));
             *packets = altered.into();
         }
-        // A plain batch is the payloads of the first k packets.
-        Body::Plain(batch) => {
+        // A plain batch is the payloads of the first k packets. A short one is payloads too, and no more than n.
+        Body::Plain(batch) | Body::Short(batch) => {
             let mut altered = batch.to_vec();
             for (index, payload) in altered.chunks_mut(shape.payload_len()).enumerate() {
                 let mut packet = vec![0; shape.packet_len()];

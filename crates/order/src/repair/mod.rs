@@ -3,6 +3,7 @@
 mod depot;
 mod held;
 mod parcel;
+mod short;
 mod supply;
 
 pub(crate) use depot::Depot;

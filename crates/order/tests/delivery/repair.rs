@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankcast_order::message::{Ask, RepairMessage};
-use rankcast_topology::Sample;
+use rankcast_topology::{Format, Sample};
 use rankcast_wire::{Counter, Topic, api::Start, encode};
 
 use crate::{
@@ -162,6 +162,24 @@ fn a_sole_uplink_that_lies_within_t_cannot_block_repair() {
         [("b", "a"), ("x", "b")].map(|(by, liar)| (world.id(by), world.id(liar))).into()
     );
     assert!((1..=8).contains(&world.counter("x", Counter::FalseRepairs)));
+}
+
+#[test]
+fn coded_repairs_of_an_earlier_format_are_whole() {
+    let bytes_a_batch = |format| {
+        let mut sample = chain();
+        sample.draft.format = Some(format);
+        let mut world = World::new(&sample, 1);
+        world.liars.insert(world.id("b"), Liar::Corrupts(4));
+        world.live.loss = 1.0;
+        let x = world.subscribe("x", Start::At(1));
+        world.load(100, 100, secs(5));
+        world.run(secs(1));
+        world.assert_complete(x);
+        world.sent[&(world.id("b"), Topic::Repair)].1 / 500
+    };
+    let [whole, short] = [Format::Three, Format::Four].map(bytes_a_batch);
+    assert!(whole > 4000 && short < 700, "{whole} B and {short} B");
 }
 
 #[test]

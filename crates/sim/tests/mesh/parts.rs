@@ -34,7 +34,9 @@ fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> 
         let len = flight.batches[usize::from(*index)].len as usize;
         let shape = Shape::for_len(flight.code.k.into(), flight.code.t.into(), len).ok()?;
         let packets = match body {
-            Body::Plain(batch) => Truth::new(shape, batch).packets().map(|packet| packet.to_vec()).collect(),
+            Body::Plain(batch) | Body::Short(batch) => {
+                Truth::new(shape, &batch[..len]).packets().map(|packet| packet.to_vec()).collect()
+            }
             Body::Coded(all) | Body::Part(all) => {
                 all.chunks(shape.packet_len()).map(<[u8]>::to_vec).collect()
             }
