@@ -18,6 +18,9 @@ const FIRST_HOLD: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 7;
 /// How long a fault is remembered after its last sign.
 const MEMORY: Duration = Duration::from_secs(60);
+/// Spares for a loss that is past take the room in which its gap must be repaired. So a loss is forgotten this soon after
+/// its last sign, if a whole sample has shown under a quarter of it.
+const LOSS_MEMORY: Duration = Duration::from_secs(3);
 /// Loss is judged over this many datagrams, or this many losses, times the declared length of a burst.
 const LOSS_SAMPLE: (u64, u64) = (20_000, 150);
 /// The first few failed seals may be strays from an earlier connection.
@@ -115,8 +118,14 @@ impl Watch {
         let sent = health.received.saturating_sub(seen.loss_from.received) + lost;
         let runs = health.loss_runs.saturating_sub(seen.loss_from.loss_runs);
         let burst = u64::from(declared.burst.max(1));
+        seen.loss.take_if(|(_, at)| now.since(*at) >= MEMORY);
+        // A sample also ends when the remembered loss would have filled it.
+        let foretold = seen.loss.map_or(0, |(held, _)| sent.saturating_mul(held.permille.into()) / 1000);
+        let telling =
+            seen.loss.is_some_and(|(held, _)| foretold >= LOSS_SAMPLE.1 * u64::from(held.burst.max(1)));
+        seen.loss.take_if(|(_, at)| telling && lost < foretold / 4 && now.since(*at) >= LOSS_MEMORY);
         // A few long runs are a stall or a brief outage, which spares could not have covered.
-        if sent >= LOSS_SAMPLE.0 * burst || (lost >= LOSS_SAMPLE.1 * burst && runs >= 20) {
+        if telling || sent >= LOSS_SAMPLE.0 * burst || (lost >= LOSS_SAMPLE.1 * burst && runs >= 20) {
             seen.loss_from = health;
             if runs >= 20 {
                 seen.judge_loss(lost as f32 / sent as f32, lost as f32 / runs as f32, declared, now);
@@ -216,9 +225,7 @@ impl Seen {
         let measured = Loss { permille: (share * 1200.0).min(900.0) as u16 + 1, burst: burst.round() as u8 };
         match &mut self.loss {
             Some((held, at))
-                if now.since(*at) < MEMORY
-                    && share * 1000.0 <= held.permille.into()
-                    && burst <= 1.5 * f32::from(held.burst) =>
+                if share * 1000.0 <= held.permille.into() && burst <= 1.5 * f32::from(held.burst) =>
             {
                 if 2 * measured.permille >= held.permille {
                     *at = now;
@@ -232,6 +239,30 @@ impl Seen {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Whether a link counts as lossy at the end of each second, in which it carries so many datagrams and loses so many.
+    fn lossy(seconds: impl Iterator<Item = (u64, u64)>) -> Vec<bool> {
+        let (link, mut health) = (LinkId(0), LinkHealth::default());
+        let mut watch = Watch { links: [(link, Seen::default())].into(), ..Watch::default() };
+        watch.link(link, true, Time(0));
+        let judge = |((sent, lost), second): ((u64, u64), u64)| {
+            health.received += sent - lost;
+            (health.lost, health.loss_runs) = (health.lost + lost, health.loss_runs + lost);
+            let now = Time(second * 1_000_000);
+            watch.health(link, health, Loss { permille: 1, burst: 1 }, now);
+            watch.findings(now).links.iter().any(|(_, finding)| finding.loss.is_some())
+        };
+        seconds.zip(1..).map(judge).collect()
+    }
+
+    #[test]
+    fn a_loss_is_forgotten_soon_after_it_ends_and_not_between_the_samples_of_a_quiet_link() {
+        assert_eq!(
+            lossy([(1000, 300), (1000, 0), (1000, 0), (1000, 0)].into_iter()),
+            [true, true, true, false]
+        );
+        assert!(lossy([(100, 5); 200].into_iter())[30..].iter().all(|&lossy| lossy));
+    }
 
     /// Whether a link is called corrupting, if 50 seals fail in this second of a session that lasts so many.
     fn blamed((failed, lasts): (u64, u64)) -> bool {

@@ -1,0 +1,23 @@
+# The long campaign fails on new seeds
+
+Two seeds failed, for different reasons. The first is fixed, and the second is open.
+
+## Repair stays slow after heavy loss
+
+**How it showed.** A long trunk lost 28% for 9.5 s. For some 15 s more, repair got a tenth of it, and 93 batches expired.
+
+**Cause.** A link's loss was remembered for a minute. Plans kept sending spares for it, and repair yields to the live feed.
+
+**Fix.** A sample now also ends when the remembered loss would have filled it. If it then shows under a quarter of that loss, and
+the last sign is 3 s old, the loss is forgotten. A plain memory of 3 s also cured the case. But a quiet link takes longer than
+that to fill a sample, so a lasting loss there would have come and gone in plans and in reports.
+
+**Cost.** A loss that comes back after more than 3 s meets a plan without spares again, until it has been measured. A `lossy`
+report ends sooner.
+
+**Tests.** `scenarios/repair-stays-slow-after-heavy-loss.toml`, which was an expected failure, and
+`a_loss_is_forgotten_soon_after_it_ends_and_not_between_the_samples_of_a_quiet_link`.
+
+## A fade of short links before a kill
+
+`scenarios/failing/fade-of-short-links-before-a-kill.toml` loses up to 60 batches in 9 seeds of 10, and did in 8 before. It is not traced.
