@@ -17,6 +17,9 @@ And a window was taken for unused after 2 s and two of the *least* round trips, 
 A fixed limit of seconds was not taken. The wait shrinks slowly on a quiet link, so one change of route could make every later loss wait for seconds.
 We first took the measured round trip alone, but an end that only acknowledges never measures one.
 
+**What is left.** A whole mesh now catches up under 300, 600 and 1,000 ms. Under 2 s, the most that the lab allows, it still loses batches: `scenarios/failing/outage-under-seconds-of-jitter.toml`.
+The link alone carries 2,500 of 3,000 messages there. We have not traced the rest.
+
 **Cost.** On such a path a real loss waits longer. The pulse's format is the same. An older neighbour still sorts for 100 ms, and believes no longer wait, so both ends need the new build to gain.
 
 **Tests.** `jitter_of_any_length_does_not_slow_repairs_to_a_crawl` in `crates/link`, up to 2 s and also undeclared, and `scenarios/outage-under-heavy-jitter.toml`.
