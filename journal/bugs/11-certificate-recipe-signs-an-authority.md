@@ -10,3 +10,4 @@ a real authority may well have intermediates. The changelog says how to check ce
 **Cost.** None.
 
 **Test.** `a_certificate_that_is_signed_as_the_manual_says_can_sign_no_other` in `rankcast/tests/cli/setup.rs` runs the manual's own lines.
+Its first form passed with the old recipe too, as the forged certificate had its issuer's name and failed for that reason.

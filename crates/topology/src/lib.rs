@@ -27,7 +27,7 @@ pub use model::{
     Code, End, Link, MAX_BATCH_BYTES, MAX_PUBLISHERS, Mesh, Neighbour, Node, PlanKind, Role, SEAL_BYTES,
     STORED_BATCH_BYTES, Stream, Topology,
 };
-pub use rewiring::Wiring;
+pub use rewiring::{KnownLinks, Wiring};
 #[cfg(feature = "sample")]
 pub use sample::Sample;
 pub use signed::{Rejected, Signable, Signed, Verified};

@@ -5,7 +5,32 @@ use std::{
     net::SocketAddr,
 };
 
-use crate::{End, Link, Mesh, NodeId, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::{DeploymentId, End, Link, LinkId, Mesh, NodeId, Topology, take_decoded};
+
+/// The links that a node has had, as it saves them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KnownLinks {
+    /// Whose they are.
+    pub deployment: DeploymentId,
+    /// Oldest first. A link that has moved is listed for each pair of addresses.
+    pub links: Vec<(LinkId, Link)>,
+}
+
+impl KnownLinks {
+    /// The file: a hash, then the links. Nobody has signed them, and a link is built only from checked settings.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("links always encode");
+        [blake3::hash(&body).as_bytes(), &body[..]].concat()
+    }
+
+    /// Reads the file, unless it is damaged.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (_, body) = bytes.split_first_chunk().filter(|&(hash, body)| blake3::hash(body) == *hash)?;
+        take_decoded(body).map(|(known, _)| known)
+    }
+}
 
 /// Who uses which addresses in a version.
 pub struct Wiring<'a> {

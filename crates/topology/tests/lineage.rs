@@ -99,3 +99,18 @@ fn a_merge_descends_from_both_sides_of_any_fork() {
         }
     }
 }
+
+#[test]
+fn no_change_to_what_format_4_adds_passes_or_panics() {
+    let first = sample().mesh();
+    let signed = revoking().after(&first).signed().clone();
+    let bytes = postcard::to_stdvec(&signed).unwrap();
+    let added = bytes.len() - postcard::to_stdvec(first.signed()).unwrap().len();
+    for (at, flip) in
+        (bytes.len() - 64 - added..bytes.len() - 64).flat_map(|at| [1, 0x80, 0xff].map(|it| (at, it)))
+    {
+        let mut changed = bytes.clone();
+        changed[at] ^= flip;
+        assert!(first.vouch(postcard::from_bytes(&changed).unwrap()).is_err());
+    }
+}

@@ -1,6 +1,6 @@
 //! Which edits can reach every node.
 
-use rankcast_topology::{Role, Sample, Wiring};
+use rankcast_topology::{KnownLinks, Role, Sample, Wiring};
 
 fn with_uplink(relay: &str) -> Sample {
     Sample::new().stream("s", &["a", "b"]).attach("m", Role::Monitor, &["a", "b"]).receiver("x", &[relay])
@@ -28,4 +28,17 @@ fn a_version_strands_a_node_only_if_no_old_link_to_it_can_stay() {
         std::mem::swap(&mut x.address, &mut y.address);
     };
     assert_eq!(stranded(give_away), ["x"]);
+}
+
+#[test]
+fn a_damaged_list_of_links_is_not_read() {
+    let mesh = with_uplink("a").mesh();
+    let known = KnownLinks { deployment: mesh.deployment, links: mesh.links.clone().into_iter().collect() };
+    let bytes = known.to_bytes();
+    assert_eq!(KnownLinks::from_bytes(&bytes), Some(known));
+    for bit in 0..bytes.len() * 8 {
+        let mut damaged = bytes.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!([&damaged[..], &bytes[..bit / 8]].map(KnownLinks::from_bytes), [None, None]);
+    }
 }

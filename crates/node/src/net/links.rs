@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use bytes::Bytes;
 use rankcast_link::Terms;
 use rankcast_protocol::MeshMessage as Message;
-use rankcast_topology::{DeploymentId, End, Link, LinkId, Mesh, NodeId, Wiring};
+use rankcast_topology::{End, KnownLinks, Link, LinkId, Mesh, NodeId, Wiring};
 use rankcast_wire::{Lane, Time, Topic, decode, encode};
 
 /// A link that keeps its id and addresses connects again this much later, by when its far end has mostly changed too.
@@ -92,15 +92,16 @@ impl Links {
         let (former, settle_at, due) = Default::default();
         let mut links =
             Self { node, mesh: mesh.clone(), former, next_slot: FIRST_FORMER_SLOT, settle_at, due };
-        let saved = decode::<(DeploymentId, _)>(saved).filter(|&(of, _)| of == mesh.deployment);
-        links.retire(saved.map(|(_, known)| known).unwrap_or_default());
+        let saved = KnownLinks::from_bytes(saved).filter(|known| known.deployment == mesh.deployment);
+        links.retire(saved.map(|known| known.links).unwrap_or_default());
         links
     }
 
     /// What a later run needs.
     pub fn to_bytes(&self) -> Bytes {
         let former = self.former.iter().map(|former| (former.id, former.link.clone()));
-        encode(&(self.mesh.deployment, Vec::from_iter(former.chain(self.present()))))
+        let links = former.chain(self.present()).collect();
+        KnownLinks { deployment: self.mesh.deployment, links }.to_bytes().into()
     }
 
     /// Moves to a newer version.

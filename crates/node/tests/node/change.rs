@@ -126,9 +126,8 @@ fn a_former_link_carries_only_hello_and_topologies() {
             r.seen(Lane::Mesh, |seen| seen.messages.contains(&topology))
         });
         r.seen(Lane::Mesh, |seen| assert!(seen.messages.iter().all(|message| *message == topology)));
-        r.seen(STREAM, |seen| {
-            assert!(seen.messages.is_empty() && seen.links.values().all(|ups| ups.last() == Some(&false)));
-        });
+        r.wait(STREAM, "no link up", |seen| seen.links.values().all(|ups| ups.last() == Some(&false)));
+        r.seen(STREAM, |seen| assert!(seen.messages.is_empty()));
         x.wait(Lane::Mesh, "a hello", |seen| !seen.messages.is_empty());
     }
 }

@@ -142,7 +142,7 @@ fn a_certificate_that_is_signed_as_the_manual_says_can_sign_no_other() {
         &format!("{request} -addext basicConstraints=critical,CA:TRUE"),
         command("-CAkey"),
         "openssl verify -CAfile ca.pem -verify_hostname ridge -verify_ip 10.4.0.7 tls.pem",
-        &request.replace("tls.", "forged."),
+        &request.replace("tls.", "forged.").replace("ridge", "ems.north"),
         "openssl x509 -req -in forged.csr -CA tls.pem -CAkey tls.key -out forged.pem",
     ] {
         assert!(succeeds(line), "{line}");
