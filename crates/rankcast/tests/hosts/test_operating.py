@@ -4,7 +4,7 @@ import os
 import re
 from pathlib import Path
 
-from grid import LOG, RANKCAST, eventually, known_bug, sh, within
+from grid import LOG, RANKCAST, eventually, sh, within
 
 
 def test_a_monitor_whose_standard_error_is_blocked_logs_events_and_stops_when_told(grid):
