@@ -12,7 +12,8 @@ after eight. It takes up its next key whenever either thread brings it. The simu
 A save that failed, as on a full disk, was never tried again, so a restart long after room was made went back a version. It is now tried every 2 s.
 
 **A wrong guess.** A key that came between the saver's look and its answer was used but never made current in the folder. Taking up a key that the saver did not
-bring now saves again.
+bring now saves again. The other order, in which the saver promoted a key that it had not brought, left the node on its old key: it looked only at the next one.
+It now looks at the current one too.
 
 **Cost.** Two threads that mostly sleep. A node whose disk is slow may act on a version that a crash then takes from it, as after a failed save. Its neighbours send it again.
 

@@ -130,18 +130,24 @@ pub(crate) fn promote(folder: &Path, key: &SecretKey) -> Result<(), Error> {
 
 /// The keys in a folder. A neighbour with a newer or an older topology may expect any of them.
 pub(crate) struct Keys {
-    pub(crate) next: Option<SecretKey>,
-    others: [Option<SecretKey>; 2],
+    /// The next key and the current one, in that order, so that a promotion between the reads hides neither.
+    usable: [Option<SecretKey>; 2],
+    previous: Option<SecretKey>,
 }
 
 impl Keys {
     pub(crate) fn read(folder: &Path) -> Self {
         let read = |name| read_key(&folder.join(name)).ok();
-        Self { next: read(NEXT_KEY), others: [KEY, PREVIOUS_KEY].map(read) }
+        Self { usable: [NEXT_KEY, KEY].map(read), previous: read(PREVIOUS_KEY) }
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &SecretKey> {
-        self.next.iter().chain(self.others.iter().flatten())
+        self.usable().chain(&self.previous)
+    }
+
+    /// Those that a topology may make the node's.
+    pub(crate) fn usable(&self) -> impl Iterator<Item = &SecretKey> {
+        self.usable.iter().flatten()
     }
 }
 

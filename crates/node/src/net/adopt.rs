@@ -85,10 +85,10 @@ impl Net {
         self.saving.unsaved.back().map_or(&self.mesh, |(newest, _)| newest).clone()
     }
 
-    /// The key that `mesh` lists in place of the node's present one, if that is its next key or the `saved` one.
+    /// The key that `mesh` lists in place of the node's present one, if that is in its folder or the `saved` one.
     fn new_key(&self, mesh: &Mesh, saved: Option<&SecretKey>) -> Option<SecretKey> {
         let listed = mesh.key(self.shared.node).filter(|&listed| listed != self.key.public())?;
-        saved.into_iter().chain(&self.keys.next).find(|key| key.public() == listed).cloned()
+        saved.into_iter().chain(self.keys.usable()).find(|key| key.public() == listed).cloned()
     }
 
     fn adopt(&mut self, mesh: Mesh, saved: Option<SecretKey>, local: &mut Worker) {
