@@ -20,4 +20,9 @@ report ends sooner.
 
 ## A fade of short links before a kill
 
-`scenarios/failing/fade-of-short-links-before-a-kill.toml` loses up to 60 batches in 9 seeds of 10, and did in 8 before. It is not traced.
+`scenarios/failing/fade-of-short-links-before-a-kill.toml` loses up to 60 batches in 9 seeds of 10, and did in 8 before.
+
+All of one relay's links fade to 2.3 Mbit/s, undeclared, which is more than the streams need as repairs and less than their live
+feed. In the 11 s until it is killed, the receiver gets 25 of about 70 batches, and only two in one stretch of 6 s. It stays dead
+for the retention time, so the rest expire. The faded links are reported `lossy` meanwhile. That looks like the deep fades, where
+the feed drowns a link's messages, but the cause was not confirmed and no fix was tried.
