@@ -144,12 +144,9 @@ fn raised(rig: &Rig, name: &str, alarm: &str) -> bool {
     own.any(|(_, event)| matches!(event, Event::Alarm { kind, .. } if kind == alarm))
 }
 
-#[test]
-fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
-    // From `a`, the monitor is two hops away by `h`, and three by `b` and `c`.
-    let relays = Sample::new().stream("s", &["a"]).link("a", "h").link("a", "b").link("b", "c");
-    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h"]);
-    let mut rig = rig_with(&sample, &["h"], |honest, me, _| {
+/// Who is unheard, a minute after these relays began to drop the progress of others.
+fn hidden_by(sample: &Sample, liars: &'static [&str]) -> Vec<String> {
+    let mut rig = rig_with(sample, liars, |honest, me, _| {
         let me = me.clone();
         tampered(honest, move |honest, input, out| {
             honest.handle(input, out);
@@ -158,7 +155,42 @@ fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
         })
     });
     rig.wait(60_000);
-    assert_eq!(unheard(&mut rig), [""; 0], "running nodes are unheard");
+    unheard(&mut rig)
+}
+
+#[test]
+fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
+    // From `a`, the monitor is two hops away by `h`, and three by `b` and `c`.
+    let relays = Sample::new().stream("s", &["a"]).link("a", "h").link("a", "b").link("b", "c");
+    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h"]);
+    assert_eq!(hidden_by(&sample, &["h"]), [""; 0], "running nodes are unheard");
+}
+
+#[test]
+#[should_panic(expected = "known bug: running nodes are unheard")]
+fn two_relays_that_drop_progress_hide_nobody_who_has_a_third_path() {
+    let relays =
+        Sample::new().stream("s", &["a"]).link("a", "h1").link("a", "h2").link("a", "b").link("b", "c");
+    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h1", "h2"]);
+    assert_eq!(hidden_by(&sample, &["h1"]), [""; 0]);
+    assert_eq!(hidden_by(&sample, &["h1", "h2"]), [""; 0], "known bug: running nodes are unheard");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the alarm never arrives")]
+fn an_alarm_reaches_a_monitor_that_was_away_for_a_quarter_of_an_hour() {
+    let mut rig = a_trunk();
+    rig.load(1000);
+    ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    *rig.world.disk(rig.id("s-k1")) = Default::default();
+    rig.world.start(rig.id("s-k1"));
+    rig.wait(900_000);
+    rig.world.start(rig.id("m"));
+    rig.wait(30_000);
+    assert!(raised(&rig, "s-k1", "disk_refilled") && unheard(&mut rig).is_empty());
+    let logged =
+        |(node, event): &(String, Event)| node == "m" && format!("{event:?}").contains("disk_refilled");
+    assert!(rig.events.iter().any(logged), "known bug: the alarm never arrives");
 }
 
 #[test]
