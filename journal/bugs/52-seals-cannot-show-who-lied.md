@@ -1,0 +1,15 @@
+# A monitor cannot tell which end of a link lied
+
+**Open.**
+
+**How it shows.** A monitor does not name a relay that seals false bytes to one receiver, or to relays. It does list an honest relay that two lying receivers accuse.
+
+**Why each fix makes the other worse.** Both ends of a link hold its seal's key, so whatever a receiver shows, it could have made itself. A relay that sends false bytes to some receivers, and an honest one whom the
+same receivers accuse, give a monitor the same messages. Naming on one witness lets one receiver frame a relay, and naming on none lets every such liar go.
+
+**Weighed, and not built.** Signing every datagram does not help: the liar would send its false bytes under a bad signature, which an accuser can also make up. Receivers could drop such packets before use, as relays do,
+which would make them mere withholding, but would still name nobody.
+
+The rule of two receivers stays. The monitor shows each such link and its sender within 5 s, which the tests assert first.
+
+**Tests.** Three in the simulator's `known_bugs.rs`.
