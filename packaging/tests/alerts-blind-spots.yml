@@ -26,9 +26,15 @@ tests:
       - { series: 'rankcast_errors_explained{node="m", subject="mended"}', values: 1x12 stale }
       - { series: 'rankcast_errors_explained{node="m", subject="spoiled"}', values: 1x12 stale }
       - { series: 'rankcast_corrected_total{node="mended"}', values: 0+500x11 5500x20 }
+      # These two could report their last errors only once the relay was back.
+      - { series: 'rankcast_errors_explained{node="m", subject="soon"}', values: 1x12 stale }
+      - { series: 'rankcast_corrected_total{node="soon"}', values: 0+500x11 5500x1 5560x18 }
+      - { series: 'rankcast_unheard{node="m", subject="late"}', values: 0x10 1x2 0x18 }
+      - { series: 'rankcast_corrected_total{node="late"}', values: 5500x13 5560x18 }
       - { series: 'rankcast_corrected_total{node="spoiled"}', values: 0+500x31 }
     promql_expr_test:
       - { expr: *whom, eval_time: 4m15s, exp_samples: &spoiled [{ labels: '{alertname="ErrorsWithoutAName", node="spoiled"}', value: 1 }] }
+      - { expr: *whom, eval_time: 4m40s, exp_samples: *spoiled }
       - { expr: *whom, eval_time: 5m15s, exp_samples: *spoiled }
 
   - name: a node that claims a high version is the odd one, and a monitor can be left behind too
