@@ -6,8 +6,8 @@ exited with 0. So did any such version while the receiver was down.
 **Cause.** A node that lacks a version knows only its old links. `Hello` went to the new ones alone, and an old one closed after 0.5 s whatever its far end held.
 The handshake names the link's id, so a renamed link did not connect either. The simulator had a copy of the timer, and routed by link id, so it could not show a move.
 
-**Fix.** `node/src/net/links.rs`, which the runtime and the simulator share, keeps each former link until its far end says that it holds the same topology, or
-another link to it is up. It carries only `Hello` and topologies, is pinned to the newest key, and is dropped with its node. The list is saved in `links.known`. A
+**Fix.** `node/src/net/links.rs`, which the runtime and the simulator share, keeps each former link until another link to its far end is up or, where there is none, that end
+holds the same topology and some link is up. It carries only `Hello` and topologies, is pinned to the newest key, and is dropped with its node. The list is saved in `links.known`. A
 former link with its successor's addresses adds its id to that link's handshake, so it blocks nothing. One that has done its work falls silent, and opens again when
 a datagram comes from its far end, which is how a node with an old disk returns. `apply` refuses a version for which no chain of such links leads to some node,
 and one that takes the last of them from a node that is still behind.
@@ -16,6 +16,9 @@ and one that takes the last of them from a node that is still behind.
 Two links on one pair of addresses, each given every datagram, fail because the one with the wrong id answers the handshake with a refusal.
 
 **A wrong guess.** One `Hello` each way seemed enough. The end that adopts last has heard the other's too early, and kept knocking. The first to see both hold the same now answers.
+
+Holding the same version also seemed enough to close a former link. But a version with a mistaken address, or one that moves a receiver to a relay that is down, is taken
+by both ends too, and its correction then had no way in. So a former link now waits for a new one to work, and each version opens silent ones for up to a minute.
 
 **Cost.** Two more threads with bug 12, and one small file. A moved link stops carrying traffic at once, and not 0.5 s later. A neighbour of an earlier release never
 confirms, and gets ten knocks a second until it is upgraded or removed. Removing a receiver's last relay now takes two versions. The wire format is unchanged.

@@ -1,8 +1,9 @@
 //! Which links a node holds open: those of its topology, and former ones.
 //!
 //! A neighbour that has yet to get a version knows only the links of its own. So a link that a version removes,
-//! renames or moves lingers until its far end is known to have caught up, however long that takes. It carries only
-//! `Hello` and topologies. After that it is silent, but opens again for a neighbour that is back with an old disk.
+//! renames or moves lingers until its far end has caught up and the new links work, however long that takes. It
+//! carries only `Hello` and topologies. After that it is silent, but opens again for each new version, and for a
+//! neighbour that is back with an old disk.
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
@@ -16,6 +17,9 @@ use rankcast_wire::{Lane, Time, Topic, decode, encode};
 const SETTLE: Duration = Duration::from_millis(500);
 /// A former link that has done its work stays this long, and four round trips more, for its last `Hello` to arrive.
 const GRACE: Duration = Duration::from_secs(1);
+/// A new version opens silent links for this long, as it may correct one that cut their far ends off. That allows for
+/// many tries at a handshake, and leaves no knocking on a line that has been taken away.
+const REOPEN: Duration = Duration::from_secs(60);
 /// Each takes 50 bytes of a handshake's first datagram, which must hold them all.
 const MAX_FORMER_IDS: usize = 8;
 /// Former links are held under ids from here up, as a link that moves keeps its own. No topology comes near it.
@@ -50,7 +54,11 @@ struct Former {
     link: Link,
     near: SocketAddr,
     far: End,
-    /// `NEVER` until the far end is known to have caught up.
+    /// Whether the topology has another link to the far node.
+    has_successor: bool,
+    /// Whether the far end has said on it that it holds this topology.
+    caught_up: bool,
+    /// `NEVER` until it has done its work.
     closes: Time,
 }
 
@@ -109,6 +117,9 @@ impl Links {
         let before = self.present().collect();
         (self.mesh, self.settle_at, self.due) = (mesh.clone(), now + SETTLE, now);
         self.retire(before);
+        for former in &mut self.former {
+            (former.caught_up, former.closes) = (false, former.closes.max(now + REOPEN));
+        }
     }
 
     /// When the next [`Links::plan`] is due.
@@ -142,19 +153,25 @@ impl Links {
 
     /// Notes a message that a lingering link brought. Returns whether to answer with a hello: the far end has just
     /// caught up, and heard the last one too early for that to tell it the same of this end.
-    pub fn hear(&mut self, slot: LinkId, bytes: &[u8], now: Time) -> bool {
+    pub fn hear(&mut self, slot: LinkId, bytes: &[u8]) -> bool {
         let same =
             matches!(decode(bytes), Some(Message::Hello { topology, .. }) if topology == self.mesh.hash());
-        let awaited = self.former.iter().find(|it| same && it.slot == slot && it.closes == Time::NEVER);
-        awaited.map(|former| former.far.node).inspect(|&node| self.caught_up(node, now)).is_some()
+        let awaited = self.former.iter().find(|it| same && it.slot == slot && !it.caught_up);
+        let Some(node) = awaited.map(|former| former.far.node) else { return false };
+        self.former.iter_mut().filter(|it| it.far.node == node).for_each(|it| it.caught_up = true);
+        true
     }
 
-    /// Notes that one of the topology's links is up, so that its far end needs no former one.
+    /// Notes that one of the topology's links is up. Nothing else ends a former one, since a version whose links do
+    /// not work can be corrected only by the old ones.
     pub fn note_up(&mut self, link: LinkId, now: Time) {
-        if !self.former.is_empty()
-            && let Some(far) = self.mesh.neighbour(self.node, link)
-        {
-            self.caught_up(far.node, now);
+        for former in self.former.iter_mut().filter(|it| now + it.grace() < it.closes) {
+            let leads_there =
+                self.mesh.neighbour(self.node, link).is_some_and(|it| it.node == former.far.node);
+            if leads_there || former.caught_up && !former.has_successor {
+                former.closes = now + former.grace();
+                self.due = self.due.min(former.closes);
+            }
         }
     }
 
@@ -163,16 +180,7 @@ impl Links {
         for former in self.former.iter_mut().filter(|it| (it.near, it.far.address) == (near, far)) {
             // The far end closes a little later, and must not open this one again meanwhile.
             if former.closes + 2 * former.grace() < now {
-                (former.closes, self.due) = (Time::NEVER, now);
-            }
-        }
-    }
-
-    fn caught_up(&mut self, node: NodeId, now: Time) {
-        for former in self.former.iter_mut().filter(|former| former.far.node == node) {
-            if former.closes == Time::NEVER {
-                former.closes = now + former.grace();
-                self.due = self.due.min(former.closes);
+                (former.caught_up, former.closes, self.due) = (false, Time::NEVER, now);
             }
         }
     }
@@ -186,7 +194,8 @@ impl Links {
         for (id, link) in known {
             let Some((near, far)) = link.seen_from(self.node) else { continue };
             let (slot, near, far) = (LinkId(self.next_slot), near.address, far.clone());
-            let former = Former { slot, id, link, near, far, closes: Time::NEVER };
+            let (has_successor, caught_up, closes) = (false, false, Time::NEVER);
+            let former = Former { slot, id, link, near, far, has_successor, caught_up, closes };
             if !former.is_in(&self.mesh, self.node) {
                 // Of the links that a neighbour has left behind, only the latest are kept.
                 self.former.retain(|older| older.far.node != former.far.node || older.closes == Time::NEVER);
@@ -197,6 +206,10 @@ impl Links {
         if !self.former.is_empty() {
             let wiring = Wiring::new(&self.mesh);
             self.former.retain(|it| !it.is_in(&self.mesh, self.node) && wiring.can_keep(&it.link));
+            let neighbours = self.mesh.neighbours(self.node);
+            for former in &mut self.former {
+                former.has_successor = neighbours.iter().any(|far| far.node == former.far.node);
+            }
         }
     }
 }

@@ -291,7 +291,7 @@ impl Net {
                 Event::Up(_) if slot.lingers => slot.greet(&self.known),
                 Event::Message { lane, topic, bytes } if slot.lingers => {
                     if may_linger(lane, topic, &bytes) {
-                        if self.known.hear(link, &bytes, clock::now()) {
+                        if self.known.hear(link, &bytes) {
                             slot.greet(&self.known);
                         }
                         let len = bytes.len();

@@ -107,6 +107,33 @@ fn a_node_moves_to_a_new_address() {
 }
 
 #[test]
+fn a_move_to_an_address_that_cannot_be_used_can_be_undone() {
+    let mut site = Site::new();
+    let ([r, x], link, old) =
+        (["r", "x"].map(|name| site.start(name, 1)), site.link("r--x"), site.address("x"));
+    r.reaches(&x, STREAM, link);
+    let move_x = |site: &mut Site, to| {
+        site.next_version(|it| {
+            it.draft.nodes.iter_mut().find(|it| it.name == "x").unwrap().address = Some(to)
+        });
+    };
+    let taken = std::net::UdpSocket::bind(address()).unwrap();
+    move_x(&mut site, taken.local_addr().unwrap());
+    [&r, &x].into_iter().for_each(|node| node.adopt(&site.mesh));
+    eventually("the alarm", || site.events("x").contains(r#""kind":"cannot_listen""#));
+    // Longer than a former link stays once it has done its work.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    move_x(&mut site, old);
+    r.adopt(&site.mesh);
+    let (topic, bytes) = (Topic::Gossip, encode(&MeshMessage::Topology(site.mesh.signed().clone())));
+    eventually("the next version", || {
+        r.act(Lane::Mesh, [Action::Message { link, lane: Lane::Mesh, topic, bytes: bytes.clone() }]);
+        x.seen(Lane::Mesh, |seen| seen.messages.contains(&(topic, bytes.clone())))
+    });
+}
+
+#[test]
 fn a_former_link_carries_only_hello_and_topologies() {
     let edits: [fn(&mut Sample); 2] = [
         |it| it.draft.links.iter_mut().find(|link| link.name == "r--x").unwrap().name = "fibre".into(),

@@ -333,7 +333,7 @@ impl Process {
             match event {
                 Event::Up(_) if port.lingers => port.greet(&self.net.known, now),
                 Event::Message { lane, topic, bytes } if port.lingers && may_linger(lane, topic, &bytes) => {
-                    if self.net.known.hear(link, &bytes, now) {
+                    if self.net.known.hear(link, &bytes) {
                         port.greet(&self.net.known, now);
                     }
                     self.input(lane, Input::Message { link, topic, bytes }, outside);

@@ -142,3 +142,39 @@ fn a_change_of_rate_takes_no_link_down() {
         rig.events.iter().filter(|(_, event)| matches!(event, Event::Alarm { .. } | Event::BadLink { .. }));
     assert_eq!(logged.count(), 0, "{:?}", rig.events);
 }
+
+#[test]
+fn a_move_to_a_relay_that_is_down_can_be_corrected() {
+    // `y` keeps a link up throughout, to the receiver behind it.
+    let behind_a_relay = || {
+        let mut sample = before(1.0);
+        sample.draft.links.pop();
+        sample.link("y", "x").link("a", "y")
+    };
+    for mut sample in [before(1.0), behind_a_relay()] {
+        sample = sample.link("a", "dead");
+        let moved = sample.draft.links.len() - 2;
+        let mut rig = Rig::new(&sample);
+        rig.world.kill(rig.id("dead"));
+        for relay in ["dead", "b"] {
+            sample.draft.links[moved].ends[0] = relay.into();
+            rig.change(&sample, "operator");
+            rig.wait(100_000);
+        }
+        assert_served(&mut rig, "it is moved on");
+    }
+}
+
+#[test]
+fn a_receiver_listens_at_its_old_address_until_it_has_a_link_at_the_new_one() {
+    let mut sample = before(1.0).link("a", "dead");
+    let moved = sample.draft.links.len() - 2;
+    let (first, mut rig) = (sample.clone(), Rig::new(&sample));
+    rig.world.kill(rig.id("dead"));
+    sample.draft.links[moved].ends[0] = "dead".into();
+    move_node(&mut sample, "x");
+    rig.change(&sample, "operator");
+    rig.wait(100_000);
+    rig.change(&first, "operator");
+    assert_served(&mut rig, "the move is undone");
+}
