@@ -44,6 +44,43 @@ One source, two relays and two receivers, with the same command, on a 32-core Ze
 
 In these coarse steps, the median highest rate within 50 ms is 1.5 times `baseline`'s, and the same as that of `all-promises`.
 
+## 0.3.0
+
+One source, two relays and two receivers, with the same command. The three builds took turns, three times each, and R rose until a run missed.
+
+| p99.9, ms | `baseline` | `all-promises` | 0.3.0 |
+| --- | --- | --- | --- |
+| at 2,000 a second | 20, 22, 22 | 21, 19, 21 | 16, 20, 14 |
+| at 4,000 | 29, 54, 35 | 37, 37, 25 | 25, 21, 22 |
+| at 6,000 | 466, –, 1,217 | 37, 387, 40 | 19, 20, 21 |
+| at 8,000 | | 1,208, –, 1,352 | 51, 35, 48 |
+| µs a batch at 4,000: source, keeper, relay, receiver | 337, 131, 250, 117 | 356, 114, 194, 103 | 256, 84, 140, 92 |
+
+In these coarse steps, the median highest rate within 50 ms is twice `baseline`'s, and 1.3 times that of `all-promises`. Only 0.3.0's lab takes memory beforehand, so 2 GB were touched before every run.
+
+## df1fb0e beside 0.3.0
+
+[The whole mesh's command](../docs/performance.md#a-whole-mesh) for 6 s, with df1fb0e or a build just before it and 0.3.0 taking turns on busy hosts that held only about 5,000 a second. While both kept up, processor time was within 3%.
+
+| batches a second | p99.9 of each run, ms | 0.3.0 |
+| --- | --- | --- |
+| 4,200 | 40, 60, 47 | 53, 52, 47 |
+| 5,100 | 136, **1,406**, 64 | 74, 146, 118 |
+| 6,000, on a shared 32-core EPYC, in runs of unrecorded length | 223, **1,269**, **6,400** | 63, 138, **5,455** |
+| 12,000, on another host | 13,651, 9,452, 6,313, 5,294 | 16,073, 17,873, 6,672, 8,108 |
+
+The two have not been compared on a machine that holds 12,000. [The page on overload](overload.md#the-full-load-side-by-side) has every run.
+
+## 0.4.0 beside df1fb0e
+
+The same mesh for 15 s at 3,000 batches a second, in turns, on a shared 32-core EPYC that ran nothing else of ours.
+
+| | df1fb0e | 7a962e4 |
+| --- | --- | --- |
+| p99.9, ms | 27.4, 33.2, 26.1 | 29.8, 26.1, 29.5 |
+| processor time, s | 380, 380, 374 | 386, 383, 384 |
+| µs a batch, median: source, keeper, relay, receiver | 1,324, 488, 771, 486 | 1,342, 508, 778, 496 |
+
 ## Runs of earlier builds
 
 | run | command | result |
@@ -55,3 +92,16 @@ In these coarse steps, the median highest rate within 50 ms is 1.5 times `baseli
 
 In [the manual's figures](../docs/performance.md), twelve hops, the fed receiver and the fed relay are of 7057894, and rates up to 10 on 240 machines are of 9a7e323.
 At 7dc6a0a, three runs of the whole grid on one Zen 3 machine at a rate of 3 gave the worst receiver a median of 6.9, 7.3 and 0.18 s, and a slowest batch of 15.6, 15.4 and 3.7 s.
+
+In each ten minutes of the hour at 7057894, over all 23 nodes:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| memory, median, MB | 735 | 754 | 760 | 769 | 767 | 774 |
+| memory at most, MB | 902 | 941 | 950 | 941 | 982 | 972 |
+| file handles at most | 499 | 499 | 499 | 499 | 498 | 499 |
+| disk at most, MB | 922 | 901 | 897 | 917 | 894 | 928 |
+| an undisturbed receiver's median delay, ms | 11.1 | 11.0 | 10.9 | 11.0 | 10.4 | 10.5 |
+| its p99, ms | 14 | 14 | 15 | 15 | 14 | 14 |
+
+Handles, disk and delay show no trend. Memory rose by 5%, half of it in the first step, and the run is too short to show that it levels off.
