@@ -225,18 +225,33 @@ fn events_are_stamped_and_written_at_once() {
 #[test]
 fn what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link() {
     for (threads, counter) in [(1, Counter::Overflowed), (2, Counter::FramesShed)] {
-        let site = Site::new();
-        let (r, x, link) = (site.start("r", 1), site.start("x", threads), site.link("r--x"));
+        // Nothing is sent, and so nothing dropped, once the session has ended. On a link that is declared this long, it
+        // outlasts the stall and 8 s of a busy machine.
+        let site = Site::with(|sample| {
+            let link = sample.draft.links.iter_mut().find(|link| link.ends == ["r", "x"]).unwrap();
+            link.delay_ms = 2000.0;
+        });
+        let (x, r, link) = (site.start("x", threads), site.start("r", 1), site.link("r--x"));
         r.reaches(&x, STREAM, link);
         let send =
             |frames| r.act(STREAM, [Action::Frames { link, frames: vec![vec![0; 1_400].into(); frames] }]);
-        let (resume, stall) = mpsc::channel::<()>();
+        let (resume, stall) = mpsc::sync_channel::<()>(0);
         x.node
             .handle()
-            .request(STREAM, |ticket| Request::Status { ticket }, move |_| _ = stall.recv())
+            .request(STREAM, |ticket| Request::Status { ticket }, move |_| stall.iter().for_each(drop))
             .unwrap();
-        // More than the largest socket buffer, or a worker's queue.
-        (0..100).take_while(|_| x.node.handle().counters()[counter] == 0).for_each(|_| send(1_000));
+        // This returns once the stall has begun.
+        resume.send(()).unwrap();
+        if threads == 1 {
+            // More than the largest socket buffer. The kernel tells of its drops only after the stall.
+            (0..100).for_each(|_| send(1_000));
+        } else {
+            // No fixed number fills the worker's queue, as a busy machine drops any share of them at the socket.
+            eventually("a full queue", || {
+                send(1_000);
+                x.node.handle().counters()[counter] > 0
+            });
+        }
         drop(resume);
         let until = now() + Duration::from_millis(600);
         eventually("the count", || {
