@@ -10,7 +10,10 @@ Only a byte-order mark was looked for.
 
 ## Fix
 
-A line with a NUL is refused. So is a first line whose line feed is followed by one, if that has already come.
+A line with a NUL is refused. Before the first line is sent, all that has come is searched for one, up to 64 KiB.
+
+Looking only at the byte after the first line feed was not enough. U+4E0A holds the byte of a line feed, so Chinese text had a
+garbled command sent before its first NUL.
 
 ## Cost
 

@@ -77,9 +77,13 @@ impl<R: BufRead> Batches<R> {
     }
 
     fn line(&mut self) -> Result<Vec<u8>> {
-        // A first line of UTF-16 may have its only NUL just past what looks like its end.
-        let mut after_end = self.input.fill_buf()?.iter().skip_while(|&&byte| byte != b'\n').skip(1);
-        let is_cut_within = self.count == 1 && after_end.next() == Some(&0);
+        // UTF-16 may have no NUL before a byte that looks like a line feed, so all that has come is searched first.
+        let mut nul_in = None;
+        if self.count == 1 {
+            let ahead = self.input.fill_buf()?;
+            let before = ahead.iter().position(|&byte| byte == 0).map(|nul| &ahead[..nul]);
+            nul_in = before.map(|before| before.split(|&byte| byte == b'\n').count() as u64);
+        }
         let mut line = Vec::new();
         let longest = BYTE_ORDER_MARK.len() + MAX_BATCH_BYTES + b"\r\n".len();
         self.input.by_ref().take(longest as u64).read_until(b'\n', &mut line)?;
@@ -90,9 +94,9 @@ impl<R: BufRead> Batches<R> {
             "it is UTF-16, whose lines would be cut within a character; save it as UTF-8"
         );
         ensure!(
-            !is_cut_within && !line.contains(&0),
+            nul_in.is_none() && !line.contains(&0),
             "line {} has a NUL, so it is not text; if it is UTF-16, save it as UTF-8",
-            self.count
+            nul_in.unwrap_or(self.count)
         );
         if self.count == 1 && line.starts_with(BYTE_ORDER_MARK) {
             line.drain(..BYTE_ORDER_MARK.len());
@@ -158,7 +162,9 @@ mod tests {
 
     #[test]
     fn no_line_of_utf_16_is_sent_though_it_has_no_mark() {
-        for text in ["breaker-7 open\r\n", "a", "\nopen", "\u{5f00}\u{5173}\nopen"] {
+        for text in
+            ["breaker-7 open\r\n", "a", "\nopen", "\u{5f00}\u{5173}\nopen", "\u{5408}\u{4e0a}\u{95f8}\n"]
+        {
             for bytes in [u16::to_le_bytes, u16::to_be_bytes] {
                 let input: Vec<_> = text.encode_utf16().flat_map(bytes).collect();
                 let first = Batches::new(&input[..], Framing::Lines, 2).next().unwrap();
