@@ -11,19 +11,21 @@ failure of its output.
 
 ## Fix
 
-At a signal `subscribe` begins no further batch, and lengthens its pipe so that the one under way can end. `publish` stops
+At a signal `subscribe` begins no further batch, and lengthens its pipe so that the one under way can end. A socket cannot be
+lengthened, and was at first left with part of a batch, so there none is begun until the socket has room. `publish` stops
 offering, waits for what is on its way, and says how many were committed. Either fails 5 s after a signal if it is still stuck,
 and `publish` then says how many are in doubt.
 
 ## Cost
 
 An interrupted `publish`, or one whose reader has gone, now exits with 1. `subscribe` writes to a pipe in runs of 4 KiB or one
-batch, and gives a quick reader a pipe of 512 KiB instead of 1 MiB. A socket or terminal that is not read may be left with part of
+batch, and gives a quick reader a pipe of 512 KiB instead of 1 MiB. A terminal, or a socket with a small buffer, that is not read may be left with part of
 a batch: the command then says so, and fails.
 
 ## Tests
 
-`a_signal_ends_it_on_a_full_pipe_with_no_batch_cut_short`, `publish_says_what_it_committed_when_it_is_interrupted_or_cannot_print`
+`a_signal_ends_it_on_a_full_pipe_with_no_batch_cut_short`, `nor_on_a_full_socket`,
+`publish_says_what_it_committed_when_it_is_interrupted_or_cannot_print`
 and `a_line_that_an_interrupt_cuts_short_is_not_published`.
 
 ## What was not enough

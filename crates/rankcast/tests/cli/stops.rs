@@ -3,7 +3,9 @@
 use std::{
     fs::File,
     io::{Read, Write},
+    os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
+    time::Duration,
 };
 
 use rankcast_client::Position;
@@ -65,6 +67,21 @@ fn a_signal_ends_it_on_a_full_pipe_with_no_batch_cut_short() {
     subscribe.signal(Signal::TERM);
     assert!(subscribe.wait().success());
     pipe.read_to_string(&mut read).unwrap();
+    assert!(read + &rest(&grid, &sent) == sent);
+}
+
+#[test]
+fn nor_on_a_full_socket() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 40, 48_000);
+    let ((mut near, far), mut read) = (UnixStream::pair().unwrap(), String::new());
+    let mut subscribe = Running(grid.command(SUBSCRIBE).stdout(OwnedFd::from(far)).spawn().unwrap());
+    eventually("a batch in the socket", || ioctl_fionread(&near).unwrap() > 48_000);
+    // Time to fill it.
+    std::thread::sleep(Duration::from_millis(500));
+    subscribe.signal(Signal::TERM);
+    assert!(subscribe.wait().success());
+    near.read_to_string(&mut read).unwrap();
     assert!(read + &rest(&grid, &sent) == sent);
 }
 

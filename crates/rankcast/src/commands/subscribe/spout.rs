@@ -205,6 +205,10 @@ impl End {
     fn write(&self, bytes: &[u8], ends: &[usize]) -> io::Result<()> {
         let (run, mut at) = (if self.kind.is_file() { bytes.len() } else { RUN_BYTES }, 0);
         while at < bytes.len() && !self.halted.load(SeqCst) {
+            // A stop cannot lengthen a socket as it does a pipe, so no event is begun until there is room to end it.
+            if self.kind.is_socket() && !self.await_event(PollFlags::OUT, LOOKS[1])? {
+                continue;
+            }
             let next = ends.partition_point(|&end| end <= at);
             let last = ends.partition_point(|&end| end <= at + run).saturating_sub(1);
             let end = ends[next.max(last)];
@@ -239,7 +243,13 @@ impl End {
     }
 
     fn is_closed(&self) -> io::Result<bool> {
-        let look = || poll(&mut [PollFd::new(&self.file, PollFlags::empty())], Some(&Timespec::default()));
+        self.await_event(PollFlags::empty(), Duration::ZERO)
+    }
+
+    /// Whether one of these events comes in time, or the reader goes.
+    fn await_event(&self, events: PollFlags, time: Duration) -> io::Result<bool> {
+        let time = Timespec::try_from(time).map_err(io::Error::other)?;
+        let look = || poll(&mut [PollFd::new(&self.file, events)], Some(&time));
         Ok(rustix::io::retry_on_intr(look)? > 0)
     }
 
