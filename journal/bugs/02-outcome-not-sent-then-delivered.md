@@ -19,8 +19,13 @@ A call that has not come cannot be ended, and nothing shows when it was made. So
 that is older than the answer: the source closes that connection, and the client retries on a new one. On the asker's own
 connection, calls are in order, so only those that had begun are refused.
 
+That left a hole. Offers that a source had already read waited in its queue while it was fenced, and were sent when it became the
+writer again, though its successor had called them "not sent". A source may also win a new epoch with no order, once a second copy
+of it has gone. So each offer now carries the epoch in which its call opened, and is not sent in any other.
+
 ## Cost
 
+After a source wins a new epoch, each open call's next offer is refused with `retry`, and its publisher reconnects.
 A healthy publisher reconnects at each such question, so polling them slows it. "Not sent" takes two rounds to the keepers.
 `CheckSentRequest` has a new optional field.
 
@@ -30,7 +35,9 @@ sends offers before `opened`, which ours never do.
 ## Tests
 
 `a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out` tries each question at each stage of a call.
-`a_healthy_publisher_goes_on_through_questions_about_it` guards the other side.
+`a_healthy_publisher_goes_on_through_questions_about_it` guards the other side. The hole has
+`an_offer_from_before_a_fencing_is_not_sent_when_its_source_is_the_writer_again`, in virtual time. A test on real processes, which
+paused the source with its queue full, passed 5 times of 5 without the fix, and was dropped.
 
 ## What was not enough
 

@@ -321,8 +321,15 @@ mod tests {
             lineage: None,
         };
         let (publisher, payload) = ("p".into(), "open".into());
-        let publish =
-            Publish { publisher, request: 1, resumes: false, valid_for_ms: None, made: None, payload };
+        let publish = Publish {
+            publisher,
+            request: 1,
+            resumes: false,
+            epoch: None,
+            valid_for_ms: None,
+            made: None,
+            payload,
+        };
         Flight::sign(header, vec![Hashed::new(publish)], &Sample::key("s")).batches().next().unwrap()
     }
 

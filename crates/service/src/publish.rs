@@ -10,7 +10,7 @@ use rankcast_client::{
 };
 use rankcast_node::{Handle, now};
 use rankcast_wire::{
-    Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
+    Epoch, Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
     batch_hash, loaded_gap,
 };
@@ -52,14 +52,15 @@ pub async fn open(
     let (offers, reading) =
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
     let session = sessions.enter(&publisher.id, &open, reading)?;
+    let numbering = publisher.numbering().await?;
     let opened = proto::PublishReply {
-        opened: Some(publisher.last_request().await?),
+        opened: Some(last_request(numbering)),
         bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
         ..Default::default()
     };
 
     let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
-        let outcome = offer.map(|offer| publisher.offer(offer, place == 0));
+        let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering.epoch));
         async { Ok(outcome?.await) }
     });
     let replies = bundled(outcomes.buffered(MAX_OUTSTANDING))
@@ -128,8 +129,7 @@ impl Publisher {
     }
 
     pub async fn last_request(&self) -> Result<proto::LastRequest, Status> {
-        let Numbering { last, next, forgotten_below, .. } = self.numbering().await?;
-        Ok(proto::LastRequest { request: last, next, forgotten_below })
+        self.numbering().await.map(last_request)
     }
 
     async fn numbering(&self) -> Result<Numbering, Status> {
@@ -150,13 +150,18 @@ impl Publisher {
     }
 
     /// Hands a batch to the source at once, and resolves to its outcome. A call's first offer
-    /// `resumes`: it is the oldest that the publisher has left.
-    fn offer(&self, offer: proto::Offer, resumes: bool) -> impl Future<Output = proto::Outcome> + use<> {
+    /// `resumes`: it is the oldest that the publisher has left. The call opened in `epoch`.
+    fn offer(
+        &self,
+        offer: proto::Offer,
+        resumes: bool,
+        epoch: Epoch,
+    ) -> impl Future<Output = proto::Outcome> + use<> {
         let proto::Offer { request, payload, valid_for_ms, made_us } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
-            let made = Some(made_us.map_or_else(now, Time));
+            let (epoch, made) = (Some(epoch), Some(made_us.map_or_else(now, Time)));
             let publish =
-                Publish { publisher: self.id.clone(), request, resumes, valid_for_ms, made, payload };
+                Publish { publisher: self.id.clone(), request, resumes, epoch, valid_for_ms, made, payload };
             submit(&self.node, self.lane, |ticket| Request::Publish { ticket, publish })
                 .map_err(|cause| Outcome::NotSent { reason: cause.to_string(), retry: true })
         });
@@ -172,6 +177,10 @@ impl Publisher {
             to_proto(request, outcome)
         }
     }
+}
+
+fn last_request(Numbering { last, next, forgotten_below, .. }: Numbering) -> proto::LastRequest {
+    proto::LastRequest { request: last, next, forgotten_below }
 }
 
 fn check(request: u64, size: usize) -> Result<(), Outcome> {

@@ -44,6 +44,9 @@ pub struct Publish {
     /// The publisher will offer no earlier request. That lets it go on where the log has forgotten
     /// its last ones, as after a restart of the log.
     pub resumes: bool,
+    /// That of the [`Numbering`] which the publisher goes by. In any other the batch is not sent: another writer may
+    /// have said so since, or given its number to another batch.
+    pub epoch: Option<Epoch>,
     /// The age in milliseconds past which the batch is stale.
     pub valid_for_ms: Option<u32>,
     /// When the application handed the batch over, or earlier, on the source's clock. Its age runs from
@@ -64,6 +67,8 @@ pub struct Numbering {
     pub next: Seq,
     /// `last` may leave out requests that got a lower number in the stream than this.
     pub forgotten_below: Seq,
+    /// The epoch of the writer that says so.
+    pub epoch: Epoch,
 }
 
 /// The start of a batch's hash: enough to notice a publisher's mistake.

@@ -374,6 +374,7 @@ impl Net {
                 publisher: "test".into(),
                 request,
                 resumes: false,
+                epoch: None,
                 made: None,
                 valid_for_ms: None,
                 payload,

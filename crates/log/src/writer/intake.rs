@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use rankcast_wire::{
-    Counter, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, Time,
+    Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, Time,
     api::{Answer, Numbering, Outcome, Publish, Reply, Ticket},
 };
 
@@ -23,7 +23,7 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a client asked.
 pub enum Ask {
-    Publish { batch: Hashed, resumes: bool, made: Option<Time> },
+    Publish { batch: Hashed, resumes: bool, epoch: Option<Epoch>, made: Option<Time> },
     Outcome { publisher: String, request: u64 },
     LastRequest(String),
 }
@@ -39,7 +39,8 @@ impl Ask {
         } else if publish.request == 0 {
             Err("the request number is 0; a publisher numbers its requests from 1".into())
         } else {
-            Ok(Self::Publish { resumes: publish.resumes, made: publish.made, batch: Hashed::new(publish) })
+            let Publish { resumes, epoch, made, .. } = publish;
+            Ok(Self::Publish { resumes, epoch, made, batch: Hashed::new(publish) })
         }
     }
 
@@ -130,11 +131,12 @@ impl Intake {
         out.reply(Reply { ticket: queued.ticket, answer: queued.ask.refusal(reason) });
     }
 
-    /// Takes up the next request. Batches below `oldest` have expired.
+    /// Takes up the next request in `epoch`. Batches below `oldest` have expired.
     pub fn take(
         &mut self,
         register: &mut Register,
         admission: &Admission,
+        epoch: Epoch,
         oldest: Seq,
         now: Time,
     ) -> Option<Taken> {
@@ -142,7 +144,11 @@ impl Intake {
         self.queued_bytes -= ask.bytes();
         let all = register.ledger.next;
         let (answer, next, taken) = match ask {
-            Ask::Publish { batch, resumes, made } => {
+            Ask::Publish { epoch: Some(earlier), .. } if earlier != epoch => {
+                let reason = "the source has become the writer anew since this call was opened; open another";
+                (not_sent(reason.into(), true), 0, Taken::Nothing)
+            }
+            Ask::Publish { batch, resumes, made, .. } => {
                 let receipt = Receipt::of(batch.info());
                 let too_large = || Some((not_sent(admission.refusal(batch.info().len, now)?, true), 0));
                 match objection(register, &receipt, resumes, oldest).or_else(too_large) {
@@ -159,7 +165,7 @@ impl Intake {
             Ask::Outcome { publisher, request } => {
                 (outcome(register, &publisher, request), all, Taken::Question)
             }
-            Ask::LastRequest(publisher) => (numbering(register, &publisher), all, Taken::Question),
+            Ask::LastRequest(publisher) => (numbering(register, &publisher, epoch), all, Taken::Question),
         };
         let confirm = matches!(taken, Taken::Question);
         self.pending.push(Pending { reply: Reply { ticket, answer }, next, confirm, since: now });
@@ -238,7 +244,7 @@ fn displaced(publisher: &str) -> String {
     )
 }
 
-fn numbering(register: &Register, publisher: &str) -> Answer {
+fn numbering(register: &Register, publisher: &str, epoch: Epoch) -> Answer {
     let ledger = &register.ledger;
     if ledger.has_displaced(publisher) {
         return Answer::Forgotten(displaced(publisher));
@@ -248,6 +254,7 @@ fn numbering(register: &Register, publisher: &str) -> Answer {
         digest: ledger.publishers.get(publisher).map_or(Some(Default::default()), |known| known.digest),
         next: ledger.next,
         forgotten_below: ledger.displaced_by(publisher).map_or(0, |(_, idlest)| idlest.seq),
+        epoch,
     })
 }
 

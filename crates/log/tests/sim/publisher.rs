@@ -14,7 +14,15 @@ const WINDOW: usize = 12;
 
 pub fn publish(publisher: &str, request: u64) -> Publish {
     let payload = Bytes::from(format!("{publisher} {request} ").repeat(1 + request as usize * 37 % 100));
-    Publish { publisher: publisher.into(), request, resumes: false, made: None, valid_for_ms: None, payload }
+    Publish {
+        publisher: publisher.into(),
+        request,
+        resumes: false,
+        epoch: None,
+        made: None,
+        valid_for_ms: None,
+        payload,
+    }
 }
 
 pub struct Publisher {

@@ -273,6 +273,45 @@ fn a_source_that_is_fenced_unawares_confirms_nothing_and_answers_no_question() {
 }
 
 #[test]
+fn an_offer_from_before_a_fencing_is_not_sent_when_its_source_is_the_writer_again() {
+    for (successor, waits_at_source) in [(STANDBY, true), (STANDBY, false), (TWIN, true), (TWIN, false)] {
+        let world = &mut World::new(1, 3);
+        offer(world, SOURCE, publish("p", 1));
+        let open = |world: &mut World| {
+            let opened = world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: "p".into() });
+            let Answer::LastRequest(Numbering { epoch, .. }) = opened else { panic!("{opened:?}") };
+            Publish { epoch: Some(epoch), ..publish("p", 2) }
+        };
+        let stalled = open(world);
+        world.cut.extend(world.keepers().into_iter().map(|keeper| (keeper, SOURCE)));
+        if successor == TWIN {
+            world.start(TWIN);
+        }
+        world.call(successor, |ticket| Request::Takeover { ticket });
+        world.run(ms(1500));
+        if waits_at_source {
+            world.ask(SOURCE, |ticket| Request::Publish { ticket, publish: stalled.clone() });
+        }
+        let ask = |ticket| Request::Outcome { ticket, publisher: "p".into(), request: 2 };
+        assert_not_sent(outcome(world.call(successor, ask)), "not in the log", true);
+        world.kill(successor);
+        if successor == TWIN {
+            world.run(ms(1200));
+        } else {
+            world.ask(SOURCE, |ticket| Request::Takeover { ticket });
+        }
+        world.cut.clear();
+        world.run(ms(5000));
+        if !waits_at_source {
+            assert_not_sent(offer(world, SOURCE, stalled), "open another", true);
+        }
+        assert_not_sent(enquire(world, "p", 2), "not in the log", true);
+        let again = open(world);
+        assert_eq!(offer(world, SOURCE, again), Outcome::Committed(Some(2)));
+    }
+}
+
+#[test]
 fn a_batch_far_above_the_declared_size_holds_up_only_others_like_it() {
     let world = &mut World::new(1, 3);
     world.order(|stream| (stream.rate, stream.batch_bytes) = (10, 60));

@@ -73,6 +73,7 @@ impl Grid {
             publisher: text.into(),
             request: 1,
             resumes: false,
+            epoch: None,
             made: None,
             valid_for_ms: None,
             payload: text.into(),

@@ -137,6 +137,7 @@ impl Rig {
                 publisher: "p".into(),
                 request,
                 resumes: false,
+                epoch: None,
                 made: None,
                 valid_for_ms: None,
                 payload: payload(self.offered.len()),
