@@ -25,4 +25,7 @@ None was measured, as they differ in what they cover.
 
 **What no fix can reach.** A source with no witness in reach still gives a number a second content. It cannot be told from one whose deployment has just had a power cut, and whose relay is dead.
 
+Likewise an order can restart the log twice: if one keeper missed it, another's disk is put back to before it, and the third is dead, the two have exactly the disks that the order was meant for.
+Any witness stops that (`a_source_keeps_an_order_from_restarting_the_log_twice`). With none it is an expected failure, `an_order_restarts_the_log_once_though_no_witness_is_left`.
+
 **Tests.** `sim/tests/mesh/put_back.rs`, and `a_source_notices_the_loss_of_every_keepers_disk_however_soon_after_a_restart_of_the_log` in `log/tests/sim/restoring.rs`.

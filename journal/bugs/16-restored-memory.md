@@ -24,20 +24,46 @@ A claim and a mark carry it, and a source passes on what other keepers told it. 
 | option | why not |
 | --- | --- |
 | merge after each reconnection or pause | It halts a stream with one keeper dead whenever another's link flaps. |
-| let the live writer vouch for the keeper | The keeper may have forgotten its promise to a standby, of which that writer knows nothing. |
+| let the live writer alone vouch for the keeper | The keeper may have forgotten its promise to a standby, of which that writer knows nothing. |
 | compare tips with what the keeper said before | The survivors may never have heard of the lost batch, as in the case above. |
 
 **What no fix can reach.** If the clock is set right too, and no survivor heard the keeper after the snapshot, every node sees exactly what it would see after a pause.
 
+## What the keeper's fix broke
+
+**How it showed.** A frozen machine's clock is behind too, so its keeper merged with both peers. With one of them dead or paused, publishing halted.
+
+**Fix.** The sources stand in for that peer (`keeper/doubt.rs`). A majority confirmed the writer at some time, so no later epoch had been won by then. Every other source remembers back to that time,
+and has claimed no later one. So the keeper has forgotten no promise that anybody can use, and no entry beyond the writer's last. It takes that entry and the commit mark, and counts.
+A source whose keepers' clocks leap ahead of its own may have been restored too, and remembers only from then.
+
+**What is left.** The argument takes each source to have one copy. If a second took over with two keepers, out of the hearing of all other nodes, and one of those is then put back while the other and the copy stay away,
+the rest see exactly what they see after a freeze. So a sighting that shows the keeper to have run after its snapshot rules the sources' word out, and so does a later epoch that any relay has shown a source.
+Closing the rest means halting at every freeze while a keeper is dead.
+
+## An entry that came before any mark
+
+**How it showed.** A keeper that had helped a standby take over was restored, and the old writer's next entry reached it first. Entries carry no sighting, so it stored that one and was counted.
+The third keeper then served a second content for the number.
+
+**Fix.** A writer counts a keeper for an entry only once it has echoed a mark that left at most two beats before that entry. Normally it has, however long the link, since both take the same way.
+A sighting in each entry would give each keeper its own pieces to encode, and a mark after each would add a round trip to every commit.
+
+**What is left.** An entry that left within 0.2 s of the snapshot, and is still on its way after the takeover and the restore. A mark that is as late passes too.
+
 ## Cost
 
-With one of three keepers dead, a freeze of another's virtual machine halts the stream until the first is back, as a restart does. The two cannot be told apart.
+With one of three keepers dead, a freeze of another's virtual machine still halts the stream if the writer restarts or freezes with it, or a standby is dead too. Those cannot be told from a loss.
+A commit waits for the next mark if the last two were lost. Opening an epoch sends one more mark, and a report has one more byte.
 An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a report 10, or up to 150 when it goes as a message.
 
 ## Tests
 
 In `log/tests/sim/restoring.rs`: `a_source_restored_to_a_recent_snapshot_uses_no_number_twice`, `what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing`,
 `a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up` and `nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace`.
+
+The tests from `a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark` to the end of that file cover the two later fixes. The last is an expected failure.
+`pauses_cuts_and_drift_halt_no_stream_that_has_a_keeper_dead` in `chaos.rs` looks for keepers that merge without cause.
 
 `nor_with_a_machine_that_is_put_back_to_a_snapshot` in `chaos.rs` restores one in the middle of random faults, and passes on 1,500 seeds. It guards the new rules only: 300 seeds did not find the old bugs.
 

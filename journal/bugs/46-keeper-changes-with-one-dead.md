@@ -12,4 +12,9 @@ old three, so if two name its present run it has never counted, and merging from
 **What is left.** Going from five to three of which one is dead still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
 keeper that leaves would have to stay and be merged from, and its lane ends with the version that drops it. Going to three that all run works.
 
+| option | why not |
+| --- | --- |
+| a leaver's last word | The version that drops it usually drops its links too, and nothing would send that word again. |
+| let the sources vouch, as for a frozen keeper (bug 16) | The absent keeper and the leavers may only be cut off, and still a majority under the old version. A source that starts among them with that version would use numbers again. |
+
 **Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` the three that call `go_to_five_with_one_dead`. The last is an expected failure.

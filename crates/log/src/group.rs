@@ -118,7 +118,7 @@ impl Group {
     pub fn receive(&self, link: LinkId, bytes: &Bytes, out: &mut Outbox) -> Option<(NodeId, Message, Bytes)> {
         let parsed = self.mesh.neighbour(self.me, link).zip(Message::parse(bytes));
         let entitled = parsed.filter(|(from, (message, _))| match message {
-            Message::Claim { .. } | Message::Append | Message::Mark(..) => {
+            Message::Claim { .. } | Message::Append | Message::Mark(..) | Message::Account(_) => {
                 self.stream.sources.contains(&from.node)
             }
             _ => self.stream.keepers.contains(&from.node),
@@ -145,7 +145,7 @@ impl Group {
 
     /// A trailer with what is known of some keepers' clocks.
     pub fn trailer(&self, history: History, keepers: &[NodeId], now: Time) -> Trailer {
-        Trailer { history, sightings: self.sightings.tell(keepers, now), first_known: None }
+        Trailer { history, sightings: self.sightings.tell(keepers, now), ..Trailer::default() }
     }
 
     /// Takes a trailer's sightings, and returns its history.

@@ -1,6 +1,6 @@
 //! What a stream's sources and keepers say to each other.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::NodeId;
@@ -52,6 +52,34 @@ pub struct Trailer {
     pub sightings: Vec<(NodeId, Sighting)>,
     /// In gossip to a keeper that has joined three, the first incarnation of it that the sender has known since.
     pub first_known: Option<Incarnation>,
+    /// In a report, that the keeper asks for an [`Account`].
+    pub doubts: bool,
+}
+
+/// What a source knows of the epochs that a keeper may have forgotten.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Account {
+    /// The keeper's incarnation.
+    pub to: Incarnation,
+    /// The last epoch that this run of the source has claimed.
+    pub claimed: Epoch,
+    /// The latest that it knows any run of any source to have claimed.
+    pub known: Epoch,
+    /// For how long it has run with no sign of having gone back in time.
+    pub remembered: Duration,
+    /// Present if it is the writer, and has been confirmed within that time.
+    pub writing: Option<Writing>,
+}
+
+/// Where a writer stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Writing {
+    pub tip: Position,
+    pub history: History,
+    /// The index up to which it has told keepers that the log is committed.
+    pub marked: u64,
+    /// How long ago a majority last confirmed it.
+    pub unconfirmed: Duration,
 }
 
 /// Orders a keeper's reports.
@@ -118,6 +146,8 @@ pub enum Message {
     Base { asked: Position, tip: Position, fence: Fence, oldest: Seq, base: Ledger },
     /// Like [`Message::Entries`], but more of the answer follows.
     Part { tip: Position, fence: Fence, commit: Position },
+    /// Source to keeper, only when asked, which releases before 0.4.0 never do.
+    Account(Account),
 }
 
 /// A keeper's promise to refuse lower epochs, with the log that the claimant may continue.

@@ -31,6 +31,11 @@ impl Sighting {
         Self { due: self.due + (span - span / DRIFT).saturating_sub(Duration::from_micros(1)), ..self }
     }
 
+    /// Whether a keeper whose clock shows `now` remembers every reading of it that others have had.
+    pub fn may_have_frozen(&self, now: Time) -> bool {
+        self.shown <= now && self.due != Time::NEVER
+    }
+
     /// Whether it has forgotten sending `other`'s reading. That shows a snapshot even if the clock was set right.
     fn forgets(&self, other: &Self) -> bool {
         self.slept.is_some_and(|(from, to)| from < other.shown && other.shown < to)
@@ -46,13 +51,18 @@ impl Sighting {
     }
 }
 
-/// Each keeper's sighting, and when it was made.
+/// What a member knows of the keepers' clocks.
 #[derive(Default)]
-pub struct Sightings(BTreeMap<NodeId, (Sighting, Time)>);
+pub struct Sightings {
+    /// Each keeper's sighting, and when it was made.
+    known: BTreeMap<NodeId, (Sighting, Time)>,
+    /// When a keeper's clock last leapt ahead of this member's, as it does if this member has gone back in time.
+    pub steady_since: Time,
+}
 
 impl Sightings {
     pub fn of(&self, keeper: NodeId, now: Time) -> Option<Sighting> {
-        self.0.get(&keeper).map(|&(sighting, at)| sighting.after(now.since(at)))
+        self.known.get(&keeper).map(|&(sighting, at)| sighting.after(now.since(at)))
     }
 
     /// Those of some keepers, to be told to another member.
@@ -63,17 +73,21 @@ impl Sightings {
     /// Takes what another member tells. Its time on the way only makes `due` earlier.
     pub fn hear(&mut self, told: Vec<(NodeId, Sighting)>, keepers: &[NodeId], now: Time) {
         for (keeper, theirs) in told.into_iter().filter(|(keeper, _)| keepers.contains(keeper)) {
-            let joined = self.of(keeper, now).map_or(theirs, |ours| ours.join(theirs));
-            self.0.insert(keeper, (joined, now));
+            let ours = self.of(keeper, now).unwrap_or(theirs);
+            if ours.of == theirs.of && theirs.due.since(ours.due) > SLEEP {
+                self.steady_since = now;
+            }
+            let joined = ours.join(theirs);
+            self.known.insert(keeper, (joined, now));
         }
     }
 
     /// Notes a keeper's own clock.
     pub fn look(&mut self, me: NodeId, of: Incarnation, now: Time) {
-        let last = self.0.get(&me).map(|&(last, _)| last).filter(|last| last.of == of);
+        let last = self.known.get(&me).map(|&(last, _)| last).filter(|last| last.of == of);
         let slept = last.and_then(|last| {
             Some((last.shown, now)).filter(|_| now.since(last.shown) > SLEEP).or(last.slept)
         });
-        self.0.insert(me, (Sighting { of, shown: now, due: now, slept }, now));
+        self.known.insert(me, (Sighting { of, shown: now, due: now, slept }, now));
     }
 }

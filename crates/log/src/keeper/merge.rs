@@ -7,11 +7,14 @@ use rand::RngExt;
 use rankcast_topology::NodeId;
 use rankcast_wire::{History, Outbox, Time};
 
-use super::replica::{Peer, Replica};
+use super::{
+    doubt::Doubt,
+    replica::{Peer, Replica},
+};
 use crate::{
     epoch::{self, Position},
     group::{Group, SILENCE},
-    message::{Incarnation, State, Trailer},
+    message::{Account, Incarnation, State, Trailer},
 };
 
 /// How long a merge may take before operators hear of it.
@@ -23,6 +26,8 @@ pub struct Merge {
     /// Whether this run has picked the incarnation that it registers.
     incarnated: bool,
     targets: BTreeMap<NodeId, Target>,
+    /// Present if the keeper counted until it found its clock behind, and nothing shows that it was more than frozen.
+    doubt: Option<Doubt>,
 }
 
 /// What a peer held once it had registered this incarnation. Its log may grow meanwhile, and need
@@ -37,7 +42,7 @@ struct Target {
 
 impl Merge {
     pub fn new(now: Time) -> Self {
-        Self { began: now, incarnated: false, targets: BTreeMap::new() }
+        Self { began: now, incarnated: false, targets: BTreeMap::new(), doubt: None }
     }
 }
 
@@ -87,10 +92,27 @@ impl Replica {
             group.sightings.of(group.me, out.now).zip(self.incarnations.get(&group.me))
             && (seen.of, seen.due) > (mine, out.now)
         {
+            let doubts =
+                seen.of == mine && seen.may_have_frozen(out.now) && (self.merge.is_none() || self.doubts());
             self.reincarnate(seen.of, group, out);
+            self.merge.iter_mut().for_each(|merge| merge.doubt = doubts.then(Doubt::default));
+            // It may have forgotten a joiner's first incarnation.
+            self.joined.clear();
         }
         self.look_at_clock(group, out.now);
         history
+    }
+
+    pub fn doubts(&self) -> bool {
+        self.merge.as_ref().is_some_and(|merge| merge.doubt.is_some())
+    }
+
+    pub fn take_account(&mut self, source: NodeId, account: Account, group: &Group, now: Time) {
+        if let Some(doubt) = self.merge.as_mut().and_then(|merge| merge.doubt.as_mut())
+            && self.incarnations.get(&group.me) == Some(&account.to)
+        {
+            doubt.hear(source, account, now);
+        }
     }
 
     /// Drops the entries of a history that has lost. It may have been counted for some that came before the fork.
@@ -178,11 +200,18 @@ impl Replica {
         let by_order =
             era > 0 && whole + usize::from(self.whole) >= quorum && out.now.since(began) >= SILENCE;
         let founding = !self.fence.reached(era) && (everyone || by_order);
-        if !covered && !joining && !founding {
+        let cover =
+            self.merge.as_ref().and_then(|merge| merge.doubt.as_ref()?.cover(&group.stream.sources, began));
+        let vouched = cover.filter(|writer| {
+            let holds = writer.tip <= tip && has((writer.tip, writer.history));
+            holds && writer.tip.epoch == self.fence.epoch && merged.len() + 1 >= quorum
+        });
+        if !covered && !joining && !founding && vouched.is_none() {
             return;
         }
         let commits: Vec<_> = merged.iter().map(|(_, _, target)| target.commit).collect();
         commits.into_iter().for_each(|commit| self.learn_commit(commit));
+        self.commit = self.commit.max(vouched.map_or(0, |writer| writer.marked));
         if !self.whole && tip.index > 1 {
             let detail = "this keeper's disk was empty or damaged. It has now copied the log from the others";
             group.alarm("disk_refilled", detail, out);

@@ -180,6 +180,7 @@ impl Replica {
                 self.oldest = self.oldest.max(oldest);
                 self.fetched(from, tip, fruitful, out.now);
             }
+            Message::Account(account) => self.take_account(from, account, group, out.now),
             Message::Promise(_) | Message::Report(_) => out.count(Counter::Malformed, 1),
         }
     }
@@ -424,7 +425,7 @@ impl Replica {
         let quiet = out.now.since(self.holder_heard) >= SILENCE;
         self.serial.count += 1;
         let sighted = if hurry { &[][..] } else { &group.stream.keepers };
-        let trailer = group.trailer(state.tip_history, sighted, out.now);
+        let trailer = Trailer { doubts: self.doubts(), ..group.trailer(state.tip_history, sighted, out.now) };
         let report =
             (Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial }), trailer);
         if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }

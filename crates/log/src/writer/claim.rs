@@ -1,6 +1,9 @@
 //! Becoming the writer: whether to claim an epoch, and which log to continue.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::RngExt;
 use rankcast_topology::NodeId;
@@ -31,6 +34,8 @@ pub const LOST: &str = "the keepers have lost batches that were sent. Put their 
 /// A claim under way.
 pub struct Claim {
     epoch: Epoch,
+    /// When it stops doing without the keepers that were tried. Another may be heard and yet not hear.
+    asks_all: Time,
     promises: BTreeMap<NodeId, Promise>,
     /// The latest that any of them handed on.
     bequest: Option<Bequest>,
@@ -40,7 +45,7 @@ pub struct Claim {
 #[derive(Default)]
 pub struct Candidacy {
     /// The last epoch that this run claimed.
-    claimed: Epoch,
+    pub claimed: Epoch,
     /// The last that it opened.
     opened: Epoch,
     /// When the last attempt is given up, unless its opening is committed.
@@ -49,8 +54,8 @@ pub struct Candidacy {
     span: Duration,
     failures: u32,
     /// The keepers whose logs attempts have continued since the last opening. The others may be unable to copy those,
-    /// so they are not asked again while a majority can do without them.
-    tried: Vec<NodeId>,
+    /// so they are asked last while a majority can do without them.
+    tried: BTreeSet<NodeId>,
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
     pub has_led: bool,
     witnessed: Witnessed,
@@ -171,7 +176,8 @@ impl Writer {
             self.candidacy.span = span.mul_f64(self.rng.random_range(1.0..1.5));
             self.candidacy.until = out.now + self.candidacy.span;
             self.candidacy.claimed = epoch;
-            self.role = Role::Claiming(Claim { epoch, promises: BTreeMap::new(), bequest: None });
+            let asks_all = self.candidacy.until;
+            self.role = Role::Claiming(Claim { epoch, asks_all, promises: BTreeMap::new(), bequest: None });
             self.send_claim(out);
         }
     }
@@ -214,10 +220,10 @@ impl Writer {
     }
 
     pub(super) fn send_claim(&self, out: &mut Outbox) {
-        if let Role::Claiming(Claim { epoch, promises, .. }) = &self.role {
-            let asked =
-                self.group.stream.keepers.iter().filter(|keeper| !self.candidacy.tried.contains(keeper));
-            let silent = asked.filter(|keeper| !promises.contains_key(keeper));
+        if let Role::Claiming(Claim { epoch, asks_all, promises, .. }) = &self.role {
+            let is_asked = |keeper: &&NodeId| out.now >= *asks_all || !self.candidacy.tried.contains(keeper);
+            let asked: Vec<_> = self.group.stream.keepers.iter().filter(is_asked).collect();
+            let silent = asked.into_iter().filter(|keeper| !promises.contains_key(keeper));
             silent.for_each(|&keeper| {
                 let trailer = self.group.trailer(0, &[keeper], out.now);
                 self.group.send(keeper, &(Message::Claim { epoch: *epoch, run: self.run }, trailer), out)
@@ -233,7 +239,7 @@ impl Writer {
         left: Option<Bequest>,
         out: &mut Outbox,
     ) {
-        let Role::Claiming(Claim { epoch, promises, bequest }) = &mut self.role else { return };
+        let Role::Claiming(Claim { epoch, promises, bequest, .. }) = &mut self.role else { return };
         if promise.run == self.run && promise.state.fence.epoch == *epoch {
             promises.insert(keeper, promise);
             *bequest = bequest.take().into_iter().chain(left).max_by_key(Bequest::rank);
@@ -247,7 +253,7 @@ impl Writer {
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
         let best = std::mem::take(promises).into_iter().max_by_key(|(_, promise)| promise.ledger.at);
         let Some((holder, Promise { mut ledger, receipts, .. })) = best else { return };
-        self.candidacy.tried.push(holder);
+        self.candidacy.tried.insert(holder);
         let (epoch, adopted, history) = (*epoch, ledger.at, ledger.history);
         let next = ledger.next.max(era_start(era(epoch)));
         if next < self.acknowledged {
@@ -268,6 +274,8 @@ impl Writer {
         let (pipeline, register) =
             (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts));
         self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None }));
+        // A keeper is counted for the opening only once it has echoed a mark.
+        self.confirm(out);
     }
 
     /// Notes that the epoch's opening is committed.

@@ -8,10 +8,12 @@ use std::{collections::VecDeque, time::Duration};
 use rankcast_topology::Link;
 use rankcast_wire::Time;
 
-use crate::group::{Group, is_uncapped};
+use crate::group::{BEAT, Group, is_uncapped};
 
 /// How far, beyond its link's round trip, a mark may overtake frames.
 const OVERTAKING: Duration = Duration::from_millis(10);
+/// A mark leaves at each beat, so one has gone at most this long before any entry, even if the beat was late.
+const MARK_GAP: Duration = BEAT.saturating_mul(2);
 const LEAST_REST: Duration = Duration::from_millis(50);
 const MOST_REST: Duration = Duration::from_secs(30);
 /// Frames that have served for this long have a clean record again.
@@ -35,6 +37,8 @@ pub struct Follower {
     paced: Time,
     /// The entries that went as frames and that no mark has asked after, and when each must have arrived.
     airborne: VecDeque<(u64, Time)>,
+    /// The entries that left long after the last mark that it has echoed, and when each left.
+    unchecked: VecDeque<(u64, Time)>,
     /// How long it goes without frames after `rewound`.
     rest: Duration,
 }
@@ -52,12 +56,21 @@ impl Follower {
     pub fn launched(&mut self, now: Time) {
         self.sent += 1;
         self.airborne.push_back((self.sent, now + self.grace));
+        self.unchecked.push_back((self.sent, now));
     }
 
     /// The next entry has gone as a message.
-    pub fn posted(&mut self) {
+    pub fn posted(&mut self, now: Time) {
         self.sent += 1;
         self.posted = Some(self.sent);
+        self.unchecked.push_back((self.sent, now));
+    }
+
+    /// The last entry that it may be counted for, once it has echoed the mark that left at `beat`. A keeper that is put
+    /// back to a snapshot learns of that from a mark, and an entry may reach it first.
+    pub fn countable(&mut self, beat: Time) -> u64 {
+        while self.unchecked.pop_front_if(|(_, left)| *left <= beat + MARK_GAP).is_some() {}
+        self.unchecked.front().map_or(u64::MAX, |&(entry, _)| entry - 1)
     }
 
     /// A mark that overtook a message would make that look lost.
@@ -99,6 +112,8 @@ impl Follower {
         } else {
             LEAST_REST
         };
-        *self = Self { sent: tip, rewound: now, rest, ..Self::default() };
+        let mut unchecked = std::mem::take(&mut self.unchecked);
+        unchecked.retain(|&(entry, _)| entry <= tip);
+        *self = Self { sent: tip, rewound: now, rest, unchecked, ..Self::default() };
     }
 }

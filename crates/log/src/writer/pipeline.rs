@@ -41,7 +41,7 @@ pub struct Pipeline {
     /// When the last marks must have been answered, if any went as frames.
     marks_due: Option<Time>,
     /// A majority has synced the entries up to here.
-    stored: u64,
+    pub stored: u64,
     /// A majority has synced a mark that says so up to here.
     committed: u64,
     /// The number after the last committed batch, once the epoch's opening is committed.
@@ -81,6 +81,11 @@ impl Pipeline {
 
     fn tip(&self) -> u64 {
         self.dropped + self.held.len() as u64
+    }
+
+    /// Its last entry.
+    pub fn end(&self) -> Position {
+        self.position(self.tip())
     }
 
     fn position(&self, index: u64) -> Position {
@@ -169,7 +174,7 @@ impl Pipeline {
                     } else if held.committed.is_none() || follower.may_catch_up(held.bytes(), group, out.now)
                     {
                         out.send_bytes(id, Topic::Log, held.message());
-                        follower.posted();
+                        follower.posted(out.now);
                     } else {
                         break;
                     }
@@ -188,8 +193,10 @@ impl Pipeline {
     /// Sends each keeper a mark: as a message, which is sure to be answered, unless it may `hurry`.
     pub fn mark(&mut self, oldest: Seq, bequest: &Bequest, hurry: bool, group: &Group, out: &mut Outbox) {
         let mut followers = std::mem::take(&mut self.followers);
+        followers.retain(|keeper, _| group.stream.keepers.contains(keeper));
         self.marks_due = None;
-        for (&keeper, follower) in &mut followers {
+        for &keeper in &group.stream.keepers {
+            let follower = followers.entry(keeper).or_default();
             let index = self.stored.min(follower.sent).max(self.dropped);
             let commit = Some(self.position(index)).filter(|at| at.epoch == self.epoch);
             let trailer = group.trailer(self.history_at(index).unwrap_or_default(), &[keeper], out.now);
@@ -239,16 +246,21 @@ impl Pipeline {
         group: &Group,
         out: &mut Outbox,
     ) -> Vec<Flight> {
+        let epoch = self.epoch;
+        let echoed = |report: &Report| report.echo.filter(|echo| echo.epoch == epoch).map(|echo| echo.beat);
+        let countable = |(&keeper, follower): (&NodeId, &mut Follower)| {
+            Some((keeper, follower.countable(echoed(roll.report(keeper)?)?)))
+        };
+        let countable: BTreeMap<_, _> = self.followers.iter_mut().filter_map(countable).collect();
         let reached = |position: fn(&Report) -> Position| {
-            let ours = |report: &Report| {
-                (report.state.fence.epoch == self.epoch).then(|| self.reach(position(report)))
+            let ours = |keeper, report: &Report| {
+                let most = countable.get(&keeper).filter(|_| report.state.fence.epoch == epoch)?;
+                Some(self.reach(position(report)).min(*most))
             };
             roll.majority(group, out.now, ours).unwrap_or(0)
         };
         let (stored, committed) = (reached(|report| report.state.tip), reached(|report| report.state.commit));
-        let echoed =
-            |report: &Report| report.echo.filter(|echo| echo.epoch == self.epoch).map(|echo| echo.beat);
-        self.confirmed = self.confirmed.max(roll.majority(group, out.now, echoed));
+        self.confirmed = self.confirmed.max(roll.majority(group, out.now, |_, report| echoed(report)));
         if stored > self.stored {
             self.stored = stored;
             self.mark(oldest, bequest, true, group, out);

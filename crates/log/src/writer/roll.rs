@@ -1,6 +1,6 @@
 //! What a source has heard from its keepers, and which of it counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::NodeId;
 use rankcast_wire::Time;
@@ -8,7 +8,7 @@ use rankcast_wire::Time;
 use crate::{
     epoch::Fence,
     group::{Group, SILENCE},
-    message::{Report, Serial, State},
+    message::{Incarnation, Report, Serial, State},
 };
 
 /// Whether a keeper's word counts beside that of `others`.
@@ -68,9 +68,10 @@ impl Roll {
         &self,
         group: &Group,
         now: Time,
-        value: impl Fn(&Report) -> Option<T>,
+        value: impl Fn(NodeId, &Report) -> Option<T>,
     ) -> Option<T> {
-        let mut values: Vec<_> = self.counting(group, now).filter_map(|(_, report)| value(report)).collect();
+        let mut values: Vec<_> =
+            self.counting(group, now).filter_map(|(keeper, report)| value(keeper, report)).collect();
         values.sort_unstable();
         values.into_iter().nth_back(group.quorum() - 1)
     }
@@ -80,8 +81,16 @@ impl Roll {
         self.counting(group, now).filter(|(_, report)| test(report)).count() >= group.quorum()
     }
 
+    /// A keeper's incarnation, if a majority has lately reported it.
+    pub fn registered(&self, keeper: NodeId, group: &Group, now: Time) -> Option<Incarnation> {
+        let latest = self.report(keeper)?.state.incarnations.get(&keeper)?;
+        let lists = |state: &State| group.agrees(state) && state.incarnations.get(&keeper) == Some(latest);
+        (self.recent(now).filter(|(_, report)| lists(&report.state)).count() >= group.quorum())
+            .then_some(*latest)
+    }
+
     /// Whether a majority counts without these.
-    pub fn present_without(&self, keepers: &[NodeId], group: &Group, now: Time) -> bool {
+    pub fn present_without(&self, keepers: &BTreeSet<NodeId>, group: &Group, now: Time) -> bool {
         self.counting(group, now).filter(|(keeper, _)| !keepers.contains(keeper)).count() >= group.quorum()
     }
 

@@ -8,6 +8,7 @@ use rankcast_wire::{Time, api::Request, disk::MemoryDisk};
 
 use crate::{
     checker::{Survivor, check_converged},
+    keeping::{counts, flows},
     publisher::Load,
     world::{KEEPER, RETENTION, SOURCE, STANDBY, TWIN, World, ms},
 };
@@ -24,6 +25,8 @@ struct Chaos {
     replaced: bool,
     /// The first keepers, until each has counted.
     unmerged: Vec<usize>,
+    /// The keepers that never come back.
+    dead: Vec<usize>,
 }
 
 impl Chaos {
@@ -142,7 +145,9 @@ impl Chaos {
         let world = &mut self.world;
         world.cut.clear();
         world.loss = 0.0;
-        for host in [SOURCE, STANDBY].into_iter().chain(world.keepers()) {
+        for host in
+            [SOURCE, STANDBY].into_iter().chain(world.keepers()).filter(|host| !self.dead.contains(host))
+        {
             (world.hosts[host].disk.capacity, world.hosts[host].disk_delay) = (None, 1000);
             world.hosts[host].disk.failing_syncs = None;
             world.start(host);
@@ -262,6 +267,7 @@ fn begin(seed: u64, kinds: u32, always: &[u32]) -> Chaos {
         kinds,
         replaced: false,
         unmerged,
+        dead: Vec::new(),
     }
 }
 
@@ -296,6 +302,56 @@ fn run_with_a_restore(seed: u64) {
     assert!(chaos.world.alarms.iter().all(|(_, kind, _)| kind != "log_diverged"));
 }
 
+/// With one keeper dead, any other that merged again would halt the stream. Clocks differ by as much as they may.
+fn run_with_one_keeper_dead(seed: u64) {
+    let mut chaos = begin(seed, 0, &[3]);
+    chaos.kinds = (3..=10).chain([12]).collect();
+    for host in &mut chaos.world.hosts {
+        host.fast_ppm = chaos.world.rng.random_range(0..2) * 1000;
+    }
+    chaos.load.run(1000, &mut chaos.world);
+    let keepers = chaos.world.keepers();
+    let (dead, running) = keepers.split_at(keepers.len() / 2);
+    dead.iter().for_each(|&host| chaos.world.kill(host));
+    chaos.dead = dead.to_vec();
+    for _ in 0..40 {
+        chaos.step();
+        let source = chaos.any(&[SOURCE, TWIN, STANDBY]);
+        if chaos.world.rng.random_bool(0.2) {
+            chaos.world.cut_power(source);
+        }
+    }
+    assert!(running.iter().all(|&host| counts(&chaos.world, host)));
+    chaos.heal();
+    chaos.load.run(4000, &mut chaos.world);
+    assert!(flows(&mut chaos.world, &mut chaos.load));
+}
+
+/// After cuts and restarts of the sources, one keeper does not hear them, is not heard by them, or lacks its peers.
+fn run_with_a_lasting_cut(seed: u64) {
+    let mut chaos = begin(seed, 13, &[9]);
+    chaos.load.run(1000, &mut chaos.world);
+    chaos.kinds.retain(|kind| ![0, 1, 2, 11].contains(kind));
+    for _ in 0..15 {
+        chaos.step();
+        if chaos.world.rng.random_bool(0.3) {
+            let source = chaos.any(&[SOURCE, STANDBY]);
+            chaos.world.kill(source);
+            chaos.world.start(source);
+        }
+    }
+    chaos.heal();
+    chaos.world.kill(TWIN);
+    let (keeper, world) = (chaos.any_keeper(), &mut chaos.world);
+    world.cut = match seed % 3 {
+        0 => [(SOURCE, keeper), (STANDBY, keeper)].into(),
+        1 => [(keeper, SOURCE), (keeper, STANDBY)].into(),
+        _ => world.keepers().into_iter().flat_map(|peer| [(keeper, peer), (peer, keeper)]).collect(),
+    };
+    chaos.load.run(20_000, world);
+    assert!(flows(world, &mut chaos.load));
+}
+
 fn run_seeds(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
@@ -322,4 +378,14 @@ fn nor_with_disks_that_all_fill_up() {
 #[test]
 fn nor_with_a_machine_that_is_put_back_to_a_snapshot() {
     run_seeds("0..12", run_with_a_restore);
+}
+
+#[test]
+fn pauses_cuts_and_drift_halt_no_stream_that_has_a_keeper_dead() {
+    run_seeds("0..8", run_with_one_keeper_dead);
+}
+
+#[test]
+fn nor_does_one_keeper_that_stays_partly_cut_off() {
+    run_seeds("0..6", run_with_a_lasting_cut);
 }

@@ -6,7 +6,7 @@ use crate::{
     checker::check_converged,
     keeping::{busy, counts, finish, flows},
     publisher::{Load, publish},
-    world::{KEEPER, SOURCE, STANDBY, World, ms},
+    world::{KEEPER, SOURCE, STANDBY, TWIN, World, ms},
 };
 
 /// Replaces all cuts by one between `side` and the rest.
@@ -250,4 +250,174 @@ fn a_source_notices_the_loss_of_every_keepers_disk_however_soon_after_a_restart_
         world.keepers().into_iter().chain([SOURCE]).for_each(|host| world.start(host));
         assert!(!flows(world, load) && world.alarmed(SOURCE, "log_diverged"));
     }
+}
+
+#[test]
+fn a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark() {
+    for frame_loss in [0.0, 1.0] {
+        let (mut world, _, snapshot) = with_snapshot(3);
+        let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
+        split(world, &[SOURCE, c]);
+        take_over(world);
+        let seq = offer(world, STANDBY, "q", 1).unwrap();
+        world.kill(b);
+        world.run(ms(300));
+        restore_keeper(world, b, snapshot, true);
+        // Only the old writer reaches `b`, just as it sends an entry.
+        split(world, &[STANDBY, a]);
+        world.cut.extend([(b, c), (c, b)]);
+        world.frame_loss = frame_loss;
+        world.ask(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("p", 1) });
+        for _ in 0..100 {
+            world.read(c, seq..seq + 1);
+            world.run(ms(10));
+        }
+        assert_eq!(world.extent(c).unwrap().next, seq);
+    }
+}
+
+/// Restarts the log while the third keeper is away, and commits a batch. The first keeper then dies, the second
+/// gets its disk from before the order, and the third comes back. Returns that batch's number.
+fn undo_a_restart_of_the_log(world: &mut World) -> u64 {
+    let [a, b, c] = [0, 1, 2].map(|keeper| KEEPER + keeper);
+    let old = world.hosts[b].disk.clone();
+    world.kill(c);
+    world.order(|stream| stream.era += 1);
+    world.run(ms(2000));
+    let seq = offer(world, SOURCE, "p", 1).unwrap();
+    world.run(ms(100));
+    [SOURCE, STANDBY, a, b].into_iter().for_each(|host| world.kill(host));
+    world.run(ms(10));
+    world.hosts[b].disk = old;
+    [b, c].into_iter().for_each(|host| world.start(host));
+    seq
+}
+
+#[test]
+fn a_source_keeps_an_order_from_restarting_the_log_twice() {
+    let (mut world, _, _) = with_snapshot(3);
+    let world = &mut world;
+    let seq = undo_a_restart_of_the_log(world);
+    world.start(SOURCE);
+    world.run(ms(4000));
+    assert_eq!(offer(world, SOURCE, "q", 1), None);
+    world.start(KEEPER);
+    world.run(ms(2000));
+    world.kill(SOURCE);
+    world.start(SOURCE);
+    world.run(ms(2000));
+    assert_eq!(offer(world, SOURCE, "q", 1), Some(seq + 1));
+}
+
+#[test]
+#[should_panic(expected = "known bug: it goes on")]
+fn an_order_restarts_the_log_once_though_no_witness_is_left() {
+    let (mut world, _, _) = with_snapshot(3);
+    let world = &mut world;
+    undo_a_restart_of_the_log(world);
+    world.wipe(SOURCE);
+    world.start(SOURCE);
+    world.run(ms(4000));
+    assert!(world.extent(SOURCE).is_none(), "known bug: it goes on");
+}
+
+#[test]
+fn with_a_minority_dead_a_keeper_whose_clock_stood_still_counts_again_on_the_word_of_the_sources() {
+    for (keepers, frozen_ms) in [(3, 20), (3, 700), (3, 7000), (5, 1500)] {
+        let (world, load) = &mut busy(keepers);
+        (1..=keepers / 2).for_each(|dead| world.kill(KEEPER + dead));
+        for _ in 0..2 {
+            world.freeze(KEEPER, ms(frozen_ms));
+            assert!(flows(world, load), "{keepers} keepers, {frozen_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn that_word_counts_only_if_no_source_can_have_forgotten_a_takeover() {
+    for standby in ["remembers", "restarts empty", "is restored"] {
+        let (mut world, _, snapshot) = with_snapshot(3);
+        let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
+        split(world, &[SOURCE, c]);
+        take_over(world);
+        assert!(offer(world, STANDBY, "q", 1).is_some());
+        [a, b].into_iter().for_each(|host| world.kill(host));
+        world.run(ms(500));
+        restore_keeper(world, b, snapshot, true);
+        if standby == "restarts empty" {
+            world.wipe(STANDBY);
+            world.start(STANDBY);
+        } else if standby == "is restored" {
+            world.restore(STANDBY, with_snapshot(3).2, true);
+        }
+        world.cut.clear();
+        world.run(ms(5000));
+        assert!(!counts(world, b), "the standby {standby}");
+    }
+}
+
+#[test]
+fn nor_if_the_writer_was_restored_with_the_keeper_or_has_batches_that_the_keeper_cannot_get() {
+    for together in [false, true] {
+        let (mut world, _, snapshot) = with_snapshot(3);
+        let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
+        split(world, &[c, STANDBY]);
+        assert!(offer(world, SOURCE, "p", 1).is_some());
+        world.run(ms(1000));
+        [a, b].into_iter().for_each(|host| world.kill(host));
+        world.run(ms(10));
+        restore_keeper(world, b, snapshot, true);
+        if together {
+            world.restore(SOURCE, with_snapshot(3).2, true);
+        }
+        world.run(ms(300));
+        world.cut.clear();
+        world.run(ms(5000));
+        assert!(!counts(world, b), "together: {together}");
+    }
+}
+
+/// A second copy of the source commits a batch with two keepers, out of all others' hearing. It and the first keeper
+/// die, and the second is put back. Returns that copy's epoch, and the number after its batch.
+fn lose_all_that_knew_of_a_twin(world: &mut World, snapshot: World) -> (u64, u64) {
+    let [a, b, c] = [0, 1, 2].map(|keeper| KEEPER + keeper);
+    split(world, &[SOURCE, STANDBY, c]);
+    world.start(TWIN);
+    world.run(ms(1000));
+    let seq = offer(world, TWIN, "p", 1).unwrap();
+    let epoch = world.writer(TWIN).unwrap().epoch().unwrap();
+    [TWIN, a, b].into_iter().for_each(|host| world.kill(host));
+    world.run(ms(10));
+    restore_keeper(world, b, snapshot, true);
+    world.cut.clear();
+    (epoch, seq + 1)
+}
+
+#[test]
+fn nor_if_a_relay_has_shown_a_source_that_another_copy_took_over() {
+    for shown in [SOURCE, STANDBY] {
+        let (mut world, _, snapshot) = with_snapshot(3);
+        let (epoch, next) = lose_all_that_knew_of_a_twin(&mut world, snapshot);
+        world.witness(shown, epoch, next);
+        world.run(ms(5000));
+        assert!(!counts(&world, KEEPER + 1));
+    }
+}
+
+#[test]
+fn nor_if_the_keeper_was_heard_after_its_snapshot() {
+    let (mut world, _, snapshot) = with_snapshot(3);
+    world.run(ms(500));
+    lose_all_that_knew_of_a_twin(&mut world, snapshot);
+    world.run(ms(5000));
+    assert!(!counts(&world, KEEPER + 1));
+}
+
+#[test]
+#[should_panic(expected = "known bug: it counts")]
+fn a_restored_keeper_stays_out_though_only_a_dead_copy_of_the_source_knew_better() {
+    let (mut world, _, snapshot) = with_snapshot(3);
+    lose_all_that_knew_of_a_twin(&mut world, snapshot);
+    world.run(ms(5000));
+    assert!(!counts(&world, KEEPER + 1), "known bug: it counts");
 }

@@ -48,6 +48,8 @@ pub struct Host {
     pub disk_ops: u64,
     pub process: Option<Process>,
     pub paused_until: Time,
+    /// How many parts in a million its clock gains.
+    pub fast_ppm: u64,
     run: u64,
     started: Time,
     /// When its disk has done all that it was asked. Setting it makes the disk hang.
@@ -126,6 +128,7 @@ impl World {
             disk_ops: 0,
             process: None,
             paused_until: Time(0),
+            fast_ppm: 0,
             run: 0,
             started: Time(0),
             disk_free: Time(0),
@@ -339,16 +342,18 @@ impl World {
 
     fn deadline(&self, host: usize) -> Option<Time> {
         let deadline = self.writer(host).map_or_else(|| self.keeper(host)?.deadline(), Writer::deadline)?;
-        let Host { started, paused_until, .. } = self.hosts[host];
-        Some(Time(started.0 + deadline.0).max(paused_until))
+        let Host { started, paused_until, fast_ppm, .. } = self.hosts[host];
+        Some(Time(started.0 + (deadline.0 * 1_000_000).div_ceil(1_000_000 + fast_ppm)).max(paused_until))
     }
 
     fn handle(&mut self, host: usize, input: Input) {
-        let Host { process: Some(process), mesh, disk, run, started, .. } = &mut self.hosts[host] else {
+        let Host { process: Some(process), mesh, disk, run, started, fast_ppm, .. } = &mut self.hosts[host]
+        else {
             return;
         };
         // Each run's clock starts at zero.
-        let out = &mut Outbox { now: Time(self.now.0 - started.0), ..Outbox::new(Lane::Stream(STREAM)) };
+        let now = Time((self.now.0 - started.0) * (1_000_000 + *fast_ppm) / 1_000_000);
+        let out = &mut Outbox { now, ..Outbox::new(Lane::Stream(STREAM)) };
         let (mut released, mut served) = (Vec::new(), None);
         match (process, input) {
             (_, Input::Mesh(newer)) if newer.version <= mesh.version => {}
