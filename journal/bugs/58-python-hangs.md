@@ -16,10 +16,18 @@ Callbacks ran on the thread that reads outcomes. A child inherits none of the th
 The subscriber keeps its state in objects, and leaves its connection alone at exit. Callbacks run on a thread of their own, and
 `close` waits for them. A publisher, receipt, subscriber or client raises when used in a process that did not make it.
 
+That left holes where a signal's handler raises, as Ctrl-C does. An exception after a cursor had moved lost that event, so a
+subscriber that was read again skipped a batch in silence. One inside `threading`'s Event or Condition left a lock held, and the
+subscriber hung. One inside `send` left a batch queued and never offered, so `close` waited for ever. Now an event is kept, and goes
+on ageing, until it is handed out. The subscriber waits on bare locks, and an interrupted `send` makes the publisher reconnect.
+
+`queue.SimpleQueue` was tried for the waits. On Python 3.11.7, with a signal every 3 ms, a `get` with a timeout never returned.
+
 ## Cost
 
+A batch whose `send` was interrupted may still be sent: `last_request` tells.
 One more thread for each publisher. A callback may run a moment after `result` has returned.
 
 ## Tests
 
-`clients/python/tests/test_hangs.py`.
+`clients/python/tests/test_hangs.py`, and `test_interrupts.py`, which raises at each call in turn.

@@ -1,6 +1,7 @@
 """How far one stream has been read, and how it stands."""
 
 import math
+from dataclasses import replace
 
 from . import rankcast_pb2 as pb
 from ._clock import clock_us
@@ -68,8 +69,9 @@ class Cursor:
     def enter(self, state: State) -> StateChange | None:
         if state is self.state:
             return None
-        self.state, self.stirred = state, clock_us()
-        return StateChange(self.start.stream, state)
+        change, self.stirred = StateChange(self.start.stream, state), clock_us()
+        self.state = state
+        return change
 
 
 def _start(start: Start) -> pb.Start:
@@ -83,12 +85,22 @@ def _start(start: Start) -> pb.Start:
             return pb.Start(now=stream)
 
 
+def _is_past(valid_for: float | None, age: float | None) -> bool:
+    return valid_for is not None and (age is None or age > valid_for)
+
+
+def aged(batch: Batch, seconds: float) -> Batch:
+    """The same batch, so much later."""
+    age = None if batch.age is None else batch.age + seconds
+    return replace(batch, age=age, stale=batch.stale or _is_past(batch.valid_for, age))
+
+
 def _batch(batch: pb.Batch, after: Position) -> Batch:
     valid_for = batch.valid_for_ms / 1e3 if batch.HasField("valid_for_ms") else None
     age = None
     if batch.HasField("age"):
         age = (batch.age.at_most_us + max(0, clock_us() - batch.age.as_of_us)) / 1e6
-    stale = batch.stale or (valid_for is not None and (age is None or age > valid_for))
+    stale = batch.stale or _is_past(valid_for, age)
     publisher, request = batch.publisher, batch.request
     return Batch(
         after.stream, after, batch.seq, batch.payload, publisher, request, valid_for, age, stale, batch.header

@@ -8,6 +8,7 @@ from itertools import chain
 
 from . import rankcast_pb2 as pb
 from ._clock import INTERVAL_US, clock_us
+from ._cue import Cue
 from ._endpoint import Connection
 from ._errors import Unavailable
 from ._standings import Standings
@@ -24,11 +25,9 @@ _log = logging.getLogger("rankcast")
 
 
 class Intake:
-    """Its caller holds `changed`, which is notified when something has come."""
+    """Its caller holds the lock of `changed`, which is given when something has come."""
 
-    def __init__(
-        self, connection: Connection, first: pb.SubscribeRequest, changed: threading.Condition
-    ) -> None:
+    def __init__(self, connection: Connection, first: pb.SubscribeRequest, changed: Cue) -> None:
         self.replied = 0
         """All that the node had to say until then has come. On a slow line that is long ago."""
         self.left: list[str] = []
@@ -43,11 +42,11 @@ class Intake:
         self._asked = 0
         self._as_of: int | None = None
         self._trip = _LONGEST_TRIP_US
-        self._cue = threading.Event()
+        self._cue = Cue()
         self._closed = False
         self._failure: Exception | None = None
         self._changed = changed
-        self._drained = threading.Event()
+        self._drained = Cue()
         # gRPC cannot wait for a reply with a timeout, and a lease may end meanwhile.
         replies = connection.stream("Subscribe", self._requests(first), pb.SubscribeReply)
         threading.Thread(target=self._receive, args=[replies], name="rankcast-intake", daemon=True).start()
@@ -71,7 +70,7 @@ class Intake:
         if self._failure and (batches or not self._unread):
             raise self._failure
         if self._as_of is None and not self._unread:
-            self._drained.set()
+            self._drained.give()
         return None
 
     def deadline(self) -> float:
@@ -85,8 +84,8 @@ class Intake:
 
     def close(self) -> None:
         self._closed = True
-        self._cue.set()
-        self._drained.set()
+        self._cue.give()
+        self._drained.give()
         # It may wait for the thread that receives, and that for the caller's lock.
         threading.Thread(target=self._connection.close, name="rankcast-close", daemon=True).start()
 
@@ -109,8 +108,7 @@ class Intake:
         while not self._closed:
             request.clock_us, request.read = clock_us(), self._read
             yield request
-            self._cue.wait(INTERVAL_US / 1e6)
-            self._cue.clear()
+            self._cue.take(INTERVAL_US / 1e6)
             request = pb.SubscribeRequest(leave=self.left)
 
     def _pop(self, batches: bool, now: int) -> pb.Event | None:
@@ -130,23 +128,23 @@ class Intake:
 
     def _tell(self) -> None:
         self._untold_bytes = 0
-        self._cue.set()
+        self._cue.give()
 
     def _receive(self, replies: Iterator[pb.SubscribeReply]) -> None:
         try:
             for reply in replies:
-                with self._changed:
+                with self._changed.lock:
                     self._sort(reply)
-                    self._changed.notify_all()
-                    self._drained.clear()
+                    self._changed.give()
+                    self._drained.take(0)
                     # A node that knows no windows would send without end.
                     full = self._as_of is None and self._unread and not self._closed
                 if full:
-                    self._drained.wait()
+                    self._drained.take()
         except Exception as failure:
-            with self._changed:
+            with self._changed.lock:
                 self._failure = failure
-                self._changed.notify_all()
+                self._changed.give()
 
     def _sort(self, reply: pb.SubscribeReply) -> None:
         # A node that knows no windows does not say when its states held.

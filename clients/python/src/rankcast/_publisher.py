@@ -124,7 +124,9 @@ class Publisher:
         self._failing_since: float | None = None
         self._warned = False
         self._owner = Owner()
-        self._changed = threading.Condition()
+        # A `with` on the condition runs Python code, where a signal's exception could leave the lock held.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._pending: deque[_Pending] = deque()
         self._ended: str | None = None
         self._call: _Call | None
@@ -174,23 +176,30 @@ class Publisher:
         if not 1 <= len(payload) <= MAX_BATCH_BYTES:
             raise NotSent(f"the batch has {len(payload)} bytes, and one holds 1 to {MAX_BATCH_BYTES}")
         valid_for_ms = None if valid_for is None else int(min(valid_for * 1e3, 2**32 - 1))
-        with self._changed:
+        with self._lock:
             self._changed.wait_for(lambda: len(self._pending) < self._window or self._ended is not None)
             if self._ended is not None:
                 raise NotSent(self._ended)
             offer = pb.Offer(request=self._last_request + 1, payload=payload, valid_for_ms=valid_for_ms)
             pending = _Pending(offer, Receipt(offer.request, self._owner, self._callbacks), made_us)
             self._last_request = offer.request
-            self._pending.append(pending)
-            if self._call:
-                self._offer(self._call, pending)
+            try:
+                self._pending.append(pending)
+                if self._call:
+                    self._offer(self._call, pending)
+            except BaseException:
+                # A signal's handler raised it, perhaps before the offer was made. A new call makes them all.
+                call, self._call = self._call, None
+                if call:
+                    call.close()
+                raise
         return pending.receipt
 
     def close(self) -> None:
         """Waits until every batch has its outcome, which its receipt holds, and its callbacks have run."""
         if self._owner.is_parent():
             return
-        with self._changed:
+        with self._lock:
             self._ended = self._ended or "the publisher is closed"
             self._changed.notify_all()
             self._changed.wait_for(lambda: not self._pending)
@@ -251,7 +260,7 @@ class Publisher:
                     for outcome in call.reply().outcomes:
                         self._settle(outcome, more_offered=True)
                 except Unavailable as error:
-                    with self._changed:
+                    with self._lock:
                         self._call = None
                     call.close()
                     self._back_off(error)
@@ -265,7 +274,7 @@ class Publisher:
     def _probe(self, call: _Call, last_request: int) -> None:
         """The log always checks a repeat of a publisher's last request, and may take earlier ones on trust.
         So that one goes first, or another program's batches under this id could pass for these."""
-        with self._changed:
+        with self._lock:
             last = [pending for pending in self._pending if pending.receipt.request == last_request]
             if last_request > self._highest_offered:
                 raise self._shared_id()
@@ -282,7 +291,7 @@ class Publisher:
     def _repeat(self, call: _Call, last_request: int) -> None:
         """Settles the requests whose numbers the log has, before any other is offered. If one of those
         numbers is another program's, the rest are next in turn, and would be sent without it."""
-        with self._changed:
+        with self._lock:
             repeats = [pending for pending in self._pending if pending.receipt.request <= last_request]
             for pending in repeats:
                 self._offer(call, pending)
@@ -294,7 +303,7 @@ class Publisher:
         return Refused(f"another program publishes as {self._opening.publisher.id!r}; give each its own id")
 
     def _resume(self, call: _Call) -> None:
-        with self._changed:
+        with self._lock:
             if not self._pending:
                 self._failing_since, self._warned = None, False
                 if self._ended is not None:
@@ -305,7 +314,7 @@ class Publisher:
 
     def _settle(self, outcome: pb.Outcome, more_offered: bool = False) -> None:
         """Takes the outcome of the oldest batch on offer."""
-        with self._changed:
+        with self._lock:
             if not self._pending or self._pending[0].receipt.request != outcome.request:
                 raise unexpected("an outcome out of order")
             try:
@@ -325,7 +334,7 @@ class Publisher:
         receipt.set_result(seq)
 
     def _give_up(self, reason: str) -> None:
-        with self._changed:
+        with self._lock:
             self._ended = self._ended or reason
             failed, self._pending = self._pending, deque()
             self._changed.notify_all()

@@ -5,12 +5,12 @@ the other receivers in turn. If other streams are heard, it does so in a call of
 """
 
 import logging
-import threading
 from collections import deque
 from collections.abc import Callable
 
 from . import rankcast_pb2 as pb
 from ._clock import clock_us
+from ._cue import Cue
 from ._cursor import Cursor
 from ._endpoint import Rotation
 from ._errors import Refused, Unavailable, unexpected
@@ -25,11 +25,9 @@ _log = logging.getLogger("rankcast")
 
 
 class Reading:
-    """Its caller holds `changed`, which is notified when something has come."""
+    """Its caller holds the lock of `changed`, which is given when something has come."""
 
-    def __init__(
-        self, receivers: Rotation, cursors: list[Cursor], headers: bool, changed: threading.Condition
-    ) -> None:
+    def __init__(self, receivers: Rotation, cursors: list[Cursor], headers: bool, changed: Cue) -> None:
         self._receivers = receivers
         self._cursors = {cursor.start.stream: cursor for cursor in cursors}
         self._headers = headers
@@ -45,13 +43,13 @@ class Reading:
     def poll(self, batches: bool, adopt: Callable[["Reading"], None]) -> Event | None:
         """The next notice, or else if `batches`, the next batch or gap. It never waits."""
         if self._notices:
-            return self._notices.popleft()
+            return self._notice()
         try:
             if not self._all_heard():
                 self._move_on(adopt)
                 now = clock_us()
                 self._silence([it for it in self._cursors.values() if it.silent_from(now) <= now])
-            return self._notices.popleft() if self._notices else self._read(batches)
+            return self._notice() if self._notices else self._read(batches)
         except Unavailable as error:
             self._lose(error)
         except Refused as error:
@@ -64,7 +62,7 @@ class Reading:
             # A signal's handler may have raised it between an event's taking and the move past it.
             self._lose(error)
             raise
-        return self._notices.popleft() if self._notices else None
+        return self._notice() if self._notices else None
 
     def deadline(self) -> float:
         """When to poll again, even if nothing comes."""
@@ -77,6 +75,12 @@ class Reading:
         if intake:
             self._accepted |= intake.replied > 0
             intake.close()
+
+    def _notice(self) -> Event:
+        # An exception could come between `popleft` and its caller.
+        notice = self._notices[0]
+        del self._notices[0]
+        return notice
 
     def _read(self, batches: bool) -> Event | None:
         if not self._intake:
@@ -139,6 +143,8 @@ class Reading:
             _log.warning("%s; trying again", error)
 
     def _silence(self, cursors: list[Cursor]) -> bool:
-        changes = [change for cursor in cursors if (change := cursor.enter(State.SILENT))]
-        self._notices.extend(changes)
-        return bool(changes)
+        before = len(self._notices)
+        for cursor in cursors:
+            if change := cursor.enter(State.SILENT):
+                self._notices.append(change)
+        return len(self._notices) > before

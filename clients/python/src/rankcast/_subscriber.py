@@ -1,15 +1,19 @@
-"""A subscription that outlives its connections."""
+"""A subscription that outlives its connections.
+
+A signal's handler may raise at any call. So none comes between a cursor's move past an event and that event's
+being kept, nor between its release and the caller.
+"""
 
 import math
-import threading
 import weakref
 from collections.abc import Iterable
 from typing import Self
 
 from ._clock import clock_us
-from ._cursor import Cursor
+from ._cue import Cue
+from ._cursor import Cursor, aged
 from ._endpoint import Endpoint, Owner, Rotation
-from ._events import Event, Start
+from ._events import Batch, Event, Start
 from ._reading import Reading
 
 
@@ -33,7 +37,10 @@ class Subscriber:
             raise ValueError("give each stream one start")
         self._owner = Owner()
         self._closed = False
-        self._changed = threading.Condition()
+        self._changed = Cue()
+        # An event on its way out, which an exception may leave here, and when it was looked for.
+        self._kept: Event | None = None
+        self._kept_at = 0
         # One, until a silent stream goes its own way.
         self._readings = [Reading(Rotation(receivers), cursors, headers, self._changed)]
         # A program that is ending has no threads to close them with, and no need to.
@@ -44,26 +51,35 @@ class Subscriber:
 
     def __next__(self) -> Event:
         self._owner.check()
-        with self._changed:
-            while not self._closed:
+        while True:
+            with self._changed.lock:
+                if self._closed:
+                    # A signal's handler may have closed it within a poll, which then opened a call.
+                    self.close()
+                    raise StopIteration
+                now = clock_us()
+                if isinstance(self._kept, Batch):
+                    self._kept = aged(self._kept, (now - self._kept_at) / 1e6)
+                self._kept_at = now
                 # A notice of any stream goes before a batch.
-                if event := (len(self._readings) > 1 and self._poll(False)) or self._poll(True):
-                    return event
-                due = min(reading.deadline() for reading in self._readings)
-                # A signal's handler may have closed it meanwhile.
-                if not self._closed:
-                    self._changed.wait(None if due == math.inf else (due - clock_us()) / 1e6)
-            self.close()
-        raise StopIteration
+                if not self._kept and len(self._readings) > 1:
+                    self._poll(False)
+                if not self._kept:
+                    self._poll(True)
+                due = 0.0 if self._kept else min(reading.deadline() for reading in self._readings)
+            event, self._kept = self._kept, None
+            if event:
+                return event
+            self._changed.take(None if due == math.inf else (due - clock_us()) / 1e6)
 
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
         if self._owner.is_parent():
             return
-        with self._changed:
+        with self._changed.lock:
             self._closed = True
             _close(self._readings)
-            self._changed.notify_all()
+            self._changed.give()
 
     def __enter__(self) -> Self:
         return self
@@ -71,13 +87,13 @@ class Subscriber:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _poll(self, batches: bool) -> Event | None:
+    def _poll(self, batches: bool) -> None:
         for reading in self._readings:
             if event := reading.poll(batches, self._readings.append):
+                self._kept = event
                 # It goes last next time, so that a busy one starves no other.
                 self._readings.sort(key=lambda other: other is reading)
-                return event
-        return None
+                return
 
 
 def _close(readings: list[Reading]) -> None:
