@@ -82,13 +82,14 @@ groups:
         annotations: { summary: "{{ $labels.relay }} lied ({{ $labels.evidence }})" }
       - alert: ErrorsWithoutAName
         # Two minutes hold a step of the counter even if it is scraped only once a minute. Where errors were lately
-        # explained, or the node unheard, they must still be coming: a reinstated relay's last ones may be reported late.
+        # explained, or the node heard again, they must still be coming: a reinstated relay's last ones may be reported late.
         expr: |
           max by (node) (increase(rankcast:counter{counter="corrected"}[2m])) >= 20
           unless on (node) label_replace(rankcast_errors_explained, "node", "$1", "subject", "(.*)")
           unless on (node) (
             label_replace(
-              max_over_time(rankcast_errors_explained[3m]) or max_over_time(rankcast_unheard[3m]) > 0, "node", "$1", "subject", "(.*)")
+              max_over_time(rankcast_errors_explained[3m]) or max_over_time(rankcast_unheard[3m]) > rankcast_unheard,
+              "node", "$1", "subject", "(.*)")
             unless on (node) increase(rankcast:counter{counter="corrected"}[20s]) > 0)
         for: 30s
         labels: { severity: critical }

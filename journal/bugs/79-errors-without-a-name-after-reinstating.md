@@ -4,9 +4,9 @@
 
 **Cause.** The rule counts errors over two minutes, unless `errors_explained` is there now. That series goes with the naming, and the errors stay in the window.
 
-**Fix.** For three minutes after a receiver's errors were explained, or it was unheard, the alert needs errors that are still coming.
+**Fix.** For three minutes after a receiver's errors were explained, or it was heard again, the alert needs errors that are still coming.
 
-**What failed.** The first fix asked for 20 errors beyond the count at which they were last explained. The outside check still saw the alert: the liar was the receiver's only uplink, so its last errors reached the monitor only after the relay was back.
+**What failed.** The first fix asked for 20 errors beyond the count at which they were last explained. The outside check still saw the alert: the liar was the receiver's only uplink, so its last errors reached the monitor only after the relay was back. The second also spared a receiver that stays unheard, which hid its liar for good where scrapes are a minute apart.
 
 **Not taken.** Letting `errors_explained` count for two more minutes would hide a second liar for as long.
 

@@ -37,6 +37,17 @@ tests:
       - { expr: *whom, eval_time: 4m40s, exp_samples: *spoiled }
       - { expr: *whom, eval_time: 5m15s, exp_samples: *spoiled }
 
+  - name: errors at a receiver that stays unheard show although it is scraped once a minute
+    interval: 1m
+    input_series:
+      - { series: 'rankcast_unheard{node="m", subject="r"}', values: 0x20 }
+      - { series: 'rankcast_unheard{node="m", subject="hidden"}', values: 1x20 }
+      - { series: 'rankcast_corrected_total{node="hidden"}', values: 0+500x20 }
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="ErrorsWithoutAName", alertstate="firing"})
+        eval_time: 10m40s
+        exp_samples: [{ labels: '{node="hidden"}', value: 1 }]
+
   - name: a node that claims a high version is the odd one, and a monitor can be left behind too
     interval: 1m
     input_series:
