@@ -18,6 +18,10 @@ made another proof. Separately, a neighbour's proof was taken only if a present 
 binds the header, the plan and the topology, so an honest key's statement cannot be moved under a forged topology. A thief can convict only a key that it
 holds, and the name comes from the topology in force.
 
+That overlooked `proof verify`. Monitors now store such proofs, and the manual said to check one with `--operator` and the removed key. A thief who also had a liar's key
+could give it an honest relay's name, which the command would print. So the command now takes former operators from the trusted topology, and the name too, as nodes do.
+`a_monitors_proof_verifies_offline_and_only_for_those_who_trust_its_operator` shows that.
+
 **Not chosen.** Only making auditors forget a key whose holder changes: the relay would be planned through until it lied again. Taking proofs
 under any signer, which is as sound: a liar could then get in first with a proof under a topology of its own, which `proof verify` refuses.
 

@@ -37,7 +37,9 @@ pub enum BadFile {
     #[error("it is damaged: copy it again from the node")]
     Damaged,
     /// The key that signed its topology is not among the trusted ones.
-    #[error("its topology is signed by {0}, which is not a given operator key: trust it only if it is yours")]
+    #[error(
+        "its topology is signed by {0}, which is not a given operator key: trust it only if it is yours, and was never stolen"
+    )]
     Operator(PublicKey),
     /// The proof itself fails.
     #[error("the proof does not hold, because {0}: do not act on it")]

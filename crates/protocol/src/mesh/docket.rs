@@ -157,6 +157,7 @@ impl Case {
     }
 }
 
-fn holder(mesh: &Mesh, key: PublicKey) -> Option<NodeId> {
+/// The relay that has a key.
+pub fn holder(mesh: &Mesh, key: PublicKey) -> Option<NodeId> {
     mesh.nodes.iter().find(|(_, node)| node.role == Role::Relay && node.key == key).map(|(&id, _)| id)
 }

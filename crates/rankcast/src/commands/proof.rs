@@ -10,8 +10,8 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use rankcast_evidence::{MAX_PROOF_FILE_BYTES, ProofFile};
 use rankcast_node::folder;
-use rankcast_protocol::reread_progress;
-use rankcast_topology::{Mesh, PublicKey};
+use rankcast_protocol::{holder, reread_progress};
+use rankcast_topology::{Mesh, PublicKey, all_operators};
 use rankcast_wire::Event;
 
 use crate::operator;
@@ -66,8 +66,8 @@ fn progress(history: &Path) -> Result<()> {
 fn verify(file: PathBuf, operator: Vec<PublicKey>, topology: Option<PathBuf>) -> Result<()> {
     let proof = ProofFile::from_bytes(&read(&file)?).with_context(|| refusal(&file))?;
     let trusted = operator.is_empty().then(|| trusted(topology.as_deref())).transpose()?;
-    let operators = trusted.as_ref().map_or(&operator, |mesh| &mesh.operators);
-    let (conviction, plan) = proof.verify(operators).with_context(|| refusal(&file))?;
+    let operators = trusted.as_ref().map_or(operator, |mesh| all_operators(mesh).collect());
+    let (conviction, plan) = proof.verify(&operators).with_context(|| refusal(&file))?;
     let then = &plan.mesh;
     ensure!(
         trusted.as_ref().is_none_or(|mesh| mesh.deployment == then.deployment),
@@ -76,13 +76,25 @@ fn verify(file: PathBuf, operator: Vec<PublicKey>, topology: Option<PathBuf>) ->
         then.deployment
     );
 
-    println!("verified: relay {} lied", then.node_name(conviction.node));
+    // A former operator's key may be a thief's, who can give a liar's key any name.
+    let (names, relay) = match trusted.as_ref().filter(|mesh| !mesh.operators.contains(&then.signer)) {
+        None => (then, conviction.node),
+        Some(mesh) => {
+            let cause = format!(
+                "a former operator signed its topology, and no relay has the key {} now",
+                conviction.key
+            );
+            (mesh, holder(mesh, conviction.key).context(cause).with_context(|| refusal(&file))?)
+        }
+    };
+
+    println!("verified: relay {} lied", names.node_name(relay));
     println!("  offence     {}", conviction.offence);
     println!("  batch       {} of stream {}", conviction.seq, then.stream_name(conviction.stream));
     println!("  its key     {}", conviction.key);
     println!("  deployment  {}", then.deployment);
     println!("  vouched by  topology version {}, which operator {} signed", then.version, then.signer);
-    if let Some(mesh) = trusted.filter(|mesh| mesh.key(conviction.node) != Some(conviction.key)) {
+    if let Some(mesh) = trusted.filter(|mesh| mesh.key(relay) != Some(conviction.key)) {
         println!("  topology version {} does not give it that key", mesh.version);
     }
     Ok(())

@@ -8,6 +8,8 @@ use std::{
 };
 
 use rankcast_lab::records::{Got, Records};
+use rankcast_node::folder::{read_topology, write_topology};
+use rankcast_topology::{Mesh, Sample, Topology, Verified};
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::tempdir;
@@ -86,6 +88,23 @@ fn a_monitors_proof_verifies_offline_and_only_for_those_who_trust_its_operator()
     );
     let operator = said.split_whitespace().nth_back(1).unwrap();
     assert!(verify(format!("{proof} --operator {operator}")).0);
+
+    // A former operator's key may be a thief's, who gave the liar's key an honest relay's name.
+    let then = read_topology(&records.join("topology.signed")).unwrap();
+    let (liar, next) = (then.node_named(ran["liars"][0].as_str().unwrap()).unwrap(), Sample::key("next"));
+    let mut now =
+        Topology { signer: next.public(), operators: vec![next.public()], ..Topology::clone(&then) };
+    now.additions.past.former_operators.insert(then.signer);
+    now.nodes.get_mut(&liar).unwrap().name = "true-name".into();
+    for (key, holds, told) in [
+        (then.nodes[&liar].key, true, "verified: relay true-name lied"),
+        (Sample::key("another").public(), false, "no relay has the key"),
+    ] {
+        now.nodes.get_mut(&liar).unwrap().key = key;
+        write_topology(&records.join("now"), &Mesh::new(Verified::sign(now.clone(), &next))).unwrap();
+        let (verified, said) = verify(format!("{proof} --topology now"));
+        assert!(verified == holds && said.contains(told), "{said}");
+    }
 
     let mut damaged = fs::read(records.join(&proof)).unwrap();
     *damaged.last_mut().unwrap() ^= 1;
