@@ -44,6 +44,15 @@ pub struct Calls {
     began: Option<Time>,
     made: VecDeque<(u64, Time)>,
     due: Time,
+    /// Each node's last word that was dated by a call, or from such a word.
+    dated: BTreeMap<NodeId, Dated>,
+}
+
+struct Dated {
+    run: u64,
+    /// When it was said: by its node's clock, and as it counts by this one's.
+    clock: Time,
+    at: Time,
 }
 
 impl Calls {
@@ -107,6 +116,7 @@ impl Calls {
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
         self.held.retain(|&monitor, _| mesh.key(monitor) == before.key(monitor));
         self.passed.retain(|monitor, _| self.held.contains_key(monitor));
+        self.dated.retain(|&node, _| mesh.key(node) == before.key(node));
     }
 
     /// What this node's progress quotes, among its counters.
@@ -115,12 +125,20 @@ impl Calls {
     }
 
     /// On a monitor: the latest time at which a word that has just come counts as said.
-    pub fn said_by(&self, me: &Identity, progress: &Progress, now: Time) -> Time {
-        let call = quoted(progress, me.node);
-        let made = self.made.iter().find(|&&(number, _)| number == call).map(|&(_, at)| at);
-        made.or(self.began)
-            .filter(|_| self.deadline(me).is_some())
-            .map_or(now, |at| now.min(at + CURRENT_FOR))
+    ///
+    /// Calls do not cross a link that the feed overfills. So a word is also as much later than the last of its run as
+    /// the node's own clock says, which holding it back does not change.
+    pub fn said_by(&mut self, me: &Identity, progress: &Progress, now: Time) -> Time {
+        let Some(began) = self.deadline(me).and(self.began) else { return now };
+        let (call, run, clock) = (quoted(progress, me.node), progress.number.0, progress.clock);
+        let by_call = self.made.iter().find(|&&(number, _)| number == call).map(|&(_, at)| at + CURRENT_FOR);
+        let last = self.dated.get(&progress.node).filter(|last| last.run == run);
+        let by_clock = last.map(|last| last.at + clock.since(last.clock).min(now.since(last.at)));
+        let Some(at) = by_call.max(by_clock).map(|at| now.min(at)) else {
+            return now.min(began + CURRENT_FOR);
+        };
+        self.dated.insert(progress.node, Dated { run, clock, at });
+        at
     }
 }
 

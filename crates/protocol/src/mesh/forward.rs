@@ -3,16 +3,27 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rankcast_topology::{Mesh, NodeId, Rejected, Role, Signed};
-use rankcast_wire::{Budget, Time};
+use rankcast_topology::{LinkId, Mesh, NodeId, Rejected, Role, Signed};
+use rankcast_wire::{Budget, Identity, Time};
 
-use super::{calls::Newest, gossip::work, progress::Progress};
+use super::{
+    calls::Newest,
+    gossip::work,
+    progress::{MAX_BYTES, Progress},
+};
 
 /// An honest node sends five at most in a second, and they are seldom large.
 const WORK_PER_SECOND: f64 = 6.0;
 const WORK_BURST: u64 = 30;
 /// How long a number is remembered, in case its node has lost both its disk and its clock.
 const MEMORY: Duration = Duration::from_secs(60);
+/// The share of a capped link that copies by a detour may fill. They go ahead of repairs and among first copies, and
+/// this is half of the least that plans leave free.
+const DETOUR_SHARE: f64 = 0.05;
+/// That share is counted in pieces of this many bytes, which is well below the smallest word.
+const PIECE: usize = 32;
+/// What may go at once: the largest word.
+const DETOUR_BURST: u64 = (MAX_BYTES / PIECE) as u64;
 
 struct Passed {
     newest: Newest,
@@ -21,9 +32,13 @@ struct Passed {
     budget: Budget,
 }
 
-/// The newest progress of each node, on its way to each monitor, by the shortest way and by a detour.
 #[derive(Default)]
-pub struct Forwarder(BTreeMap<(NodeId, NodeId, bool), Passed>);
+pub struct Forwarder {
+    /// The newest progress of each node, on its way to each monitor, by the shortest way and by a detour.
+    passed: BTreeMap<(NodeId, NodeId, bool), Passed>,
+    /// What is left for detours on each capped link.
+    room: BTreeMap<LinkId, Budget>,
+}
 
 /// What to do with a node's true progress.
 pub enum Verdict {
@@ -47,7 +62,7 @@ impl Forwarder {
         let progress = Progress::verify(signed, mesh)?;
         let budget = Budget::new(WORK_PER_SECOND, WORK_BURST);
         let fresh = Passed { newest: Newest::default(), at: now, turn: progress.number.1, budget };
-        let passed = self.0.entry((progress.node, monitor, by_detour)).or_insert(fresh);
+        let passed = self.passed.entry((progress.node, monitor, by_detour)).or_insert(fresh);
         if now.since(passed.at) >= MEMORY {
             passed.newest = Newest::default();
         }
@@ -62,9 +77,19 @@ impl Forwarder {
         Ok(Verdict::Pass { node: progress.node, turn: passed.turn })
     }
 
+    /// Whether a copy of `bytes` may take a detour over a link.
+    pub fn take_room(&mut self, me: &Identity, link: LinkId, bytes: usize, now: Time) -> bool {
+        let capacity = me.mesh.links.get(&link).and_then(|link| link.seen_from(me.node)?.0.capacity);
+        capacity.is_none_or(|bits| {
+            let fresh = Budget::new(DETOUR_SHARE * bits as f64 / (8 * PIECE) as f64, DETOUR_BURST);
+            self.room.entry(link).or_insert(fresh).take(now, bytes.div_ceil(PIECE) as u64)
+        })
+    }
+
     /// Forgets the numbers of keys that the topology no longer lists.
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
-        self.0.retain(|&(node, monitor, _), _| {
+        self.room.clear();
+        self.passed.retain(|&(node, monitor, _), _| {
             mesh.key(node) == before.key(node) && mesh.key(monitor).is_some()
         });
     }

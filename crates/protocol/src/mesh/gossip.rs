@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, time::Duration};
 
 use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified, take_decoded};
-use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode};
+use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode, encode};
 
 use super::{
     MeshLane, forward::Verdict, message::Message, progress::Progress, routes::Routes, versions::Offer,
@@ -99,7 +99,7 @@ impl MeshLane {
             Message::WantProof { .. } | Message::Proof { .. } => out.io.count(Counter::Throttled, 1),
             Message::Progress { monitor, progress } => match self.role? {
                 Role::Monitor if monitor == self.me.node => {
-                    self.overview.offer(&self.me, progress, &self.calls, &mut out.io).ok()?
+                    self.overview.offer(&self.me, progress, &mut self.calls, &mut out.io).ok()?
                 }
                 Role::Relay => self.forward(link, monitor, progress, rest, &mut out.io)?,
                 _ => return None,
@@ -181,13 +181,22 @@ impl MeshLane {
         }
     }
 
-    fn pass_along(&self, monitor: NodeId, links: &[LinkId], progress: Signed<Progress>, out: &mut Outbox) {
+    fn pass_along(
+        &mut self,
+        monitor: NodeId,
+        links: &[LinkId],
+        progress: Signed<Progress>,
+        out: &mut Outbox,
+    ) {
         if let [link, rest @ ..] = links
             && let Some(far) = self.me.mesh.neighbour(self.me.node, *link)
             && (far.role == Role::Relay || far.node == monitor)
             && self.watch.is_up(*link)
         {
-            out.send(*link, Topic::Gossip, &(Message::Progress { monitor, progress }, rest));
+            let copy = encode(&(Message::Progress { monitor, progress }, rest));
+            if self.forwarder.take_room(&self.me, *link, copy.len(), out.now) {
+                out.send_bytes(*link, Topic::Gossip, copy);
+            }
         }
     }
 

@@ -44,7 +44,7 @@ impl Overview {
         &mut self,
         me: &Identity,
         signed: Signed<Progress>,
-        calls: &Calls,
+        calls: &mut Calls,
         out: &mut Outbox,
     ) -> Result<(), Rejected> {
         let mesh = &me.mesh;

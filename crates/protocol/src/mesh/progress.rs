@@ -20,7 +20,7 @@ pub const TOPOLOGY_HASH: &str = "topology_hash";
 pub const PERIOD: Duration = Duration::from_secs(2);
 /// A node, or one of its streams, that has said nothing for four periods is not believed any longer.
 pub const QUIET: Duration = PERIOD.saturating_mul(4);
-const MAX_BYTES: usize = 32 << 10;
+pub const MAX_BYTES: usize = 32 << 10;
 pub const MAX_SIGHTINGS: usize = 8;
 /// How soon news goes out.
 const PROMPT: Duration = Duration::from_millis(200);

@@ -11,7 +11,7 @@ use std::{
 
 use rankcast_protocol::{Input, MeshMessage};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Role, Sample};
+use rankcast_topology::{Role, Sample, draft::Capacity};
 use rankcast_wire::{Action, Event, Identity, decode};
 
 use crate::{
@@ -137,6 +137,49 @@ fn is_progress_of_another(bytes: &bytes::Bytes, me: &Identity) -> bool {
 fn a_trunk() -> Rig {
     let relays = Sample::new().stream("s", &["a"]).link("a", "b");
     Rig::new(&relays.receiver("x", &["b"]).attach("m", Role::Monitor, &["a"]))
+}
+
+/// A trunk that has faded, so that the feed leaves no room for calls. Words come the other way.
+fn a_faded_trunk() -> Rig {
+    let mut rig = a_trunk();
+    rig.load(3000);
+    rig.set("a", "b", Conditions { capacity: Some(128_000), ..Conditions::default() });
+    rig
+}
+
+#[test]
+fn nodes_behind_a_faded_trunk_are_heard_for_as_long_as_they_run() {
+    let mut rig = a_faded_trunk();
+    rig.load(30_000);
+    assert_eq!(unheard(&mut rig), [""; 0]);
+    rig.world.kill(rig.id("x"));
+    rig.load(8100);
+    assert_eq!(unheard(&mut rig), ["x"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: running nodes are unheard")]
+fn nodes_behind_a_faded_trunk_are_heard_by_a_monitor_that_starts_meanwhile() {
+    let mut rig = a_faded_trunk();
+    rig.world.kill(rig.id("m"));
+    rig.load(5000);
+    rig.world.start(rig.id("m"));
+    rig.load(25_000);
+    assert_eq!(unheard(&mut rig), [""; 0], "known bug: running nodes are unheard");
+}
+
+#[test]
+fn copies_by_a_detour_do_not_crowd_out_the_words_on_a_narrow_link() {
+    // The monitor's one link has room for each word once.
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "h");
+    let relays = relays.link("a", "c").link("c", "d").link("d", "h").attach("m", Role::Monitor, &["h"]);
+    let mut sample = (0..60).fold(relays, |sample, at| sample.receiver(&format!("x{at}"), &["a"]));
+    let narrow = sample.draft.links.iter_mut().find(|link| link.name == "h--m").unwrap();
+    narrow.capacity_mbit = Some(Capacity::Both(0.075));
+    let mut rig = Rig::new(&sample);
+    rig.set("h", "m", Conditions { capacity: Some(75_000), ..Conditions::default() });
+    rig.wait(90_000);
+    assert_eq!(unheard(&mut rig), [""; 0]);
 }
 
 fn raised(rig: &Rig, name: &str, alarm: &str) -> bool {
