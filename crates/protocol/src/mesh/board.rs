@@ -97,7 +97,10 @@ impl Board {
         let urgent = renewed
             || grave(&findings) != last.map(|last| grave(&last.findings)).unwrap_or_default()
             || !findings.starved.iter().all(said);
-        if !((urgent || budget.has(now, REPORTS_IN_A_ROW)) && budget.take(now, 1)) {
+        let afforded = (urgent || budget.has(now, REPORTS_IN_A_ROW)) && budget.take(now, 1);
+        // False packets never wait. That finding lasts a minute, so a link brings it no more often.
+        let known = |link| last.is_some_and(|last| last.findings.accused().any(|said| said == link));
+        if !afforded && findings.accused().all(known) {
             return;
         }
         let number = Report::next_number(last, version);

@@ -40,9 +40,14 @@ pub struct Findings {
 }
 
 impl Findings {
-    /// Whether any link has brought false packets.
+    /// The links that have brought false packets.
+    pub fn accused(&self) -> impl Iterator<Item = LinkId> {
+        self.links.iter().filter(|(_, finding)| finding.false_packets).map(|&(link, _)| link)
+    }
+
+    /// Whether there is any.
     pub fn accuse(&self) -> bool {
-        self.links.iter().any(|(_, finding)| finding.false_packets)
+        self.accused().next().is_some()
     }
 
     /// Withdraws the finding of false packets from the links that are `cleared`.

@@ -12,7 +12,7 @@ use std::{
 use rankcast_protocol::{Input, MeshMessage};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, draft::Capacity};
-use rankcast_wire::{Action, Event, Identity, decode};
+use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Time, decode};
 
 use crate::{
     rig::{Rig, two_paths},
@@ -292,10 +292,10 @@ fn a_naming_by_two_witnesses_reaches_a_monitor_that_was_down_for_over_a_minute()
     assert_eq!(named(&mut rig), ["liar"], "the naming is lost");
 }
 
-/// Each witness has a thousandth of the mesh's links, as a substation of the whole grid has.
-#[test]
-fn two_witnesses_name_a_liar_in_time_after_their_links_flapped_in_a_large_mesh() {
-    let mut sample = two_witnesses().link("a", "hub0");
+/// Each neighbour of `liar` has a thousandth of the mesh's links, as a substation of the whole grid has, and has spent
+/// its share of reports.
+fn after_flaps_in_a_large_mesh(sample: Sample) -> Rig {
+    let mut sample = sample.link("a", "hub0");
     for hub in 1..46 {
         sample =
             (0..hub).fold(sample, |sample, other| sample.link(&format!("hub{other}"), &format!("hub{hub}")));
@@ -307,6 +307,27 @@ fn two_witnesses_name_a_liar_in_time_after_their_links_flapped_in_a_large_mesh()
         rig.world.start(rig.id("liar"));
         rig.wait(2000);
     }
+    rig
+}
+
+#[test]
+fn each_link_that_brings_false_bytes_is_shown_in_time_with_its_sender() {
+    let relays = Sample::new().stream("s", &["liar"]).link("liar", "a").link("liar", "r");
+    let sample =
+        relays.receiver("x", &["liar"]).receiver("y", &["r"]).attach("m", Role::Monitor, &["a", "liar"]);
+    let mut rig = after_flaps_in_a_large_mesh(sample);
+    while rig.world.counters(rig.id("x"))[Counter::FalsePackets] == 0 {
+        assert!(rig.world.now() < Time(60_000_000), "it never lied");
+        rig.load(20);
+    }
+    rig.load(5000);
+    let shown = rig.status("m").bad_links.into_iter().filter(|bad| bad.kind == LinkFault::FalsePackets);
+    assert_eq!(shown.map(|bad| bad.ends.join(">")).collect::<Vec<_>>(), ["liar>r", "liar>x"]);
+}
+
+#[test]
+fn two_witnesses_name_a_liar_in_time_after_their_links_flapped_in_a_large_mesh() {
+    let mut rig = after_flaps_in_a_large_mesh(two_witnesses());
     rig.load(400);
     let twentieth = rig.world.now();
     let names = |(node, event): &(String, Event)| node == "m" && matches!(event, Event::Named { .. });
