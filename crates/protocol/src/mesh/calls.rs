@@ -40,6 +40,8 @@ pub struct Calls {
     /// Each monitor's newest.
     held: BTreeMap<NodeId, Verified<Call>>,
     passed: BTreeMap<NodeId, Budget>,
+    /// When one of those last gave way to a newer, which shows that its monitor runs and is within reach.
+    pub renewed: Time,
     /// When this run made its first call, and its latest ones.
     began: Option<Time>,
     made: VecDeque<(u64, Time)>,
@@ -70,6 +72,7 @@ impl Calls {
         let call = Verified::sign(Call { deployment: me.mesh.deployment, monitor: me.node, number }, &me.key);
         flood(me, &call, None, out);
         self.held.insert(me.node, call);
+        self.renewed = out.now;
         self.began.get_or_insert(out.now);
         self.made.truncate(REMEMBERED - 1);
         self.made.push_front((number, out.now));
@@ -100,7 +103,9 @@ impl Calls {
         } else if has_role(&me.mesh, me.node, Role::Relay) && passed.take(out.now, 1) {
             flood(me, &call, Some(link), out);
         }
-        self.held.insert(call.monitor, call);
+        if self.held.insert(call.monitor, call).is_some() {
+            self.renewed = out.now;
+        }
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, time::Duration};
 
-use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified, take_decoded};
+use rankcast_topology::{Format, Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified, take_decoded};
 use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode, encode};
 
 use super::{
@@ -149,8 +149,8 @@ impl MeshLane {
         }
     }
 
-    /// Passes on another node's progress. The first relay that it reaches sends a copy by a detour, so that no one
-    /// relay can hide the nodes behind it.
+    /// Passes on another node's progress. The first relay that it reaches sends a copy by a detour, so that
+    /// relays on the shortest way cannot hide the nodes behind them.
     fn forward(
         &mut self,
         link: LinkId,
@@ -166,7 +166,7 @@ impl MeshLane {
             (Verdict::Pass { node, turn }, None) => {
                 self.pass_on(monitor, turn, progress.clone(), out);
                 if self.me.mesh.neighbour(self.me.node, link).is_some_and(|far| far.node == node) {
-                    self.send_by_detour(monitor, progress, out);
+                    self.send_by_detour(monitor, turn, progress, out);
                 }
             }
             (Verdict::Excess, _) => out.count(Counter::Throttled, 1),
@@ -175,8 +175,8 @@ impl MeshLane {
         Some(())
     }
 
-    fn send_by_detour(&mut self, monitor: NodeId, progress: Signed<Progress>, out: &mut Outbox) {
-        if let Some(links) = self.routes().detour(monitor).map(<[_]>::to_vec) {
+    fn send_by_detour(&mut self, monitor: NodeId, turn: u64, progress: Signed<Progress>, out: &mut Outbox) {
+        if let Some(links) = self.routes().detour(monitor, turn).map(<[_]>::to_vec) {
             self.pass_along(monitor, &links, progress, out);
         }
     }
@@ -205,10 +205,12 @@ impl MeshLane {
         let (monitors, before) = (self.routes().monitors(), out.actions.len());
         for &monitor in &monitors {
             self.pass_on(monitor, self.teller.told, progress.signed().clone(), out);
-            self.send_by_detour(monitor, progress.signed().clone(), out);
+            self.send_by_detour(monitor, self.teller.told, progress.signed().clone(), out);
         }
         if monitors.is_empty() || out.actions.len() > before {
-            self.teller.sent(out.now);
+            // Below format 4 nobody calls, so a node cannot tell whether a monitor runs.
+            let calls = self.me.mesh.format >= Format::Four && !monitors.is_empty();
+            self.teller.sent(out.now, if calls { self.calls.renewed } else { out.now });
         }
     }
 

@@ -100,6 +100,7 @@ struct Untold {
     number: u64,
     kind: String,
     json: String,
+    at: Time,
     repeats: u8,
     /// For the newest alarm of its kind: until when it goes out after its repeats.
     until: Option<Time>,
@@ -154,6 +155,7 @@ impl Teller {
             number: self.last_event,
             kind: kind(event).into(),
             json,
+            at: now,
             repeats: REPEATS,
             until: matches!(event, Event::Alarm { kind, .. } if is_word(kind)).then_some(now),
         });
@@ -223,11 +225,13 @@ impl Teller {
     }
 
     /// The last account has left the node. Until then its events wait, as a node that is cut off has the most to tell.
-    pub fn sent(&mut self, now: Time) {
+    /// An alarm's time runs only once a monitor has `called` after it.
+    pub fn sent(&mut self, now: Time, called: Time) {
         self.events.retain_mut(|event| {
-            if event.repeats > 0 {
-                (event.repeats, event.until) = (event.repeats - 1, event.until.map(|_| now + ALARM_SHOWN));
+            if event.repeats > 0 || called < event.at {
+                event.until = event.until.map(|_| now + ALARM_SHOWN);
             }
+            event.repeats = event.repeats.saturating_sub(1);
             event.repeats > 0 || event.until.is_some_and(|until| now < until)
         });
         self.sightings.retain_mut(|(_, repeats)| {

@@ -18,8 +18,8 @@ type Distance = (u32, u32);
 #[derive(Default)]
 pub struct Routes {
     toward: BTreeMap<NodeId, Vec<(LinkId, u32)>>,
-    /// On a relay: for each monitor, a second way, if one avoids any relay of the shortest.
-    detours: BTreeMap<NodeId, Vec<LinkId>>,
+    /// On a relay: for each monitor, up to two more ways, which avoid relays of the shortest.
+    detours: BTreeMap<NodeId, Vec<Vec<LinkId>>>,
 }
 
 impl Routes {
@@ -38,12 +38,14 @@ impl Routes {
         };
         let monitors = mesh.nodes.iter().filter(|&(&id, node)| node.role == Role::Monitor && id != me);
         let toward: BTreeMap<_, _> = monitors.map(|(&id, _)| (id, links(id))).collect();
-        let detour = |&monitor| Some((monitor, detour(mesh, [me, monitor], down, named)?));
-        Self { detours: toward.keys().filter(|_| relay).filter_map(detour).collect(), toward }
+        let detours = |&monitor| (monitor, detours(mesh, [me, monitor], down, named));
+        Self { detours: toward.keys().filter(|_| relay).map(detours).collect(), toward }
     }
 
-    pub fn detour(&self, monitor: NodeId) -> Option<&[LinkId]> {
-        self.detours.get(&monitor).map(Vec::as_slice)
+    /// The detours take turns. With more than two, a node that only one reaches would be unheard between its turns.
+    pub fn detour(&self, monitor: NodeId, turn: u64) -> Option<&[LinkId]> {
+        let detours = self.detours.get(&monitor)?;
+        Some(&detours[turn.checked_rem(detours.len() as u64)? as usize])
     }
 
     pub fn monitors(&self) -> Vec<NodeId> {
@@ -59,21 +61,28 @@ impl Routes {
     }
 }
 
-/// The way that shares the fewest relays with the shortest, unless it shares them all.
-fn detour(
+/// The way that shares the fewest relays with the shortest, unless it shares them all. Then one that avoids some of
+/// that way's too, if it gives up nothing for it.
+fn detours(
     mesh: &Mesh,
     [me, monitor]: [NodeId; 2],
     down: &BTreeSet<LinkId>,
     named: &BTreeSet<NodeId>,
-) -> Option<Vec<LinkId>> {
+) -> Vec<Vec<LinkId>> {
     let way = |shunned: &BTreeSet<NodeId>| -> (Vec<LinkId>, BTreeSet<NodeId>) {
         let distances = distances(mesh, monitor, down, shunned);
         let step = |node| distances.get(&node)?.1;
         std::iter::successors(step(me), |&(_, node)| step(node)).unzip()
     };
     let (_, shortest) = way(named);
-    let (links, relays) = way(&(named | &shortest));
-    (!shortest.is_subset(&relays)).then_some(links)
+    let shunned = named | &shortest;
+    let (links, first) = way(&shunned);
+    if shortest.is_subset(&first) {
+        return Vec::new();
+    }
+    let (others, second) = way(&(&shunned | &first));
+    let helps = !first.is_subset(&second) && (&second & &shunned).is_subset(&first);
+    [links].into_iter().chain(helps.then_some(others)).collect()
 }
 
 /// A link that leads nearer to a monitor, and the node at its far end.

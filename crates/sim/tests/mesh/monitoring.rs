@@ -210,17 +210,25 @@ fn a_relay_that_drops_progress_hides_nobody_who_has_a_longer_path() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: running nodes are unheard")]
 fn two_relays_that_drop_progress_hide_nobody_who_has_a_third_path() {
     let relays =
         Sample::new().stream("s", &["a"]).link("a", "h1").link("a", "h2").link("a", "b").link("b", "c");
     let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h1", "h2"]);
     assert_eq!(hidden_by(&sample, &["h1"]), [""; 0]);
-    assert_eq!(hidden_by(&sample, &["h1", "h2"]), [""; 0], "known bug: running nodes are unheard");
+    assert_eq!(hidden_by(&sample, &["h1", "h2"]), [""; 0], "running nodes are unheard");
 }
 
 #[test]
-#[should_panic(expected = "known bug: the alarm never arrives")]
+#[should_panic(expected = "known bug: running nodes are unheard")]
+fn three_relays_that_drop_progress_hide_nobody_who_has_a_fourth_path() {
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c");
+    let relays = relays.link("a", "h1").link("a", "h2").link("a", "h3");
+    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h1", "h2", "h3"]);
+    assert_eq!(hidden_by(&sample, &["h1", "h2"]), [""; 0]);
+    assert_eq!(hidden_by(&sample, &["h1", "h2", "h3"]), [""; 0], "known bug: running nodes are unheard");
+}
+
+#[test]
 fn an_alarm_reaches_a_monitor_that_was_away_for_a_quarter_of_an_hour() {
     let mut rig = a_trunk();
     rig.load(1000);
@@ -233,7 +241,9 @@ fn an_alarm_reaches_a_monitor_that_was_away_for_a_quarter_of_an_hour() {
     assert!(raised(&rig, "s-k1", "disk_refilled") && unheard(&mut rig).is_empty());
     let logged =
         |(node, event): &(String, Event)| node == "m" && format!("{event:?}").contains("disk_refilled");
-    assert!(rig.events.iter().any(logged), "known bug: the alarm never arrives");
+    assert!(rig.events.iter().any(logged), "the alarm never arrives");
+    rig.wait(600_000);
+    assert_eq!(alarms(&mut rig, "s-k1"), [""; 0], "the alarm never ends");
 }
 
 #[test]
