@@ -31,6 +31,8 @@ const FIRST_PROBATION: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 7;
 /// How long a relay that seems dead is avoided as a whole. By then its idle links are found down too.
 const PRESUMED_DEAD: Duration = Duration::from_secs(2);
+/// How long a receiver must be unserved to raise the alarm. A new key takes links down for about a second.
+const UNSERVED_FOR: Duration = Duration::from_secs(3);
 
 struct Probation {
     until: Time,
@@ -48,7 +50,8 @@ pub struct Steer {
     probation: BTreeMap<Direction, Probation>,
     /// Relays that seem dead, and since when.
     silent: BTreeMap<NodeId, Time>,
-    unserved: Vec<Unserved>,
+    /// The receivers that the plans fail, each with the time to say so, unless that is done.
+    unserved: BTreeMap<NodeId, (Unserved, Option<Time>)>,
     planner: Option<Planner>,
     /// Counts copies of plans.
     flood: Budget,
@@ -78,7 +81,7 @@ impl Steer {
             wanted: None,
             probation: BTreeMap::new(),
             silent: BTreeMap::new(),
-            unserved: Vec::new(),
+            unserved: BTreeMap::new(),
             planner: None,
             flood: Budget::new(COPIES_PER_SECOND, 0),
             copies: 0,
@@ -145,13 +148,14 @@ impl Steer {
 
     /// A new rota of plans, if one is due and it differs from the one in force.
     pub fn plan(&mut self, me: &Identity, out: &mut Outbox) -> Option<Vec<Plan>> {
+        self.tell_unserved(me, out);
         let (conditions, _) = self.wanted.take_if(|(_, due)| *due <= out.now)?;
         self.planner.take_if(|planner| planner.mesh().hash() != me.mesh.hash());
         let planner = self.planner.get_or_insert_with(|| Planner::new(&me.mesh));
         let planning = planner.plan(self.stream, me.node, &conditions);
         let last = self.planned.replace((me.mesh.hash(), conditions, out.now));
         let hurried = std::mem::take(&mut self.hurried);
-        self.tell_unserved(planning.unserved, me, out);
+        self.note_unserved(planning.unserved, out.now);
         // Most faults are on links that this stream does not use.
         if self.rota == planning.plans {
             return None;
@@ -165,8 +169,27 @@ impl Steer {
         Some(self.rota.clone())
     }
 
-    fn tell_unserved(&mut self, all: Vec<Unserved>, me: &Identity, out: &mut Outbox) {
-        for unserved in all.iter().filter(|unserved| !self.unserved.contains(unserved)).take(20) {
+    fn note_unserved(&mut self, all: Vec<Unserved>, now: Time) {
+        let dated = |new: Unserved| {
+            let due = match self.unserved.get(&new.receiver) {
+                None => Some(now + UNSERVED_FOR),
+                Some((old, due)) => due.or((*old != new).then_some(now)),
+            };
+            (new.receiver, (new, due))
+        };
+        self.unserved = all.into_iter().map(dated).collect();
+    }
+
+    fn tell_unserved(&mut self, me: &Identity, out: &mut Outbox) {
+        // A plan that is still to be made may serve them.
+        if self.wanted.is_some() {
+            return;
+        }
+        let due = self
+            .unserved
+            .values_mut()
+            .filter_map(|(it, due)| due.take_if(|due| *due <= out.now).and(Some(&*it)));
+        for unserved in Vec::from_iter(due).into_iter().take(20) {
             let cut: Vec<_> = unserved.cut.iter().map(|&link| me.mesh.link_name(link)).collect();
             let detail = format!(
                 "{} cannot get all of {}: mend or widen {}",
@@ -176,7 +199,6 @@ impl Steer {
             );
             out.event(Event::Alarm { kind: "unserved".into(), detail });
         }
-        self.unserved = all;
     }
 
     fn conditions(

@@ -187,6 +187,27 @@ fn raised(rig: &Rig, name: &str, alarm: &str) -> bool {
     own.any(|(_, event)| matches!(event, Event::Alarm { kind, .. } if kind == alarm))
 }
 
+#[test]
+fn a_receiver_is_called_unserved_when_it_is_cut_off_and_not_when_a_key_changes() {
+    let mut sample = one_relay();
+    let mut rig = Rig::new(&sample);
+    for name in ["x", "a", "s"] {
+        let key = Sample::key(&format!("next-{name}"));
+        sample.draft.nodes.iter_mut().find(|node| node.name == name).unwrap().key = key.public().to_string();
+        rig.world.prepare_key(rig.id(name), key);
+        rig.change(&sample, "operator");
+        rig.wait(8000);
+        assert!(!raised(&rig, "s", "unserved"), "after a new key for {name}");
+    }
+    rig.world.kill(rig.id("x"));
+    while !bad_links(&mut rig).contains(&"a--x".into()) {
+        assert!(rig.world.now() < Time(60_000_000), "the cut was not noticed");
+        rig.load(100);
+    }
+    rig.load(3500);
+    assert!(raised(&rig, "s", "unserved"));
+}
+
 /// Who is unheard, a minute after these relays began to drop the progress of others.
 fn hidden_by(sample: &Sample, liars: &'static [&str]) -> Vec<String> {
     let mut rig = rig_with(sample, liars, |honest, me, _| {
