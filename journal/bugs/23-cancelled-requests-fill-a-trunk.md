@@ -15,15 +15,20 @@ grew without end. Two more ways to the same harm turned up in the tests:
 a reminder of a *marker*, a number that nobody wants and that names the time. A neighbour answers any reminder of a request that
 it does not have, behind whatever it has queued, so that answer frees all that was cancelled by then. It is sent again each
 second. A new subscription takes the lowest free owner number, and so what its predecessor left queued. A relay takes a
-neighbour's requests in the order that they came.
+neighbour's lowest numbers first, but what the neighbour asks after a cancel goes behind all of its requests that waited then.
 
 **Why not keep the place for a fixed 3 s.** A cancel that comes in time is never answered, so a receiver whose feed was merely
 late could repair nothing for 3 s. And on a link that needs over 3 s for one window, the queue would still grow. A link that
 never answers a marker holds only its own window, and requests spill past it after one timeout.
 
 **Cost.** One small message each way for each round of cancels. The protocol is unchanged: 0.3.0 answers such a reminder with
-`Lack`, which counts too. Two receivers that catch up behind one relay now share a narrow link further up equally, as they did
-on that relay's own link, where the one further behind used to go first.
+`Lack`, which counts too.
+
+**A hole in the first fix.** It took a neighbour's requests in the order that they came. Two receivers that caught up behind one
+relay then shared a narrow link further up equally, and the one at the edge of expiry lost 43 batches that had room. Now that
+happens only while something behind the same neighbour keeps cancelling. A count of cancels for all neighbours together was
+tried too, and would have let any of them change the order of the others.
 
 **Tests.** `crates/order/tests/delivery/cancelling.rs`. Four fail without the fix. Two are controls, and
 `requests_that_were_cancelled_in_time_hold_up_no_later_repair` guards against the fixed wait.
+`scenarios/outages-of-two-lengths-behind-a-trunk.toml` shows the hole.

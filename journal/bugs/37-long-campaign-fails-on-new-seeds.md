@@ -9,13 +9,25 @@ Two seeds failed, for different reasons. The first is fixed, and the second is o
 **Cause.** A link's loss was remembered for a minute. Plans kept sending spares for it, and repair yields to the live feed.
 
 **Fix.** A sample now also ends when the remembered loss would have filled it. If it then shows under a quarter of that loss, and
-the last sign is 3 s old, the loss is forgotten. A plain memory of 3 s also cured the case. But a quiet link takes longer than
+the last sign is 3 s old, and the node's repairs queue, the loss is forgotten. A plain memory of 3 s also cured the case. But a quiet link takes longer than
 that to fill a sample, so a lasting loss there would have come and gone in plans and in reports.
 
-**Cost.** A loss that comes back after more than 3 s meets a plan without spares again, until it has been measured. A `lossy`
-report ends sooner.
+**A hole in the first fix.** It forgot the loss whether or not repairs queued, so plans flapped under a loss that came and went.
+With a fifth lost for 4 s in every 9, over 100 s:
 
-**Tests.** `scenarios/repair-stays-slow-after-heavy-loss.toml`, which was an expected failure, and
+| build | receptions that fell short | p99, ms |
+| --- | --- | --- |
+| a memory of a minute | 8 | 1,447 |
+| forgotten after 3 s | 88 | 3,039 |
+| after 3 s, doubling each time that it comes back | 18 | 1,551 |
+| after 3 s, while repairs queue | 9 | 1,525 |
+
+Doubling would also have brought the first bug back after a few spells of loss.
+
+**Cost.** While repairs queue, a loss that comes back after more than 3 s meets a plan without spares again, until it has been
+measured.
+
+**Tests.** `scenarios/repair-stays-slow-after-heavy-loss.toml`, which was an expected failure, `scenarios/loss-that-comes-and-goes.toml`, and
 `a_loss_is_forgotten_soon_after_it_ends_and_not_between_the_samples_of_a_quiet_link`.
 
 ## A fade of short links before a kill

@@ -31,10 +31,7 @@ impl Owner {
 
 #[derive(Clone, Default)]
 pub(super) struct Want {
-    /// How many wants were made before it.
-    pub serial: u64,
-    /// Each with the time at which it stops waiting.
-    pub owners: Vec<(Owner, Time)>,
+    pub owners: Vec<Waiter>,
     /// Oldest first. There is at most one for each link.
     pub tries: Vec<Try>,
     /// How often it has been refused, and by which link first. That one is to blame if another has it.
@@ -42,6 +39,17 @@ pub(super) struct Want {
     pub refuser: Option<LinkId>,
     /// What links have answered that was not enough alone.
     pub parts: Vec<(LinkId, Bytes)>,
+}
+
+/// One owner's wait for it.
+#[derive(Clone, Copy)]
+pub(super) struct Waiter {
+    pub owner: Owner,
+    /// When it stops waiting.
+    pub until: Time,
+    /// How many requests the owner had cancelled when it began to wait. Its line is sorted by that, and then by key. The
+    /// lowest keys expire first, but by key alone a reader of old batches that keeps starting again would starve the rest.
+    pub turn: u64,
 }
 
 /// A request on one link.
@@ -73,10 +81,8 @@ pub(super) enum Stand {
 }
 
 impl Want {
-    /// Its place in an owner's line, ahead of its key. A neighbour has divided its window among all who wait there, so its
-    /// requests are taken as they came. By key, one reader of old batches would starve the rest.
-    pub fn turn(&self, owner: Owner) -> u64 {
-        owner.link().map_or(0, |_| self.serial)
+    pub fn waiter(&self, owner: Owner) -> Option<&Waiter> {
+        self.owners.iter().find(|waiter| waiter.owner == owner)
     }
 
     /// Whether a link must be asked.
@@ -87,7 +93,7 @@ impl Want {
     /// Whether an owner or a refusal has lapsed, or a request would `gain` so much life by a renewal.
     pub fn is_due(&self, gain: Duration, now: Time) -> bool {
         let renewed = now + self.life(now);
-        self.owners.iter().any(|&(_, until)| until <= now)
+        self.owners.iter().any(|waiter| waiter.until <= now)
             || self.tries.iter().any(|tried| match tried.stand {
                 Stand::Refused => tried.until <= now,
                 _ => tried.until + gain <= renewed,
@@ -109,18 +115,18 @@ impl Want {
 
     /// The neighbours that wait for it.
     pub fn askers(&self) -> impl Iterator<Item = LinkId> {
-        self.owners.iter().filter_map(|(owner, _)| owner.link())
+        self.owners.iter().filter_map(|waiter| waiter.owner.link())
     }
 
     /// Whether `link` can be asked: it has not been, and somebody else waits.
     pub fn may_ask(&self, link: LinkId) -> bool {
         self.tries.iter().all(|tried| tried.link != link)
-            && self.owners.iter().any(|&(owner, _)| owner != Owner::Link(link))
+            && self.owners.iter().any(|waiter| waiter.owner != Owner::Link(link))
     }
 
     /// How long a request that is sent now would stand.
     pub fn life(&self, now: Time) -> Duration {
-        let until = self.owners.iter().map(|&(_, until)| until).max().unwrap_or_default();
+        let until = self.owners.iter().map(|waiter| waiter.until).max().unwrap_or_default();
         until.since(now).saturating_sub(HOP_TOLL).min(ASK_LIFE)
     }
 }

@@ -18,9 +18,11 @@ const FIRST_HOLD: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 7;
 /// How long a fault is remembered after its last sign.
 const MEMORY: Duration = Duration::from_secs(60);
-/// Spares for a loss that is past take the room in which its gap must be repaired. So a loss is forgotten this soon after
-/// its last sign, if a whole sample has shown under a quarter of it.
+/// Spares for a loss that is past take the room in which its gap must be repaired. So while repairs queue, a loss is
+/// forgotten this soon after its last sign, if a whole sample has shown under a quarter of it.
 const LOSS_MEMORY: Duration = Duration::from_secs(3);
+/// How long word that repairs queue holds. Lanes repeat it ten times as often.
+const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
 /// Loss is judged over this many datagrams, or this many losses, times the declared length of a burst.
 const LOSS_SAMPLE: (u64, u64) = (20_000, 150);
 /// The first few failed seals may be strays from an earlier connection.
@@ -71,6 +73,8 @@ struct Stream {
 pub struct Watch {
     links: BTreeMap<LinkId, Seen>,
     streams: BTreeMap<StreamId, Stream>,
+    /// Until when this node's repairs count as queueing.
+    backlogged_until: Time,
 }
 
 impl Watch {
@@ -106,6 +110,11 @@ impl Watch {
         }
     }
 
+    /// A stream's requests for repairs wait for a full link.
+    pub fn backlogged(&mut self, now: Time) {
+        self.backlogged_until = now + BACKLOG_MEMORY;
+    }
+
     pub fn health(&mut self, link: LinkId, health: LinkHealth, declared: Loss, now: Time) {
         let Some(seen) = self.links.get_mut(&link) else { return };
         if !seen.up || seen.is_down(now) {
@@ -123,7 +132,9 @@ impl Watch {
         let foretold = seen.loss.map_or(0, |(held, _)| sent.saturating_mul(held.permille.into()) / 1000);
         let telling =
             seen.loss.is_some_and(|(held, _)| foretold >= LOSS_SAMPLE.1 * u64::from(held.burst.max(1)));
-        seen.loss.take_if(|(_, at)| telling && lost < foretold / 4 && now.since(*at) >= LOSS_MEMORY);
+        // Spares that are in nobody's way stay, since a loss often comes back.
+        let ended = telling && lost < foretold / 4 && now < self.backlogged_until;
+        seen.loss.take_if(|(_, at)| ended && now.since(*at) >= LOSS_MEMORY);
         // A few long runs are a stall or a brief outage, which spares could not have covered.
         if telling || sent >= LOSS_SAMPLE.0 * burst || (lost >= LOSS_SAMPLE.1 * burst && runs >= 20) {
             seen.loss_from = health;
@@ -241,7 +252,7 @@ mod tests {
     use super::*;
 
     /// Whether a link counts as lossy at the end of each second, in which it carries so many datagrams and loses so many.
-    fn lossy(seconds: impl Iterator<Item = (u64, u64)>) -> Vec<bool> {
+    fn lossy(backlogged: bool, seconds: impl Iterator<Item = (u64, u64)>) -> Vec<bool> {
         let (link, mut health) = (LinkId(0), LinkHealth::default());
         let mut watch = Watch { links: [(link, Seen::default())].into(), ..Watch::default() };
         watch.link(link, true, Time(0));
@@ -249,6 +260,9 @@ mod tests {
             health.received += sent - lost;
             (health.lost, health.loss_runs) = (health.lost + lost, health.loss_runs + lost);
             let now = Time(second * 1_000_000);
+            if backlogged {
+                watch.backlogged(now);
+            }
             watch.health(link, health, Loss { permille: 1, burst: 1 }, now);
             watch.findings(now).links.iter().any(|(_, finding)| finding.loss.is_some())
         };
@@ -258,10 +272,16 @@ mod tests {
     #[test]
     fn a_loss_is_forgotten_soon_after_it_ends_and_not_between_the_samples_of_a_quiet_link() {
         assert_eq!(
-            lossy([(1000, 300), (1000, 0), (1000, 0), (1000, 0)].into_iter()),
+            lossy(true, [(1000, 300), (1000, 0), (1000, 0), (1000, 0)].into_iter()),
             [true, true, true, false]
         );
-        assert!(lossy([(100, 5); 200].into_iter())[30..].iter().all(|&lossy| lossy));
+        assert!(lossy(true, [(100, 5); 200].into_iter())[30..].iter().all(|&lossy| lossy));
+    }
+
+    #[test]
+    fn a_loss_that_comes_and_goes_is_remembered_while_no_repairs_queue() {
+        let seconds = (0..100).map(|second| (1000, if second % 10 == 0 { 300 } else { 0 }));
+        assert_eq!(lossy(false, seconds), [true; 100]);
     }
 
     /// Whether a link is called corrupting, if 50 seals fail in this second of a session that lasts so many.

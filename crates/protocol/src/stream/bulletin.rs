@@ -18,11 +18,20 @@ pub struct Bulletin {
     /// With when to say it again, which shows that the lane still runs and makes up for a dropped note.
     standing: Option<(Standing, Time)>,
     tallies: Tallies,
+    /// When a backlog may be told of again.
+    backlog_due: Time,
 }
 
 impl Bulletin {
     pub fn new(stream: StreamId) -> Self {
-        Self { stream, due: Time(0), owed: false, standing: None, tallies: Tallies::default() }
+        Self {
+            stream,
+            due: Time(0),
+            owed: false,
+            standing: None,
+            tallies: Tallies::default(),
+            backlog_due: Time(0),
+        }
     }
 
     /// Sends what has changed, unless the last bulletin is recent.
@@ -49,6 +58,14 @@ impl Bulletin {
         }
         if out.notes.len() > before {
             self.due = out.io.now + PERIOD;
+        }
+    }
+
+    /// Says that repairs queue, for as long as they do.
+    pub fn post_backlog(&mut self, backlogged: bool, out: &mut Output) {
+        if backlogged && out.io.now >= self.backlog_due {
+            self.backlog_due = out.io.now + PERIOD;
+            out.notes.push((Lane::Mesh, Note::Backlogged));
         }
     }
 

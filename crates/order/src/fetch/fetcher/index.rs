@@ -9,7 +9,7 @@ use super::{Account, Fetcher};
 use crate::fetch::{
     Key,
     upstream::Upstream,
-    want::{Owner, Stand, Want},
+    want::{Owner, Stand, Waiter, Want},
 };
 
 /// Each owner's probes a second. More would keep a slow mesh slow, and one that wins moves all requests.
@@ -23,7 +23,12 @@ impl<K: Key> Fetcher<K> {
     }
 
     pub(super) fn account(&mut self, owner: Owner) -> &mut Account<K> {
-        let new = || Account { wanted: 0, ready: BTreeSet::new(), probes: Budget::new(PROBES, PROBE_BURST) };
+        let new = || Account {
+            wanted: 0,
+            cancels: 0,
+            ready: BTreeSet::new(),
+            probes: Budget::new(PROBES, PROBE_BURST),
+        };
         self.accounts.entry(owner).or_insert_with(new)
     }
 
@@ -46,10 +51,10 @@ impl<K: Key> Fetcher<K> {
             upstream.open.remove(&(tried.sent, key));
             upstream.release(tried.payer);
         }
-        for &(owner, _) in &want.owners {
+        for &Waiter { owner, turn, .. } in &want.owners {
             let account = self.account(owner);
             account.wanted -= 1;
-            account.ready.remove(&(want.turn(owner), key));
+            account.ready.remove(&(turn, key));
         }
         Some(want)
     }
@@ -79,10 +84,10 @@ impl<K: Key> Fetcher<K> {
             upstream.open.extend((tried.stand == Stand::Open).then_some((tried.sent, key)));
             *upstream.in_flight.entry(tried.payer).or_default() += 1;
         }
-        for &(owner, _) in &want.owners {
+        for &Waiter { owner, turn, .. } in &want.owners {
             let account = self.account(owner);
             account.wanted += 1;
-            account.ready.extend(want.is_ready().then_some((want.turn(owner), key)));
+            account.ready.extend(want.is_ready().then_some((turn, key)));
         }
         self.wants.insert(key, want);
     }
