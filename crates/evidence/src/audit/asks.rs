@@ -1,48 +1,86 @@
 //! An auditor's requests that are still open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rankcast_topology::{LinkId, StreamId};
-use rankcast_wire::{Lane, Outbox, Time};
+use rankcast_topology::{LinkId, NodeId};
+use rankcast_wire::{Identity, Lane, Outbox, Time};
 
-use crate::fetch::{Message, PATIENCE, Route, Want};
+use crate::{
+    Terms,
+    fetch::{Message, Route, Router, Want, patience},
+};
+
+#[derive(Debug)]
+struct Ask<T> {
+    holder: NodeId,
+    route: Vec<LinkId>,
+    until: Time,
+    purpose: T,
+}
 
 /// Requests, each with what it is for. One takes a single answer, and only from the link that it left by, so
 /// nobody can make the auditor check more than it asked for.
 #[derive(Debug)]
 pub(super) struct Asks<T> {
+    node: NodeId,
     secret: [u8; 32],
     count: u64,
-    open: BTreeMap<(u64, LinkId), (Time, T)>,
+    router: Router,
+    open: BTreeMap<(u64, LinkId), Ask<T>>,
 }
 
-impl<T> Asks<T> {
-    pub fn new(secret: [u8; 32]) -> Self {
-        Self { secret, count: 0, open: BTreeMap::new() }
+impl<T: Copy> Asks<T> {
+    pub fn new(identity: &Identity) -> Self {
+        let secret = identity.seed("packet requests");
+        Self { node: identity.node, secret, count: 0, router: Router::default(), open: BTreeMap::new() }
     }
 
-    pub fn send(&mut self, stream: StreamId, links: Vec<LinkId>, want: Want, purpose: T, out: &mut Outbox) {
-        let Some(&first) = links.first() else { return };
+    /// A number that nobody else can foresee.
+    pub fn draw(&mut self) -> u64 {
         self.count += 1;
         let hash = blake3::keyed_hash(&self.secret, &self.count.to_le_bytes());
-        let id = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
-        self.open.insert((id, first), (out.now + PATIENCE, purpose));
-        Message::Ask(Route { id, links, hop: 0 }, want).send(first, Lane::Stream(stream), out);
+        u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
-    pub fn answered(&mut self, id: u64, link: LinkId) -> Option<T> {
-        self.open.remove(&(id, link)).map(|(_, purpose)| purpose)
+    /// Asks a relay by each of its routes, which avoid the `shunned` where they can.
+    pub fn send(
+        &mut self,
+        terms: &Terms,
+        (holder, shunned): (NodeId, &BTreeSet<NodeId>),
+        want: &Want,
+        purpose: T,
+        out: &mut Outbox,
+    ) {
+        let (mesh, lane) = (&terms.plan().mesh, Lane::Stream(terms.header().stream));
+        for route in self.router.routes(mesh, self.node, holder, shunned) {
+            let (id, first, until) = (self.draw(), route[0], out.now + patience(mesh, &route));
+            Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone()).send(first, lane, out);
+            self.open.insert((id, first), Ask { holder, route, until, purpose });
+        }
+    }
+
+    /// Closes a request, and returns its purpose. `is_true` judges the answer, if that can still be done.
+    pub fn answered(&mut self, id: u64, link: LinkId, is_true: impl FnOnce(T) -> Option<bool>) -> Option<T> {
+        let Ask { holder, route, purpose, .. } = self.open.remove(&(id, link))?;
+        match is_true(purpose) {
+            Some(true) => self.router.worked(holder, &route),
+            Some(false) => self.router.failed(holder, &route),
+            None => {}
+        }
+        Some(purpose)
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.open.retain(|_, (until, _)| now < *until);
+        for (_, ask) in self.open.extract_if(.., |_, ask| ask.until <= now) {
+            self.router.failed(ask.holder, &ask.route);
+        }
     }
 
     pub fn purposes(&self) -> impl Iterator<Item = &T> {
-        self.open.values().map(|(_, purpose)| purpose)
+        self.open.values().map(|ask| &ask.purpose)
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.open.values().map(|&(until, _)| until).min()
+        self.open.values().map(|ask| ask.until).min()
     }
 }

@@ -7,10 +7,10 @@ use std::{
 };
 
 use rankcast_topology::{LinkId, NodeId, PublicKey, StreamId};
-use rankcast_wire::{Counter, Identity, Lane, Outbox, Time};
+use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Time};
 
 use super::{
-    Job, Verdict,
+    Finding, Job, Verdict,
     asks::Asks,
     case::Case,
     replay::{Place, Replay},
@@ -18,14 +18,17 @@ use super::{
 };
 use crate::{
     Cited, Proof, Terms,
-    fetch::{Message, Want, disjoint_routes},
+    fetch::{Message, Want},
     live::entry::Entry,
 };
 
-/// The most inquiries that are open at once: usually, and for an error not yet explained.
-const OPEN: [usize; 2] = [4, 16];
-/// How long a relay's stage waits for its next turn: after one with no answer, and after it was cleared.
-const TURNS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
+/// The most inquiries that are open at once: usually, and for an error not yet explained. A suspect whose parent
+/// never answers keeps two or three open, and one holds a generation's packets at most.
+const OPEN: [usize; 2] = [16, 32];
+/// A turn uses up a secret share of so many milliseconds, so that a suspect cannot lie between its turns.
+const TURN_MS: u64 = 1_000;
+/// The milliseconds that can be saved up, for errors of a kind that has been rare. That is about four turns.
+const SAVED_MS: u64 = 2 * TURN_MS;
 /// A suspect is listed as unverifiable after so many inquiries in a row came to nothing.
 const FAILURES: u8 = 3;
 /// The least time between two notices that a stream is dirty.
@@ -34,16 +37,9 @@ const NOTICE_GAP: Duration = Duration::from_secs(1);
 /// A relay in one stream, with which of its stages it is.
 type Suspect = (StreamId, NodeId, usize);
 
-#[derive(Debug, Default)]
-struct Record {
-    next_turn: Time,
-    failures: u8,
-}
-
 #[derive(Debug)]
 struct Inquiry {
-    /// Tells it from earlier inquiries into the same suspect, whose answers may still come.
-    number: u64,
+    suspect: Suspect,
     terms: Terms,
     generation: u8,
     entry: std::sync::Arc<Entry>,
@@ -54,11 +50,14 @@ struct Inquiry {
 
 #[derive(Debug)]
 pub(super) struct Inquiries {
-    node: NodeId,
-    records: BTreeMap<Suspect, Record>,
-    open: BTreeMap<Suspect, Inquiry>,
+    /// Each kind of error has turns of its own, so that the known liar's usual ones do not use them up.
+    turns: BTreeMap<(Suspect, Finding), Budget>,
+    /// How many inquiries in a row have come to nothing.
+    failures: BTreeMap<Suspect, u8>,
+    /// By their numbers.
+    open: BTreeMap<u64, Inquiry>,
     /// Each request is for one input of a numbered inquiry.
-    asks: Asks<(Suspect, u64, usize)>,
+    asks: Asks<(u64, usize)>,
     opened: u64,
     next_notice: BTreeMap<StreamId, Time>,
 }
@@ -66,10 +65,10 @@ pub(super) struct Inquiries {
 impl Inquiries {
     pub fn new(identity: &Identity) -> Self {
         Self {
-            node: identity.node,
-            records: BTreeMap::new(),
+            turns: BTreeMap::new(),
+            failures: BTreeMap::new(),
             open: BTreeMap::new(),
-            asks: Asks::new(identity.seed("packet requests")),
+            asks: Asks::new(identity),
             opened: 0,
             next_notice: BTreeMap::new(),
         }
@@ -91,13 +90,19 @@ impl Inquiries {
         self.notify(job, out);
         let turn = |&at: &Place| {
             let suspect = suspect(&job.terms, at);
-            (self.records.get(&suspect).map_or(Time(0), |record| record.next_turn), suspect, at)
+            (self.turns.get(&(suspect, job.finding)).map_or(Time(0), |turns| turns.holds_at(0)), suspect, at)
         };
         let mut turns: Vec<_> = case.suspects.iter().map(turn).collect();
         turns.sort();
         for (turn, suspect, at) in turns {
-            let due = unexplained || (turn <= out.now && !self.open.contains_key(&suspect));
+            let due = unexplained || turn <= out.now;
             if due && self.open.len() < OPEN[usize::from(unexplained)] && !case.cites_forgery(at) {
+                let turns =
+                    self.turns.entry((suspect, job.finding)).or_insert(Budget::new(1_000.0, SAVED_MS));
+                // Inquiries that are out of turn run up no debt.
+                if turn <= out.now {
+                    turns.charge(out.now, self.asks.draw() % TURN_MS);
+                }
                 self.inquire(suspect, at, &mut case.replay, liars, out);
             }
         }
@@ -141,53 +146,49 @@ impl Inquiries {
                 used: input.used.clone(),
             };
             let holder = plan.plan.stages[usize::from(feed.parent)].node;
-            for route in disjoint_routes(&plan.mesh, self.node, holder, &shunned) {
-                self.asks.send(suspect.0, route, want.clone(), (suspect, number, index), out);
-            }
+            self.asks.send(terms, (holder, &shunned), &want, (number, index), out);
         }
         out.count(Counter::Inquiries, 1);
-        self.records.entry(suspect).or_default().next_turn = out.now + TURNS[0];
         self.open.insert(
-            suspect,
-            Inquiry { number, terms: terms.clone(), generation, entry: replayed.entry.clone(), proof, cited },
+            number,
+            Inquiry {
+                suspect,
+                terms: terms.clone(),
+                generation,
+                entry: replayed.entry.clone(),
+                proof,
+                cited,
+            },
         );
     }
 
     /// Takes fetched packets. Returns a proof if they were the last missing, and the suspect lied.
-    pub fn answer(
-        &mut self,
-        id: u64,
-        link: LinkId,
-        cited: Cited,
-        out: &mut Outbox,
-    ) -> Option<(Proof, Terms)> {
-        let (suspect, number, index) = self.asks.answered(id, link)?;
-        let inquiry = self.open.get_mut(&suspect).filter(|inquiry| inquiry.number == number)?;
-        if inquiry.cited[index].is_none() {
+    pub fn answer(&mut self, id: u64, link: LinkId, cited: Cited) -> Option<(Proof, Terms)> {
+        let (number, _) = self.asks.answered(id, link, |(number, index)| {
+            let inquiry = self.open.get_mut(&number).filter(|inquiry| inquiry.cited[index].is_none())?;
             let (statement, generation) = (inquiry.entry.statement(), inquiry.generation);
             let input = &statement.mixed(generation)?.inputs[index];
             let root = inquiry.entry.parent(input).statement().mixed(generation)?.root;
             let vouched = cited.vouched(statement, input, generation, &root, &inquiry.terms);
             inquiry.cited[index] = vouched.map(|_| cited);
-        }
-        if inquiry.cited.contains(&None) {
+            Some(inquiry.cited[index].is_some())
+        })?;
+        if self.open.get(&number)?.cited.contains(&None) {
             return None;
         }
-        let Inquiry { terms, generation, proof, cited, .. } = self.open.remove(&suspect)?;
-        self.records.insert(suspect, Record { next_turn: out.now + TURNS[1], failures: 0 });
+        let Inquiry { suspect, terms, generation, proof, cited, .. } = self.open.remove(&number)?;
+        self.failures.remove(&suspect);
         Some((proof.with_replay(generation, cited).if_sound(&terms)?, terms))
     }
 
     /// Gives up on the inquiries that have no request left open.
     pub fn tick(&mut self, verdicts: &mut Vec<Verdict>, out: &mut Outbox) {
         self.asks.expire(out.now);
-        let waiting: BTreeSet<_> = self.asks.purposes().map(|&(_, number, _)| number).collect();
-        let stuck = |_: &Suspect, inquiry: &mut Inquiry| !waiting.contains(&inquiry.number);
-        for (suspect, _) in self.open.extract_if(.., stuck) {
-            let record = self.records.entry(suspect).or_default();
-            record.next_turn = out.now + TURNS[0];
-            record.failures = (record.failures + 1) % FAILURES;
-            if record.failures == 0 {
+        let waiting: BTreeSet<_> = self.asks.purposes().map(|&(number, _)| number).collect();
+        for (_, Inquiry { suspect, .. }) in self.open.extract_if(.., |number, _| !waiting.contains(number)) {
+            let failures = self.failures.entry(suspect).or_default();
+            *failures = (*failures + 1) % FAILURES;
+            if *failures == 0 {
                 verdicts.push(Verdict::Unverifiable { relay: suspect.1 });
             }
         }

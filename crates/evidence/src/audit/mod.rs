@@ -110,7 +110,7 @@ impl Auditor {
             out.count(Counter::Malformed, 1);
             return None;
         };
-        let (proof, terms) = self.inquiries.answer(route.id, link, cited, out)?;
+        let (proof, terms) = self.inquiries.answer(route.id, link, cited)?;
         self.publish(proof, &terms)
     }
 

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rankcast_topology::{Code, LinkId, MAX_BATCH_BYTES};
+use rankcast_topology::{LinkId, MAX_BATCH_BYTES, Mesh};
 use rankcast_wire::Time;
 
-use super::{PATIENCE, Route};
+use super::{Route, patience};
 use crate::statement::offsets;
 
-/// The most requests that are open for one link: as many as its quota admits while their auditors wait.
+/// The most requests that are open for one link: as many as its quota admits in a second, and at once.
 const MOST_OPEN: usize = 3_000;
 /// Covers an answer's route and lengths, and the 8 KiB that open the widest slice.
 const BESIDE_PACKETS: usize = 10 << 10;
@@ -20,17 +20,18 @@ type Key = (u64, Vec<LinkId>, u8);
 pub(super) struct Passed {
     /// Each with the size of the largest true answer.
     open: BTreeMap<Key, usize>,
-    /// By the link that they came over, so that no neighbour displaces another's. Oldest first.
+    /// By the link that they came over, so that no neighbour displaces another's. Oldest first, each with
+    /// when its auditor stops waiting.
     came: BTreeMap<LinkId, VecDeque<(Time, Key)>>,
 }
 
 impl Passed {
     /// Notes a request for the packets `used`, which came over `link` and leaves on `route`.
-    pub fn add(&mut self, link: LinkId, route: &Route, used: &[u8], code: Code, now: Time) {
+    pub fn add(&mut self, link: LinkId, route: &Route, used: &[u8], mesh: &Mesh, now: Time) {
         let key = (route.id, route.links.clone(), route.hop);
-        let largest = offsets(used).count() * code.packet_len(MAX_BATCH_BYTES) + BESIDE_PACKETS;
+        let largest = offsets(used).count() * mesh.code.packet_len(MAX_BATCH_BYTES) + BESIDE_PACKETS;
         self.open.insert(key.clone(), largest);
-        self.came.entry(link).or_default().push_back((now, key));
+        self.came.entry(link).or_default().push_back((now + patience(mesh, &route.links), key));
         self.expire(now);
     }
 
@@ -43,7 +44,7 @@ impl Passed {
     fn expire(&mut self, now: Time) {
         self.came.retain(|_, came| {
             while let crowded = came.len() > MOST_OPEN
-                && let Some((_, key)) = came.pop_front_if(|(at, _)| crowded || *at + PATIENCE <= now)
+                && let Some((_, key)) = came.pop_front_if(|(until, _)| crowded || *until <= now)
             {
                 self.open.remove(&key);
             }

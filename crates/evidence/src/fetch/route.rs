@@ -1,24 +1,85 @@
 //! Paths through relays.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankcast_topology::{LinkId, MAX_HOPS, Mesh, NodeId, Role};
 
-/// Up to two routes that share no relay on the way and cross none of `shunned`. Where there is none, the
-/// shortest route of all, since a suspect may be honest.
-pub(crate) fn disjoint_routes(
-    mesh: &Mesh,
-    from: NodeId,
-    to: NodeId,
-    shunned: &BTreeSet<NodeId>,
-) -> Vec<Vec<LinkId>> {
-    let links = |path: Vec<(LinkId, NodeId)>| path.into_iter().map(|(link, _)| link).collect();
-    let Some(first) = shortest(mesh, from, to, shunned) else {
-        return shortest(mesh, from, to, &BTreeSet::new()).into_iter().map(links).collect();
+/// What a hop costs beside its link's delay, so that of two ways over short links the one with fewer hops wins.
+const HOP: Duration = Duration::from_millis(1);
+/// What an answer may take beyond its route's round trip: enough for queues, and for lost pieces to be sent again.
+const SLACK: Duration = Duration::from_secs(1);
+/// The most links that are remembered as unanswered for one relay. That is several of the longest routes.
+const MOST_UNANSWERED: usize = 4 * MAX_HOPS;
+
+/// Chooses an auditor's routes. It cannot tell which links are down or which relays drop requests, so it turns
+/// away from the links that have brought no answer.
+#[derive(Debug, Default)]
+pub(crate) struct Router {
+    /// For each relay that is asked: the requests that each link has carried since it last brought an answer.
+    unanswered: BTreeMap<NodeId, BTreeMap<LinkId, u32>>,
+}
+
+impl Router {
+    /// Up to two routes that share no relay on the way and cross none of `shunned`. Unless there are two and both
+    /// have a good record, it adds the best route of all, since a suspect may be honest.
+    pub fn routes(
+        &mut self,
+        mesh: &Mesh,
+        from: NodeId,
+        to: NodeId,
+        shunned: &BTreeSet<NodeId>,
+    ) -> Vec<Vec<LinkId>> {
+        let unanswered = self.unanswered.entry(to).or_default();
+        if unanswered.len() > MOST_UNANSWERED {
+            unanswered.clear();
+        }
+        let best = |shunned: &BTreeSet<NodeId>| {
+            let penalty = |link| SLACK * unanswered.get(&link).copied().unwrap_or(0);
+            let ways = ways(mesh, to, shunned, |node| node == from, penalty);
+            let step = |node: NodeId| ways.get(&node).map(|way| (way.link, way.next));
+            let path: Vec<_> = std::iter::successors(step(from), |&(_, node)| step(node)).collect();
+            (1..=MAX_HOPS).contains(&path.len()).then_some(path)
+        };
+        let mut paths = Vec::from_iter(best(shunned));
+        let taken = paths.iter().flatten().map(|&(_, node)| node).chain(shunned.iter().copied()).collect();
+        paths.extend(best(&taken).filter(|second| !paths.contains(second)));
+        if paths.len() < 2 || paths.iter().flatten().any(|(link, _)| unanswered.contains_key(link)) {
+            paths.extend(best(&BTreeSet::new()).filter(|any| !paths.contains(any)));
+        }
+        paths.into_iter().map(|path| path.into_iter().map(|(link, _)| link).collect()).collect()
+    }
+
+    /// Notes that a request for a relay has brought no true answer.
+    pub fn failed(&mut self, to: NodeId, route: &[LinkId]) {
+        let unanswered = self.unanswered.entry(to).or_default();
+        for &link in route {
+            unanswered.entry(link).and_modify(|count| *count = count.saturating_add(1)).or_insert(1);
+        }
+    }
+
+    /// Notes that one has.
+    pub fn worked(&mut self, to: NodeId, route: &[LinkId]) {
+        self.unanswered.entry(to).or_default().retain(|link, _| !route.contains(link));
+    }
+}
+
+/// How long the answer to a request on this route may take.
+pub(crate) fn patience(mesh: &Mesh, links: &[LinkId]) -> Duration {
+    SLACK + 2 * links.iter().filter_map(|link| mesh.links.get(link)).map(|link| link.delay).sum::<Duration>()
+}
+
+/// The longest round trip between a relay and a receiver, if it has to go round any one of the relay's neighbours.
+pub(super) fn longest_round_trip(mesh: &Mesh, relay: NodeId) -> Duration {
+    let is_receiver = |node| mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Receiver);
+    let suspects = mesh.neighbours(relay).iter().filter(|far| far.role == Role::Relay).map(|far| far.node);
+    let farthest = |suspect: Option<NodeId>| {
+        let ways = ways(mesh, relay, &suspect.into_iter().collect(), is_receiver, |_| Duration::ZERO);
+        ways.into_iter().filter(|&(node, _)| is_receiver(node)).map(|(_, way)| way.cost).max()
     };
-    let taken = first.iter().map(|&(_, node)| node).chain(shunned.iter().copied()).collect();
-    let second = shortest(mesh, from, to, &taken).filter(|second| *second != first);
-    [first].into_iter().chain(second).map(links).collect()
+    2 * suspects.map(Some).chain([None]).filter_map(farthest).max().unwrap_or_default()
 }
 
 /// Whether an auditor could have chosen these links: from a receiver, through relays, and to none of them twice.
@@ -35,25 +96,36 @@ pub(super) fn is_route(mesh: &Mesh, links: &[LinkId]) -> bool {
     links.len() <= MAX_HOPS && auditor.and_then(|auditor| links.iter().try_fold(auditor, step)).is_some()
 }
 
-/// Each link with the node that it leads to.
-fn shortest(
+/// A node's best way to a relay: its cost, and its first step.
+struct Way {
+    cost: Duration,
+    link: LinkId,
+    next: NodeId,
+}
+
+/// Dijkstra's search from a relay, through other relays, as far as the nodes that are `wanted`.
+fn ways(
     mesh: &Mesh,
-    from: NodeId,
     to: NodeId,
     shunned: &BTreeSet<NodeId>,
-) -> Option<Vec<(LinkId, NodeId)>> {
-    // Searching from the far end leaves each node with its next step.
-    let (mut step, mut next) = (BTreeMap::new(), VecDeque::from([to]));
-    while let Some(node) = next.pop_front().filter(|_| !step.contains_key(&from)) {
-        for neighbour in mesh.neighbours(node) {
-            let open = neighbour.role == Role::Relay && !shunned.contains(&neighbour.node);
-            if (open || neighbour.node == from) && neighbour.node != to && !step.contains_key(&neighbour.node)
-            {
-                step.insert(neighbour.node, (neighbour.link, node));
-                next.push_back(neighbour.node);
+    wanted: impl Fn(NodeId) -> bool,
+    penalty: impl Fn(LinkId) -> Duration,
+) -> BTreeMap<NodeId, Way> {
+    let (mut ways, mut reached) = (BTreeMap::<_, Way>::new(), BTreeSet::from([(Duration::ZERO, to)]));
+    while let Some((cost, next)) = reached.pop_first() {
+        for far in mesh.neighbours(next).iter().filter(|far| far.node != to) {
+            let open = far.role == Role::Relay && !shunned.contains(&far.node);
+            if !open && !wanted(far.node) {
+                continue;
+            }
+            let cost = cost + HOP + mesh.links[&far.link].delay + penalty(far.link);
+            if ways.get(&far.node).is_none_or(|known| cost < known.cost) {
+                if let Some(worse) = ways.insert(far.node, Way { cost, link: far.link, next }) {
+                    reached.remove(&(worse.cost, far.node));
+                }
+                reached.extend(open.then_some((cost, far.node)));
             }
         }
     }
-    let path: Vec<_> = std::iter::successors(step.get(&from), |(_, node)| step.get(node)).copied().collect();
-    (1..=MAX_HOPS).contains(&path.len()).then_some(path)
+    ways
 }

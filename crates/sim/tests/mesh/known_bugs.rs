@@ -57,10 +57,10 @@ fn a_second_liar_that_drops_auditors_requests_is_named_with_no_way_round_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the second liar is not named")]
 fn a_second_liar_is_named_while_the_shortest_way_round_it_is_down() {
     let sample = detour(detour(two_liars(), &["detour"]), &["far1", "far2"]);
-    assert!(second_liar_is_named(&sample, false, &["detour"]), "known bug: the second liar is not named");
+    assert!(second_liar_is_named(&sample, false, &["detour"]));
+    assert!(second_liar_is_named(&sample, true, &["detour"]));
 }
 
 /// What the monitor names, 5 s after the liar's 20th false generation. It must show one of these links by then.
