@@ -17,7 +17,9 @@ mod step;
 mod terms;
 
 pub use admissible::{Claim, Inadmissible, admissible};
-pub use audit::{Arrival, Auditor, Finding, Job, MAX_SIGHTED_LINKS, Sighting, Verdict, narrow};
+pub use audit::{
+    Arrival, Auditor, Finding, Job, MAX_SIGHTED_LINKS, Sighting, Tainted, TrailAuditor, Verdict, narrow,
+};
 pub use fetch::{Sent, Witness};
 pub use live::{Emission, Emitter, Flaw, Intake, Trail, Voucher};
 pub use proof::{

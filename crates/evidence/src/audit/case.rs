@@ -7,11 +7,11 @@ use rankcast_topology::PublicKey;
 use rankcast_wire::Batch;
 
 use super::{
-    Arrival, Job,
+    Arrival, Job, Tainted,
     replay::{Place, Replay, place},
     work,
 };
-use crate::{Intake, Proof, Trail, live::entry::claims};
+use crate::{Intake, Proof, Terms, Trail, live::entry::claims};
 
 /// What one [`Arrival`] shows about its uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,13 +37,32 @@ pub(super) struct Case {
 impl Case {
     /// Looks at each arrival. There is no case if the job's batch is not its generation's.
     pub fn open(job: &Job) -> Option<Self> {
-        let expected = job.terms.header().batches.get(usize::from(job.generation))?;
-        let batch =
-            Some(&job.batch).filter(|batch| batch.info().hash == expected.hash).map(Batch::payload)?;
-        let replay = Replay::new(job.terms.clone(), job.generation, batch.get(..expected.len as usize)?)?;
-        let mut case = Self { replay, arrivals: Vec::new(), proofs: Vec::new(), suspects: Vec::new() };
+        let mut case = Self::new(&job.terms, job.generation, &job.batch)?;
         case.arrivals = job.arrivals.iter().map(|arrival| case.examine(arrival)).collect();
         Some(case)
+    }
+
+    /// A case in which any of the trails may be tainted.
+    pub fn of_trails(Tainted { terms, batch, trails, .. }: &Tainted) -> Option<Self> {
+        let mut case = Self::new(terms, batch.index() as u8, batch)?;
+        for bytes in trails {
+            case.replay.work += bytes.len() / 128;
+            let tip = Trail::new(terms.clone()).tip(bytes);
+            let Some(tip) = tip.filter(|tip| tip.statement().mixed(case.replay.generation).is_some()) else {
+                continue;
+            };
+            case.replay.add(&tip);
+            case.arrivals.push((Conduct::Tainted, Some(place(&tip))));
+        }
+        Some(case)
+    }
+
+    fn new(terms: &Terms, generation: u8, batch: &Batch) -> Option<Self> {
+        let expected = terms.header().batches.get(usize::from(generation))?;
+        let batch = Some(batch).filter(|batch| batch.info().hash == expected.hash)?.payload();
+        let replay =
+            Replay::new(terms.clone(), generation, batch.slice_ref(batch.get(..expected.len as usize)?))?;
+        Some(Self { replay, arrivals: Vec::new(), proofs: Vec::new(), suspects: Vec::new() })
     }
 
     fn examine(&mut self, arrival: &Arrival) -> (Conduct, Option<Place>) {

@@ -7,6 +7,7 @@ mod inquiry;
 mod job;
 mod queue;
 mod replay;
+mod trails;
 mod work;
 
 use std::{
@@ -19,6 +20,7 @@ pub use job::{Arrival, Finding, Job};
 use rankcast_plan::Feed;
 use rankcast_topology::{LinkId, NodeId, PublicKey, StreamId};
 use rankcast_wire::{Counter, Event, Identity, Outbox, Time, earliest};
+pub use trails::{Tainted, TrailAuditor};
 
 use self::{
     case::{Case, Conduct},

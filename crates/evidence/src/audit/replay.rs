@@ -36,6 +36,7 @@ pub(super) struct Replay {
     pub terms: Terms,
     pub generation: u8,
     pub shape: Shape,
+    batch: Bytes,
     pub truth: Truth,
     pub steps: BTreeMap<Place, Replayed>,
     made: BTreeMap<Place, (Vec<u8>, Tree)>,
@@ -44,10 +45,19 @@ pub(super) struct Replay {
 }
 
 impl Replay {
-    pub fn new(terms: Terms, generation: u8, batch: &[u8]) -> Option<Self> {
+    pub fn new(terms: Terms, generation: u8, batch: Bytes) -> Option<Self> {
         let shape = terms.shape(generation)?;
-        let (truth, work) = (Truth::new(shape, batch), work::packets(shape, shape.r()));
-        Some(Self { terms, generation, shape, truth, steps: BTreeMap::new(), made: BTreeMap::new(), work })
+        let (truth, work) = (Truth::new(shape, &batch), work::packets(shape, shape.r()));
+        Some(Self {
+            terms,
+            generation,
+            shape,
+            batch,
+            truth,
+            steps: BTreeMap::new(),
+            made: BTreeMap::new(),
+            work,
+        })
     }
 
     /// Adds a statement that covers the generation, and those that it rests on for that generation.

@@ -114,6 +114,11 @@ impl Emission {
         self.tip.hash()
     }
 
+    /// Its trail, as it starts each of its vouchers.
+    pub fn trail(&self) -> &Bytes {
+        &self.trail
+    }
+
     /// About how much memory it keeps alive: the trail encoded, signed and parsed, and the trees.
     pub(crate) fn size(&self) -> usize {
         4 * self.trail.len() + self.trees.iter().map(Tree::size).sum::<usize>()

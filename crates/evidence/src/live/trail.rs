@@ -98,6 +98,11 @@ impl Trail {
         self.proof.take().map(|proof| *proof)
     }
 
+    /// The last statement of the trail that `bytes` start with. No signature is checked.
+    pub(crate) fn tip(&self, bytes: &[u8]) -> Option<Arc<Entry>> {
+        self.read(&rankcast_wire::decode::<Vec<_>>(bytes)?)?.pop()
+    }
+
     fn keep(&mut self, proof: Option<Proof>) {
         self.proof = proof.map(Box::new).or(self.proof.take());
     }

@@ -22,11 +22,28 @@ pub(crate) struct Packets {
     pub buffer: Bytes,
     /// From one packet's start to the next.
     pub stride: usize,
+    /// The emission's evidence, which all its generations share.
+    pub trail: Bytes,
+}
+
+/// A batch that a relay has decoded for its store from packets with errors. No receiver may ever get those.
+#[derive(Debug)]
+pub struct Corrected {
+    /// The batch.
+    pub batch: Batch,
+    /// The errors' rank.
+    pub rank: usize,
+    /// The evidence that came with the packets.
+    pub trail: Bytes,
 }
 
 impl Packets {
     pub(super) fn seq(&self) -> Seq {
         self.header.first + Seq::from(self.generation)
+    }
+
+    fn weight(&self) -> usize {
+        weight(self.buffer.len() + self.trail.len() / self.header.batches.len().max(1))
     }
 
     pub(super) fn each(&self) -> Vec<&[u8]> {
@@ -71,7 +88,7 @@ pub(super) struct Recent {
 
 impl Recent {
     pub fn push(&mut self, packets: Packets, now: Time) {
-        self.bytes += weight(packets.buffer.len());
+        self.bytes += packets.weight();
         self.packets.push_back((now, packets));
     }
 
@@ -80,7 +97,7 @@ impl Recent {
         while let Some((_, old)) =
             self.packets.pop_front_if(|(at, _)| self.bytes > budget || *at + RECENT <= now)
         {
-            self.bytes -= weight(old.buffer.len());
+            self.bytes -= old.weight();
         }
     }
 

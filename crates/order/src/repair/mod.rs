@@ -7,6 +7,7 @@ mod short;
 mod supply;
 
 pub(crate) use depot::Depot;
+pub use held::Corrected;
 pub(crate) use held::Packets;
 pub(crate) use parcel::Dispatch;
 use rankcast_topology::LinkId;
