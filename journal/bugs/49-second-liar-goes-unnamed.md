@@ -1,13 +1,30 @@
-# A second liar goes unnamed while plans cannot avoid the first
+# A second liar went unnamed while plans could not avoid the first
 
-**Open.**
+**How it showed.** Two liars' ranks summed to t, and only the first was named: at 2,000 batches a second over two hops of 70 ms, on long links, when the second lied briefly,
+when it dropped auditors' requests, or when the shortest way round it was down.
 
-**How it shows.** Two liars' ranks sum to t, and only the first is named: at 2,000 batches a second over two hops of 70 ms, on long links, when the second lies briefly, when it drops auditors' requests, or when the shortest way round it is down.
+**Cause.** Below a liar every statement differs from its replay, so convicting another took the packets that its parents really sent. Those were held for 1 s or 48 MB, and
+relays passed answers back for 1 s. Routes to them ignored dead links. A suspect had one turn a second, at a time that it could foresee.
 
-**Cause, by reading.** Convicting it takes the packets that its parents really sent. They hold those for 1 s or 48 MB, routes to them ignore dead links, and suspects take turns.
+**Fix, for inquiries.** This alone makes three of the four cases hold, and the dead detour.
 
-**Tried.** A hold of 4 s named it on long links, and broke two audit tests.
+- The hold follows from the topology: 1 s plus the round trip to the farthest receiver round any one neighbour, in 48 MB plus what the declared rate sends in that round trip.
+  Auditors and relays wait for an answer for 1 s plus its route's round trip.
+- Routes are the quickest, with a second added to a link for each request that it has left unanswered. The route through the suspect is used too.
+- Each rank of error has its own turns, of secret length, and four can be saved up.
 
-**Weighed, and not built.** Holding the full rate for a long round trip takes about 190 MB a stream, which breaks the bound on memory. Holding only some flights for longer works only if auditors know which, and then so does the liar.
+**Fix, for the rest.** No inquiry can get past a liar that is the only way, and none can look at every generation: each fetches a generation's packets for each suspect.
+So the errors are removed instead. In format 4 the plan makes the children of a convicted liar decode ([bug 51](51-lasting-cover-and-lies-in-a-store.md)). Below them a
+second liar is a first liar, whose every error is unexplained and whose evidence comes with its packets.
 
-**Tests.** `scenarios/failing/second-liar-at-the-full-rate.toml`, `second-liar-on-long-links.toml` and `second-liar-between-turns.toml`, and two in the simulator's `known_bugs.rs`.
+**The checker** excused every relayed lie within half a second of another liar's. A lie now records a way by which the plan takes it to a decoder, and counts if that way worked.
+
+**Tried before.** A fixed hold of 4 s named it on long links, and broke two audit tests.
+
+**Cost.** A relay in a dirty stream holds 25 MB more for each 100 ms of round trip at full rate, which `doctor` counts. An auditor makes about twice as many inquiries,
+up to three requests for each input, and keeps 32 open instead of 16.
+
+**Left.** Where no relay decodes (quarantine is off, the format is below 4, or the first liar's child gets less than rank n), a second liar escapes by being the only way and dropping requests,
+or by lying briefly at a rank that is common already. A relay whose emissions are wider than 2n holds them for less than the round trip at the full declared rate.
+
+**Tests.** `scenarios/second-liar*.toml`, of which the `unquarantined` ones test inquiries, and `crates/sim/tests/mesh/second_liars.rs`, which has the expected failure.

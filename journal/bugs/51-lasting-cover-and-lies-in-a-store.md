@@ -1,9 +1,38 @@
-# A colluder under lasting cover, and lies that end in a relay's store, name nobody
+# A colluder under lasting cover, and lies that ended in a relay's store, named nobody
 
-**Open.** No fix has been tried.
+## Lies in a store
 
-**Cause, by reading.** A colluder cites packets that its accomplice altered and hides, so it looks like an honest relay behind that accomplice. A relay that decodes for its store corrects errors, and no receiver gets them to audit.
+**Cause.** A relay whose children were away decoded for its store and corrected the errors. Only receivers audited, and none ever got them.
 
-**To try.** With its parents' leaves, an auditor may be able to invert the mix.
+**Fix.** The relay audits them itself. Convicting a first liar takes only the trail and the true batch, so each recent emission keeps its trail. That also covers the seconds
+before a dead link is found down, which sending a sample to the children could not.
 
-**Tests.** `scenarios/failing/second-liar-under-lasting-cover.toml` and `lies-end-in-a-relays-store.toml`.
+**Cost.** At most 5% of a core for each stream and rank, while there are errors. Trails count in the store's budget. **Test.** `scenarios/lies-end-in-a-relays-store.toml`.
+
+## Lasting cover
+
+**Cause.** The colluder cites packets that its accomplice altered and hides, so it looks like an honest relay behind that accomplice. Quarantine removed the cover only if the plan had another way.
+
+**Fix.** In format 4, a plan marks each child of a convicted liar that gets rank n. That stage must decode and mix the true batch, and a proof against it needs only the batch.
+
+- A stage that fails to decode must be able to say so, and a colluder would then always say so. So it may pass on at most k - 1 packets, which nobody can decode.
+- It does not simply send nothing. Its link would be reported as withholding, repairs would wait for a heartbeat, and a liar further up that took the errors above t would be hidden,
+  since no receiver would get the trail.
+- Decoding hides liars further up from receivers, so the relay audits what it corrects, as for its store.
+- A relay cannot make inquiries. So no stage decodes below an unconvicted relay that has passed on a liar's errors.
+
+**Weighed on paper, and not built.**
+
+- *Inverting the mix.* With the parents' leaves, m outputs give the m inputs, and a mismatch convicts. But the liar chooses m. Every slice has a spare, so it can cite n + 1 packets and
+  let n through, which is enough to decode and one too few to invert. Guessing each input's error instead takes 256^t hashes for every verifier. Leaves would add 2% to all traffic.
+- *Linear checksums in statements.* The liar knows the checksum before it lies, and picks an error that it does not see.
+
+**Cost.** Format 4 has a new rule for statements and a new form of proof. Below a convicted liar that plans cannot avoid, a relay decodes and encodes every generation. Errors above t are
+`refused` there, and only `short` at receivers. A generation that such a relay cannot decode is of less use to a receiver that has a second feed.
+
+**Left.** A colluder that gets less than rank n cannot be made to decode, and neither can any with quarantine off. All that honest nodes then see is fewer mixes than it had inputs, and hashes of packets
+that only the two hold. For any such view there are inputs that an honest relay would have mixed the same way, and only the hidden packets show that they are not the signed ones. Such a colluder can do nothing that its accomplice
+could not do alone, and is listed as unverifiable.
+
+**Tests.** `scenarios/second-liar-under-lasting-cover.toml`, `second-liars-brief.toml` and `second-liar-defeats-a-decoding-relay.toml`, and `crates/evidence/tests/naming/decoding.rs`.
+The expected failure is `scenarios/failing/second-liar-under-cover-with-half-the-rank.toml`.

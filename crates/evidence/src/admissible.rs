@@ -129,9 +129,10 @@ fn planned_inputs(mixed: &Mixed, statement: &Statement, stage: &Stage, terms: &T
                 && input.used.last().is_some_and(|&last| slice % 8 == 0 || last >> (slice % 8) == 0)
         })
     };
-    mixed.inputs.is_empty() == (statement.stage == 0)
+    (mixed.inputs.is_empty() == (statement.stage == 0) || terms.decodes(statement.stage))
         && mixed.inputs.is_sorted_by(|a, b| a.feed < b.feed)
         && mixed.inputs.iter().all(in_slice)
+        && mixed.inputs.iter().map(crate::Input::count).sum::<usize>() <= terms.most_inputs(statement.stage)
 }
 
 fn require(holds: bool, otherwise: Inadmissible) -> Result<(), Inadmissible> {

@@ -86,6 +86,8 @@ impl Rewrite {
         let Statement { generations, parents, .. } = &mut self.statement;
         let inputs = &mut generations[0].inputs;
         match how {
+            // It has decoded, so it has no input or parent to falsify.
+            _ if inputs.is_empty() => parents.push(Hash::default()),
             Malformation::UnknownFeed => inputs[0].feed = u16::MAX,
             Malformation::BeyondSlice => inputs[0].used.push(1),
             Malformation::NoInputs => inputs.clear(),

@@ -29,7 +29,8 @@ impl Signable for Statement {
 pub struct Mixed {
     /// Its place in the flight.
     pub generation: u8,
-    /// What went in, in rising order of feed. The source has none.
+    /// What went in, in rising order of feed. With none, the true batch did: at the source, or at a stage
+    /// that decodes.
     pub inputs: Vec<Input>,
     /// The Merkle root over the packets that came out.
     pub root: Hash,
@@ -57,6 +58,11 @@ impl Input {
     /// The places of the used packets in the feed's slice, in rising order.
     pub fn offsets(&self) -> impl Iterator<Item = usize> {
         offsets(&self.used)
+    }
+
+    /// How many packets it used.
+    pub fn count(&self) -> usize {
+        self.used.iter().map(|bits| bits.count_ones() as usize).sum()
     }
 }
 

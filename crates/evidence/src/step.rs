@@ -23,11 +23,13 @@ impl Step {
     ) -> Self {
         let mut seed = blake3::Hasher::new_keyed(&terms.header().hash().0);
         seed.update(b"rankcast coefficients").update(&stage.to_le_bytes()).update(&[generation]);
-        let mut packets = if stage == 0 { terms.header().code.n() } else { 0 };
+        let mut packets = 0;
         for (input, root) in inputs {
             seed.update(&input.feed.to_le_bytes()).update(&root.0).update(&input.used);
-            packets += input.used.iter().map(|bits| bits.count_ones() as usize).sum::<usize>();
+            packets += input.count();
         }
+        // With no inputs, it mixes the encoder's packets.
+        let packets = if packets == 0 { terms.header().code.n() } else { packets };
         let width = terms.stage(stage).map_or(0, |stage| stage.width.into());
         let mut coefficients = vec![0; width * packets];
         seed.finalize_xof().fill(&mut coefficients);

@@ -55,6 +55,18 @@ impl Terms {
         self.0.plan.plan.stages.get(usize::from(stage))
     }
 
+    /// Whether a stage must decode, and mix the true batch as the source does.
+    pub fn decodes(&self, stage: StageId) -> bool {
+        self.format() >= Format::Four && self.stage(stage).is_some_and(|stage| stage.need == Stage::DECODE)
+    }
+
+    /// The most packets that a stage may mix in a generation. One that has failed to decode passes on too few for
+    /// anyone else to, or it could say that it had failed, and lie under its parent's cover. Those few carry the
+    /// trail, and tell receivers to ask for a repair.
+    pub(crate) fn most_inputs(&self, stage: StageId) -> usize {
+        if self.decodes(stage) { usize::from(self.header().code.k).saturating_sub(1) } else { usize::MAX }
+    }
+
     /// The key that signs a stage's statements.
     pub fn key(&self, stage: StageId) -> Option<PublicKey> {
         self.0.plan.mesh.key(self.stage(stage)?.node)

@@ -84,11 +84,18 @@ pub struct Stage {
     /// Its inputs, one for each parent and link.
     pub feeds: Vec<Feed>,
     /// It emits a generation as soon as it holds rank n, or else this rank and every feed's flow.
+    /// See also [`Stage::DECODE`].
     pub need: u8,
     /// Failing that, it emits this many microseconds after the flight first reached it.
     pub wait_us: u32,
     /// The packets that it makes for each generation.
     pub width: u8,
+}
+
+impl Stage {
+    /// From format 4, the `need` of a stage that needs rank n and must decode, so that a convicted parent's errors end
+    /// there. No rank is as high.
+    pub const DECODE: u8 = u8::MAX;
 }
 
 /// A receiver's inputs.

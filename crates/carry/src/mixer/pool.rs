@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankcast_codec::{Rank, Shape};
-use rankcast_evidence::{Intake, Voucher};
+use rankcast_evidence::{Input, Intake, Voucher};
 use rankcast_plan::Feed;
 use rankcast_wire::Time;
 
@@ -148,8 +148,8 @@ impl Pool {
 }
 
 /// How many packets a parent says that it mixed. Of two emissions that overtake each other, this
-/// tells the later.
+/// tells the later. One that was decoded uses none, and is always the last.
 fn uses(voucher: &Voucher, generation: u8) -> usize {
     let inputs = voucher.statement().mixed(generation).into_iter().flat_map(|mixed| &mixed.inputs);
-    inputs.map(|input| input.offsets().count()).sum()
+    inputs.map(Input::count).reduce(|sum, count| sum + count).unwrap_or(usize::MAX)
 }

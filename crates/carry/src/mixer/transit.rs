@@ -3,11 +3,17 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use rankcast_evidence::{Emitter, Flaw, Sent, Terms};
+use rankcast_evidence::{Emitter, Flaw, Sent, Tainted, Terms};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Time};
 
-use super::{Noticed, pool::Pool, sampling::Sampling, vetting::Vetting};
+use super::{
+    Noticed,
+    decoding::{Decoded, Decoding},
+    pool::Pool,
+    sampling::Sampling,
+    vetting::Vetting,
+};
 use crate::{
     Tallies,
     flights::InFlight,
@@ -23,6 +29,7 @@ use crate::{
 pub struct Relay<'a> {
     pub outlet: &'a mut Outlet,
     pub sampling: &'a mut Sampling,
+    pub decoding: &'a mut Decoding,
     pub down: &'a BTreeSet<LinkId>,
     pub tallies: &'a mut Tallies,
     pub noticed: &'a mut Noticed,
@@ -154,7 +161,7 @@ impl Transit {
     fn emit(&mut self, stage: usize, generations: Generations, relay: &mut Relay) {
         let route = Arc::clone(&self.route);
         let plan = &route.stages[stage];
-        let emitted = self.mix(stage, generations, relay.outlet);
+        let (emitted, decoded) = self.mix(stage, generations, relay).unzip();
         if let Some(emitted) = &emitted {
             let now = relay.out.now;
             let present = plan
@@ -173,7 +180,9 @@ impl Transit {
         }
         // Even if nothing could be signed, or these generations would be due for ever.
         for generation in generations.iter() {
-            self.pools[stage][usize::from(generation)].take_if(Pool::note_emitted);
+            self.pools[stage][usize::from(generation)].take_if(|pool| {
+                pool.note_emitted() || decoded.is_some_and(|decoded| decoded.has(generation))
+            });
         }
         let Some(emitted) = emitted else { return };
         for (at, feed) in route.feeds.iter().enumerate() {
@@ -185,19 +194,40 @@ impl Transit {
         relay.noticed.sent.push(Sent { terms: self.terms.clone(), emission: emitted.emission, packets });
     }
 
-    fn mix(&self, stage: usize, generations: Generations, outlet: &mut Outlet) -> Option<Emitted> {
+    /// Returns the emission, and those of its generations that were decoded.
+    fn mix(
+        &self,
+        stage: usize,
+        generations: Generations,
+        relay: &mut Relay,
+    ) -> Option<(Emitted, Generations)> {
+        let Relay { outlet, decoding, noticed, out, .. } = relay;
         let (plan, serial) =
             (&self.route.stages[stage], outlet.serials.next(self.route.plan.plan.turn.place, stage));
         let mut emitter = Emitter::new(&self.terms, plan.id, &outlet.key)?;
-        let mut sheets = Vec::new();
+        let (mut sheets, mut whole) = (Vec::new(), Vec::new());
         for (generation, pool) in self.open_pools(stage).filter(|(at, _)| generations.has(*at)) {
-            let (intakes, mut mixed) = (pool.intakes().collect::<Vec<_>>(), false);
+            let (intakes, mut mixed) = (pool.intakes().collect::<Vec<_>>(), true);
+            let decoded = self
+                .terms
+                .decodes(plan.id)
+                .then(|| decoding.decode(&self.terms, generation, pool, out))
+                .flatten();
             let sheet = Sheet::new(serial, generation, (plan.width, pool.packet_len()), |packets, stride| {
-                mixed = emitter.mix(generation, &intakes, packets, stride);
+                match &decoded {
+                    Some(decoded) => emitter.mix_source(generation, decoded.coded, packets, stride),
+                    None => mixed = emitter.mix(generation, &intakes, packets, stride),
+                }
             });
             sheets.extend(mixed.then_some(sheet));
+            let Some(Decoded { batch, rank, .. }) = decoded else { continue };
+            whole.push(generation);
+            if let Some(vetting) = self.vetting.as_ref().filter(|_| rank > 0) {
+                let (terms, trails) = (self.terms.clone(), vetting.admitted().to_vec());
+                noticed.tainted.push(Tainted { terms, batch, rank, trails });
+            }
         }
-        Some(Emitted { serial, emission: emitter.sign()?, sheets })
+        Some((Emitted { serial, emission: emitter.sign()?, sheets }, whole.into_iter().collect()))
     }
 
     /// Counts an emission.

@@ -11,19 +11,20 @@ use crate::gate::ParcelId;
 pub struct Vetting {
     trail: Trail,
     verdicts: Vec<(ParcelId, Result<Voucher, Flaw>)>,
-    held_bytes: usize,
+    /// The vouchers that were admitted, as they came.
+    admitted: Vec<Bytes>,
 }
 
 impl Vetting {
     pub fn new(terms: Terms) -> Self {
-        Self { trail: Trail::new(terms), verdicts: Vec::new(), held_bytes: 0 }
+        Self { trail: Trail::new(terms), verdicts: Vec::new(), admitted: Vec::new() }
     }
 
     /// Judges a parcel's voucher. Returns any proof that this came upon.
     pub fn judge(&mut self, parcel: ParcelId, feed: &Feed, voucher: &Bytes) -> Option<Proof> {
         let verdict = self.trail.admit(feed, voucher);
         if verdict.is_ok() {
-            self.held_bytes += voucher.len();
+            self.admitted.push(voucher.clone());
         }
         self.verdicts.push((parcel, verdict));
         self.trail.take_proof()
@@ -33,7 +34,11 @@ impl Vetting {
         self.verdicts.iter().rfind(|(judged, _)| *judged == parcel).map(|(_, verdict)| verdict)
     }
 
+    pub fn admitted(&self) -> &[Bytes] {
+        &self.admitted
+    }
+
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes
+        self.admitted.iter().map(Bytes::len).sum()
     }
 }

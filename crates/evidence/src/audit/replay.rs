@@ -129,7 +129,10 @@ impl Replay {
     /// A would-be proof against a statement, and for each input its packets, if the parent's root is true.
     pub fn charge(&mut self, at: Place) -> (Proof, Vec<Option<Cited>>) {
         let (entry, inputs) = (Arc::clone(&self.steps[&at].entry), self.steps[&at].mixed.inputs.clone());
-        let cited = inputs.iter().map(|input| self.cite(&entry, input)).collect();
+        let mut cited: Vec<_> = inputs.iter().map(|input| self.cite(&entry, input)).collect();
+        if cited.is_empty() {
+            cited.push(Some(Cited { opening: Bytes::new(), packets: self.batch.clone() }));
+        }
         (Proof::new(&self.terms, &entry, &claims(&entry.parents)), cited)
     }
 

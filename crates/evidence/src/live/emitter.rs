@@ -29,19 +29,21 @@ impl<'a> Emitter<'a> {
         (terms.key(stage) == Some(key.public())).then_some(emitter)
     }
 
-    /// For stage 0: mixes the encoder's n packets, which lie one after another in `coded`.
+    /// For stage 0, or one that decodes: mixes the encoder's n packets, which lie one after another in `coded`.
     pub fn mix_source(&mut self, generation: u8, coded: &[u8], out: &mut [u8], stride: usize) {
         let packets: Vec<_> = coded.chunks_exact(coded.len() / self.terms.header().code.n()).collect();
-        let tree = Step::new(self.terms, 0, generation, [].into_iter()).mix(&packets, out, stride);
+        let tree = Step::new(self.terms, self.stage, generation, [].into_iter()).mix(&packets, out, stride);
         self.made.push((Mixed { generation, inputs: Vec::new(), root: tree.root }, tree));
     }
 
     /// For a relay: mixes every packet of `intakes`, at most one intake for each of the stage's feeds. It
     /// passes over any that is for another flight, stage or generation, or whose trail has proved forged.
+    /// A stage that should have decoded leaves out those beyond its limit.
     /// Returns false, and writes nothing, if no packet is left.
     pub fn mix(&mut self, generation: u8, intakes: &[&Intake], out: &mut [u8], stride: usize) -> bool {
         let feeds = self.terms.stage(self.stage).map_or(&[][..], |stage| &stage.feeds);
         let (mut inputs, mut roots, mut packets) = (Vec::new(), Vec::new(), Vec::new());
+        let most = self.terms.most_inputs(self.stage);
         for (index, feed) in (0..=u16::MAX).zip(feeds) {
             let usable = |intake: &&&Intake| {
                 let voucher = &intake.voucher.0;
@@ -52,13 +54,19 @@ impl<'a> Emitter<'a> {
                     && intake.packets().next().is_some()
             };
             let Some(intake) = intakes.iter().find(usable) else { continue };
-            let bits = |slots: &[Option<Bytes>]| {
-                slots.iter().rev().fold(0, |bits, slot| bits << 1 | u8::from(slot.is_some()))
-            };
-            let used = intake.slots.chunks(8).map(bits).collect();
+            // Each later feed is left room for one, so that every parent's trail goes on.
+            let room = (most - packets.len()).saturating_sub(feeds.len() - usize::from(index) - 1);
+            if room == 0 {
+                continue;
+            }
+            let mut used = vec![0; intake.slots.len().div_ceil(8)];
+            for (at, packet) in intake.packets().take(room) {
+                let offset = usize::from(at - feed.packets.start);
+                used[offset / 8] |= 1 << (offset % 8);
+                packets.push(&packet[..]);
+            }
             inputs.push(Input { feed: index, parent: self.cite(&intake.voucher.0.tip), used });
             roots.push(intake.voucher.statement().generations[intake.at].root);
-            packets.extend(intake.packets().map(|(_, packet)| &packet[..]));
         }
         if packets.is_empty() {
             return false;

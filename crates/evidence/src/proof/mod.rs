@@ -4,10 +4,11 @@ mod file;
 
 use bytes::Bytes;
 pub use file::{BadFile, MAX_PROOF_FILE_BYTES, ProofFile};
+use rankcast_codec::Truth;
 use rankcast_plan::BoundPlan;
 pub use rankcast_topology::MAX_PROOF_BYTES;
 use rankcast_topology::{Hash, NodeId, PublicKey, Signed, StreamId};
-use rankcast_wire::{FlightHeader, Seq};
+use rankcast_wire::{Batch, FlightHeader, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -24,7 +25,8 @@ pub struct Proof {
     pub statement: Signed<Statement>,
     /// The statements that it lists, unless it is inadmissible whatever they say.
     pub parents: Vec<Signed<Statement>>,
-    /// For an admissible statement: the generation with a false root, and each of its inputs.
+    /// For an admissible statement: the generation with a false root, and each of its inputs. For one
+    /// with no inputs, the true batch stands in the place of a single input's packets.
     pub replay: Option<(u8, Vec<Cited>)>,
 }
 
@@ -191,7 +193,16 @@ fn is_true(
     cited: &[Cited],
     terms: &Terms,
 ) -> Option<bool> {
-    let mixed = statement.mixed(generation).filter(|mixed| mixed.inputs.len() == cited.len())?;
+    let mixed = statement.mixed(generation)?;
+    if let ([], [Cited { packets: payload, .. }]) = (&mixed.inputs[..], cited) {
+        let batch = Batch::verify(terms.header(), generation.into(), payload.clone())?;
+        let truth = Truth::new(terms.shape(generation)?, batch.payload());
+        let step = Step::new(terms, statement.stage, generation, [].into_iter());
+        return Some(step.replay(&Vec::from_iter(truth.packets())).1.root == mixed.root);
+    }
+    if cited.is_empty() || cited.len() != mixed.inputs.len() {
+        return None;
+    }
     let (mut roots, mut packets) = (Vec::new(), Vec::new());
     for (input, cited) in mixed.inputs.iter().zip(cited) {
         let root = parents[usize::from(input.parent)].statement().mixed(generation)?.root;

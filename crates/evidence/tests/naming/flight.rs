@@ -85,7 +85,7 @@ impl Variant {
 
 pub struct Flight {
     pub terms: Terms,
-    batches: Vec<Batch>,
+    pub batches: Vec<Batch>,
     /// For each stage.
     pub variants: Vec<Vec<Variant>>,
     /// What relays found on the way.
@@ -144,7 +144,8 @@ impl Flight {
             let shape = terms.shape(generation)?;
             let (len, stride) = (shape.packet_len(), shape.packet_len() + 5);
             let mut out = vec![0; usize::from(planned.width) * stride];
-            if stage == 0 {
+            // A stage that must decode fails to in the last generation.
+            if stage == 0 || terms.decodes(stage) && generation + 1 < generations.end {
                 let coded: Vec<_> = Truth::new(shape, batch.payload()).packets().flatten().copied().collect();
                 emitter.mix_source(generation, &coded, &mut out, stride);
             } else if !emitter.mix(generation, &intakes.iter().collect::<Vec<_>>(), &mut out, stride) {

@@ -28,7 +28,7 @@ impl Grid {
         Self::in_format(edges, Format::NEWEST)
     }
 
-    fn in_format(edges: &str, format: Format) -> Self {
+    pub fn in_format(edges: &str, format: Format) -> Self {
         let edges: Vec<_> = edges.split_whitespace().filter_map(|edge| edge.split_once('>')).collect();
         let mut sample = Sample::new().stream("s", &[edges[0].1]).node("x", Role::Receiver);
         (sample.draft.k, sample.draft.t, sample.draft.format) = (Some(6), 2, Some(format));
@@ -68,6 +68,14 @@ impl Grid {
         let edges: Vec<_> =
             edges.into_iter().map(|(from, to)| format!("{}>{}", stages[from], stages[to])).collect();
         Self::in_format(&edges.join(" "), if rng.random() { Format::One } else { Format::Two })
+    }
+
+    /// The same, under a plan in which one stage must decode.
+    pub fn decoding_at(mut self, name: &str) -> Self {
+        let mut plan = Plan::clone(&self.plan.plan);
+        plan.stages[self.stages.iter().position(|stage| stage == name).unwrap()].need = Stage::DECODE;
+        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self
     }
 
     pub fn identity(&self, name: &str) -> Identity {

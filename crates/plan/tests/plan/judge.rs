@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Rank, mix};
 use rankcast_plan::{
-    Feed, Plan, Planning, TopUps, Turn, Unserved,
+    Feed, Plan, Planning, Stage, TopUps, Turn, Unserved,
     tariff::{Carriage, Tariff},
 };
 use rankcast_topology::{LinkId, Mesh, NodeId, Role};
@@ -74,16 +74,12 @@ pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<
         (rank.rank(), held)
     };
     for stage in &plan.stages {
-        let (rank, mut held) = take(&stage.feeds, stage.need.into(), &made, &mut rng);
+        let need = if stage.need == Stage::DECODE { n } else { stage.need.into() };
+        let (rank, mut held) = take(&stage.feeds, need, &made, &mut rng);
         if made.is_empty() {
             held = (0..n).map(|row| (0..n).map(|column| u8::from(row == column)).collect()).collect();
         } else if failure == Failure::None {
-            assert!(
-                rank + 1 >= stage.need.into(),
-                "{} has rank {rank} of {}",
-                mesh.node_name(stage.node),
-                stage.need
-            );
+            assert!(rank + 1 >= need, "{} has rank {rank} of {}", mesh.node_name(stage.node), stage.need);
         }
         let mut emission = Vec::new();
         if !held.is_empty() && failure != Failure::Relay(stage.node) {

@@ -1,67 +1,10 @@
 //! What monitors should learn, and do not yet. See "Known bugs" in `docs/testing.md`.
 
-use rankcast_lab::scenario::LieKind;
 use rankcast_protocol::{Findings, Input, MeshMessage, Note, Report};
 use rankcast_topology::{Role, Sample, StreamId, Verified};
 use rankcast_wire::{Action, Counter, Lane, Topic};
 
-use crate::{hostile::Deaf, rig::two_paths, tamper::*};
-
-/// An honest relay lies between two liars, and no plan can avoid the first.
-fn two_liars() -> Sample {
-    let relays = Sample::new().stream("s", &["first"]).link("first", "honest").link("honest", "second");
-    relays.link("second", "edge").receiver("x", &["edge"]).attach("m", Role::Monitor, &["edge"])
-}
-
-/// A way round `second` through these relays. Plans do not use it.
-fn detour(mut sample: Sample, relays: &[&str]) -> Sample {
-    for ends in [&["honest"], relays, &["edge"]].concat().windows(2) {
-        sample = sample.link(ends[0], ends[1]);
-        sample.draft.links.last_mut().unwrap().drained = true;
-    }
-    sample
-}
-
-fn second_liar_is_named(sample: &Sample, drops_requests: bool, dead: &[&str]) -> bool {
-    let mut rig = rig_with(sample, &["first", "second"], move |honest, me, lane| {
-        let liar = lying(honest, me, lane, LieKind::Error);
-        if drops_requests && me.mesh.node_name(me.node) == "second" {
-            return Box::new(Deaf(liar, |input| {
-                matches!(input, Input::Message { topic: Topic::Evidence, .. })
-            }));
-        }
-        liar
-    });
-    dead.iter().for_each(|name| rig.world.kill(rig.id(name)));
-    rig.wait(5000);
-    rig.load(6000);
-    let named = named(&mut rig);
-    if named == ["first", "second"] {
-        return true;
-    }
-    assert_eq!(named, ["first"]);
-    assert!(rig.world.counters(rig.id("x"))[Counter::CorrectedAtT] > 100, "the second liar did not lie");
-    false
-}
-
-#[test]
-fn a_second_liar_is_named_if_auditors_can_ask_through_it_or_round_it() {
-    assert!(second_liar_is_named(&two_liars(), false, &[]));
-    assert!(second_liar_is_named(&detour(two_liars(), &["detour"]), true, &[]));
-}
-
-#[test]
-#[should_panic(expected = "known bug: the second liar is not named")]
-fn a_second_liar_that_drops_auditors_requests_is_named_with_no_way_round_it() {
-    assert!(second_liar_is_named(&two_liars(), true, &[]), "known bug: the second liar is not named");
-}
-
-#[test]
-fn a_second_liar_is_named_while_the_shortest_way_round_it_is_down() {
-    let sample = detour(detour(two_liars(), &["detour"]), &["far1", "far2"]);
-    assert!(second_liar_is_named(&sample, false, &["detour"]));
-    assert!(second_liar_is_named(&sample, true, &["detour"]));
-}
+use crate::{rig::two_paths, tamper::*};
 
 /// What the monitor names, 5 s after the liar's 20th false generation. It must show one of these links by then.
 fn named_for_false_bytes(sample: &Sample, links: &[&str]) -> Vec<String> {

@@ -12,6 +12,7 @@ mod put_back;
 mod reinstating;
 mod rewiring;
 mod rig;
+mod second_liars;
 mod standing;
 mod starved;
 mod tamper;

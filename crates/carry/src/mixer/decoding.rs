@@ -1,0 +1,71 @@
+//! Decoding at a relay whose parent is a convicted liar that the plan could not avoid.
+
+use rankcast_codec::Encoder;
+use rankcast_evidence::Terms;
+use rankcast_wire::{Batch, Budget, Counter, Event, Identity, Outbox, Seq};
+
+use super::pool::Pool;
+use crate::collector::judge::{Failure, Judge, Sorted};
+
+#[derive(Debug)]
+pub struct Decoding {
+    identity: Identity,
+    /// Made when they are first needed, which on most relays is never.
+    coders: Option<Box<(Judge, Encoder)>>,
+    coded: Vec<u8>,
+    /// As at a receiver: the first hundred, and then ten a second.
+    refusal_events: Budget,
+}
+
+/// A generation without its errors.
+pub struct Decoded<'a> {
+    pub batch: Batch,
+    /// The rank of the errors that it had.
+    pub rank: usize,
+    /// The encoder's packets, one after another.
+    pub coded: &'a [u8],
+}
+
+impl Decoding {
+    pub fn new(identity: &Identity) -> Self {
+        Self {
+            identity: identity.clone(),
+            coders: None,
+            coded: Vec::new(),
+            refusal_events: Budget::new(10.0, 100),
+        }
+    }
+
+    /// Errors above t are reported here, since receivers will only find the generation short.
+    pub fn decode(
+        &mut self,
+        terms: &Terms,
+        generation: u8,
+        pool: &Pool,
+        out: &mut Outbox,
+    ) -> Option<Decoded<'_>> {
+        let shape = terms.shape(generation)?;
+        let new = || Box::new((Judge::new(&self.identity, Default::default()), Encoder::new()));
+        let (judge, encoder) = &mut **self.coders.get_or_insert_with(new);
+        let packets = pool.intakes().flat_map(|intake| intake.packets()).map(|(_, packet)| &packet[..]);
+        match judge.decode(terms, generation, Sorted::new(shape.n, packets)) {
+            Ok((batch, errata)) => {
+                self.coded.resize(shape.n * shape.packet_len(), 0);
+                encoder.encode(shape, batch.payload(), &mut self.coded);
+                [Counter::Receptions, Counter::Corrected]
+                    .into_iter()
+                    .for_each(|kind| out.count(kind, (errata.rank() > 0).into()));
+                Some(Decoded { batch, rank: errata.rank(), coded: &self.coded })
+            }
+            Err(Failure::Refused) => {
+                out.count(Counter::Refused, 1);
+                if self.refusal_events.take(out.now, 1) {
+                    let stream = terms.plan().mesh.stream_name(terms.header().stream);
+                    out.event(Event::Refused { stream, seq: terms.header().first + Seq::from(generation) });
+                }
+                None
+            }
+            Err(Failure::Short) => None,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! A second liar, behind one that no plan can avoid.
+
+use std::sync::Arc;
+
+use rankcast_lab::{
+    liar,
+    scenario::{Amount, Liar, LieKind},
+};
+use rankcast_protocol::Input;
+use rankcast_topology::{Role, Sample};
+use rankcast_wire::{Counter, Event, Topic};
+
+use crate::{hostile::Deaf, rig::Always, tamper::*};
+
+/// An honest relay lies between two liars, and no plan can avoid the first.
+fn two_liars() -> Sample {
+    let relays = Sample::new().stream("s", &["first"]).link("first", "honest").link("honest", "second");
+    relays.link("second", "edge").receiver("x", &["edge"]).attach("m", Role::Monitor, &["edge"])
+}
+
+/// A way round `second` through these relays. Plans do not use it.
+fn detour(mut sample: Sample, relays: &[&str]) -> Sample {
+    for ends in [&["honest"], relays, &["edge"]].concat().windows(2) {
+        sample = sample.link(ends[0], ends[1]);
+        sample.draft.links.last_mut().unwrap().drained = true;
+    }
+    sample
+}
+
+fn second_liar_is_named(sample: &Sample, drops_requests: bool, dead: &[&str]) -> bool {
+    let mut rig = rig_with(sample, &["first", "second"], move |honest, me, lane| {
+        let liar = lying(honest, me, lane, LieKind::Error);
+        if drops_requests && me.mesh.node_name(me.node) == "second" {
+            return Box::new(Deaf(liar, |input| {
+                matches!(input, Input::Message { topic: Topic::Evidence, .. })
+            }));
+        }
+        liar
+    });
+    dead.iter().for_each(|name| rig.world.kill(rig.id(name)));
+    rig.wait(5000);
+    rig.load(6000);
+    let named = named(&mut rig);
+    if named == ["first", "second"] {
+        return true;
+    }
+    assert_eq!(named, ["first"]);
+    assert!(rig.world.counters(rig.id("x"))[Counter::CorrectedAtT] > 100, "the second liar did not lie");
+    false
+}
+
+/// No relay then decodes the first liar's errors away, so only an inquiry can name the second.
+fn unquarantined(mut sample: Sample) -> Sample {
+    sample.draft.quarantine = false;
+    sample
+}
+
+#[test]
+fn a_second_liar_is_named_if_auditors_can_ask_through_it_or_round_it() {
+    for setting in [std::convert::identity, unquarantined] {
+        assert!(second_liar_is_named(&setting(two_liars()), false, &[]));
+        assert!(second_liar_is_named(&setting(detour(two_liars(), &["detour"])), true, &[]));
+    }
+}
+
+#[test]
+fn a_second_liar_is_named_while_the_shortest_way_round_it_is_down() {
+    let sample = unquarantined(detour(detour(two_liars(), &["detour"]), &["far1", "far2"]));
+    for drops_requests in [false, true] {
+        assert!(second_liar_is_named(&sample, drops_requests, &["detour"]));
+    }
+}
+
+#[test]
+fn a_second_liar_that_drops_auditors_requests_is_named_with_no_way_round_it() {
+    assert!(second_liar_is_named(&two_liars(), true, &[]));
+}
+
+#[test]
+#[should_panic(expected = "known bug: the second liar is not named")]
+fn so_it_is_with_quarantine_off() {
+    assert!(
+        second_liar_is_named(&unquarantined(two_liars()), true, &[]),
+        "known bug: the second liar is not named"
+    );
+}
+
+#[test]
+fn a_relay_that_must_decode_reports_errors_above_t() {
+    let mut rig = rig_with(&two_liars(), &["first"], |honest, me, lane| {
+        let errors = |rank| Liar::errors("first".into(), rank);
+        let lies = [Liar { amount: Amount::Share(0.5), ..errors(2) }, errors(9)];
+        let liar = liar::wrap(honest, me, lane, 1, &lies.map(|lie| (lie, Arc::new(Always) as _)));
+        // Or its spoiled repairs would be refused too.
+        Box::new(Deaf(liar, |input| matches!(input, Input::Message { topic: Topic::Repair, .. })))
+    });
+    rig.load(4000);
+    assert_eq!(named(&mut rig), ["first"]);
+    assert!(rig.world.counters(rig.id("honest"))[Counter::Refused] > 0);
+    assert!(
+        rig.events.iter().any(|(node, event)| node == "honest" && matches!(event, Event::Refused { .. }))
+    );
+}
