@@ -121,8 +121,8 @@ fn offences(judge: &Judge, lies: &[Told], relay: &str) -> Offences {
         // Packets with no statement reach no decoder.
         let direct =
             if told.liar.kind == LieKind::NoStatement { Vec::new() } else { fed_receivers(judge, told) };
-        // An error that went through other relays counts once a receiver meets one. Beside another
-        // liar's, nobody outside can tell whose it was.
+        // An error that went through other relays counts once a decoder meets one. Beside another
+        // liar's, only its way there tells whose it was.
         let seen = sightings.get(told.lie.stream.as_str()).filter(|_| passes_relays(told.liar));
         let seen = seen
             .map_or(&[][..], |seen| between(seen, |seen| seen.0, told.at - CROSSING / 5, told.at + CROSSING));
@@ -136,7 +136,9 @@ fn offences(judge: &Judge, lies: &[Told], relay: &str) -> Offences {
         let alone =
             !rivals.iter().any(|other| other.liar.relay != relay && other.lie.stream == told.lie.stream);
         let mut witnesses = direct.into_iter().chain(seen.iter().filter(|_| alone).map(|seen| seen.1));
-        if witnesses.any(|receiver| can_audit(judge, told, receiver)) && exposed.insert(generation) {
+        let audited = witnesses.any(|receiver| can_audit(judge, told, receiver))
+            || reached(judge, told).is_some_and(|node| seen.iter().any(|seen| seen.1 == node));
+        if audited && exposed.insert(generation) {
             offences.exposed.push(told.at);
         }
     }
@@ -181,6 +183,22 @@ fn fed_receivers<'a>(judge: &Judge<'a>, told: &Told) -> Vec<&'a str> {
     ends.filter(|&end| judge.roles.get(end) == Some(&Role::Receiver))
         .filter(|&end| timeline.running[end].covers(told.at, told.at) && !gave_up(judge, told, end))
         .collect()
+}
+
+/// The node that must have decoded a lie that spoiled every packet, by honest relays and working links, and that then
+/// had the time to name its maker.
+fn reached<'a>(judge: &Judge<'a>, told: &Told<'a>) -> Option<&'a str> {
+    let (timeline, from, to) = (judge.timeline, told.at, told.at + DEADLINE);
+    let whole = !told.liar.spares_only && told.liar.kind != LieKind::FlipBit;
+    let step = |near: &str, name: &String| {
+        let link = judge.links.get(name.as_str())?;
+        let far = link.ends.iter().find(|end| *end != near)?.as_str();
+        let honest = judge.scenario().liars.iter().all(|liar| liar.relay != far);
+        (honest && timeline.working[name].covers(from, to) && timeline.running[far].covers(from, to))
+            .then_some(far)
+    };
+    let counts = whole && !told.lie.onward.is_empty() && timeline.within_t.covers(from, from);
+    told.lie.onward.iter().try_fold(told.liar.relay.as_str(), step).filter(|_| counts)
 }
 
 /// Whether the liar had just woken, and the receiver had meanwhile ended their session. Nobody can open

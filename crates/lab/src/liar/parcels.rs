@@ -8,7 +8,7 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use rankcast_carry::{Framing, Parcel};
 use rankcast_evidence::craft::{Malformation, Rewrite};
-use rankcast_plan::{Feed, Plan};
+use rankcast_plan::{Feed, Plan, Stage, StageId};
 use rankcast_protocol::Output;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Action, FlightHeader, Seq, Time};
@@ -213,7 +213,28 @@ impl<'a> Emission<'a> {
             to: parcels.iter().map(|outgoing| self.relay.neighbour(outgoing.link).to_owned()).collect(),
             links: parcels.iter().map(|outgoing| mesh.link_name(outgoing.link)).collect(),
             covered: parents.any(|parent| liar.colluders.contains(&mesh.node_name(parent))),
+            onward: Vec::from_iter(
+                self.onward(statement.stage, parcels).into_iter().flatten().map(|link| mesh.link_name(link)),
+            ),
         }
+    }
+
+    /// A way that leaves by one of the parcels' links, and on which no relay could do without these packets.
+    fn onward(&self, stage: StageId, parcels: &[Outgoing]) -> Option<Vec<LinkId>> {
+        let mut ways = BTreeMap::from([(stage, Vec::new())]);
+        let through = |ways: &BTreeMap<StageId, Vec<LinkId>>, feed: &Feed| {
+            let lied_to =
+                feed.parent != stage || parcels.iter().any(|outgoing| Some(outgoing.link) == feed.link);
+            Some(Vec::from_iter(ways.get(&feed.parent).filter(|_| lied_to)?.iter().copied().chain(feed.link)))
+        };
+        for (id, next) in (0..).zip(&self.plan.stages) {
+            let [feed] = &next.feeds[..] else { continue };
+            match through(&ways, feed) {
+                Some(way) if next.need == Stage::DECODE => return Some(way),
+                way => ways.extend(way.map(|way| (id, way))),
+            }
+        }
+        self.plan.sinks.iter().flat_map(|sink| &sink.feeds).find_map(|feed| through(&ways, feed))
     }
 
     /// Puts a rewritten parcel in the place of the honest one.

@@ -57,7 +57,14 @@ fn falsify(relay: &Relay, choices: &mut Choices, link: LinkId, bytes: &[u8]) -> 
         altered = true;
         if liar.kind == LieKind::Repair {
             let (to, links) = (vec![neighbour.to_owned()], vec![mesh.link_name(link)]);
-            log.record(Lie { stream: mesh.stream_name(header.stream), seq, to, links, covered: false });
+            log.record(Lie {
+                stream: mesh.stream_name(header.stream),
+                seq,
+                to,
+                links,
+                covered: false,
+                onward: Vec::new(),
+            });
         }
     }
     altered.then(|| encode(&RepairMessage::Batches { header: signed, batches }))

@@ -138,6 +138,9 @@ pub struct Lie {
     pub links: Vec<String>,
     /// Whether the lie cites packets that an accomplice altered and hides.
     pub covered: bool,
+    /// Links by which the plan takes it to a node that decodes, through relays that have no other feed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub onward: Vec<String>,
 }
 
 /// One [`Liar`]'s clock and record. It is shared by the relay's lanes, and outlives a restart.

@@ -9,7 +9,7 @@ use super::{Rule, Summary, check};
 use crate::{
     load::Load,
     records::{Effect, Got, Manifest, Micros, Published, Received, Records, Seen, Stamped, Usage, micros},
-    scenario::{Conditions, Flags, Lie, Recipe},
+    scenario::{Conditions, Flags, Liar, Lie, Recipe},
 };
 
 /// `near` hangs on `a` alone, and `far` on both relays. There is a batch each second.
@@ -90,6 +90,7 @@ fn lying(to: &str) -> Records {
         to: vec![to.into()],
         links: vec![format!("a--{to}")],
         covered: false,
+        onward: Vec::new(),
     };
     let lies = (1..=25).map(|seq| at(seq as f64 - 0.5, Seen::Lie { liar: 0, lie: lie(seq) }));
     records.seen.insert("a".into(), lies.collect());
@@ -328,6 +329,30 @@ fn a_lie_to_a_relay_counts_once_a_receiver_meets_it() {
     let sightings = (0..25).map(|second| at(f64::from(second) + 0.51, Seen::Errors { stream: "src".into() }));
     records.seen.insert("far".into(), sightings.collect());
     breaks(&records, &[Rule::LateNaming]);
+}
+
+#[test]
+fn beside_another_liars_it_counts_if_the_plan_leaves_it_no_other_way() {
+    for (onward, broken) in [(&[][..], &[][..]), (&["a--b", "b--far"], &[Rule::LateNaming])] {
+        let mut records = clean("liar = [{ relay = 'a', rank = 2 }]");
+        records.manifest.scenario.liars.push(Liar::errors("c".into(), 2));
+        let lies = |liar| {
+            let (to, links) = (vec!["b".into()], vec![format!("{}--b", ["a", "c"][liar])]);
+            let onward = onward.iter().filter(|_| liar == 0).map(|&link: &&str| link.into()).collect();
+            let lie = Lie { stream: "src".into(), seq: 0, to, links, covered: false, onward };
+            Vec::from_iter(
+                (1..=25).map(|seq| at(seq as f64 - 0.5, Seen::Lie { liar, lie: Lie { seq, ..lie.clone() } })),
+            )
+        };
+        let sightings =
+            (0..25).map(|second| at(f64::from(second) + 0.51, Seen::Errors { stream: "src".into() }));
+        records.seen.extend([
+            ("a".into(), lies(0)),
+            ("c".into(), lies(1)),
+            ("far".into(), sightings.collect()),
+        ]);
+        breaks(&records, broken);
+    }
 }
 
 #[test]
