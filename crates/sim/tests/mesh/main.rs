@@ -16,6 +16,7 @@ mod second_liars;
 mod standing;
 mod starved;
 mod tamper;
+mod ways_in;
 
 use std::time::Duration;
 
