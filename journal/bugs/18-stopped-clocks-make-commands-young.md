@@ -16,8 +16,11 @@ run spans is listed as a stop of unbounded length, which receivers of every rele
 
 **Cost.** If all of a stream's keepers restart together, a receiver that starts later has no age for the batches from before. Receivers that kept running do. Three small messages in 10 s.
 
-**Left.** A stop of a source between its taking a batch and its first answer from any keeper. Ages run from the publisher's call, so a batch that waited out a restart has
-an earlier reading too, and the two cannot be told apart by the reading.
+**A first poll that nobody answers** left the clock unwatched for up to 10 s, while batches were taken, and a stop there made ages too low. A source now counts from the start of its first epoch,
+so that time is listed as unwatched. Before its epoch it takes no batch, since a `Publish` call opens only once a majority has confirmed the writer.
+
+**Left.** A stop between a new writer's first poll and any keeper's reading it, if a call was opened and a batch made in that time. That needs the poll to be overtaken on every keeper's link.
+Counting from the poll's answer would close it, but a batch that waited out a blackout has an earlier reading too, and would lose its age.
 
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.
 

@@ -107,8 +107,9 @@ impl Key for Nonce {
         0
     }
 
-    fn quota(neighbour: Role, _: &Routes) -> u64 {
-        if neighbour == Role::Receiver { 50 } else { 5000 }
+    /// A relay's window grows with the mesh. It must pass in about 50 ms, since honest nonces wait that long for each flood.
+    fn quota(neighbour: Role, routes: &Routes) -> u64 {
+        if neighbour == Role::Receiver { 50 } else { 5000.max(20 * routes.mesh.nodes.len() as u64) }
     }
 
     /// Every receiver's quota for a request's life, at the most.

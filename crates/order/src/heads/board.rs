@@ -17,6 +17,8 @@ const IDLE_BEAT: Duration = Duration::from_millis(500);
 /// The beat that news waits for in a stream of under `SPARSE_RATE` batches a second. Other streams' goes at once.
 const SPARSE_BEAT: Duration = Duration::from_millis(50);
 const SPARSE_RATE: u64 = 20;
+/// A signer that runs has beaten again by then, even if its heartbeat waited for [`IDLE_BEAT`].
+const OVERDUE: Duration = HEARTBEAT.saturating_mul(2);
 /// The rate that was seen fades by one part in this many at each look.
 const SURGE_LOOKS: u64 = 16;
 
@@ -24,6 +26,8 @@ const SURGE_LOOKS: u64 = 16;
 #[derive(Default)]
 pub(super) struct Board {
     latest: BTreeMap<NodeId, Verified<Head>>,
+    /// When each of those came from a neighbour.
+    came: BTreeMap<NodeId, Time>,
     /// The writer's heartbeat that reached furthest. If a later one has replaced it, the log has gone back in time.
     furthest: Option<Verified<Head>>,
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
@@ -50,6 +54,9 @@ impl Board {
         {
             if *held.signed() == signed {
                 routes.heard(link, distance, false, out.now);
+            } else if self.came.get(&held.signer).is_some_and(|&came| came + OVERDUE <= out.now) {
+                // The signer's serials may have gone back, so it must learn where they had got to.
+                send(held, [link], routes, out);
             }
             return None;
         }
@@ -65,6 +72,7 @@ impl Board {
             self.furthest = Some(head.clone());
         }
         let before = self.latest.insert(head.signer, head.clone());
+        self.came.insert(head.signer, out.now);
         self.look(routes, out.now);
         if routes.role != Role::Receiver && !routes.writes {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
@@ -141,6 +149,7 @@ impl Board {
     /// Floods this node's own heartbeat.
     pub fn post(&mut self, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
         send(&head, routes.peers().map(|(link, _)| link), routes, out);
+        self.came.remove(&head.signer);
         self.latest.insert(head.signer, head);
     }
 
@@ -158,6 +167,7 @@ impl Board {
         let holds =
             |head: &Verified<Head>| Head::verify(head.signed().clone(), &routes.mesh, routes.stream).is_ok();
         self.latest.retain(|_, head| holds(head));
+        self.came.retain(|signer, _| self.latest.contains_key(signer));
         self.furthest.take_if(|head| !holds(head));
     }
 }

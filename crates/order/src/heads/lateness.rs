@@ -23,7 +23,7 @@ pub(super) struct Lateness {
     usual: Option<(Epoch, i64, Time)>,
     /// How far that one said the log reaches.
     announced: Seq,
-    /// The reading and the offset of the latest that brought news, and how much that offset had risen.
+    /// The reading and the offset of the latest that brought news, and how far that offset had jumped.
     news: Option<(Reading, i64, i64)>,
 }
 
@@ -47,14 +47,23 @@ impl Lateness {
         self.overloaded = grows || self.overloaded && late > OVERLOAD / 4;
     }
 
-    /// How far the offset had jumped at the heartbeat before, if this one shows that it was the writer's clock that
+    /// Takes a reading from after the local time `drawn`. No queue explains the offset that it proves, so that is usual.
+    pub fn tie(&mut self, reading: Reading, drawn: Time) {
+        if let Some((_, usual, _)) = self.usual.as_mut().filter(|(epoch, ..)| *epoch == reading.epoch) {
+            *usual = drawn.0.wrapping_sub(reading.time.0).cast_signed().max(*usual);
+        }
+    }
+
+    /// How far the offset had jumped before this heartbeat, if this one shows that it was the writer's clock that
     /// stood still. A queue would go on growing, and after a stall heartbeats come in a rush.
     fn step(&mut self, reading: Reading, offset: i64) -> i64 {
         let (before, earlier, jump) =
             self.news.filter(|(before, ..)| before.epoch == reading.epoch).unwrap_or((reading, offset, 0));
         let (rise, least) = (offset.wrapping_sub(earlier), OVERLOAD.as_micros() as i64);
-        self.news = Some((reading, offset, rise));
         let rush = -(reading.time.since(before.time).as_micros() as i64) / 2;
+        // A stop is often followed by a rush, and what is left of the jump after that is the step.
+        let left = if jump > least && rise < rush { jump } else { 0 };
+        self.news = Some((reading, offset, left + rise));
         if jump > least && (rush..=least).contains(&rise) { jump } else { 0 }
     }
 }
@@ -83,6 +92,7 @@ mod tests {
     #[test]
     fn a_step_of_the_writers_clock_is_not_overload_and_hides_none() {
         assert_eq!(verdicts(&[5, 9005, 9010, 9070, 9005]), [false; 5]);
+        assert_eq!(verdicts(&[5, 9205, 9105, 9005, 9005, 9010]), [false; 6], "a rush came first");
         assert_eq!(verdicts(&[5, 9005, 9010, 9150, 9300]), [false, false, false, false, true]);
         assert_eq!(verdicts(&[5, 400, 800, 1200]), [false, false, true, true]);
         assert!(verdicts(&[5, 400, 300, 200, 700, 600, 500])[6], "a starved node reads them in clumps");

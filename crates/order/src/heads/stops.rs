@@ -18,12 +18,17 @@ const MAX_RUNS: usize = 10;
 pub(super) struct Stops {
     /// The latest stamp of each keeper's run, and when its poll started. Oldest first.
     stamps: VecDeque<(Stamp, Time)>,
-    /// From the first stamp up to this time, every stop has been found.
+    /// From the first stamp or the first epoch up to this time, every stop has been found.
     watched: Option<Time>,
     found: Vec<Stop>,
 }
 
 impl Stops {
+    /// The source may take batches from now on, so a time without stamps counts as unwatched.
+    pub fn begin(&mut self, now: Time) {
+        self.watched.get_or_insert(now);
+    }
+
     /// Takes a keeper's answer to the poll that started at `started`.
     pub fn stamp(&mut self, now: Stamp, started: Time) {
         let watched = *self.watched.get_or_insert(started);

@@ -52,7 +52,22 @@ pub(super) fn keepers_delays(signer: NodeId, routes: &Routes) -> Vec<Duration> {
 /// How many of its neighbours' nonces a node has on their way at once: a head's worth, and one for each receiver in each
 /// second that a nonce may take. That is less than the next node holds for it, so a flood waits where it enters, and
 /// nobody further up has to choose among nonces whose askers it cannot tell apart.
-pub(super) fn window(routes: &Routes) -> usize {
-    let receivers = routes.mesh.nodes.values().filter(|node| node.role == Role::Receiver).count();
-    MAX_NONCES + (receivers as f64 * (tie_life(routes) - RENEWAL).min(ASK_LIFE).as_secs_f64()) as usize
+#[derive(Clone, Copy)]
+pub(super) struct Window {
+    receivers: usize,
+    /// What a nonce may take by the topology.
+    declared: Duration,
+}
+
+impl Window {
+    pub fn new(routes: &Routes) -> Self {
+        let receivers = routes.mesh.nodes.values().filter(|node| node.role == Role::Receiver).count();
+        Self { receivers, declared: tie_life(routes) - RENEWAL }
+    }
+
+    /// Its size while nonces take `round_trip`. Slow ones are also sent by a second way, and then count twice.
+    pub fn size(self, round_trip: Option<Duration>) -> usize {
+        let time = self.declared.max(2 * round_trip.unwrap_or_default()).min(ASK_LIFE);
+        MAX_NONCES + (self.receivers as f64 * time.as_secs_f64()) as usize
+    }
 }

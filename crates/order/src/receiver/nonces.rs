@@ -8,7 +8,6 @@ use std::time::Duration;
 use rankcast_topology::{NodeId, Role};
 use rankcast_wire::{Entropy, Time};
 
-pub(super) use crate::heads::timing::tie_life;
 use crate::{
     Head, Nonce,
     fetch::ASK_LIFE,

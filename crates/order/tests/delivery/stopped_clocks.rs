@@ -121,3 +121,42 @@ fn a_stop_of_the_sources_clock_is_not_taken_for_overload() {
         }
     }
 }
+
+#[test]
+fn nor_is_one_that_is_followed_by_a_late_heartbeat_or_by_another_stop() {
+    for (late, again) in [(ms(100), ms(0)), (ms(0), secs(1))] {
+        let mut world = World::new(&chain(), 1);
+        let x = world.subscribe("x", Start::At(1));
+        world.clients[x].excused_until = secs(20);
+        world.load(500, 100, secs(2));
+        world.stop("s", secs(10));
+        world.run(secs(10));
+        world.liars.insert(world.id("a"), Liar::Delays(late));
+        world.load(500, 100, ms(100));
+        world.stop("s", again);
+        world.run(again);
+        for second in 0..10 {
+            world.liars.insert(world.id("a"), Liar::Delays(ms(60) * (second % 2)));
+            world.load(500, 100, secs(1));
+            assert!(second < 2 || world.wants_live("x"), "no live feed {second} s after {late:?}, {again:?}");
+        }
+    }
+}
+
+#[test]
+fn a_stop_of_the_source_counts_although_its_first_poll_went_unanswered() {
+    let mut world = World::new(&chain(), 1);
+    world.kill("x");
+    world.kill("y");
+    let extent = world.log.extent.clone();
+    world.stuck.extend(KEEPERS.map(|keeper| (world.id(keeper), (extent.clone(), false))));
+    world.run(ms(200));
+    world.start("s");
+    world.run(ms(200));
+    world.stuck.clear();
+    world.load(50, 100, secs(1));
+    world.stop("s", secs(5));
+    world.run(secs(7));
+    world.start("x");
+    tight_ages(&mut world);
+}
