@@ -19,9 +19,25 @@ run spans is listed as a stop of unbounded length, which receivers of every rele
 **A first poll that nobody answers** left the clock unwatched for up to 10 s, while batches were taken, and a stop there made ages too low. A source now counts from the start of its first epoch,
 so that time is listed as unwatched. Before its epoch it takes no batch, since a `Publish` call opens only once a majority has confirmed the writer.
 
-**Left.** A stop between a new writer's first poll and any keeper's reading it, if a call was opened and a batch made in that time. That needs the poll to be overtaken on every keeper's link.
-Counting from the poll's answer would close it, but a batch that waited out a blackout has an earlier reading too, and would lose its age.
+**A poll on its way.** A stop is listed as before the start of the poll that found it, but may lie between that start and the keeper's reading. A batch from in between was 0.39 s too young
+at a receiver that started later. A listed stop now covers what is dated up to a round trip and 0.5 s after it. A first stamp that comes only after the epoch has begun is listed as unwatched.
+So that a plain restart loses no age by that, a source with no answer yet polls whenever a keeper speaks to its writer, which is some round trips before its epoch.
+
+**What is published during a stop** was the breach of `true_age` that the outside check saw on the fixed build. After a stop of 2.6 s, 37 batches were 1.0 s too young, for as long as they were kept.
+A publisher that runs on dates its offers by the source's clock as it was before. They are read just after the stop, beside nonces that waited too, so both bounds came from after it.
+Now ties from just after a stop are not "earlier" for that same round trip and 0.5 s. By then the source has counted `clock_stops`, on which it ends every call at its next dated offer. The publisher dates it again in a new one.
+
+A relay could also deliver a head from before a stop after one that listed it, which replaced the list. Only the head of the latest tie counts now. That was found by reading.
+
+**Cost of those.** After a stop of its source, half a second of commands looks older by the stop's length, and publishers reconnect once. They also do so when all keepers have restarted.
+
+**What failed.** A window of 2.5 s at receivers alone, for the time that a publisher may go by old readings. Ages were then loose for longer than the 2 s that the tests allow, and it still missed offers that TCP sends again seconds later.
+Refusing offers that lie in the source's future misses those from the start of the stop.
+
+**Left.** A source cannot see a stop that is shorter than 0.1 s plus the round trip to its keepers. A keeper's first stamp that was read only after a stop hides it, if every other keeper restarts before the next poll.
+Sources and receivers of earlier releases lack these fixes.
 
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.
 
 **Tests.** `order/tests/delivery/stopped_clocks.rs`. All but the test of tight ages across restarts fail without the fix.
+Also `rankcast/tests/cli/ages.rs`, and the unit test in `receiver/clock.rs`.

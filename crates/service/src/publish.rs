@@ -10,7 +10,8 @@ use rankcast_client::{
 };
 use rankcast_node::{Handle, now};
 use rankcast_wire::{
-    Epoch, Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
+    Counter, Epoch, Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER,
+    Time,
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
     batch_hash, loaded_gap,
 };
@@ -53,12 +54,14 @@ pub async fn open(
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
     let session = sessions.enter(&publisher.id, &open, reading)?;
     let numbering = publisher.numbering().await?;
+    let check_date = date_check(node.clone());
     let opened = proto::PublishReply {
         opened: Some(last_request(numbering)),
         bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
         ..Default::default()
     };
 
+    let offers = offers.map(move |offer| offer.and_then(&check_date));
     let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
         let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering.epoch));
         async { Ok(outcome?.await) }
@@ -69,6 +72,17 @@ pub async fn open(
         stream::iter([session]).filter_map(|session| async move { session.ended.get().cloned().map(Err) });
     let replies = stream::iter([Ok(opened)]).chain(replies).chain(end).boxed();
     Ok(if open.clock { with_clock(replies) } else { replies })
+}
+
+/// A publisher dates offers by earlier readings of the source's clock. If that has stopped since, they would look
+/// young, however late they come. So the call ends, and the publisher dates them again in its next.
+fn date_check(node: Handle) -> impl Fn(proto::Offer) -> Result<proto::Offer, Status> {
+    let stops = move || node.counters()[Counter::ClockStops];
+    let at_first = stops();
+    move |offer| match offer.made_us.is_some() && stops() != at_first {
+        true => Err(Status::unavailable("the source's clock may have stood still")),
+        false => Ok(offer),
+    }
 }
 
 /// Adds the source's clock to each reply, and fills pauses with empty ones.

@@ -21,6 +21,8 @@ pub(super) struct Stops {
     /// From the first stamp or the first epoch up to this time, every stop has been found.
     watched: Option<Time>,
     found: Vec<Stop>,
+    /// Whether one has been found, or could not be ruled out, since this was last taken.
+    pub news: bool,
 }
 
 impl Stops {
@@ -31,6 +33,11 @@ impl Stops {
 
     /// Takes a keeper's answer to the poll that started at `started`.
     pub fn stamp(&mut self, now: Stamp, started: Time) {
+        if self.stamps.is_empty() && self.watched.is_some() {
+            // The source has been taking batches, and its clock may have stopped before any keeper read this poll.
+            self.add(unwatched(started));
+            self.watched = self.watched.max(Some(started));
+        }
         let watched = *self.watched.get_or_insert(started);
         let known = self.stamps.iter().position(|(then, _)| then.run == now.run);
         if let Some((then, earlier)) = known.and_then(|place| self.stamps.remove(place)) {
@@ -51,6 +58,7 @@ impl Stops {
     }
 
     fn add(&mut self, stop: Stop) {
+        self.news = true;
         self.found.insert(self.found.partition_point(|found| found.before <= stop.before), stop);
         if self.found.len() > MAX_STOPS {
             let first = self.found.remove(0);
@@ -63,6 +71,7 @@ impl Stops {
         self.found.retain(|stop| time < stop.before + 2 * retention);
         // The answer of a keeper that kept running may yet come.
         let open = self.watched.filter(|&watched| watched < time).map(|_| unwatched(time));
+        self.news |= open.is_some();
         self.found.iter().copied().chain(open).collect()
     }
 }

@@ -1,7 +1,11 @@
 //! Keepers and sources whose virtual machines were paused together with their clocks. [`Client`](crate::client::Client)
 //! checks that no age is too low.
 
-use rankcast_wire::api::{Start, StreamState};
+use rankcast_topology::Format;
+use rankcast_wire::{
+    Counter,
+    api::{Start, StreamState},
+};
 
 use crate::{
     chain,
@@ -159,4 +163,57 @@ fn a_stop_of_the_source_counts_although_its_first_poll_went_unanswered() {
     world.run(secs(7));
     world.start("x");
     tight_ages(&mut world);
+}
+
+/// A publisher on another machine goes on through the stop. Its offers then lie in the source's future, and count
+/// from their arrival, until the source has counted the stop and ended its call.
+#[test]
+fn what_was_published_during_a_stop_of_the_source_keeps_its_age() {
+    for (format, late) in [(Format::NEWEST, false), (Format::NEWEST, true), (Format::Two, false)] {
+        let mut sample = chain();
+        sample.draft.format = Some(format);
+        let mut world = World::new(&sample, 1);
+        world.subscribe("y", Start::At(1));
+        world.load(50, 100, secs(3));
+        assert_eq!(world.counter("s", Counter::ClockStops), 0);
+        world.stop("s", secs(7));
+        let made = world.now + secs(3);
+        world.run(secs(7));
+        if late {
+            world.start("x");
+        }
+        let limit = world.now + secs(2);
+        while world.counter("s", Counter::ClockStops) == 0 {
+            assert!(world.now < limit, "the stop was not found");
+            world.run(ms(10));
+        }
+        for _ in 0..8 {
+            world.run(ms(50));
+            world.publish_made(1, 100, made);
+        }
+        world.run(ms(200));
+        world.load(50, 100, secs(1));
+        let x = world.subscribe("x", Start::At(1));
+        world.run(secs(4));
+        world.assert_complete(x);
+        let mut last = world.clients[x].batches.iter().rev().take(50);
+        assert!(last.all(|got| got.age.is_some_and(|age| age < got.latency + ms(100))));
+    }
+}
+
+#[test]
+fn a_stop_of_the_source_counts_although_a_poll_was_on_its_way() {
+    for first_poll in [false, true] {
+        let mut world = World::new(&chain(), 1);
+        ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
+        world.liars.insert(world.id("s"), Liar::Delays(ms(450)));
+        world.start(if first_poll { "s" } else { "s-k1" });
+        world.run(ms(20));
+        world.publish(1, 100);
+        world.stop("s", ms(400));
+        world.liars.clear();
+        world.run(secs(5));
+        world.start("x");
+        tight_ages(&mut world);
+    }
 }

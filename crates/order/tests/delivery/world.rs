@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_order::{Receiver, Writing, frames::join};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
-    Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Topic,
+    Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Time, Topic,
     api::{Answer, Delivery, Request, Start},
 };
 
@@ -26,6 +26,8 @@ use crate::{
 
 const CREDIT: u32 = 64;
 const DISK_READ: Duration = Duration::from_millis(1);
+/// A source needs a few round trips to near keepers to win an epoch.
+const CLAIMING: Duration = Duration::from_millis(10);
 /// How often the writer and the keepers are told of the log while nothing else happens.
 const BACKGROUND: Duration = Duration::from_millis(100);
 
@@ -204,8 +206,13 @@ impl World {
 
     /// Commits one flight, if the writer runs, and sends it live.
     pub fn publish(&mut self, count: u64, len: usize) {
+        self.publish_made(count, len, self.now);
+    }
+
+    /// The same for batches that were made at an earlier true time, but are dated by the writer's clock now.
+    pub fn publish_made(&mut self, count: u64, len: usize, made: Duration) {
         let Some(writer) = self.nodes.get(&self.log.writer) else { return };
-        let flight = self.log.commit(count, len, &self.mesh, writer.clock(self.now), self.now);
+        let flight = self.log.commit(count, len, &self.mesh, writer.clock(self.now), made);
         self.input(self.log.writer, Input::Committed(flight.clone()));
         let fed: Vec<_> = self.fed().collect();
         for (node, batch) in fed.into_iter().flat_map(|node| flight.batches().map(move |batch| (node, batch)))
@@ -321,7 +328,7 @@ impl World {
 
     fn tell_of_log(&mut self, id: NodeId, Node { side, out, .. }: &mut Node) {
         match side {
-            Side::Source(source) if id == self.log.writer => {
+            Side::Source(source) if id == self.log.writer && out.now >= Time(0) + CLAIMING => {
                 self.log.expire(self.now);
                 let writing = Writing {
                     epoch: self.log.epoch,

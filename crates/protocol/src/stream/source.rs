@@ -104,6 +104,7 @@ impl Machine for Source {
             }
             Input::Message { link, topic, bytes } => match topic {
                 Topic::Log => {
+                    self.order.heard_keeper(io.now);
                     let flights = self.writer.message(link, bytes, io);
                     self.committed(flights, io);
                 }

@@ -1,0 +1,42 @@
+//! Offers that were dated by a source's clock, when that may since have stood still.
+
+use rankcast_client::proto::{self, rankcast_client::RankcastClient};
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::Code;
+
+use crate::{
+    grid::{Grid, eventually},
+    outcomes::channel,
+};
+
+#[tokio::test]
+async fn a_call_takes_no_dated_offer_after_a_time_in_which_no_keeper_watched_the_clock() {
+    let mut grid = Grid::running();
+    let (requests, outgoing) = mpsc::unbounded_channel();
+    let publisher = Some(proto::Publisher { id: "dated".into(), ..Default::default() });
+    let open = Some(proto::Open { publisher, clock: true, ..Default::default() });
+    requests.send(proto::PublishRequest { open, offers: Vec::new() }).unwrap();
+    let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
+    let made_us = replies.message().await.unwrap().unwrap().clock_us;
+
+    let stops = |grid: &Grid| {
+        let status: serde_json::Value = serde_json::from_str(&grid.ok("status source-1 --json")).unwrap();
+        status["nodes"][0]["counters"]["clock_stops"].as_u64().unwrap_or(0)
+    };
+    let before = stops(&grid);
+    grid.kill("keeper-1 keeper-2 keeper-3");
+    grid.start("keeper-1 keeper-2 keeper-3");
+    eventually("the source doubts its clock", || stops(&grid) > before);
+
+    let offer = proto::Offer { request: 1, payload: "old".into(), made_us, ..Default::default() };
+    requests.send(proto::PublishRequest { open: None, offers: vec![offer] }).unwrap();
+    let end = loop {
+        match replies.message().await {
+            Ok(reply) => assert_eq!(reply.unwrap().outcomes, []),
+            Err(end) => break end,
+        }
+    };
+    assert_eq!((end.code(), end.message().contains("clock")), (Code::Unavailable, true), "{end}");
+}
