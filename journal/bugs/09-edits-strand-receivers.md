@@ -24,7 +24,7 @@ by both ends too, and its correction then had no way in. So a former link now wa
 confirms, and gets ten knocks a second until it is upgraded or removed. Removing a receiver's last relay now takes two versions. The wire format is unchanged.
 
 **Left.** A node that has itself moved gives up its old address once its neighbours have caught up, so one of them that later returns with an older disk needs another
-link or a copy by hand. `apply` knows of a node that is behind only from the monitor's memory and `history/`.
+link or a copy by hand. That is an expected failure. Listening there for good would hold a port that operators have given up. `apply` knows of a node that is behind only from the monitor's memory and `history/`.
 
 **Tests.** `sim/tests/mesh/rewiring.rs`, `topology/tests/rewiring.rs`, `a_former_link_carries_only_hello_and_topologies` in `node/tests/node/change.rs`, and
 `a_receiver_that_is_away_moves_to_another_relay_and_is_never_stranded` in `rankcast/tests/cli/reshaping.rs`.

@@ -131,6 +131,11 @@ impl World {
         host.load_keys();
     }
 
+    /// Takes away a stopped node's record of the links that it has had.
+    pub fn forget_links(&mut self, node: NodeId) {
+        self.outside.known_links.remove(&node);
+    }
+
     /// Gives a node the key that a coming topology will list for it.
     pub fn prepare_key(&mut self, node: NodeId, key: SecretKey) {
         let host = self.host(node);

@@ -55,7 +55,7 @@ fn a_stale_version_undoes_no_order_wherever_it_enters_and_one_newer_version_heal
 }
 
 #[test]
-fn a_stale_version_of_a_former_operator_is_reported_as_a_fork() {
+fn a_stale_version_of_a_former_operator_is_reported_as_a_fork_and_heals_after_a_handover_on_its_side() {
     let mut rig = Rig::new(&two_paths());
     let stale = two_paths().after(&two_paths().after(&rig.mesh));
     let mut handed = two_paths();
@@ -63,11 +63,18 @@ fn a_stale_version_of_a_former_operator_is_reported_as_a_fork() {
     rig.world.kill(rig.id("d"));
     rig.change(&handed, "operator");
     rig.wait(1000);
-    rig.world.install(rig.id("d"), Sample::key("d"), stale);
+    rig.world.install(rig.id("d"), Sample::key("d"), stale.clone());
     rig.world.start(rig.id("d"));
     rig.wait(3000);
     let is_fork = |event: &Event| matches!(event, Event::Alarm { kind, .. } if kind == "topology_fork");
     assert!(rig.events.iter().any(|(_, event)| is_fork(event)));
+
+    let handover = handed.after(&stale);
+    assert!(matches!(rig.apply("d", &handover), Answer::Applied(4)));
+    let healed = handed.draft.sign(Some(&rig.mesh.merged_with(&handover)), &Sample::key("next")).unwrap();
+    assert!(matches!(rig.apply("m", &healed), Answer::Applied(5)));
+    rig.wait(3000);
+    assert_eq!(holders(&rig, &healed).len(), healed.nodes.len());
 }
 
 /// Whether a version of format 3, signed from files that lack `order`, is refused at a node and by a neighbour.

@@ -37,8 +37,9 @@ fn restart(rig: &mut Rig, name: &str) {
     rig.world.start(rig.id(name));
 }
 
-/// Starts `x` with an earlier topology and a new subscriber.
+/// Starts `x` with an earlier topology, no memory of later links, and a new subscriber.
 fn start_with(rig: &mut Rig, earlier: &Mesh) {
+    rig.world.forget_links(rig.id("x"));
     let newest = std::mem::replace(&mut rig.mesh, earlier.clone());
     rig.start("x");
     rig.mesh = newest;
@@ -125,6 +126,33 @@ fn a_former_link_brings_nothing_to_a_key_that_was_replaced() {
 }
 
 #[test]
+fn a_former_link_that_is_open_closes_at_once_for_a_key_that_is_revoked_or_removed() {
+    let revoke: Edit = |it| {
+        it.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().key =
+            Sample::key("new").public().to_string();
+        it.draft.revoked.push(Sample::key("x").public().to_string());
+    };
+    let remove: Edit = |it| {
+        it.draft.nodes.retain(|node| node.name != "x");
+        it.draft.links.retain(|link| link.ends[1] != "x");
+    };
+    for (shut_out, version) in [(revoke, 2), (remove, 2), (|_| (), 3)] {
+        // The new link leads to a relay that is down, so the former one stays open.
+        let mut sample = before(1.0).link("a", "dead").receiver("y", &["a"]);
+        let mut rig = Rig::new(&sample);
+        let x = rig.id("x");
+        rig.world.kill(rig.id("dead"));
+        sample.draft.links.iter_mut().find(|link| link.ends[1] == "x").unwrap().ends[0] = "dead".into();
+        rig.change(&sample, "operator");
+        rig.wait(5000);
+        shut_out(&mut sample);
+        rig.change(&sample, "operator");
+        rig.wait(10_000);
+        assert_eq!(rig.world.mesh(x).version, version);
+    }
+}
+
+#[test]
 fn a_change_of_rate_takes_no_link_down() {
     let mut sample = before(1.0);
     let mut rig = Rig::new(&sample);
@@ -177,4 +205,18 @@ fn a_receiver_listens_at_its_old_address_until_it_has_a_link_at_the_new_one() {
     rig.wait(100_000);
     rig.change(&first, "operator");
     assert_served(&mut rig, "the move is undone");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an old disk knows only an address that its relay has left")]
+fn a_receiver_comes_back_with_a_disk_from_before_its_only_relay_moved() {
+    let mut sample = before(1.0);
+    let mut rig = Rig::new(&sample);
+    let first = rig.mesh.clone();
+    move_node(&mut sample, "a");
+    rig.change(&sample, "operator");
+    assert_served(&mut rig, "its relay moves");
+    rig.world.kill(rig.id("x"));
+    start_with(&mut rig, &first);
+    assert_served(&mut rig, "known bug: an old disk knows only an address that its relay has left");
 }
