@@ -9,7 +9,7 @@ so that failed when only they remembered.
 **Fix.** Receivers greet a link that comes up with the heartbeats that they hold, as all other nodes do. Relays of every release flood those to the signer. It mends keepers' serials too.
 
 That missed an old heartbeat that reaches a receiver after its greeting, from a relay that was cut off or that replays it. So any node whose heartbeat of a signer is 2 s old answers
-a lower one with it.
+a lower one with it. At first it answered an equal serial too, and two relays with different heartbeats of one serial sent them back and forth without end.
 
 **Not taken.** Ordering a source's heartbeats by epoch does nothing for keepers, which have none, and would drop a writer's whose log has gone back in time.
 

@@ -54,7 +54,9 @@ impl Board {
         {
             if *held.signed() == signed {
                 routes.heard(link, distance, false, out.now);
-            } else if self.came.get(&held.signer).is_some_and(|&came| came + OVERDUE <= out.now) {
+            } else if claimed.serial < held.serial
+                && self.came.get(&held.signer).is_some_and(|&came| came + OVERDUE <= out.now)
+            {
                 // The signer's serials may have gone back, so it must learn where they had got to.
                 send(held, [link], routes, out);
             }
