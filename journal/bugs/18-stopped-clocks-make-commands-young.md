@@ -40,4 +40,4 @@ Sources and receivers of earlier releases lack these fixes.
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.
 
 **Tests.** `order/tests/delivery/stopped_clocks.rs`. All but the test of tight ages across restarts fail without the fix.
-Also `rankcast/tests/cli/ages.rs`, and the unit test in `receiver/clock.rs`.
+Also `rankcast/tests/cli/ages.rs`, `sim/tests/mesh/ages.rs`, and the unit test in `receiver/clock.rs`.

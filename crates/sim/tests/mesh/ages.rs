@@ -1,0 +1,23 @@
+//! A source that doubts its own clock leaves batches without an age, which a plain restart must not cause.
+
+use rankcast_wire::Counter;
+
+use crate::rig::{Rig, two_paths};
+
+#[test]
+fn keepers_watch_a_sources_clock_before_its_first_batch() {
+    let mut rig = Rig::new(&two_paths());
+    for nodes in [&["s"][..], &["s", "s-k1", "s-k2", "s-k3"], &["s-k1", "s-k2", "s-k3", "s"]] {
+        for gap_ms in [0, 40, 700] {
+            nodes.iter().for_each(|name| rig.world.kill(rig.id(name)));
+            for name in nodes {
+                rig.wait(gap_ms);
+                rig.world.start(rig.id(name));
+            }
+            rig.wait(5000);
+            rig.load(100);
+            rig.drain();
+            assert_eq!(rig.world.counters(rig.id("s"))[Counter::ClockStops], 0, "{nodes:?}, {gap_ms} ms");
+        }
+    }
+}
