@@ -2,6 +2,19 @@
 
 [Promises](../docs/promises.md) describes the runs, and gives today's results. This is what earlier runs found, and what we made of each breach.
 
+## Release 0.4.0
+
+Two judges ran release builds on 8 cores of a shared host, with every node as its own process. One is `checker/run`. The other, a second outside judge, shares no code with it or with the product.
+It also rotates keys, edits topologies, restarts logs, stops clocks and hangs disks. Its clients are plain gRPC, the Python client, and `publish` and `subscribe`, which use the Rust client.
+
+At 7a962e4 the second judge ran 93 scenarios on new seeds, five of them with half of the nodes on df1fb0e. Run F held in three seeds, and G in two.
+
+| what broke | promise |
+| --- | --- |
+| With one of three keepers dead, a stop of another's clock halted publishing | publishing goes on |
+| All disks went back with no witness, three numbers were used again, and the log was restarted. A reader that came back was not told | one number, one content |
+| Without a majority, publishers gave up after 34 s | they give up after 30 s |
+
 ## Release 0.1.0
 
 Runs A to D held. The others did not.
