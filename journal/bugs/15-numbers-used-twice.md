@@ -21,6 +21,12 @@ And a position was only a number, so a subscriber could not tell two histories a
 
 None was measured, as they differ in what they cover.
 
+**A hole in that.** Fewer numbers were used again than had been lost, the source then heard a witness and stopped, and operators restarted the log. A subscriber beyond the log's end got only the notice
+of void numbers, and skipped 187 acknowledged batches. A gap dropped its history, and the log had none at its number. Failing every position inside a void would end all subscriptions whenever a log is lost or merely put back.
+So the question is whether the log's end leads up to the subscriber's history. A history's high 36 bits are now its flight's time on the wall clock, or the time before if that is later. One with a later time cannot lead up to
+one with an earlier. That needs no new field in positions, clients or headers, where a receiver's list of past histories would have been bounded, and lost at its restart. The hash keeps 28 bits.
+It misses a source whose wall clock went back with its disks to before the subscriber's last batch, or had once been far ahead, and a client that leaves between the gap and the next heartbeat or batch.
+
 **Cost.** 17 bytes in each header. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
 
 **What no fix can reach.** A source with no witness in reach still gives a number a second content. It cannot be told from one whose deployment has just had a power cut, and whose relay is dead.

@@ -5,11 +5,23 @@ use serde::{Deserialize, Serialize};
 use crate::{Epoch, Hashed, Seq, encode};
 
 /// Stands for a stream's flights up to one. It is 0 where that is not known.
+///
+/// Its low bits are a hash of them. The rest say when the last was made, and never fall from one flight to the next.
 pub type History = u64;
+
+/// Only accidents make two histories, and their times must be the same too for the hash to matter.
+const HASH_BITS: u32 = 28;
+/// No log is put back and written again within a sixteenth of a second, and the other bits count those until 2106.
+const TICK_US: u64 = 62_500;
 
 /// Whether two histories are known to differ.
 pub fn conflict(one: History, other: History) -> bool {
     one != other && one != 0 && other != 0
+}
+
+/// Whether `history` is known not to be `other`, nor to lead up to it. A wrong clock can hide that, but not feign it.
+pub fn is_later(history: History, other: History) -> bool {
+    history >> HASH_BITS > other >> HASH_BITS && other != 0
 }
 
 /// The history before a flight, and with it.
@@ -24,11 +36,12 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// For a flight that an epoch numbers from `first`.
-    pub fn new(before: History, epoch: Epoch, first: Seq, batches: &[Hashed]) -> Self {
+    /// For a flight that an epoch numbers from `first`, at this time on the wall clock.
+    pub fn new(before: History, epoch: Epoch, first: Seq, batches: &[Hashed], wall: u64) -> Self {
         let infos: Vec<_> = batches.iter().map(Hashed::info).collect();
         let hash = blake3::hash(&encode(&(before, epoch, first, infos)));
-        let after = History::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
-        Self { before, after: after.max(1) }
+        let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) % (1 << HASH_BITS);
+        let time = (wall / TICK_US).clamp(before >> HASH_BITS, History::MAX >> HASH_BITS);
+        Self { before, after: time << HASH_BITS | hash.max(1) }
     }
 }

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use rankcast_wire::{
     Batch, History, Outbox, Seq, Time,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
-    conflict, earliest, encode,
+    conflict, earliest, encode, is_later,
 };
 
 use super::{clock::Clock, horizon::Horizon};
@@ -37,6 +37,8 @@ pub(super) struct Cursor {
     pub position: Seq,
     /// That of the batch before.
     pub history: History,
+    /// Whether it has passed void numbers since. The restarted log may then end before that batch.
+    past_void: bool,
     /// Whether the stream has given numbers below `position` to other batches than its client got.
     pub forked: bool,
     pub credit: u32,
@@ -67,6 +69,7 @@ impl Cursor {
             owner,
             position,
             history: 0,
+            past_void: false,
             forked: false,
             credit,
             fetched_to: position,
@@ -113,7 +116,7 @@ impl Cursor {
         // A gap takes no credit, but waits for some, or a stalled client would get one at each heartbeat.
         while self.credit > 0 && self.held_until.is_none() && !self.forked {
             if let Some(batch) = store.get(self.position) {
-                self.forked = conflict(self.history, batch.follows());
+                self.compare(batch.follows());
                 if !self.forked {
                     self.deliver(batch, clock, out);
                 }
@@ -126,7 +129,8 @@ impl Cursor {
                     break;
                 }
                 self.send(Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) }, out);
-                self.move_to(seqs.end, 0, out.now);
+                self.past_void = cause == GapCause::LogRestarted;
+                self.move_to(seqs.end, if self.past_void { self.history } else { 0 }, out.now);
                 gaps.push((seqs, cause));
             } else {
                 break;
@@ -134,6 +138,12 @@ impl Cursor {
         }
         self.report(horizon.next, silent, out);
         gaps
+    }
+
+    /// Takes the log's history up to `position`.
+    pub fn compare(&mut self, history: History) {
+        self.forked |=
+            if self.past_void { is_later(history, self.history) } else { conflict(history, self.history) };
     }
 
     fn deliver(&mut self, batch: &Batch, clock: &Clock, out: &mut Outbox) {
@@ -146,7 +156,7 @@ impl Cursor {
         self.held_until = self.ageless.map(|since| since + TIE_WAIT).filter(|&end| awaits && out.now < end);
         if self.held_until.is_none() {
             self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
-            (self.credit, self.run) = (self.credit - 1, self.run + 1);
+            (self.credit, self.run, self.past_void) = (self.credit - 1, self.run + 1, false);
             self.move_to(self.position + 1, batch.history(), out.now);
         }
     }

@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use rankcast_wire::{
     Batch, Counter, Event, Extent, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
     api::{Answer, GapCause, Reply, Start, Ticket},
-    conflict,
 };
 
 use super::{clock::Clock, cursor::Cursor, horizon::Horizon, seen::Seen};
@@ -121,7 +120,7 @@ impl Subscriptions {
     /// The log has this history up to `next`. An idle stream has no next batch to show a subscription that.
     pub fn compare(&mut self, next: Seq, history: History) {
         let there = self.cursors.iter_mut().filter(|cursor| cursor.position == next);
-        there.for_each(|cursor| cursor.forked |= conflict(cursor.history, history));
+        there.for_each(|cursor| cursor.compare(history));
     }
 
     /// Ends the subscriptions that would skip batches, as their numbers have been used twice.
@@ -130,7 +129,7 @@ impl Subscriptions {
             let stream = routes.mesh.stream_name(routes.stream);
             let reason = format!(
                 "stream {stream}: its log has gone back in time, and numbers below {position} were used again for other \
-                 batches. Have operators run `rankcast log restart`, and subscribe from `now` or `oldest`"
+                 batches. Have operators run `rankcast log restart` unless they have, and subscribe from `now` or `oldest`"
             );
             out.event(Event::Alarm { kind: "log_diverged".into(), detail: reason.clone() });
             fail(ticket, reason, out);

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use rankcast_sim::{Happening, World};
-use rankcast_topology::{Mesh, NodeId, Sample, StreamId};
+use rankcast_topology::{Mesh, NodeId, Sample, StreamId, Topology, Verified};
 use rankcast_wire::{
     Event, Lane,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
+    encode,
 };
 
 const STREAM: Lane = Lane::Stream(StreamId(0));
@@ -26,6 +27,11 @@ struct Grid {
 impl Grid {
     /// Publishes "first" and "old". The disks of the log are then those from between the two, and its nodes are down.
     fn put_back() -> Self {
+        Self::put_back_from(&["old"])
+    }
+
+    /// The same, with these in place of "old".
+    fn put_back_from(lost: &[&'static str]) -> Self {
         let sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
         let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(rankcast_protocol::machine)));
         for (&id, node) in &mesh.nodes {
@@ -39,8 +45,8 @@ impl Grid {
         grid.wait(2000);
         grid.publish("first");
         let disks = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone()));
-        grid.publish("old");
-        assert_eq!(grid.got, ["first", "old"]);
+        lost.iter().for_each(|text| grid.publish(text));
+        assert_eq!(grid.got, [&["first"], lost].concat());
         for (node, disk) in disks {
             grid.world.kill(node);
             *grid.world.disk(node) = disk;
@@ -57,6 +63,16 @@ impl Grid {
             self.world.kill(self.id(name));
             self.world.start(self.id(name));
         }
+    }
+
+    fn restart_log(&mut self) {
+        let mut topology = Topology::clone(&self.mesh);
+        topology.version += 1;
+        topology.streams.values_mut().for_each(|stream| stream.era += 1);
+        self.mesh = Mesh::new(Verified::sign(topology, &Sample::key("operator")));
+        let apply = Request::Apply { ticket: 2, topology: encode(self.mesh.signed()) };
+        self.world.request(self.id("r"), Lane::Mesh, apply);
+        self.wait(4000);
     }
 
     fn subscribe(&mut self) {
@@ -101,8 +117,8 @@ impl Grid {
         }
     }
 
-    fn assert_told(&self) {
-        assert_eq!(self.got, ["first", "old"]);
+    fn assert_told(&self, lost: &[&str]) {
+        assert_eq!(self.got, [&["first"], lost].concat());
         assert!(self.diverged && self.ended.as_ref().is_some_and(|why| why.contains("gone back in time")));
     }
 }
@@ -130,7 +146,7 @@ fn a_dead_relay_halts_nothing_and_a_subscriber_is_told_when_it_is_back() {
         assert_eq!(grid.committed[..3], [1, 2, 2]);
         grid.restart(&["r"]);
         grid.wait(8000);
-        grid.assert_told();
+        grid.assert_told(&["old"]);
     }
 }
 
@@ -144,6 +160,46 @@ fn a_saved_position_is_told_though_no_node_remembers() {
         texts.iter().for_each(|text| grid.publish(text));
         grid.subscribe();
         grid.wait(3000);
-        grid.assert_told();
+        grid.assert_told(&["old"]);
+    }
+}
+
+#[test]
+fn a_restart_of_the_log_hides_no_number_that_was_used_again() {
+    for from_saved in [false, true] {
+        let mut grid = Grid::put_back_from(&["old", "older"]);
+        grid.world.pause(grid.id("r"));
+        grid.restart(&LOG);
+        grid.wait(4000);
+        grid.publish("new");
+        assert_eq!(grid.committed, [1, 2, 3, 2]);
+        // The source hears of its mistake, and stops before the receiver has heard anything of it.
+        grid.world.pause(grid.id("x"));
+        grid.world.resume(grid.id("r"));
+        grid.wait(3000);
+        assert!(std::mem::take(&mut grid.diverged));
+        grid.restart_log();
+        if from_saved {
+            grid.publish("later");
+            grid.restart(&["x"]);
+            grid.subscribe();
+        } else {
+            grid.world.resume(grid.id("x"));
+        }
+        grid.wait(8000);
+        grid.assert_told(&["old", "older"]);
+    }
+}
+
+#[test]
+fn a_log_that_only_went_back_is_restarted_with_no_subscription_failing() {
+    for lost in [&[][..], &["old", "older"]] {
+        let mut grid = Grid::put_back_from(lost);
+        grid.restart(&LOG);
+        grid.wait(4000);
+        grid.restart_log();
+        grid.restart_log();
+        grid.publish("later");
+        assert_eq!((grid.ended, grid.got.last().unwrap().as_str()), (None, "later"));
     }
 }
