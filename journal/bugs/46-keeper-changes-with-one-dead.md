@@ -7,6 +7,9 @@
 **Fix.** A keeper's lane now outlives its key: only the signer of its heads needs the new one. Old keepers tell one that joins the first incarnation of it that they have known. Any run that has counted is known to two of the
 old three, so if two name its present run it has never counted, and merging from those two is enough. No empty keeper counts before it has merged.
 
+That failed about half the time for a keeper that had been dropped and came back empty. Members still held sightings (bug 16) of its old incarnation, which sent it to a second one, and so it no longer passed for new.
+They now forget a keeper that leaves.
+
 **Cost.** A byte in each log message's trailer.
 
 **What is left.** Going from five to three of which one is dead still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
@@ -17,4 +20,4 @@ keeper that leaves would have to stay and be merged from, and its lane ends with
 | a leaver's last word | The version that drops it usually drops its links too, and nothing would send that word again. |
 | let the sources vouch, as for a frozen keeper (bug 16) | The absent keeper and the leavers may only be cut off, and still a majority under the old version. A source that starts among them with that version would use numbers again. |
 
-**Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` the three that call `go_to_five_with_one_dead`. The last is an expected failure.
+**Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` `keepers_that_were_dropped_join_like_new_ones` and the three that call `go_to_five_with_one_dead`. The last is an expected failure.

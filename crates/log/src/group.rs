@@ -68,6 +68,7 @@ impl Group {
         if let Some(stream) = mesh.streams.get(&self.id) {
             self.stream = stream.clone();
             self.mesh = mesh;
+            self.sightings.keep_only(&self.stream.keepers);
         }
     }
 

@@ -65,6 +65,11 @@ impl Sightings {
         self.known.get(&keeper).map(|&(sighting, at)| sighting.after(now.since(at)))
     }
 
+    /// Forgets keepers that have left. One that joins again would be sent to a second incarnation, and not pass for new.
+    pub fn keep_only(&mut self, keepers: &[NodeId]) {
+        self.known.retain(|keeper, _| keepers.contains(keeper));
+    }
+
     /// Those of some keepers, to be told to another member.
     pub fn tell(&self, keepers: &[NodeId], now: Time) -> Vec<(NodeId, Sighting)> {
         keepers.iter().filter_map(|&keeper| Some((keeper, self.of(keeper, now)?))).collect()
