@@ -4,9 +4,9 @@
 
 **Cause.** Retention ran from the commit alone.
 
-**Fix.** Answering a repeat holds the expiry mark at that batch for 30 s, and the ages that a successor inherits say so too. A repeat after the batch's own `retention_s` holds nothing, or a publisher could stop expiry for good.
+**Fix.** Answering a repeat, or a question about its outcome (which the first fix missed), holds the expiry mark at that batch for 30 s, and the ages that a successor inherits say so too. A repeat after the batch's own `retention_s` holds nothing, or a publisher could stop expiry for good.
 Clients give up after 30 s, which is less than any `retention_s`.
 
 **Cost.** After a late retry keepers hold up to 30 s more, which the room that the manual asks for covers.
 
-**Tests.** The last two in `log/tests/sim/expiring.rs`.
+**Tests.** The last three in `log/tests/sim/expiring.rs`.

@@ -96,6 +96,8 @@ pub enum Taken {
     Batch(Numbered, Time),
     /// An answer waits for the keepers' confirmation.
     Question,
+    /// The same, and it says that the batch with this number, if that is known, is committed.
+    Found(Option<Seq>),
     /// A publish was a repeat of the batch with this number, if that is known.
     Repeat(Option<Seq>),
     /// A publish was refused.
@@ -162,12 +164,13 @@ impl Intake {
                     }
                 }
             }
-            Ask::Outcome { publisher, request } => {
-                (outcome(register, &publisher, request), all, Taken::Question)
-            }
+            Ask::Outcome { publisher, request } => match outcome(register, &publisher, request) {
+                Answer::Outcome(Outcome::Committed(seq)) => (committed(seq), all, Taken::Found(seq)),
+                answer => (answer, all, Taken::Question),
+            },
             Ask::LastRequest(publisher) => (numbering(register, &publisher, epoch), all, Taken::Question),
         };
-        let confirm = matches!(taken, Taken::Question);
+        let confirm = matches!(taken, Taken::Question | Taken::Found(_));
         self.pending.push(Pending { reply: Reply { ticket, answer }, next, confirm, since: now });
         Some(taken)
     }
