@@ -23,6 +23,10 @@ That left a hole. Offers that a source had already read waited in its queue whil
 writer again, though its successor had called them "not sent". A source may also win a new epoch with no order, once a second copy
 of it has gone. So each offer now carries the epoch in which its call opened, and is not sent in any other.
 
+The fix also broke a client of the earlier manual that opens its call, calls `CheckSent`, and starts over at `UNAVAILABLE`. It names
+no instance, so each check ended its own call: 5 tries of 5. Such a check now spares a call on its own connection that has made no
+offer (`a_client_that_names_no_instance_may_check_what_it_sent_before_its_first_offer`).
+
 ## Cost
 
 After a source wins a new epoch, each open call's next offer is refused with `retry`, and its publisher reconnects.

@@ -76,6 +76,10 @@ impl Connection {
         request.extensions().get().cloned().ok_or_else(|| Status::internal("the call has no connection"))
     }
 
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.state, &other.state)
+    }
+
     /// To be called as a `Publish` call begins. It gives the check for when the call has named its publisher.
     pub fn begin_call(self) -> impl FnOnce(&str) -> Result<(), Status> {
         let questions = lock(&self.state).questions;

@@ -1,5 +1,7 @@
 //! The `Publish` call, and questions about a publisher.
 
+use std::sync::{Arc, atomic::Ordering::SeqCst};
+
 use futures_util::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -44,7 +46,7 @@ pub async fn open(
     connection: Connection,
     mut requests: Streaming<proto::PublishRequest>,
 ) -> Result<Replies, Status> {
-    let may_open = connection.begin_call();
+    let may_open = connection.clone().begin_call();
     let proto::PublishRequest { open, offers } = requests.message().await?.unwrap_or_default();
     let mut open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
     let publisher = Publisher::new(node, open.publisher.take().unwrap_or_default())?;
@@ -52,7 +54,9 @@ pub async fn open(
     let offers = stream::iter([Ok(offers)]).chain(requests.map_ok(|request| request.offers));
     let (offers, reading) =
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
-    let session = sessions.enter(&publisher.id, &open, reading)?;
+    let session = sessions.enter(&publisher.id, &open, connection, reading)?;
+    let entered = Arc::clone(&session);
+    let offers = offers.inspect(move |_| entered.has_offered.store(true, SeqCst));
     let numbering = publisher.numbering().await?;
     let check_date = date_check(node.clone());
     let opened = proto::PublishReply {
@@ -111,6 +115,8 @@ pub async fn check_sent(
         digest = payloads.iter().map(|payload| fingerprint(&batch_hash(payload))).fold(digest, Digest::then);
         request = requests.message().await?;
     }
+    // An older client names no instance. If its call were ended, it might open another and check again, for ever.
+    let own = own.or_else(|| sessions.starting_on(&publisher.id, asker));
     sessions.end_for_question(&publisher.id, own, asker);
     let Numbering { last, digest: committed, .. } = publisher.numbering().await?;
     let problem = match committed {

@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, OnceLock, Weak},
+    sync::{
+        Arc, Mutex, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use futures_util::stream::AbortHandle;
@@ -24,6 +27,9 @@ pub struct Session {
     /// Of two programs with one id, the one that began later has seen more committed. A first call beats any.
     rank: u64,
     reading: AbortHandle,
+    connection: Connection,
+    /// Whether any of its offers has been read.
+    pub has_offered: AtomicBool,
     /// Why the source ended it.
     pub ended: OnceLock<Status>,
 }
@@ -41,7 +47,13 @@ impl Sessions {
     }
 
     /// Makes a call its publisher's only one, unless it is the return of a program that has been replaced.
-    pub fn enter(&self, id: &str, open: &proto::Open, reading: AbortHandle) -> Result<Arc<Session>, Status> {
+    pub fn enter(
+        &self,
+        id: &str,
+        open: &proto::Open,
+        connection: Connection,
+        reading: AbortHandle,
+    ) -> Result<Arc<Session>, Status> {
         let mut sessions = lock(&self.open);
         sessions.retain(|_, session| session.strong_count() > 0);
         if let Some(earlier) = sessions.get(id).and_then(Weak::upgrade) {
@@ -56,9 +68,22 @@ impl Sessions {
             }
         }
         let (instance, rank) = (open.instance, open.returns_after.unwrap_or(u64::MAX));
-        let session = Arc::new(Session { instance, rank, reading, ended: OnceLock::new() });
+        let session = Arc::new(Session {
+            instance,
+            rank,
+            reading,
+            connection,
+            has_offered: false.into(),
+            ended: OnceLock::new(),
+        });
         sessions.insert(id.into(), Arc::downgrade(&session));
         Ok(session)
+    }
+
+    /// The instance whose call is open on this connection, and has yet to make an offer.
+    pub fn starting_on(&self, id: &str, connection: &Connection) -> Option<u64> {
+        let session = lock(&self.open).get(id)?.upgrade()?;
+        (session.connection.is(connection) && !session.has_offered.load(SeqCst)).then_some(session.instance)
     }
 
     /// Lets no offer of this publisher's that is on its way be read, but for those of the `own` instance.

@@ -157,6 +157,30 @@ async fn a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out() {
 }
 
 #[tokio::test]
+async fn a_client_that_names_no_instance_may_check_what_it_sent_before_its_first_offer() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    let publisher = Some(proto::Publisher { id: "older".into(), ..Default::default() });
+    let (requests, outgoing) = mpsc::unbounded_channel();
+    let open = Some(proto::Open { publisher: publisher.clone(), instance: 7, ..Default::default() });
+    requests.send(proto::PublishRequest { open, offers: Vec::new() }).unwrap();
+    let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
+    replies.message().await.unwrap();
+    let mut check = proto::CheckSentRequest { publisher, ..Default::default() };
+    stub.check_sent(tokio_stream::once(check.clone())).await.unwrap();
+
+    let offers = vec![proto::Offer { request: 1, payload: "command".into(), ..Default::default() }];
+    requests.send(proto::PublishRequest { open: None, offers }).unwrap();
+    let outcome = replies.message().await.unwrap().unwrap().outcomes.remove(0);
+    assert!(matches!(outcome.into(), Outcome::Committed(Some(2))));
+    // From now on, more of its offers may be on their way.
+    check.payloads.push("command".into());
+    stub.check_sent(tokio_stream::once(check)).await.unwrap();
+    assert_eq!(replies.message().await.unwrap_err().code(), Code::Unavailable);
+}
+
+#[tokio::test]
 async fn a_healthy_publisher_goes_on_through_questions_about_it() {
     let grid = Grid::running();
     let (mut publisher, mut asker) = (open(&grid, "source-1").await, client(&grid).await);
