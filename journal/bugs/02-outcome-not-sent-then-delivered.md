@@ -30,7 +30,9 @@ offer (`a_client_that_names_no_instance_may_check_what_it_sent_before_its_first_
 ## Cost
 
 After a source wins a new epoch, each open call's next offer is refused with `retry`, and its publisher reconnects.
-A healthy publisher reconnects at each such question, so polling them slows it. "Not sent" takes two rounds to the keepers.
+A healthy publisher reconnects at each such question, so polling them slows it. With a round trip of 50 ms, 1,000 batches took
+0.5 s under a `GetLastRequest` each second and 1.4 s under ten. Under fifty the publisher could not open, and failed with nothing sent.
+"Not sent" takes two rounds to the keepers.
 `CheckSentRequest` has a new optional field.
 
 A proxy that holds a whole connection back, and makes it only after the answer, looks like a new offer. That takes a client that

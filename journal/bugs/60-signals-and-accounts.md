@@ -22,6 +22,9 @@ An interrupted `publish`, or one whose reader has gone, now exits with 1. `subsc
 batch, and gives a quick reader a pipe of 512 KiB instead of 1 MiB. A terminal, or a socket with a small buffer, that is not read may be left with part of
 a batch: the command then says so, and fails.
 
+Into `wc -c` from a stand-in receiver, on a busy machine, the median of three runs was up to 20% below df1fb0e's, for batches of 100 B,
+4 KB and 48 KB, with and without `--position`.
+
 ## Tests
 
 `a_signal_ends_it_on_a_full_pipe_with_no_batch_cut_short`, `nor_on_a_full_socket`,

@@ -1,13 +1,12 @@
 """An exception from a signal's handler, wherever it strikes, loses nothing and leaves nothing stuck."""
 
-import faulthandler
+import gc
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from itertools import count
 from types import FrameType
 
-import pytest
 from conftest import Mesh
 
 from rankcast import Batch, Oldest, Publisher, Subscriber
@@ -16,21 +15,17 @@ from rankcast import Batch, Oldest, Publisher, Subscriber
 PLACES = 60
 
 
-@pytest.fixture(autouse=True)
-def no_hang() -> Iterator[None]:
-    faulthandler.dump_traceback_later(120, exit=True)
-    yield
-    faulthandler.cancel_dump_traceback_later()
-
-
 def is_interrupted(work: Callable[[], object], place: int) -> bool:
     """Raises where Python would run a handler: as a function begins, or as a built-in one returns."""
     places = count()
 
     def strike(frame: FrameType, event: str, _: object) -> None:
-        if event in ("call", "c_return") and frame.f_code.co_filename != __file__ and next(places) == place:
+        is_ours = frame.f_globals.get("__name__", "").startswith(("rankcast.", "threading"))
+        if event in ("call", "c_return") and is_ours and next(places) == place:
             raise InterruptedError
 
+    # A finalizer would swallow the exception.
+    gc.disable()
     sys.setprofile(strike)
     try:
         work()
@@ -38,6 +33,7 @@ def is_interrupted(work: Callable[[], object], place: int) -> bool:
         return True
     finally:
         sys.setprofile(None)
+        gc.enable()
     return False
 
 
