@@ -1,14 +1,35 @@
-# Deep fades on long trunks lose more than they must
+# Deep fades on long trunks lost more than they must
 
-**Open.**
+**How it showed.** A trunk of 200 or 700 ms faded to a quarter of the stream or less for longer than the retention time. Some loss is certain, but tens to hundreds of owed batches went too.
 
-**How it shows.** A trunk of 200 or 700 ms fades to a quarter of the stream or less for longer than the retention time. Some loss is certain, but tens to hundreds of owed batches go too.
+**Causes and fixes.** A trace of each round of the window showed three, on a trunk that held 118 packets in a round trip.
 
-**Cause, as far as it is traced.** The live feed drowns QUIC, so heartbeats stall and the feed stays on for 18 to 35 s. The congestion window then regrows slowly.
+| what the trace showed | fix |
+| --- | --- |
+| The feed lost 93% and so did QUIC, so heartbeats stalled and the feed stayed on for 20 s. The window ended at 45, and grew by 4% a round. | The sender pauses the live feed once the neighbour has reported 60% missing for 0.5 s and 400 frames. Its window starts afresh. |
+| QUIC's pacer sends ten packets at once, and the queue held four. Loss began at a window of 77, and the path carried about 75. | After a cut, packets that are 1 ms or more apart go singly. The queue then shows as delay, and the path carries 115. |
+| After the fade the window took 12 rounds to reach the stream's rate. | A full packet no longer takes 12 ms to cross. That shows within a round trip, and the window takes the room that the feed had. |
 
-**Tried.** Stock BBR or CUBIC, frames, holding expiry on demand, and keeping batches longer only at relays all failed. Serving expired batches for three quarters of the retention time more cured it, but took
-2.54 times the disk where 2 is allowed, and holds later commands up past a declared expiry. The fixes of bugs 20, 24 and 37 left it as it was: 576 to 1,112 batches over five seeds on df1fb0e, and 818 to 1,128 after them.
+| owed batches lost | before | after |
+| --- | --- | --- |
+| `deep-fade-on-a-far-trunk` | 1,128 | 0 |
+| `long-fade-on-a-trunk` | 14 | 0 |
+| 36 drawn variants: 5 to 60 batches a second, 20 to 700 ms, 1/16 to 5/7 of the stream, on each hop, with and without loss, jitter and a declared capacity | 4,199, in 10 runs | 24, in 1 run |
 
-**Not tried.** Turning the feed off from the parent's side, on what the link itself measures.
+**What failed.**
 
-**Tests.** `scenarios/failing/deep-fade-on-a-far-trunk.toml` and `long-fade-on-a-trunk.toml`.
+- Stock BBR or CUBIC, frames, holding expiry on demand, and keeping batches longer only at relays.
+- Serving expired batches for three quarters of the retention time more cured it, but took 2.54 times the disk where 2 is allowed, and holds later commands up past a declared expiry.
+- Spacing alone made one variant lose 176 that had lost none. Spaced packets show no queue until the path is full, so the window overshot, was cut twice, and overshot again. A cut now leaves nine tenths of what was delivered.
+- A pause of two round trips ended before the receiver's word came, and the feed drowned the window a second time.
+- A threshold of half is what reordering alone can reach, since a late frame counts both as lost and as received.
+- A report that was left over from the fade paused a feed that had just come back, which lost 164.
+- Holding each packet against the quickest so far missed the end under 2 ms of jitter, as the mark crept down. That lost 304.
+
+**What is left.** The end of a fade shows only if a full packet took 1 ms to cross, so at 12 Mbit/s or less, and not through a policer. Otherwise the window still needs about six round trips more.
+At 120 kbit/s, pulses at the pace of the declared capacity take a third of the link. `scenarios/failing/fade-to-a-trickle.toml` shows that.
+
+**Cost.** Nothing changes on the wire, and only the sender needs the new build. A link that loses 60% of its frames for any reason is without its feed for 3 s and four round trips, even if it mends sooner, and repair stands in.
+On a slow path that has been found full, a message may wait for one packet's gap.
+
+**Tests.** `crates/link/tests/link/fades.rs`, `scenarios/deep-fade-on-a-far-trunk.toml` and `scenarios/long-fade-on-a-trunk.toml`.

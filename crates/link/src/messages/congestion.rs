@@ -22,6 +22,7 @@ use super::{
     repeats::LONG,
     reports::{MOST_LAG, Report},
     share::Share,
+    slow::{SLOW, Widening},
 };
 use crate::{Gate, Terms};
 
@@ -45,10 +46,14 @@ const FIRST: f64 = 40.0;
 const UNUSED: Duration = Duration::from_secs(2);
 /// Growth is gentle for this long after a cut.
 const WARY: Duration = Duration::from_millis(500);
+/// What a cut leaves of the window that fits, so that the queue drains.
+const CUT: f64 = 0.9;
 /// Gentle growth, which makes up for a cut of a tenth in three rounds.
 const LEAST_STEP: f64 = 0.04;
 /// Each packet waits for its own bits to be sent, and perhaps for one other's. No smaller window ends that.
 const UNQUEUED: f64 = 2.0;
+/// A packet with this share of the most bytes takes as long as a full one to cross a bottleneck.
+const FULL_SIZE: f64 = 0.9;
 /// A queue that outlasts the smallest window by this long is part of the path.
 const LASTING: Duration = Duration::from_millis(500);
 
@@ -72,6 +77,7 @@ pub(super) struct Yielding {
     base: Option<Duration>,
     declared_round_trip: Duration,
     jitter: Jitter,
+    widening: Widening,
     round: Round,
     last_round: Round,
     /// The newest sample of the queue, and the one when loss last grew heavy.
@@ -80,8 +86,12 @@ pub(super) struct Yielding {
     /// Half the queue at which the path last overflowed, and when.
     shallow: Option<(Duration, Instant)>,
     cut_at: Option<Instant>,
+    /// Whether the feed has drowned the path, so that the room which frames leave is unknown.
+    drowned: bool,
     /// The window that the last cut left, unless that was the first.
     held: Option<f64>,
+    /// What the path delivered in its least round trip, when the window was last filled. It falls no faster than a cut.
+    delivered: f64,
     /// What a trial of loss allows.
     limit: Option<f64>,
     filled_at: Option<Instant>,
@@ -117,13 +127,16 @@ impl Yielding {
             base: None,
             declared_round_trip: terms.round_trip,
             jitter: Jitter::default(),
+            widening: Widening::default(),
             round: Round::default(),
             last_round: Round::default(),
             queued: Duration::ZERO,
             overflow: Duration::ZERO,
             shallow: None,
             cut_at: None,
+            drowned: false,
             held: None,
+            delivered: 0.0,
             limit: None,
             filled_at: None,
             stuck: None,
@@ -136,16 +149,34 @@ impl Yielding {
     fn resize(&mut self, packets: f64) {
         // One false sample, or a route that was shorter once, must not leave too little for the path as it is.
         let lately = self.last_round.round_trip.unwrap_or_default().min(self.declared_round_trip);
-        let path = self.base.unwrap_or(self.declared_round_trip).max(lately).mul_f64(1.25);
+        let path = self.path().max(lately).mul_f64(1.25);
         let span = path + HOST_DELAY + self.jitter.reach() + self.far.wait() + self.near.wait();
         let most = (self.rate * span.as_secs_f64()).min(self.far.most_unacked(path) as f64) / self.packet;
         self.window = packets.min(most.max(2.0 * LEAST)).max(LEAST);
     }
 
     fn cut(&mut self, now: Instant, factor: f64) {
-        self.resize(self.window * factor);
+        // Spaced packets show no queue until the path is full. Cut far below that, the window would overshoot again.
+        let kept = if self.gap().is_some() { self.window.min(CUT * self.delivered) } else { 0.0 };
+        self.resize(kept.max(self.window * factor));
         // One cut may be for a fade or a stall, which will not come again at this window. A bottleneck will.
         self.held = self.cut_at.replace(now).map(|_| self.window);
+    }
+
+    /// Lets the window double again, and take the room that frames have left.
+    fn forget_cuts(&mut self) {
+        (self.cut_at, self.held, self.drowned, self.widening) = Default::default();
+    }
+
+    /// Starts afresh once the feed is paused. What was lost beside it says nothing of the room without it.
+    fn follow_pause(&mut self, now: Instant) {
+        if self.gate.drowned.swap(false, Relaxed) {
+            self.forget_cuts();
+            self.loss.dismiss(now);
+            self.resize(FIRST);
+            (self.drowned, self.limit, self.filled_at, self.delivered) = (true, None, None, 0.0);
+            self.round = Round { began: Some(now), ..Round::default() };
+        }
     }
 
     fn end_round(&mut self, now: Instant, round_trip: Duration) {
@@ -153,6 +184,10 @@ impl Yielding {
         let ended = std::mem::replace(&mut self.round, Round { began: Some(now), ..Round::default() });
         if ended.fate.flight <= 2.0 * LEAST {
             self.jitter.sample(round_trip.saturating_sub(self.base.unwrap_or(round_trip)));
+        }
+        if let Some(began) = ended.began.filter(|_| ended.filled && !self.loss.is_on_trial()) {
+            let delivered = ended.fate.acked * self.path().div_duration_f64(now - began).min(1.0);
+            self.delivered = delivered.max(CUT * self.delivered);
         }
         self.last_round = ended;
         // This end's own waiting is not in the samples.
@@ -169,7 +204,7 @@ impl Yielding {
             }
         } else if round_trip > allowed {
             let fits = allowed.div_duration_f64(round_trip) * (1.0 - self.last_round.fate.share());
-            self.cut(now, (0.9 * fits).max(0.5));
+            self.cut(now, (CUT * fits).max(0.5));
         } else if self.last_round.filled && !self.loss.is_on_trial() {
             self.resize(self.window * (1.0 + self.step(now, queue)));
         }
@@ -188,6 +223,20 @@ impl Yielding {
         let empty = 1.0 - self.queued.saturating_sub(self.near.hold).div_duration_f64(queue / 2);
         let beyond = self.held.map_or(1.0, |held| (self.window / held - 1.0) / 2.0);
         empty.min(beyond).max(LEAST_STEP)
+    }
+
+    fn path(&self) -> Duration {
+        self.base.unwrap_or(self.declared_round_trip)
+    }
+
+    fn was_full(&self) -> bool {
+        self.drowned || self.cut_at.is_some()
+    }
+
+    /// The time between full packets, on a slow path that has been found full.
+    fn gap(&self) -> Option<Duration> {
+        Some(self.path().mul_f64(self.packet / self.window() as f64))
+            .filter(|&gap| self.was_full() && gap >= SLOW)
     }
 
     /// The most that was in flight lately.
@@ -254,18 +303,20 @@ impl Yielding {
 
 impl Controller for Yielding {
     fn on_sent(&mut self, now: Instant, _: u64, _: u64) {
+        self.follow_pause(now);
         self.share.measure(now);
-        let round_trip = self.base.unwrap_or(self.declared_round_trip);
+        let round_trip = self.path();
         let sorted = round_trip + self.far.hold + self.near.hold;
         if self.filled_at.take_if(|at| now - *at > UNUSED + 2 * sorted).is_some() {
             self.resize(self.first);
-            (self.cut_at, self.held) = (None, None);
+            self.forget_cuts();
         }
         // What the feed has ceased to send is known to fit. On a long path, doubling up to that would take many seconds.
         let vacated = self.share.vacated() * round_trip.as_secs_f64() / self.packet;
-        if self.cut_at.is_none() && vacated > self.window {
+        if !self.was_full() && vacated > self.window {
             self.resize(vacated);
         }
+        self.gate.gap_us.store(self.gap().unwrap_or_default().as_micros() as u64, Relaxed);
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
@@ -274,6 +325,12 @@ impl Controller for Yielding {
         let base = least(self.base);
         (self.base, self.queued) = (Some(base), (now - sent).saturating_sub(base + self.far.wait()));
         self.busy = rtt.get().saturating_sub(base).min(MOST_LAG);
+        let crossing = base.mul_f64(UNQUEUED / self.delivered.max(1.0));
+        let is_full_size = bytes as f64 > FULL_SIZE * self.packet;
+        if self.was_full() && is_full_size && self.widening.sample(now - sent, base, crossing) {
+            self.loss.dismiss(now);
+            self.forget_cuts();
+        }
         self.round.round_trip = Some(round_trip);
         self.round.filled |= !app_limited;
         if self.round.began.is_none_or(|began| sent >= began) {
@@ -299,7 +356,7 @@ impl Controller for Yielding {
 
     fn window(&self) -> u64 {
         let packets = self.limit.map_or(self.window, |limit| limit.clamp(LEAST, self.window));
-        let span = self.base.unwrap_or(self.declared_round_trip) + self.busy + HOST_DELAY;
+        let span = self.path() + self.busy + HOST_DELAY;
         (packets * self.packet).max(self.share.of(self.rate) * span.as_secs_f64()) as u64
     }
 

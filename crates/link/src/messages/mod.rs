@@ -12,6 +12,7 @@ mod outgoing;
 mod repeats;
 mod reports;
 mod share;
+mod slow;
 mod sorter;
 mod tls;
 mod transport;
@@ -23,6 +24,7 @@ pub(crate) use outgoing::Outgoing;
 use rankcast_wire::Topic;
 pub(crate) use repeats::Repeats;
 pub(crate) use reports::Reports;
+pub(crate) use slow::Spacing;
 pub use tls::Keyring;
 
 /// Each topic's place here is its number on the wire, and its rank in urgency.

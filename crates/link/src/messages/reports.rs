@@ -92,6 +92,11 @@ impl Reports {
         pulse.extend([self.near.missing, (MOST_UNACKED >> 20) as u8]);
     }
 
+    /// The percentage of this end's frames that the neighbour is missing.
+    pub(crate) fn missing(&self) -> u8 {
+        self.far.missing
+    }
+
     /// Takes what follows a pulse's flags.
     pub(crate) fn hear(&mut self, said: &[u8]) {
         let Some(&[h0, h1, h2, h3, l0, l1, l2, l3, missing]) = said.first_chunk() else { return };

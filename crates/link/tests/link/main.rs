@@ -2,6 +2,7 @@
 
 mod congestion;
 mod disorder;
+mod fades;
 mod frames;
 mod liveness;
 mod messages;

@@ -158,14 +158,13 @@ fn nodes_behind_a_faded_trunk_are_heard_for_as_long_as_they_run() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: running nodes are unheard")]
 fn nodes_behind_a_faded_trunk_are_heard_by_a_monitor_that_starts_meanwhile() {
     let mut rig = a_faded_trunk();
     rig.world.kill(rig.id("m"));
     rig.load(5000);
     rig.world.start(rig.id("m"));
     rig.load(25_000);
-    assert_eq!(unheard(&mut rig), [""; 0], "known bug: running nodes are unheard");
+    assert_eq!(unheard(&mut rig), [""; 0], "running nodes are unheard");
 }
 
 #[test]

@@ -1,0 +1,60 @@
+//! What a slow bottleneck asks of messages: even spacing while it lasts, and speed as soon as it ends.
+
+use std::time::Duration;
+
+use rankcast_wire::Time;
+
+/// The least that timers and samples can resolve. A path that takes less for a packet is not slow.
+pub(super) const SLOW: Duration = Duration::from_millis(1);
+/// Among so many packets, one meets an empty queue and next to no jitter.
+const SPELL: u32 = 50;
+
+/// Spaces packets evenly. QUIC's own pacer sends at least ten at once, which is more than a slow path may queue. The
+/// loss would keep the window well below what the path holds.
+#[derive(Default)]
+pub(crate) struct Spacing {
+    free_at: Time,
+}
+
+impl Spacing {
+    /// How many of so many bytes may go now, or else when to ask again. The last datagram may overdraw them.
+    pub(crate) fn allowance(&self, now: Time, gap: Duration, bytes: usize) -> Result<usize, Time> {
+        match gap {
+            Duration::ZERO => Ok(bytes),
+            _ if now < self.free_at => Err(self.free_at),
+            _ => Ok(1),
+        }
+    }
+
+    /// Notes so many full packets' worth, each of which takes `gap`.
+    pub(crate) fn sent(&mut self, now: Time, packets: f64, gap: Duration) {
+        // A late timer is made up for by one packet at most.
+        let earliest = Time(now.0.saturating_sub(gap.as_micros() as u64));
+        self.free_at = self.free_at.max(earliest) + gap.mul_f64(packets);
+    }
+}
+
+/// Finds the end of a slow bottleneck by the time that full packets no longer spend in crossing it. A window that probed
+/// its way up would take ten round trips.
+#[derive(Clone, Default)]
+pub(super) struct Widening {
+    /// The least round trip that they took before the last spell, in it, and in this one. Under jitter, the first few
+    /// after the end may be only a little quicker, and must not lower the mark that the others are held against.
+    least: [Option<Duration>; 3],
+    samples: u32,
+}
+
+impl Widening {
+    /// Takes a full packet's round trip, the path's least, and the `most` that crossing the bottleneck can add, which
+    /// tells it from a queue. Returns whether the path has become four times as wide.
+    pub(super) fn sample(&mut self, round_trip: Duration, base: Duration, most: Duration) -> bool {
+        let least = |both: [Option<Duration>; 2]| both.into_iter().flatten().min();
+        let [before, last, this] = self.least;
+        let this = least([this, Some(round_trip)]);
+        self.samples = (self.samples + 1) % SPELL;
+        self.least =
+            if self.samples == 0 { [least([before, last]), this, None] } else { [before, last, this] };
+        let crossing = before.unwrap_or_default().saturating_sub(base);
+        (SLOW..=most).contains(&crossing) && 4 * round_trip.saturating_sub(base) < crossing
+    }
+}

@@ -1,0 +1,80 @@
+//! A long link that becomes far narrower than its live feed, which nothing declares.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rankcast_wire::Topic;
+
+use crate::{
+    congestion::{far, trickle},
+    pair::{LANE, Pair, ms},
+};
+
+/// Sends 1,000 full frames a second and a heartbeat after every hundred, for so many tenths of a second.
+/// Returns how many frames the link dropped itself.
+fn feed(pair: &mut Pair, tenths: usize) -> u64 {
+    for _ in 0..tenths {
+        pair.offer(0, LANE, vec![Bytes::from(vec![0; 1_400]); 100]);
+        assert!(pair.send(0, LANE, Topic::Head, vec![0; 200]));
+        pair.run(ms(100));
+    }
+    pair.assert_never_down();
+    pair.ends[0].link.gate().take_shed()
+}
+
+/// 1 Mbit/s, with a queue of four packets. That holds 115 kB of messages a second.
+fn fade(pair: &mut Pair) {
+    (pair.line[0], pair.queue) = (Some(1_000_000), ms(50));
+}
+
+#[test]
+fn a_feed_that_drowns_a_link_makes_way_for_heartbeats_and_comes_back() {
+    let mut pair = far();
+    fade(&mut pair);
+    feed(&mut pair, 60);
+    let heartbeats = pair.ends[1].messages.len();
+    assert!(heartbeats > 50, "{heartbeats} of 60");
+
+    pair.line[0] = None;
+    feed(&mut pair, 30);
+    assert_eq!(feed(&mut pair, 50), 0, "a report of the fade pauses it no second time");
+}
+
+#[test]
+fn no_feed_is_paused_for_a_short_outage_for_reordering_or_for_loss_that_leaves_a_link_connected() {
+    for (outage, jitter, loss) in [(10, 0, 0.0), (0, 1_000, 0.0), (0, 0, 0.49)] {
+        let mut pair = far();
+        let mut shed = feed(&mut pair, 20);
+        pair.loss = [1.0, 0.0];
+        shed += feed(&mut pair, outage);
+        (pair.jitter, pair.loss) = (ms(jitter), [loss; 2]);
+        assert_eq!(shed + feed(&mut pair, 100), 0, "{outage} {jitter} {loss}");
+    }
+}
+
+#[test]
+fn a_slow_path_with_a_queue_of_a_few_packets_is_kept_full() {
+    let mut pair = Pair::new(|terms| terms.round_trip = ms(1_400));
+    pair.delay = ms(700);
+    pair.run(ms(10_000));
+    fade(&mut pair);
+    trickle(&mut pair, 150);
+    let (arrived, _) = trickle(&mut pair, 600);
+    assert!(arrived > 60 * 95, "{arrived} kB");
+}
+
+#[test]
+fn messages_take_the_feeds_room_within_three_round_trips_of_a_fades_end() {
+    for jitter in [Duration::ZERO, ms(2)] {
+        let mut pair = far();
+        feed(&mut pair, 20);
+        fade(&mut pair);
+        pair.jitter = jitter;
+        feed(&mut pair, 30);
+        trickle(&mut pair, 300);
+        pair.line[0] = None;
+        trickle(&mut pair, 21);
+        let (arrived, _) = trickle(&mut pair, 10);
+        assert!(arrived > 1_000, "{jitter:?}: {arrived} kB");
+    }
+}
