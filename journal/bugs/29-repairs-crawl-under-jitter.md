@@ -17,9 +17,10 @@ And a window was taken for unused after 2 s and two of the *least* round trips, 
 A fixed limit of seconds was not taken. The wait shrinks slowly on a quiet link, so one change of route could make every later loss wait for seconds.
 We first took the measured round trip alone, but an end that only acknowledges never measures one.
 
-**What is left.** A whole mesh now catches up under 300, 600 and 1,000 ms. Under 2 s, the most that the lab allows, it still loses batches: `scenarios/failing/outage-under-seconds-of-jitter.toml`.
-The link alone carries 2,500 of 3,000 messages there. We have not traced the rest.
+**A fourth cause.** Under 2 s, the most that the lab allows, a whole mesh still lost 566 batches. What may be unacknowledged went by the least round trip, which jitter makes about 0.1 s where the real one is 5.
+So the link sent 11 MB, stopped, and then took its window for unused. That limit now allows for both ends' sorting. Of four seeds, four broke the rule before and none does now.
+Bursts can then overflow the sorter's 8,192 packets, so that run sends 2.3 bytes for each that it delivers, where it sent 1.7.
 
 **Cost.** On such a path a real loss waits longer. The pulse's format is the same. An older neighbour still sorts for 100 ms, and believes no longer wait, so both ends need the new build to gain.
 
-**Tests.** `jitter_of_any_length_does_not_slow_repairs_to_a_crawl` in `crates/link`, up to 2 s and also undeclared, and `scenarios/outage-under-heavy-jitter.toml`.
+**Tests.** `jitter_of_any_length_does_not_slow_repairs_to_a_crawl` in `crates/link`, up to 2 s and also undeclared, `scenarios/outage-under-heavy-jitter.toml` and `outage-under-seconds-of-jitter.toml`.

@@ -10,8 +10,8 @@ A relay that holds words back cannot change that, so a dead node still looks ali
 
 **A wrong guess.** Sending calls under the topic of heads, ahead of other gossip, changed nothing.
 
-**Left.** A monitor that starts during the fade has no such word, and shows the nodes as `unheard` until a call gets through. Without one it cannot tell their words from a recording.
+A monitor that starts during the fade has no such word, and needs a call to get through. Calls do, now that a feed which drowns its link [is paused](38-deep-fades.md).
 
 **Cost.** 24 B on a monitor for each node. No format changes.
 
-**Tests.** `nodes_behind_a_faded_trunk_*` in `crates/sim/tests/mesh/monitoring.rs`. One is the expected failure for what is left.
+**Tests.** `nodes_behind_a_faded_trunk_*` in `crates/sim/tests/mesh/monitoring.rs`.

@@ -151,7 +151,8 @@ impl Yielding {
         let lately = self.last_round.round_trip.unwrap_or_default().min(self.declared_round_trip);
         let path = self.path().max(lately).mul_f64(1.25);
         let span = path + HOST_DELAY + self.jitter.reach() + self.far.wait() + self.near.wait();
-        let most = (self.rate * span.as_secs_f64()).min(self.far.most_unacked(path) as f64) / self.packet;
+        let most =
+            (self.rate * span.as_secs_f64()).min(self.far.most_unacked(self.near, path) as f64) / self.packet;
         self.window = packets.min(most.max(2.0 * LEAST)).max(LEAST);
     }
 

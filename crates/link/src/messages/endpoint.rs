@@ -28,8 +28,8 @@ const MAX_LOOSE: usize = 64;
 /// A retry's token is good for 15 s, in which fewer than this many can be accepted.
 const SPENT_TOKENS: usize = 1024;
 /// Beyond the declared round trip, twice: an attempt needs one, and another if a datagram is lost. On a slow link,
-/// each may also wait for a full datagram.
-const ATTEMPT_LIFE: Duration = Duration::from_secs(3);
+/// each may also wait for a full datagram. A queue that nobody declared may make the path as long as any that can be, 4 s.
+const ATTEMPT_LIFE: Duration = Duration::from_secs(5);
 /// Anyone can forge the start of a handshake, so they are rationed. Those beyond the ration are asked to retry
 /// (RFC 9000, section 8.1.2), which only someone who gets the answer can do. Retries have a ration of their own.
 const ACCEPT_GAP: Duration = Duration::from_millis(20);

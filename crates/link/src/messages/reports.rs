@@ -39,8 +39,10 @@ pub(super) struct Report {
 }
 
 impl Report {
-    /// The most bytes that this end may be sent beyond the first that it has not acknowledged.
-    pub(super) fn most_unacked(self, round_trip: Duration) -> usize {
+    /// The most bytes that this end may be sent beyond the first that it has not acknowledged. Packets wait in its
+    /// sorter and acknowledgements in the `sender`'s, on top of the path's `least` round trip.
+    pub(super) fn most_unacked(self, sender: Self, least: Duration) -> usize {
+        let round_trip = least + self.hold + sender.hold;
         ((UNACKED_RATE * round_trip.as_secs_f64()) as usize).min(self.room).max(LEAST_UNACKED)
     }
 
