@@ -21,6 +21,7 @@ pub use audit::{
     Arrival, Auditor, Finding, Job, MAX_SIGHTED_LINKS, Sighting, Tainted, TrailAuditor, Verdict, narrow,
 };
 pub use fetch::{Sent, Witness};
+pub use leaves::emission_root;
 pub use live::{Emission, Emitter, Flaw, Intake, Trail, Voucher};
 pub use proof::{
     BadFile, Cited, Conviction, MAX_PROOF_BYTES, MAX_PROOF_FILE_BYTES, Offence, Proof, ProofFile, Unproven,

@@ -29,5 +29,5 @@ pub use heads::{Head, Nonce, Reading, Stamp, Stop};
 pub use keeper::{Keeper, Read};
 pub use receiver::{Receiver, Status};
 pub use relay::Relay;
-pub use repair::Corrected;
+pub use repair::{Corrected, SpoiledPart};
 pub use source::{Source, Writing};

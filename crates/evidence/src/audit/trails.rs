@@ -1,19 +1,19 @@
-//! A relay's audit of errors that it has corrected, and that no receiver will therefore see.
+//! The audit of errors that reach no receiver's live decoder: those that a relay corrects, and those in parts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use rankcast_topology::PublicKey;
+use rankcast_topology::{Hash, PublicKey};
 use rankcast_wire::{Batch, Budget, Counter, Outbox};
 
 use super::case::Case;
-use crate::{Proof, Terms};
+use crate::{Proof, Terms, Trail};
 
 /// The work for errors of each rank: a second, and at once. That is 5% of a core, or a few hundred audits, and
 /// holds up the live path for 10 ms at most.
 const WORK: (f64, u64) = (50_000.0, 10_000);
 
-/// A generation that a relay has decoded with errors.
+/// A generation that has been decoded with errors.
 #[derive(Clone, Debug)]
 pub struct Tainted {
     /// Its flight.
@@ -26,8 +26,18 @@ pub struct Tainted {
     pub trails: Vec<Bytes>,
 }
 
-/// Convicts the first liar on each path of a trail. The relay has checked its packets against their roots, so the
-/// statements are enough.
+impl Tainted {
+    /// Whether one of the trails ends in a genuine statement that has this root for the generation.
+    pub fn is_signed_for(&self, root: Hash) -> bool {
+        let mut tips = self.trails.iter().filter_map(|bytes| Trail::new(self.terms.clone()).tip(bytes));
+        tips.any(|tip| {
+            tip.statement().mixed(self.batch.index() as u8).is_some_and(|mixed| mixed.root == root)
+                && tip.is_genuine()
+        })
+    }
+}
+
+/// Convicts the first liar on each path of a trail. That takes no packets.
 #[derive(Debug, Default)]
 pub struct TrailAuditor {
     liars: BTreeSet<PublicKey>,

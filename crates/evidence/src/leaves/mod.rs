@@ -19,6 +19,11 @@ fn groups(format: Format, first: usize, leaves: &[u8]) -> Vec<u8> {
     hash_all(format, hashing::GROUP, (first..).zip(leaves.chunks(GROUP * HASH)))
 }
 
+/// The root that a statement has for these packets, if they are all of an emission's for one generation.
+pub fn emission_root<'a>(format: Format, packets: impl Iterator<Item = &'a [u8]>) -> Hash {
+    Tree::over(format, packets).root
+}
+
 /// A whole tree.
 #[derive(Clone, Debug)]
 pub(crate) struct Tree {

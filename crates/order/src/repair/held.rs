@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{LinkId, Verified};
+use rankcast_topology::{Format, LinkId, Verified};
 use rankcast_wire::{Batch, FlightHeader, Seq, Time};
 
-use super::parcel::shape;
+use super::{parcel::shape, part::MAX_TRAIL_BYTES};
 use crate::{
     message::{Body, RepairMessage},
     store::{Stored, weight},
@@ -24,6 +24,8 @@ pub(crate) struct Packets {
     pub stride: usize,
     /// The emission's evidence, which all its generations share.
     pub trail: Bytes,
+    /// That of the flight's topology.
+    pub format: Format,
 }
 
 /// A batch that a relay has decoded for its store from packets with errors. No receiver may ever get those.
@@ -42,8 +44,13 @@ impl Packets {
         self.header.first + Seq::from(self.generation)
     }
 
-    fn weight(&self) -> usize {
-        weight(self.buffer.len() + self.trail.len() / self.header.batches.len().max(1))
+    fn bytes(&self) -> usize {
+        self.buffer.len() + self.trail.len() / self.header.batches.len().max(1)
+    }
+
+    /// Whether a child would take them as a part.
+    pub(super) fn can_be_part(&self) -> bool {
+        self.trail.len() <= MAX_TRAIL_BYTES
     }
 
     pub(super) fn each(&self) -> Vec<&[u8]> {
@@ -52,7 +59,10 @@ impl Packets {
     }
 
     pub(super) fn message(&self) -> RepairMessage {
-        let batches = vec![(self.generation, Body::Part(self.each().concat().into()))];
+        let (packets, trail) = (self.each().concat().into(), self.trail.clone());
+        let body =
+            if self.format >= Format::Four { Body::Vouched { packets, trail } } else { Body::Part(packets) };
+        let batches = vec![(self.generation, body)];
         RepairMessage::Batches { header: self.header.signed().clone(), batches }
     }
 }
@@ -74,7 +84,7 @@ impl Stored for Held {
     fn bytes(&self) -> usize {
         match self {
             Self::Whole(batch) => batch.bytes(),
-            Self::Part(packets, _) => packets.buffer.len(),
+            Self::Part(packets, _) => packets.bytes(),
         }
     }
 }
@@ -88,7 +98,7 @@ pub(super) struct Recent {
 
 impl Recent {
     pub fn push(&mut self, packets: Packets, now: Time) {
-        self.bytes += packets.weight();
+        self.bytes += weight(packets.bytes());
         self.packets.push_back((now, packets));
     }
 
@@ -97,7 +107,7 @@ impl Recent {
         while let Some((_, old)) =
             self.packets.pop_front_if(|(at, _)| self.bytes > budget || *at + RECENT <= now)
         {
-            self.bytes -= old.weight();
+            self.bytes -= weight(old.bytes());
         }
     }
 

@@ -3,6 +3,7 @@
 mod depot;
 mod held;
 mod parcel;
+mod part;
 mod short;
 mod supply;
 
@@ -10,6 +11,7 @@ pub(crate) use depot::Depot;
 pub use held::Corrected;
 pub(crate) use held::Packets;
 pub(crate) use parcel::Dispatch;
+pub use part::SpoiledPart;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Seq, Topic, decode};
 pub(crate) use supply::{Arrival, Supply};

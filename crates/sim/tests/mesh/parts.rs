@@ -11,7 +11,7 @@ use rankcast_order::{
     message::{Body, RepairMessage},
 };
 use rankcast_sim::Conditions;
-use rankcast_topology::{Role, Sample};
+use rankcast_topology::{Format, Role, Sample};
 use rankcast_wire::{Action, Counter, Event, Seq, Topic, decode, encode};
 
 use crate::{rig::Rig, tamper::*};
@@ -37,7 +37,7 @@ fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> 
             Body::Plain(batch) | Body::Short(batch) => {
                 Truth::new(shape, &batch[..len]).packets().map(|packet| packet.to_vec()).collect()
             }
-            Body::Coded(all) | Body::Part(all) => {
+            Body::Coded(all) | Body::Part(all) | Body::Vouched { packets: all, .. } => {
                 all.chunks(shape.packet_len()).map(<[u8]>::to_vec).collect()
             }
         };
@@ -48,8 +48,13 @@ fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> 
 
 /// Two receivers catch up through `uplinks`, whose first answer for each batch is a part.
 fn catch_up(uplinks: &'static [&str], part: Part) -> Rig {
+    catch_up_in(Format::NEWEST, uplinks, part)
+}
+
+fn catch_up_in(format: Format, uplinks: &'static [&str], part: Part) -> Rig {
     let relays = uplinks.iter().fold(Sample::new().stream("s", &["a"]), |relays, up| relays.link("a", up));
-    let sample = relays.attach("m", Role::Monitor, &["a"]).receiver("x", uplinks).receiver("y", uplinks);
+    let mut sample = relays.attach("m", Role::Monitor, &["a"]).receiver("x", uplinks).receiver("y", uplinks);
+    sample.draft.format = Some(format);
     let mut rig = rig_with(&sample, uplinks, move |honest, me, lane| {
         let (name, mut sent) = (me.mesh.node_name(me.node), BTreeSet::new());
         tampered(honest, move |honest, input, out| {
@@ -100,22 +105,21 @@ fn errors_above_t_in_a_part_are_refused_and_accuse_nobody() {
     assert!(rig.events.iter().any(|(node, event)| node == "x" && matches!(event, Event::Refused { .. })));
 }
 
-/// An honest relay below a liar holds such packets, and cannot decode them.
+/// An honest relay below a liar holds such packets, and cannot decode them. Before format 4 it sends no trail with them.
 #[test]
 fn a_part_of_which_only_the_first_packets_decode_accuses_nobody() {
-    let rig = catch_up(&["relay"], |_, shape, packets| {
+    let rig = catch_up_in(Format::Three, &["relay"], |_, shape, packets| {
         [spoil(shape, 1, packets.clone()), spoil(shape, shape.n, packets)].concat()
     });
     assert!(count(&rig, Counter::Corrected) > 100 && !anyone_names(&rig));
 }
 
 #[test]
-#[should_panic(expected = "known bug: the liar is not named")]
 fn errors_in_a_part_that_is_too_short_to_decode_name_their_maker() {
     let mut rig = catch_up(&["liar", "honest"], |name, shape, mut packets| {
         let second_half = packets.split_off(shape.n / 2);
         if name == "liar" { spoil(shape, 2, packets) } else { second_half }
     });
     assert!(count(&rig, Counter::Corrected) >= 20 && !named(&mut rig).contains(&"honest".into()));
-    assert_eq!(named(&mut rig), ["liar"], "known bug: the liar is not named");
+    assert_eq!(named(&mut rig), ["liar"]);
 }

@@ -1,0 +1,76 @@
+//! A part that waits for others, with what it takes to find out who spoiled it.
+
+use bytes::Bytes;
+use rankcast_codec::{Shape, Truth};
+use rankcast_evidence::emission_root;
+use rankcast_topology::{Format, Hash, LinkId, Signed, Verified};
+use rankcast_wire::{Batch, FlightHeader};
+use serde::{Deserialize, Serialize};
+
+use super::parcel::shape;
+
+/// The longest trail that a part may have. That is twice a full flight's on a mesh of 160 relays.
+pub(super) const MAX_TRAIL_BYTES: usize = 64 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Part {
+    /// Its own, since the source may have sent the batch in several flights.
+    pub header: Signed<FlightHeader>,
+    index: u8,
+    /// No more than n.
+    pub packets: Bytes,
+    /// Of all the packets that came.
+    root: Hash,
+    trail: Bytes,
+}
+
+/// A part with errors, which pooling has corrected. Unless its trail signs for it, its sender has sent false bytes.
+#[derive(Debug)]
+pub struct SpoiledPart {
+    /// The link that brought it.
+    pub link: LinkId,
+    /// The true batch, under the header that the part came with.
+    pub batch: Batch,
+    /// The errors' rank.
+    pub rank: usize,
+    /// The root over its packets.
+    pub root: Hash,
+    /// The trail that it came with, if any.
+    pub trail: Bytes,
+}
+
+impl Part {
+    /// `emission` is all its packets, and `trail` is empty if it came with none.
+    pub fn new(
+        header: &Verified<FlightHeader>,
+        index: u8,
+        shape: Shape,
+        emission: &[&[u8]],
+        trail: Bytes,
+    ) -> Self {
+        let whole = emission.iter().copied().filter(|packet| packet.len() == shape.packet_len());
+        Self {
+            header: header.signed().clone(),
+            index,
+            packets: emission[..emission.len().min(shape.n)].concat().into(),
+            root: emission_root(Format::Four, whole),
+            trail: Some(trail).filter(|trail| trail.len() <= MAX_TRAIL_BYTES).unwrap_or_default(),
+        }
+    }
+
+    /// Holds it against the true batch. `header` is its own, verified.
+    pub fn spoiled(
+        self,
+        link: LinkId,
+        header: &Verified<FlightHeader>,
+        truth: &Batch,
+    ) -> Option<SpoiledPart> {
+        let (batch, shape) = (
+            Batch::verify(header, self.index.into(), truth.payload().clone())?,
+            shape(header, self.index.into())?,
+        );
+        let packets = Vec::from_iter(self.packets.chunks_exact(shape.packet_len()));
+        let rank = Truth::new(shape, batch.payload()).error(&packets)?.rank();
+        (rank > 0).then_some(SpoiledPart { link, batch, rank, root: self.root, trail: self.trail })
+    }
+}

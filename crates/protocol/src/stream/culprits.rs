@@ -1,0 +1,57 @@
+//! Finds who made the errors that a stream's lane has corrected outside a receiver's live decoder.
+
+use bytes::Bytes;
+use rankcast_carry::MissingPlan;
+use rankcast_evidence::{Tainted, Terms, TrailAuditor};
+use rankcast_order::{Corrected, SpoiledPart};
+use rankcast_topology::{Format, Role};
+use rankcast_wire::{Batch, Identity, Lane};
+
+use super::plans::Plans;
+use crate::{Note, Output};
+
+/// It remembers whom it has convicted. Start a new one with each topology, since proofs that rest on a former
+/// operator may have to be made again.
+#[derive(Default)]
+pub struct Culprits(TrailAuditor);
+
+impl Culprits {
+    pub fn audit(&mut self, tainted: &Tainted, plans: &mut Plans, out: &mut Output) {
+        let proofs = self.0.audit(tainted, &mut out.io);
+        plans.follow_up(Vec::new(), proofs, out);
+    }
+
+    pub fn stored(
+        &mut self,
+        Corrected { batch, rank, trail }: Corrected,
+        plans: &mut Plans,
+        out: &mut Output,
+    ) {
+        if let Some(tainted) = tainted(batch, rank, trail, plans) {
+            self.audit(&tainted, plans, out);
+        }
+    }
+
+    pub fn part(&mut self, part: SpoiledPart, me: &Identity, plans: &mut Plans, out: &mut Output) {
+        let (SpoiledPart { link, batch, rank, root, trail }, hash) = (&part, part.batch.header().plan);
+        match tainted(batch.clone(), *rank, trail.clone(), plans) {
+            // A node that was away has missed plans. With this one, it can judge the parts that follow.
+            None => {
+                let relays = me.mesh.neighbours(me.node).iter().filter(|far| far.role == Role::Relay);
+                plans.follow_up(
+                    relays.map(|far| MissingPlan { hash, link: far.link }).collect(),
+                    Vec::new(),
+                    out,
+                );
+            }
+            Some(tainted) if tainted.terms.format() < Format::Four => {}
+            Some(tainted) if tainted.is_signed_for(*root) => self.audit(&tainted, plans, out),
+            Some(_) => out.notes.extend(Note::distrust(me, *link).map(|note| (Lane::Mesh, note))),
+        }
+    }
+}
+
+fn tainted(batch: Batch, rank: usize, trail: Bytes, plans: &Plans) -> Option<Tainted> {
+    let terms = Terms::new(batch.header().clone(), plans.get(batch.header().plan)?.clone())?;
+    Some(Tainted { terms, batch, rank, trails: vec![trail] })
+}
