@@ -19,6 +19,7 @@ before a dead link is found down, which sending a sample to the children could n
 - It does not simply send nothing. Its link would be reported as withholding, repairs would wait for a heartbeat, and a liar further up that took the errors above t would be hidden,
   since no receiver would get the trail.
 - Decoding hides liars further up from receivers, so the relay audits what it corrects, as for its store.
+- It counts those errors apart. As `corrected` they would have raised `ErrorsWithoutAName`, since monitors explain only receivers' errors.
 - A relay cannot make inquiries. So no stage decodes below an unconvicted relay that has passed on a liar's errors.
 
 **Weighed on paper, and not built.**

@@ -54,6 +54,7 @@ counters! {
     Receptions "receptions" "Generations that a receiver tried to decode",
     Corrected "corrected" "Receptions with an error of rank 1 to t, fixed by decoding",
     CorrectedAtT "corrected_at_t" "Receptions corrected at rank exactly t",
+    CorrectedByRelay "corrected_by_relay" "Errors that a relay below a convicted liar removed by decoding",
     Refused "refused" "Receptions refused for errors above t",
     Short "short" "Receptions that failed with fewer than n independent packets",
     UplinkLeftOut "uplink_left_out" "Failed receptions that decoded once one uplink was left out",

@@ -52,9 +52,8 @@ impl Decoding {
             Ok((batch, errata)) => {
                 self.coded.resize(shape.n * shape.packet_len(), 0);
                 encoder.encode(shape, batch.payload(), &mut self.coded);
-                [Counter::Receptions, Counter::Corrected]
-                    .into_iter()
-                    .for_each(|kind| out.count(kind, (errata.rank() > 0).into()));
+                out.count(Counter::CorrectedByRelay, (errata.rank() > 0).into());
+                out.count(Counter::CorrectedAtT, (errata.rank() == shape.t()).into());
                 Some(Decoded { batch, rank: errata.rank(), coded: &self.coded })
             }
             Err(Failure::Refused) => {

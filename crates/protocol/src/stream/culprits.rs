@@ -8,7 +8,7 @@ use rankcast_topology::{Format, Role};
 use rankcast_wire::{Batch, Identity, Lane};
 
 use super::plans::Plans;
-use crate::{Note, Output};
+use crate::{Note, Output, mesh::docket::takes_proofs_under};
 
 /// It remembers whom it has convicted. Start a new one with each topology, since proofs that rest on a former
 /// operator may have to be made again.
@@ -16,7 +16,11 @@ use crate::{Note, Output};
 pub struct Culprits(TrailAuditor);
 
 impl Culprits {
-    pub fn audit(&mut self, tainted: &Tainted, plans: &mut Plans, out: &mut Output) {
+    pub fn audit(&mut self, tainted: &Tainted, me: &Identity, plans: &mut Plans, out: &mut Output) {
+        // Nobody would take the proof, and the liar would count as convicted here.
+        if !takes_proofs_under(&me.mesh, tainted.terms.plan().mesh.signer) {
+            return;
+        }
         let proofs = self.0.audit(tainted, &mut out.io);
         plans.follow_up(Vec::new(), proofs, out);
     }
@@ -24,11 +28,12 @@ impl Culprits {
     pub fn stored(
         &mut self,
         Corrected { batch, rank, trail }: Corrected,
+        me: &Identity,
         plans: &mut Plans,
         out: &mut Output,
     ) {
         if let Some(tainted) = tainted(batch, rank, trail, plans) {
-            self.audit(&tainted, plans, out);
+            self.audit(&tainted, me, plans, out);
         }
     }
 
@@ -45,7 +50,7 @@ impl Culprits {
                 );
             }
             Some(tainted) if tainted.terms.format() < Format::Four => {}
-            Some(tainted) if tainted.is_signed_for(*root) => self.audit(&tainted, plans, out),
+            Some(tainted) if tainted.is_signed_for(*root) => self.audit(&tainted, me, plans, out),
             Some(_) => out.notes.extend(Note::distrust(me, *link).map(|note| (Lane::Mesh, note))),
         }
     }

@@ -101,3 +101,16 @@ fn a_relay_that_must_decode_reports_errors_above_t() {
         rig.events.iter().any(|(node, event)| node == "honest" && matches!(event, Event::Refused { .. }))
     );
 }
+
+/// `ErrorsWithoutAName` reads `corrected`, which monitors can explain only at receivers.
+#[test]
+fn a_relay_that_decodes_counts_errors_apart_and_still_warns_at_the_bound() {
+    let mut rig = rig_with(&two_liars(), &["first"], |honest, me, lane| {
+        liar::wrap(honest, me, lane, 1, &[(Liar::errors("first".into(), me.mesh.code.t), Arc::new(Always))])
+    });
+    rig.load(2000);
+    let counters = rig.world.counters(rig.id("honest"));
+    assert!(counters[Counter::CorrectedByRelay] > 80 && counters[Counter::CorrectedAtT] > 80);
+    assert_eq!(counters[Counter::Corrected], 0);
+    assert!(rig.world.counters(rig.id("x"))[Counter::Corrected] < 20);
+}
