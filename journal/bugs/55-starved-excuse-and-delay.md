@@ -1,11 +1,27 @@
-# A relay that claims to be starved, or delays everything, is never reported
+# A relay that claimed to be starved, or delayed everything, was never reported
 
-**Open.** No fix has been tried.
+**How it showed.** Nearly every batch behind it came by repair, about 250 ms late. No link was reported, and plans kept the relay.
 
-**How it shows.** Nearly every batch behind it comes by repair, about 250 ms late. No link is reported, and plans keep the relay.
+**Cause.** A relay's own word that it was starved excused its withholding, and a feed that came late counted as having come.
 
-**Cause, by reading.** A relay's own word that it is starved excuses its withholding, and a feed that comes late counts as having come.
+**Fix,** in `protocol/src/mesh/charges.rs` and `starvation.rs`, and `carry/src/gate/lateness.rs`.
 
-**To try.** Believe "starved" only where that relay reports its own input short or down, and see that plans do not flap.
+- An excuse counts only with an input that the relay reports as down, false or withholding. A source also asks that its plans use that input. Blame that only leads back to the accuser excuses nobody.
+- An honest relay that is charged names the links that starved it, though it would not yet have reported them.
+- A feed that comes 250 ms later than its plan allows, going by heartbeats, is late. A receiver that lives on repair counts it as missing. A relay counts it only for its excuse, from 125 ms.
+- A charge is withdrawn at once. In a large mesh that waited up to 20 s for the receiver's share of reports, while the excuse lapsed after 3 s.
 
-**Tests.** `scenarios/failing/relay-delays-everything.toml`, and `a_relay_that_sends_nothing_and_says_it_is_starved_is_planned_around`.
+With a delay of 0.8 s, 189 of 2,000 batches now come by repair, where 1,900 did. The p50 went from 257 ms to 11.
+
+**What failed.** Naming any link that was short in one sample blamed sound ones. After a new plan, a sample expects of the new link what the old one was sent: 2 of 4 came, and 11 of 16.
+A link must now be short over two samples together.
+
+**Not chosen.** Believing any excuse for some seconds only: behind a liar with no way round it, every honest link would be reported in turn. Having every relay report a late input:
+a slow mesh would bring plan after plan, though no receiver gained by it. Dating flights by wall clocks, which may be wrong.
+
+**Left.** A relay that hears heartbeats only through the delayer has its own link reported and avoided, which an expected failure shows. A delay that stays within the allowance is not reported. A relay that reports
+each of its inputs as down in turn stays in plans, and shows as links that flap.
+
+**Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. No format changes. 4 KB for each stream at each node. A relay of an older release does not name what starves it until it would have anyway, so its link can be reported for a moment.
+
+**Tests.** `crates/sim/tests/mesh/withholding.rs`, `scenarios/relay-delays-everything.toml`, and `a_charge_is_withdrawn_at_once_or_it_would_outlast_the_senders_excuse`.

@@ -17,6 +17,8 @@ pub struct Route {
     pub stages: Vec<OwnStage>,
     /// The longest that it waits for a feed.
     pub wait: Duration,
+    /// The longest that a flight should take to get here: the declared delays and the waits on its way.
+    pub transit: Duration,
 }
 
 /// One of a node's own stages.
@@ -55,7 +57,19 @@ impl Route {
         }
         let waits = stages.iter().map(|stage| stage.wait).chain(sink.map(|sink| micros(sink.wait_us)));
         let top_ups = feeds.iter().filter_map(|feed| feed.link.zip(plan.top_ups(feed))).collect();
-        Self { wait: waits.max().unwrap_or_default(), plan, feeds, top_ups, stages }
+        let wait = waits.max().unwrap_or_default();
+
+        let reached = |emitted: &[Duration], feeds: &[Feed]| {
+            let delay = |feed: &Feed| Some(plan.mesh.links.get(&feed.link?)?.delay);
+            let comes =
+                |feed: &Feed| Some(*emitted.get(usize::from(feed.parent))? + delay(feed).unwrap_or_default());
+            feeds.iter().filter_map(comes).max().unwrap_or_default()
+        };
+        let mut emitted = Vec::new();
+        for stage in &plan.plan.stages {
+            emitted.push(reached(&emitted, &stage.feeds) + micros(stage.wait_us));
+        }
+        Self { wait, transit: reached(&emitted, &feeds) + wait, plan, feeds, top_ups, stages }
     }
 
     /// The node that fills one of [`Route::feeds`].

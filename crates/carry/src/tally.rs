@@ -22,6 +22,10 @@ pub struct Tallies {
     pub expected: u64,
     /// Those for which the stage reached its planned rank, or the receiver reached rank n.
     pub enough: u64,
+    /// On a relay: those that the stage emitted, at any rank.
+    pub emitted: u64,
+    /// On a receiver: those that repair brought first.
+    pub repaired: u64,
     /// While flights take turns among plans, `expected` holds only on average. It must grow by this much
     /// between comparisons.
     pub sample: u64,
@@ -34,6 +38,8 @@ pub struct Tally {
     pub expected: u64,
     /// Generations that came with at least half of their planned packets.
     pub came: u64,
+    /// Those of them that came long after a heartbeat had spoken of them.
+    pub late: u64,
     /// Packets that passed the seal, and then failed their root or had a false voucher.
     pub false_packets: u64,
     /// The key that sealed the latest of those.

@@ -64,6 +64,8 @@ pub struct Place {
     pub generations: Generations,
     /// The generations that count toward the link's tally once enough of them has come.
     pub untallied: Generations,
+    /// Whether it began to come late.
+    pub late: bool,
     /// Whether its feed has top-ups.
     pub top_ups: bool,
     pub slice_len: usize,

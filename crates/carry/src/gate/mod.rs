@@ -8,6 +8,7 @@
 //! passes, and one that sends no voucher has only withheld.
 
 mod inbox;
+mod lateness;
 mod window;
 
 use std::{
@@ -24,6 +25,7 @@ use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time};
 pub use self::window::FlightId;
 use self::{
     inbox::{Inbox, Place, Slot, State},
+    lateness::Lateness,
     window::{Standing, Window},
 };
 use crate::{
@@ -97,6 +99,7 @@ pub struct Gate {
     inboxes: BTreeMap<LinkId, Inbox>,
     pub down: BTreeSet<LinkId>,
     committed: Option<Seq>,
+    lateness: Lateness,
 }
 
 impl Gate {
@@ -110,6 +113,7 @@ impl Gate {
             inboxes: BTreeMap::new(),
             down: BTreeSet::new(),
             committed: None,
+            lateness: Lateness::default(),
         }
     }
 
@@ -169,7 +173,7 @@ impl Gate {
         if matches!(slot.state, State::Unlabelled) && slot.unpacker.has_manifest() {
             slot.state = match slot.unpacker.label() {
                 Some(label) => match self.admit_header(link, inbox, &label, passed, out) {
-                    Ok(header) => self.place(link, header, &label, &mut slot.unpacker, &mut packets),
+                    Ok(header) => self.place(link, header, &label, &mut slot.unpacker, &mut packets, out.now),
                     Err(state) => state,
                 },
                 None => State::Refused,
@@ -183,7 +187,9 @@ impl Gate {
         let evidence = slot.unpacker.take_evidence();
         if evidence.is_some() || !packets.is_empty() {
             let (finished, came) = place.count(&packets);
-            self.tallies.links.entry(link).or_default().came += came;
+            let tally = self.tallies.links.entry(link).or_default();
+            tally.came += came;
+            tally.late += if place.late { came } else { 0 };
             let Place { flight, header, feed, generations, .. } = *place;
             let parcel = ParcelId { feed, serial: slot.serial };
             passed.arrivals.push(Arrival {
@@ -245,6 +251,7 @@ impl Gate {
         label: &Label,
         unpacker: &mut Unpacker,
         packets: &mut Vec<Packet>,
+        now: Time,
     ) -> State {
         let place = self.window.get(&header).and_then(|fresh| {
             // False bytes are held against the key that the plan lists, so that must be the one that sealed them.
@@ -264,6 +271,7 @@ impl Gate {
                 feed,
                 generations,
                 untallied,
+                late: self.lateness.is_late(fresh.terms.header().first, &fresh.route, now),
                 top_ups,
                 slice_len,
                 slice_end,
@@ -301,7 +309,8 @@ impl Gate {
     }
 
     /// Notes that the log has committed everything below `next`, and expects it of the links that `owe` it.
-    pub fn committed(&mut self, next: Seq, owe: impl Fn(LinkId) -> bool) {
+    pub fn committed(&mut self, next: Seq, owe: impl Fn(LinkId) -> bool, now: Time) {
+        self.lateness.committed(next, now);
         let news = self.committed.map_or(0, |known| next.saturating_sub(known).min(MAX_EXPECTED));
         self.committed = self.committed.max(Some(next));
         let fed = |route: &&Route| route.feeds.iter().filter_map(|feed| feed.link).any(&owe);

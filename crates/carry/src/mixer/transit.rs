@@ -237,6 +237,7 @@ impl Transit {
         self.handled |= emitted.generations();
         for sheet in &emitted.sheets {
             let Some(pool) = &self.pools[stage][usize::from(sheet.generation)] else { continue };
+            relay.tallies.emitted += 1;
             relay.tallies.enough += u64::from(pool.is_ready());
             relay.out.count(Counter::MixedShort, u64::from(!pool.is_ready()));
         }

@@ -103,9 +103,9 @@ fn tallies_show_which_link_withholds() {
     let mut net = Net::new(BUTTERFLY);
     let tell = |net: &mut Net, next| {
         for name in ["b", "c", "x"] {
-            net.with(name, |part, _| match part {
-                Part::Relay(mixer) => mixer.committed(next),
-                Part::Receiver(collector) => collector.committed(next),
+            net.with(name, |part, out| match part {
+                Part::Relay(mixer) => mixer.committed(next, out.now),
+                Part::Receiver(collector) => collector.committed(next, out.now),
                 Part::Source(_) => {}
             });
         }

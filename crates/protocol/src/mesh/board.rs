@@ -1,7 +1,7 @@
 //! Every node's newest link report, flooded among relays, sources and monitors.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ops::{RangeBounds, RangeInclusive},
     time::Duration,
 };
@@ -24,8 +24,6 @@ const REPORTS_IN_A_ROW: u64 = 4;
 /// Others pass on twice that, and at least this many a second, which leaves room for restarts. So a
 /// node that ignores its share fills only its own links.
 const LEAST_PASSED_PER_SECOND: f64 = 1.0;
-/// How long a charge of withholding waits for the sender's word that it was starved itself.
-const SETTLE: Duration = Duration::from_millis(400);
 
 /// Neighbours compare reports in this many groups, so that the few which are on their way bring no others again.
 const GROUPS: u32 = 64;
@@ -66,8 +64,6 @@ pub struct Board {
     held: BTreeMap<NodeId, Held>,
     /// Reports to pass on, and the link that each came by.
     unsent: BTreeMap<NodeId, Option<LinkId>>,
-    /// Since when each charge of withholding has stood.
-    charges: BTreeMap<(Direction, StreamId), Time>,
     own_reports: Option<Budget>,
     /// Rises with every change.
     pub revision: u64,
@@ -93,13 +89,17 @@ impl Board {
             links.map(|(link, finding)| (*link, finding.down)).collect::<Vec<_>>()
         };
         // So may an excuse, without which sources would soon plan around this node.
-        let said = |stream| last.is_some_and(|last| last.findings.starved.contains(stream));
+        let said = last.map(|last| last.findings.clone()).unwrap_or_default();
+        let (charges, charged) = (findings.charges(), said.charges());
         let urgent = renewed
-            || grave(&findings) != last.map(|last| grave(&last.findings)).unwrap_or_default()
-            || !findings.starved.iter().all(said);
-        let afforded = (urgent || budget.has(now, REPORTS_IN_A_ROW)) && budget.take(now, 1);
+            || grave(&findings) != grave(&said)
+            || findings.starved.iter().any(|stream| !said.starved.contains(stream))
+            || charges.difference(&charged).any(|(_, stream)| findings.starved.contains(stream));
+        // The withdrawal of a charge may use one, or the charge would outlast the sender's excuse.
+        let kept = REPORTS_IN_A_ROW - u64::from(charges.is_subset(&charged) && charges != charged);
+        let afforded = (urgent || budget.has(now, kept)) && budget.take(now, 1);
         // False packets never wait. That finding lasts a minute, so a link brings it no more often.
-        let known = |link| last.is_some_and(|last| last.findings.accused().any(|said| said == link));
+        let known = |link| said.accused().any(|said| said == link);
         if !afforded && findings.accused().all(known) {
             return;
         }
@@ -274,27 +274,11 @@ impl Board {
         })
     }
 
-    /// Directions whose sender withholds a stream although it had enough input.
-    pub fn withholding(&mut self, mesh: &Mesh, now: Time) -> BTreeSet<(Direction, StreamId)> {
-        let starved = |(link, node): Direction, stream: &StreamId| {
-            let sender = mesh.neighbour(node, link).and_then(|sender| self.held.get(&sender.node));
-            sender.is_some_and(|held| held.report.findings.starved.contains(stream))
-        };
-        let mut charges = BTreeMap::new();
-        for (direction, finding) in self.findings(mesh).filter(|(_, finding)| !finding.down) {
-            for &stream in finding.withheld.iter().filter(|stream| !starved(direction, stream)) {
-                charges.insert(
-                    (direction, stream),
-                    self.charges.get(&(direction, stream)).copied().unwrap_or(now),
-                );
-            }
-        }
-        self.charges = charges;
-        self.charges
+    /// The nodes that say that they are starved, and of which streams.
+    pub fn starved(&self) -> impl Iterator<Item = (NodeId, StreamId)> {
+        self.held
             .iter()
-            .filter(|&(_, &since)| now.since(since) >= SETTLE)
-            .map(|(&charge, _)| charge)
-            .collect()
+            .flat_map(|(&node, held)| held.findings.starved.iter().map(move |&stream| (node, stream)))
     }
 }
 

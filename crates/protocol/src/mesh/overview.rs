@@ -12,6 +12,7 @@ use super::{
     allowance::Allowances,
     board::{Board, Direction},
     calls::{Calls, Newest},
+    charges::Charges,
     docket::Docket,
     entries::Entries,
     heard::{Heard, node_status},
@@ -30,6 +31,7 @@ pub struct Overview {
     newest: BTreeMap<NodeId, Newest>,
     allowances: Allowances,
     recorder: Recorder,
+    charges: Charges,
     faults: BTreeSet<(Direction, LinkFault)>,
     /// Those that stand, and have yet to be logged.
     unlogged: BTreeSet<(Direction, LinkFault)>,
@@ -106,9 +108,11 @@ impl Overview {
     }
 
     /// Tells operators of new faults: all of them on a monitor, and elsewhere the node's own.
-    pub fn review(&mut self, me: &Identity, everyone: bool, board: &mut Board, out: &mut Outbox) {
+    pub fn review(&mut self, me: &Identity, everyone: bool, board: &Board, out: &mut Outbox) {
         let mesh = &me.mesh;
-        let withholding = if everyone { board.withholding(mesh, out.now) } else { BTreeSet::new() };
+        // A monitor holds no plans, so for all that it knows any input may feed a relay.
+        let withholding =
+            if everyone { self.charges.standing(mesh, board, |_| true, out.now) } else { BTreeSet::new() };
         let found = board
             .findings_of(mesh, if everyone { NodeId(0)..=NodeId(!0) } else { me.node..=me.node })
             .flat_map(|(direction, finding)| finding.faults().map(move |fault| (direction, fault)));

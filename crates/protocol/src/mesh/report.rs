@@ -1,5 +1,7 @@
 //! What a node signs about its own inbound links. A liar can take out only those.
 
+use std::collections::BTreeSet;
+
 use rankcast_plan::Loss;
 use rankcast_topology::{DeploymentId, LinkId, NodeId, Signable, StreamId};
 use rankcast_wire::LinkFault;
@@ -48,6 +50,11 @@ impl Findings {
     /// Whether there is any.
     pub fn accuse(&self) -> bool {
         self.accused().next().is_some()
+    }
+
+    /// Each link that withholds, with each of its streams.
+    pub fn charges(&self) -> BTreeSet<(LinkId, StreamId)> {
+        self.links.iter().flat_map(|(link, it)| it.withheld.iter().map(|&stream| (*link, stream))).collect()
     }
 
     /// Withdraws the finding of false packets from the links that are `cleared`.

@@ -9,7 +9,10 @@ use rankcast_plan::{Conditions, Plan, Planner, Unserved};
 use rankcast_topology::{Hash, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Budget, Event, Identity, LinkFault, Outbox, Time};
 
-use super::board::{Board, Direction};
+use super::{
+    board::{Board, Direction},
+    charges::{AFTERMATH, Charges},
+};
 
 /// One failure brings several reports. This lets them all arrive.
 const GATHER: Duration = Duration::from_millis(15);
@@ -45,6 +48,9 @@ pub struct Steer {
     planned: Option<(Hash, Conditions, Time)>,
     /// The plans in force.
     rota: Vec<Plan>,
+    /// The directions that feed relays in those, or did until lately, with when that ended.
+    inputs: BTreeMap<Direction, Option<Time>>,
+    charges: Charges,
     /// The newest conditions, and when to plan for them.
     wanted: Option<(Conditions, Time)>,
     probation: BTreeMap<Direction, Probation>,
@@ -78,6 +84,8 @@ impl Steer {
             stream,
             planned: None,
             rota: Vec::new(),
+            inputs: BTreeMap::new(),
+            charges: Charges::default(),
             wanted: None,
             probation: BTreeMap::new(),
             silent: BTreeMap::new(),
@@ -93,7 +101,7 @@ impl Steer {
     }
 
     /// Looks at what is known, and schedules a plan if that differs from the last one's premises.
-    pub fn review(&mut self, mesh: &Mesh, board: &mut Board, named: BTreeSet<NodeId>, now: Time) {
+    pub fn review(&mut self, mesh: &Mesh, board: &Board, named: BTreeSet<NodeId>, now: Time) {
         let conditions = self.conditions(mesh, board, named, now);
         self.hear_complaints(mesh, board, now);
         let due = match &self.planned {
@@ -166,6 +174,10 @@ impl Steer {
         self.copies = (me.mesh.links.len() * planning.plans.len()) as u64;
         self.flood.charge(out.now, self.copies << doublings);
         self.rota = planning.plans;
+        self.inputs.retain(|_, ended| out.now.since(*ended.get_or_insert(out.now)) < AFTERMATH);
+        for stage in self.rota.iter().flat_map(|plan| &plan.stages) {
+            self.inputs.extend(stage.feeds.iter().filter_map(|feed| Some(((feed.link?, stage.node), None))));
+        }
         Some(self.rota.clone())
     }
 
@@ -201,16 +213,12 @@ impl Steer {
         }
     }
 
-    fn conditions(
-        &mut self,
-        mesh: &Mesh,
-        board: &mut Board,
-        named: BTreeSet<NodeId>,
-        now: Time,
-    ) -> Conditions {
-        for (direction, _) in
-            board.withholding(mesh, now).into_iter().filter(|&(_, stream)| stream == self.stream)
-        {
+    fn conditions(&mut self, mesh: &Mesh, board: &Board, named: BTreeSet<NodeId>, now: Time) -> Conditions {
+        let feeds = |input| {
+            self.inputs.get(&input).is_some_and(|ended| ended.is_none_or(|at| now.since(at) < AFTERMATH))
+        };
+        let charges = self.charges.standing(mesh, board, feeds, now);
+        for (direction, _) in charges.into_iter().filter(|&(_, stream)| stream == self.stream) {
             let probation = self.probation.entry(direction).or_insert(Probation { until: now, offences: 0 });
             if probation.until <= now {
                 probation.until = now + FIRST_PROBATION * (1 << probation.offences.min(MOST_DOUBLINGS));

@@ -82,7 +82,7 @@ impl Source {
 
     /// Returns how many plans it floods in this time.
     fn run(&mut self, millis: u64) -> usize {
-        self.steer.review(&self.me.mesh, &mut self.board, self.named.clone(), self.out.now);
+        self.steer.review(&self.me.mesh, &self.board, self.named.clone(), self.out.now);
         let mut floods = 0;
         for _ in 0..millis / STEP_MS {
             self.out.now = self.out.now + Duration::from_millis(STEP_MS);
@@ -146,6 +146,14 @@ fn short_feeds_leave_a_node_the_reports_that_a_dead_link_needs() {
     assert_eq!(board.revision, 1);
     board.publish(&me, down(&links[..1]), ms(1000));
     assert_eq!(board.revision, 2);
+}
+
+#[test]
+fn a_charge_is_withdrawn_at_once_or_it_would_outlast_the_senders_excuse() {
+    let (me, mut board) = (identity(&wide(), "x0"), Board::default());
+    board.publish(&me, withheld(uplinks(&me)[0]), ms(0));
+    board.publish(&me, Findings::default(), ms(1000));
+    assert_eq!(board.findings(&me.mesh).count(), 0);
 }
 
 #[test]

@@ -7,7 +7,10 @@ use rankcast_plan::Loss;
 use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
 use rankcast_wire::{LinkHealth, Time};
 
-use super::report::{Finding, Findings};
+use super::{
+    report::{Finding, Findings},
+    starvation::{Starvation, Yield},
+};
 
 /// How long neighbours get to appear after this node starts.
 const START_GRACE: Duration = Duration::from_secs(3);
@@ -36,8 +39,6 @@ const FEED_SAMPLE: (u64, Duration) = (4, Duration::from_millis(250));
 const SHORT_FOR: Duration = Duration::from_millis(700);
 /// A verdict on a feed lapses unless traffic renews it.
 const FEED_MEMORY: Duration = Duration::from_secs(10);
-/// How long being starved still excuses a node once it is fed again. Its children judge a sparse stream that late.
-const EXCUSE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Seen {
@@ -66,7 +67,7 @@ struct Seen {
 struct Stream {
     judged: Tallies,
     judged_at: Time,
-    starved_at: Option<Time>,
+    starvation: Starvation,
 }
 
 #[derive(Default)]
@@ -157,10 +158,9 @@ impl Watch {
         if expected < FEED_SAMPLE.0.max(tallies.sample) || now.since(stream.judged_at) < FEED_SAMPLE.1 {
             return;
         }
-        let enough = tallies.enough.saturating_sub(stream.judged.enough);
-        // A starved node knows so sooner than its children blame it, and for longer.
-        let lately = stream.starved_at.filter(|&at| now.since(at) < EXCUSE);
-        stream.starved_at = (4 * enough < 3 * expected).then_some(now).or(lately);
+        // A late feed is as good as none once repair has taken its place.
+        let on_repair = 2 * tallies.repaired.saturating_sub(stream.judged.repaired) > expected;
+        let mut yields = BTreeMap::new();
         for (link, tally) in &tallies.links {
             let Some(seen) = self.links.get_mut(link) else { continue };
             let before = stream.judged.links.get(link).copied().unwrap_or_default();
@@ -168,17 +168,42 @@ impl Watch {
                 seen.false_at = Some(now);
             }
             let expected = tally.expected.saturating_sub(before.expected);
-            if expected >= FEED_SAMPLE.0
-                && 2 * tally.came.saturating_sub(before.came) < expected
-                && !seen.is_down(now)
-            {
+            let got = tally.came.saturating_sub(before.came);
+            let good = got.saturating_sub(tally.late.saturating_sub(before.late));
+            yields.extend((expected > 0).then_some((*link, Yield { expected, got, good })));
+            let useful = if on_repair { good } else { got };
+            if expected >= FEED_SAMPLE.0 && 2 * useful < expected && !seen.is_down(now) {
                 let (first, last) = seen.short.entry(id).or_insert((now, now));
                 (*first, *last) = (if now.since(*last) < FEED_MEMORY { *first } else { now }, now);
             } else {
                 seen.short.remove(&id);
             }
         }
+        let got = tallies.emitted.saturating_sub(stream.judged.emitted);
+        let good = tallies.enough.saturating_sub(stream.judged.enough);
+        stream.starvation.judge(Yield { expected, got, good }, yields, [stream.judged_at, now]);
         (stream.judged, stream.judged_at) = (tallies, now);
+    }
+
+    /// Charges the links that starved this node of the streams which `findings` give as its excuse. One that was down
+    /// or brought false packets has been reported for that.
+    pub fn name_causes(&self, findings: &mut Findings, now: Time) {
+        let mut links = BTreeMap::from_iter(std::mem::take(&mut findings.links));
+        for (id, stream) in self.streams.iter().filter(|(id, _)| findings.starved.contains(id)) {
+            let (causes, since) = &stream.starvation.causes;
+            let unreported = |link: &&LinkId| {
+                self.links
+                    .get(link)
+                    .is_some_and(|seen| !seen.was_down(*since, now) && seen.false_at < Some(*since))
+            };
+            for &link in causes.iter().filter(unreported) {
+                let withheld = &mut links.entry(link).or_default().withheld;
+                if let Err(at) = withheld.binary_search(id) {
+                    withheld.insert(at, *id);
+                }
+            }
+        }
+        findings.links = links.into_iter().collect();
     }
 
     pub fn findings(&self, now: Time) -> Findings {
@@ -198,7 +223,7 @@ impl Watch {
                 .collect(),
         };
         let links = self.links.iter().map(|(&link, seen)| (link, finding(seen)));
-        let starved = self.streams.iter().filter(|(_, stream)| within(stream.starved_at, FEED_MEMORY));
+        let starved = self.streams.iter().filter(|(_, stream)| within(stream.starvation.at, FEED_MEMORY));
         Findings {
             links: links.filter(|(_, finding)| *finding != Finding::default()).collect(),
             starved: starved.map(|(&id, _)| id).collect(),
@@ -208,7 +233,11 @@ impl Watch {
 
 impl Seen {
     fn is_down(&self, now: Time) -> bool {
-        self.down.0 <= now && self.down.1.is_none_or(|until| now < until)
+        self.was_down(now, now)
+    }
+
+    fn was_down(&self, from: Time, to: Time) -> bool {
+        self.down.0 <= to && self.down.1.is_none_or(|until| from < until)
     }
 
     fn judge_damage(&mut self, health: LinkHealth, now: Time) {

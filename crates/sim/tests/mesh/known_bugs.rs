@@ -1,10 +1,10 @@
 //! What monitors should learn, and do not yet. See "Known bugs" in `docs/testing.md`.
 
-use rankcast_protocol::{Findings, Input, MeshMessage, Note, Report};
-use rankcast_topology::{Role, Sample, StreamId, Verified};
-use rankcast_wire::{Action, Counter, Lane, Topic};
+use rankcast_protocol::{Input, Note};
+use rankcast_topology::{Role, Sample};
+use rankcast_wire::Lane;
 
-use crate::{rig::two_paths, tamper::*};
+use crate::tamper::*;
 
 /// What the monitor names, 5 s after the liar's 20th false generation. It must show one of these links by then.
 fn named_for_false_bytes(sample: &Sample, links: &[&str]) -> Vec<String> {
@@ -49,38 +49,8 @@ fn two_lying_receivers_do_not_get_their_honest_uplink_named() {
             honest.handle(input, out);
         })
     });
-    rig.wait(10_000);
+    rig.wait(3000);
+    assert_eq!(bad_links(&mut rig), ["honest--h1", "honest--h2"]);
+    rig.wait(7000);
     assert_eq!(named(&mut rig), [""; 0], "known bug: an honest relay is named");
-}
-
-#[test]
-#[should_panic(expected = "known bug: the withholder stays in the plan")]
-fn a_relay_that_sends_nothing_and_says_it_is_starved_is_planned_around() {
-    let mut rig = rig_with(&two_paths(), &["a"], |honest, me, _| {
-        // It names no inbound link that starves it.
-        let findings = Findings { links: Vec::new(), starved: vec![StreamId(0)] };
-        let report = Report { deployment: me.mesh.deployment, node: me.node, number: u64::MAX, findings };
-        let excuse = MeshMessage::Report(Verified::sign(report, &me.key).signed().clone());
-        let neighbours = me.mesh.neighbours(me.node).to_vec();
-        tampered(honest, move |honest, input, out| {
-            honest.handle(input, out);
-            if out
-                .io
-                .actions
-                .iter()
-                .any(|action| matches!(action, Action::Message { topic: Topic::Gossip, .. }))
-            {
-                neighbours.iter().for_each(|far| out.io.send(far.link, Topic::Gossip, &excuse));
-            }
-            out.io.actions.retain(|action| !matches!(action, Action::Frames { .. }));
-        })
-    });
-    rig.load(25_000);
-    let counters = rig.world.counters(rig.id("x"));
-    let (repaired, all) = (counters[Counter::Repaired], counters[Counter::Timed]);
-    assert!(all > 1000, "{all} were delivered");
-    assert!(
-        repaired < all / 4,
-        "known bug: the withholder stays in the plan, and {repaired} of {all} were repaired"
-    );
 }

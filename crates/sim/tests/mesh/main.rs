@@ -18,6 +18,7 @@ mod standing;
 mod starved;
 mod tamper;
 mod ways_in;
+mod withholding;
 
 use std::time::Duration;
 

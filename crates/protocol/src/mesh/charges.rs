@@ -1,0 +1,100 @@
+//! Settles charges of withholding. A relay's word that it was starved excuses it only if it names the input that
+//! failed it, so the blame moves up to the link where the shortage began.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rankcast_topology::{Mesh, NodeId, Role, StreamId};
+use rankcast_wire::Time;
+
+use super::board::{Board, Direction};
+
+/// How long a charge waits for the sender's word that it was starved itself.
+const SETTLE: Duration = Duration::from_millis(400);
+/// How long an input still explains a shortage once it is mended, or out of the plan. Verdicts on a feed outlast
+/// their cause by 10 s if the stream pauses.
+pub const AFTERMATH: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Charges {
+    /// Since when each has stood.
+    since: BTreeMap<(Direction, StreamId), Time>,
+    /// When each direction was last said to be down, or to bring false packets.
+    failed: BTreeMap<Direction, Time>,
+}
+
+/// Where a relay says that its shortage comes from.
+#[derive(Default)]
+struct Excuse {
+    /// An input has failed, which ends the matter.
+    failed: bool,
+    /// The neighbours whom it charges in turn.
+    blamed: Vec<NodeId>,
+}
+
+impl Charges {
+    /// Directions whose sender withholds a stream, and has no excuse in any input that `feeds` it.
+    pub fn standing(
+        &mut self,
+        mesh: &Mesh,
+        board: &Board,
+        feeds: impl Fn(Direction) -> bool,
+        now: Time,
+    ) -> BTreeSet<(Direction, StreamId)> {
+        let failed = board.findings(mesh).filter(|(_, finding)| finding.down || finding.false_packets);
+        self.failed.extend(failed.map(|(direction, _)| (direction, now)));
+        self.failed.retain(|_, at| now.since(*at) < AFTERMATH);
+
+        let sender = |(link, node): Direction| mesh.neighbour(node, link);
+        let excuse = |(relay, stream): (NodeId, StreamId)| {
+            let input = |direction| {
+                sender(direction)
+                    .filter(|far| matches!(far.role, Role::Relay | Role::Source) && feeds(direction))
+            };
+            let mut inputs = mesh.neighbours(relay).iter().map(|far| (far.link, relay));
+            let failed =
+                inputs.any(|direction| self.failed.contains_key(&direction) && input(direction).is_some());
+            let short =
+                board.findings_of(mesh, relay..=relay).filter(|(_, it)| it.withheld.contains(&stream));
+            let blamed = Vec::from_iter(short.filter_map(|(direction, _)| Some(input(direction)?.node)));
+            (failed || !blamed.is_empty()).then_some(((relay, stream), Excuse { failed, blamed }))
+        };
+        let excuses = board.starved().filter_map(excuse).collect();
+
+        let mut since = BTreeMap::new();
+        for (direction, finding) in board.findings(mesh).filter(|(_, finding)| !finding.down) {
+            for &stream in &finding.withheld {
+                if !sender(direction).is_some_and(|far| is_excused(&excuses, stream, far.node, direction.1)) {
+                    let charge = (direction, stream);
+                    since.insert(charge, self.since.get(&charge).copied().unwrap_or(now));
+                }
+            }
+        }
+        self.since = since;
+        self.since
+            .iter()
+            .filter(|&(_, &since)| now.since(since) >= SETTLE)
+            .map(|(&charge, _)| charge)
+            .collect()
+    }
+}
+
+/// Whether a relay has an excuse, other than one that only leads back to its accuser.
+fn is_excused(
+    excuses: &BTreeMap<(NodeId, StreamId), Excuse>,
+    stream: StreamId,
+    relay: NodeId,
+    accuser: NodeId,
+) -> bool {
+    let (mut seen, mut next) = (BTreeSet::from([relay]), vec![relay]);
+    while let Some(node) = next.pop() {
+        match excuses.get(&(node, stream)) {
+            None => return node != relay,
+            Some(excuse) if excuse.failed => return true,
+            Some(excuse) => next.extend(excuse.blamed.iter().filter(|&&far| seen.insert(far))),
+        }
+    }
+    !seen.contains(&accuser)
+}

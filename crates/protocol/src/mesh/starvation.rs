@@ -1,0 +1,64 @@
+//! Whether a relay gets too little of a stream to pass on, and which links are the cause.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankcast_topology::LinkId;
+use rankcast_wire::Time;
+
+/// How long being starved still excuses a node once it is fed again. Its children judge a sparse stream that late.
+const EXCUSE: Duration = Duration::from_secs(3);
+
+/// The generations of one sample, at a node or on one of its links.
+#[derive(Clone, Copy)]
+pub struct Yield {
+    pub expected: u64,
+    pub got: u64,
+    /// Those of `got` that were of use: not late on a link, and of the planned rank at a node.
+    pub good: u64,
+}
+
+#[derive(Default)]
+pub struct Starvation {
+    /// Its last sign.
+    pub at: Option<Time>,
+    /// The links that last caused it, and when that sample began.
+    pub causes: (Vec<LinkId>, Time),
+    last: BTreeMap<LinkId, Yield>,
+}
+
+impl Starvation {
+    /// Takes a sample: what the node emitted, and what each link of the plan brought.
+    pub fn judge(&mut self, node: Yield, links: BTreeMap<LinkId, Yield>, [began, now]: [Time; 2]) {
+        if self.at.take_if(|at| now.since(*at) >= EXCUSE).is_some() {
+            self.causes.0.clear();
+        }
+        if starves(node.good, node.expected) || links.values().any(|link| starves(link.good, link.got)) {
+            self.at = Some(now);
+            let causes = self.causes(node, &links);
+            if !causes.is_empty() {
+                self.causes = (causes, began);
+            }
+        }
+        self.last = links;
+    }
+
+    fn causes(&self, node: Yield, links: &BTreeMap<LinkId, Yield>) -> Vec<LinkId> {
+        let short = Vec::from_iter(links.iter().filter(|(_, link)| starves(link.good, link.expected)));
+        // What came may have been of no use at all, as when it rests on a forgery.
+        if short.is_empty() && 2 * node.got < node.expected {
+            return links.keys().copied().collect();
+        }
+        // One sample may expect what is still on its way, or what an earlier plan sent by another link.
+        let lasts = |(id, link): &(&LinkId, &Yield)| {
+            self.last
+                .get(id)
+                .is_some_and(|last| starves(last.good + link.good, last.expected + link.expected))
+        };
+        short.into_iter().filter(lasts).map(|(&id, _)| id).collect()
+    }
+}
+
+/// Children charge a node at under half, so one that is starved knows so sooner than they blame it.
+fn starves(got: u64, expected: u64) -> bool {
+    4 * got < 3 * expected
+}

@@ -1,0 +1,189 @@
+//! Relays that withhold or delay the feed, the excuses that they make, and the honest relays that they starve.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use rankcast_lab::{
+    liar,
+    scenario::{Amount, Liar, LieKind},
+};
+use rankcast_protocol::{Finding, Findings, Input, MeshMessage, Note, Report};
+use rankcast_sim::Conditions;
+use rankcast_topology::{Role, Sample, StreamId, Verified};
+use rankcast_wire::{Action, Counter, Event, LinkFault, Topic};
+
+use crate::{
+    rig::{Always, Rig, two_paths},
+    tamper::*,
+};
+
+const STREAM: StreamId = StreamId(0);
+
+/// The links that the monitor has ever logged as withholding.
+fn charged(rig: &Rig) -> Vec<String> {
+    let links = rig.events.iter().filter_map(|(node, event)| match event {
+        Event::BadLink { ends, kind: LinkFault::Withholding, .. } if node == "m" => Some(ends.join(">")),
+        _ => None,
+    });
+    BTreeSet::from_iter(links).into_iter().collect()
+}
+
+fn assert_planned_around(rig: &mut Rig) {
+    rig.load(25_000);
+    let counters = rig.world.counters(rig.id("x"));
+    let (repaired, all) = (counters[Counter::Repaired], counters[Counter::Timed]);
+    assert!(all > 1000, "{all} were delivered");
+    assert!(repaired < all / 4, "the withholder stays in the plan, and {repaired} of {all} were repaired");
+}
+
+/// `a` sends no frames, and signs that it is starved, with this finding about its link from a neighbour.
+fn with_excuse(sample: &Sample, cause: Option<(&'static str, Finding)>) -> Rig {
+    rig_with(sample, &["a"], move |honest, me, _| {
+        let neighbours = me.mesh.neighbours(me.node).to_vec();
+        let link = |name| neighbours.iter().find(|far| me.mesh.node_name(far.node) == name).unwrap().link;
+        let links = cause.iter().map(|(name, finding)| (link(*name), finding.clone())).collect();
+        let findings = Findings { links, starved: vec![STREAM] };
+        let report = Report { deployment: me.mesh.deployment, node: me.node, number: u64::MAX, findings };
+        let excuse = MeshMessage::Report(Verified::sign(report, &me.key).signed().clone());
+        tampered(honest, move |honest, input, out| {
+            honest.handle(input, out);
+            let gossips = |action: &Action| matches!(action, Action::Message { topic: Topic::Gossip, .. });
+            if out.io.actions.iter().any(gossips) {
+                neighbours.iter().for_each(|far| out.io.send(far.link, Topic::Gossip, &excuse));
+            }
+            out.io.actions.retain(|action| !matches!(action, Action::Frames { .. }));
+        })
+    })
+}
+
+#[test]
+fn a_relay_that_sends_nothing_and_says_it_is_starved_is_planned_around() {
+    let mut rig = with_excuse(&two_paths(), None);
+    assert_planned_around(&mut rig);
+    assert_eq!(charged(&rig), ["a>c"]);
+}
+
+#[test]
+fn a_link_that_does_not_feed_a_relay_is_no_excuse() {
+    let withheld = Finding { withheld: vec![STREAM], ..Finding::default() };
+    let down = Finding { down: true, ..Finding::default() };
+    for (cause, shown) in [
+        (("idle", withheld.clone()), &["idle>a"][..]),
+        (("idle", down.clone()), &[]),
+        (("y", down), &["a>c"]),
+        // Its own child, which it starves.
+        (("c", withheld), &["a>c", "c>a"]),
+    ] {
+        let mut rig = with_excuse(&two_paths().link("a", "idle").receiver("y", &["b", "a"]), Some(cause));
+        assert_planned_around(&mut rig);
+        assert_eq!(charged(&rig), shown);
+    }
+}
+
+/// The liar `h` comes before three honest relays.
+fn chain() -> Sample {
+    let relays = Sample::new().stream("s", &["h", "b"]).link("h", "r1").link("r1", "r2").link("r2", "r3");
+    relays.receiver("x", &["r3"]).attach("m", Role::Monitor, &["b", "r2"])
+}
+
+fn with_a_way_round() -> Sample {
+    chain().link("b", "d").link("d", "e").link("e", "r1")
+}
+
+/// With how many rotas the source has made.
+fn with_liar(sample: &Sample, liar: Liar) -> (Rig, Arc<AtomicU32>) {
+    let plans = Arc::<AtomicU32>::default();
+    let made = Arc::clone(&plans);
+    let rig = rig_with(sample, &["h", "s"], move |honest, me, lane| {
+        if me.mesh.node_name(me.node) == "h" {
+            return liar::wrap(honest, me, lane, 1, &[(liar.clone(), Arc::new(Always))]);
+        }
+        let made = Arc::clone(&made);
+        tampered(honest, move |honest, input, out| {
+            made.fetch_add(matches!(input, Input::Note(Note::Plan(_))).into(), Relaxed);
+            honest.handle(input, out);
+        })
+    });
+    plans.store(0, Relaxed);
+    (rig, plans)
+}
+
+fn dropping(share: f64) -> Liar {
+    Liar { kind: LieKind::Drop, amount: Amount::Share(share), ..Liar::errors("h".into(), 2) }
+}
+
+fn delaying(delay: f64) -> Liar {
+    Liar { kind: LieKind::Delay, delay, ..Liar::errors("h".into(), 2) }
+}
+
+#[test]
+fn only_the_liars_link_is_reported_and_one_plan_goes_round_it() {
+    for liar in [dropping(1.0), dropping(0.6), delaying(0.6), delaying(0.8)] {
+        let (mut rig, plans) = with_liar(&with_a_way_round(), liar.clone());
+        assert_planned_around(&mut rig);
+        assert_eq!((charged(&rig), plans.load(Relaxed)), (vec!["h>r1".into()], 1), "{liar:?}");
+    }
+}
+
+#[test]
+fn relays_that_a_liar_starves_for_good_are_not_reported() {
+    for liar in [dropping(1.0), dropping(0.55)] {
+        let (mut rig, plans) = with_liar(&chain(), liar.clone());
+        rig.load(30_000);
+        rig.wait(15_000);
+        assert_eq!((charged(&rig), plans.load(Relaxed)), (vec!["h>r1".into()], 0), "{liar:?}");
+    }
+}
+
+#[test]
+fn relays_that_judge_a_sparse_stream_at_different_times_are_not_reported() {
+    for (pause, early) in [(480, 1), (980, 2), (980, 3)] {
+        let (mut rig, _) = with_liar(&with_a_way_round(), dropping(1.0));
+        // Each begins its samples at another batch.
+        for name in ["r1", "r2", "r3"] {
+            rig.world.kill(rig.id(name));
+            rig.world.start(rig.id(name));
+            rig.wait(3000);
+            rig.load(20 * early);
+        }
+        for _ in 0..25 {
+            rig.load(20);
+            rig.wait(pause);
+        }
+        assert_eq!(charged(&rig), ["h>r1"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: an honest relay's link is reported")]
+fn a_relay_that_hears_only_a_delayer_is_not_reported() {
+    let relays = Sample::new().stream("s", &["h", "b"]).link("h", "r").link("b", "d").link("d", "e");
+    let sample = relays.receiver("x", &["r", "e"]).attach("m", Role::Monitor, &["b", "e"]);
+    let (mut rig, _) = with_liar(&sample, delaying(0.8));
+    assert_planned_around(&mut rig);
+    assert_eq!(charged(&rig), ["h>r"], "known bug: an honest relay's link is reported");
+}
+
+#[test]
+fn a_feed_that_takes_as_long_as_declared_is_not_late() {
+    // Heartbeats and repairs take the drained link, and are far ahead.
+    let mut sample = with_a_way_round();
+    sample.draft.links.last_mut().unwrap().drained = true;
+    sample.draft.links.iter_mut().find(|link| link.name == "h--r1").unwrap().delay_ms = 700.0;
+    let mut rig = Rig::new(&sample);
+    for (from, to) in [("h", "r1"), ("r1", "h")] {
+        let link = rig.mesh.neighbours(rig.id(from)).iter().find(|far| far.node == rig.id(to)).unwrap().link;
+        let long = Conditions { delay: Duration::from_millis(700), ..Conditions::default() };
+        rig.world.set_conditions(link, rig.id(from), long);
+    }
+    rig.wait(5000);
+    rig.load(15_000);
+    assert!(rig.world.counters(rig.id("x"))[Counter::Repaired] > 500, "repair was not ahead");
+    assert_eq!(charged(&rig), [""; 0]);
+}
