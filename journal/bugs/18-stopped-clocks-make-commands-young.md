@@ -29,6 +29,9 @@ Now ties from just after a stop are not "earlier" for that same round trip and 0
 
 A relay could also deliver a head from before a stop after one that listed it, which replaced the list. Only the head of the latest tie counts now. That was found by reading.
 
+**Many stops.** A head lists four, and adds earlier ones to the first. Once that one lay after a receiver's first tie, the receiver counted none of them. With real processes, a source that stopped every 7 s and
+receivers that restarted, ages were up to 10 s too low. The outside check excused that, as another stop was always near. A receiver now keeps what it was told of the time before its first tie.
+
 **Cost of those.** After a stop of its source, half a second of commands looks older by the stop's length, and publishers reconnect once. They also do so when all keepers have restarted.
 
 **What failed.** A window of 2.5 s at receivers alone, for the time that a publisher may go by old readings. Ages were then loose for longer than the 2 s that the tests allow, and it still missed offers that TCP sends again seconds later.

@@ -9,7 +9,7 @@ use rankcast_wire::Time;
 use super::head::{LEAST_STOP, Stamp, Stop};
 
 /// The stops that a head lists. Earlier ones are added to the first.
-const MAX_STOPS: usize = 4;
+pub(crate) const MAX_STOPS: usize = 4;
 /// Five keepers, and a restart of every one.
 const MAX_RUNS: usize = 10;
 

@@ -217,3 +217,18 @@ fn a_stop_of_the_source_counts_although_a_poll_was_on_its_way() {
         tight_ages(&mut world);
     }
 }
+
+#[test]
+fn a_stop_from_before_a_receivers_start_counts_however_many_follow() {
+    let mut world = World::new(&chain(), 1);
+    world.load(50, 100, secs(1));
+    for stops in 1..=8 {
+        world.stop("s", secs(1));
+        world.run(secs(3));
+        if stops == 2 {
+            world.start("x");
+            world.run(secs(2));
+        }
+    }
+    assert_eq!(tight_ages(&mut world), 50);
+}
