@@ -1,6 +1,7 @@
 //! Keepers and sources whose virtual machines were paused together with their clocks. [`Client`](crate::client::Client)
 //! checks that no age is too low.
 
+use rand::RngExt;
 use rankcast_topology::Format;
 use rankcast_wire::{
     Counter,
@@ -231,4 +232,38 @@ fn a_stop_from_before_a_receivers_start_counts_however_many_follow() {
         }
     }
     assert_eq!(tight_ages(&mut world), 50);
+}
+
+/// Only one clock stands still at a time, since nothing can show a stop of all that watch each other.
+#[test]
+fn no_age_is_too_low_after_random_stops_and_restarts() {
+    for seed in 0..20 {
+        let mut world = World::new(&chain(), seed);
+        for _ in 0..25 {
+            let keeper = KEEPERS[world.rng.random_range(0..3)];
+            let span = ms(world.rng.random_range(300..2500));
+            match world.rng.random_range(0..10) {
+                kind @ 0..4 => {
+                    world.stop(if kind == 0 && world.runs(keeper) { keeper } else { "s" }, span);
+                    world.run(span);
+                }
+                4 => world.start("x"),
+                5 | 6 => world.start(keeper),
+                7 => world.kill(keeper),
+                8 => world.set_cut(&format!("s--{keeper}"), span < ms(1400)),
+                _ if span < ms(1000) => {
+                    world.start("s");
+                    world.run(ms(20));
+                }
+                _ => {}
+            }
+            let pause = ms(world.rng.random_range(0..1500));
+            world.load(20, 100, pause);
+            if world.rng.random_bool(0.3) {
+                world.subscribe("x", Start::Oldest);
+            }
+        }
+        world.subscribe("x", Start::Oldest);
+        world.run(secs(3));
+    }
 }
