@@ -52,6 +52,11 @@ impl Roll {
         self.reports.get(&keeper).map(|(report, _)| report)
     }
 
+    /// Whether a keeper has reported lately.
+    pub fn has_heard(&self, keeper: NodeId, now: Time) -> bool {
+        self.recent(now).any(|(heard, _)| heard == keeper)
+    }
+
     fn recent(&self, now: Time) -> impl Iterator<Item = (NodeId, &Report)> {
         let recent = self.reports.iter().filter(move |(_, (_, heard))| now.since(*heard) < SILENCE);
         recent.map(|(&keeper, (report, _))| (keeper, report))

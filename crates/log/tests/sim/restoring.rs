@@ -198,6 +198,33 @@ fn a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up() {
 }
 
 #[test]
+fn nor_for_a_new_source_whose_first_word_from_the_third_keeper_is_a_frame() {
+    for joined_ms in (0..100).step_by(10) {
+        let (mut world, _, mut snapshot) = with_snapshot(3);
+        let [a, b, c] = [0, 1, 2].map(|keeper| KEEPER + keeper);
+        // The third keeper will copy a batch from the second, and report that at once.
+        for world in [&mut world, &mut snapshot] {
+            split(world, &[c, STANDBY]);
+            assert!(offer(world, SOURCE, "p", 1).is_some());
+        }
+        let world = &mut world;
+        let seq = offer(world, SOURCE, "p", 2).unwrap();
+        [a, b].into_iter().for_each(|host| world.kill(host));
+        world.wipe(SOURCE);
+        world.run(ms(1000 + joined_ms));
+        restore_keeper(world, b, snapshot, true);
+        world.start(SOURCE);
+        world.run(ms(3500));
+        world.cut.clear();
+        world.run(ms(500));
+        assert_eq!(offer(world, SOURCE, "q", 1), None);
+        world.start(a);
+        world.run(ms(2000));
+        assert_eq!(offer(world, SOURCE, "q", 1), Some(seq + 1));
+    }
+}
+
+#[test]
 fn nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace() {
     let (mut world, _, snapshot) = with_snapshot(3);
     let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
