@@ -51,6 +51,16 @@ A sighting in each entry would give each keeper its own pieces to encode, and a 
 
 **What is left.** An entry that left within 0.2 s of the snapshot, and is still on its way after the takeover and the restore. A mark that is as late passes too.
 
+## A claim that left before the sighting came
+
+**How it showed.** In 3 random runs of 360, a source that had just started won its epoch with a restored keeper and one that lagged. Its own note then stopped it with `log_diverged`.
+
+**Cause.** A report that goes as a frame has no sightings. If that was the first from the third keeper, the source had its majority and claimed at once, with no word for the restored one.
+
+**Fix.** Such a report is dropped unless its keeper has been heard in the last second. A full one follows within a beat.
+
+**Tests.** `nor_for_a_new_source_whose_first_word_from_the_third_keeper_is_a_frame`, and `nor_with_one_that_is_put_back_while_its_peers_are_dead` in `chaos.rs`.
+
 ## Cost
 
 With one of three keepers dead, a freeze of another's virtual machine still halts the stream if the writer restarts or freezes with it, or a standby is dead too. Those cannot be told from a loss.

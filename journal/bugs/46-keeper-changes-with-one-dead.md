@@ -10,9 +10,12 @@ old three, so if two name its present run it has never counted, and merging from
 That failed about half the time for a keeper that had been dropped and came back empty. Members still held sightings (bug 16) of its old incarnation, which sent it to a second one, and so it no longer passed for new.
 They now forget a keeper that leaves.
 
-**Cost.** A byte in each log message's trailer.
+Undoing the change still halted, as the dead keeper might only have been cut off, and have formed a majority with the two new ones. Now one of the three counts among five only once it has registered a new incarnation with another
+of the three. If neither has heard of one, and neither can have forgotten, it never counted there, and the two need only each other. That holds from format 4, which older releases cannot read.
 
-**What is left.** Going from five to three of which one is dead still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
+**Cost.** Two bytes in each log message's trailer. Going to five pauses commits for a round trip and a few syncs. A keeper that was away for it then needs one of its old peers, or three that count.
+
+**What is left.** Going from five to three of which one died among the five still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
 keeper that leaves would have to stay and be merged from, and its lane ends with the version that drops it. Going to three that all run works.
 
 | option | why not |
@@ -20,4 +23,5 @@ keeper that leaves would have to stay and be merged from, and its lane ends with
 | a leaver's last word | The version that drops it usually drops its links too, and nothing would send that word again. |
 | let the sources vouch, as for a frozen keeper (bug 16) | The absent keeper and the leavers may only be cut off, and still a majority under the old version. A source that starts among them with that version would use numbers again. |
 
-**Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` `keepers_that_were_dropped_join_like_new_ones` and the three that call `go_to_five_with_one_dead`. The last is an expected failure.
+**Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` `keepers_that_were_dropped_join_like_new_ones` and the five tests around it.
+`nor_does_going_to_three_of_which_one_died_among_the_five` is an expected failure. `nor_on_the_way_to_five_keepers_and_back` in `chaos.rs` has random faults.

@@ -52,6 +52,8 @@ pub struct Trailer {
     pub sightings: Vec<(NodeId, Sighting)>,
     /// In gossip to a keeper that has joined three, the first incarnation of it that the sender has known since.
     pub first_known: Option<Incarnation>,
+    /// In gossip, the sender's peers among three that have not come to count among five through it.
+    pub unmoved: Vec<NodeId>,
     /// In a report, that the keeper asks for an [`Account`].
     pub doubts: bool,
 }

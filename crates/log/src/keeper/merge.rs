@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
-use rankcast_topology::NodeId;
+use rankcast_topology::{Format, NodeId};
 use rankcast_wire::{History, Outbox, Time};
 
 use super::{
@@ -28,6 +28,8 @@ pub struct Merge {
     targets: BTreeMap<NodeId, Target>,
     /// Present if the keeper counted until it found its clock behind, and nothing shows that it was more than frozen.
     doubt: Option<Doubt>,
+    /// Its peers among three, if it counted until they went to five. It has lost nothing, and one of those is enough.
+    among_three: Vec<NodeId>,
 }
 
 /// What a peer held once it had registered this incarnation. Its log may grow meanwhile, and need
@@ -42,7 +44,7 @@ struct Target {
 
 impl Merge {
     pub fn new(now: Time) -> Self {
-        Self { began: now, incarnated: false, targets: BTreeMap::new(), doubt: None }
+        Self { began: now, incarnated: false, targets: BTreeMap::new(), doubt: None, among_three: Vec::new() }
     }
 }
 
@@ -54,7 +56,20 @@ impl Replica {
         if keepers.len() < self.incarnations.len() {
             self.merge = Some(Merge::new(out.now));
         }
-        if keepers.len() > self.incarnations.len() && self.counts() {
+        let (grows, mut among_three) = (keepers.len() > self.incarnations.len(), Vec::new());
+        let mut unmoved = std::mem::take(&mut self.unmoved);
+        if grows {
+            unmoved.clear();
+        }
+        if grows && self.merge.is_none() {
+            among_three.extend(self.incarnations.keys().filter(|&&keeper| keeper != group.me));
+            let stays = |(node, peer): &(&NodeId, &Peer)| {
+                let theirs = &peer.state.incarnations;
+                theirs.keys().eq(self.incarnations.keys()) && theirs.get(node) == self.incarnations.get(node)
+            };
+            unmoved.extend(self.peers.iter().filter(stays).map(|(&node, peer)| (node, peer.state.era)));
+        }
+        if grows && self.counts() {
             let new = keepers.iter().filter(|keeper| !self.incarnations.contains_key(keeper));
             self.joined = new.map(|&keeper| (keeper, (group.stream.era, Incarnation::default()))).collect();
         }
@@ -62,9 +77,13 @@ impl Replica {
         let known = |keeper: &NodeId| (*keeper, self.incarnations.get(keeper).copied().unwrap_or_default());
         self.incarnations = keepers.iter().map(known).collect();
         self.peers.retain(|peer, _| keepers.contains(peer));
-        if self.merge.as_ref().is_some_and(|merge| !merge.incarnated) {
+        if grows || self.merge.as_ref().is_some_and(|merge| !merge.incarnated) {
             self.reincarnate(Incarnation::default(), group, out);
+            self.merge.as_mut().into_iter().for_each(|merge| merge.among_three = among_three.clone());
         }
+        // Releases before format 4 go to five under the incarnation that they have.
+        unmoved.retain(|_, era| *era == group.stream.era && group.mesh.format >= Format::Four);
+        self.unmoved = unmoved;
     }
 
     /// Starts a merge under an incarnation higher than `above` and than its own.
@@ -75,6 +94,7 @@ impl Replica {
                 nonce: self.rng.random::<u64>() ^ out.entropy.draw() as u64,
             };
         }
+        self.unmoved.clear();
         self.merge = Some(Merge { incarnated: true, ..Merge::new(out.now) });
     }
 
@@ -131,7 +151,10 @@ impl Replica {
                 *first = theirs;
             }
             match self.incarnations.get_mut(&keeper) {
-                Some(ours) if *ours < theirs && keeper != group.me => *ours = theirs,
+                Some(ours) if *ours < theirs && keeper != group.me => {
+                    *ours = theirs;
+                    self.unmoved.remove(&keeper);
+                }
                 Some(ours) if *ours < theirs => self.reincarnate(theirs, group, out),
                 _ => {}
             }
@@ -206,7 +229,15 @@ impl Replica {
             let holds = writer.tip <= tip && has((writer.tip, writer.history));
             holds && writer.tip.epoch == self.fence.epoch && merged.len() + 1 >= quorum
         });
-        if !covered && !joining && !founding && vouched.is_none() {
+        let grown =
+            merged.iter().any(|(peer, ..)| self.merge.iter().any(|merge| merge.among_three.contains(peer)));
+        // Back at three, it can do without a peer that never counted among the five, as each majority of those then held
+        // one of the other two. That peer would first have registered a new incarnation with one of them.
+        let undone = keepers == 3
+            && merged.iter().any(|(peer, ..)| {
+                self.peers[peer].unmoved.iter().any(|third| self.unmoved.contains_key(third))
+            });
+        if !covered && !joining && !grown && !undone && !founding && vouched.is_none() {
             return;
         }
         let commits: Vec<_> = merged.iter().map(|(_, _, target)| target.commit).collect();

@@ -39,6 +39,8 @@ pub struct Peer {
     pub heard: Time,
     /// See [`Trailer::first_known`].
     pub first_known: Option<Incarnation>,
+    /// See [`Trailer::unmoved`].
+    pub unmoved: Vec<NodeId>,
 }
 
 /// A running keeper. Its fields are ahead of the disk, so others hear only `store.synced()`.
@@ -54,6 +56,9 @@ pub struct Replica {
     pub peers: BTreeMap<NodeId, Peer>,
     /// The keepers that this run has seen join three, each with the era then and its first incarnation since, or else the default.
     pub joined: BTreeMap<NodeId, (u16, Incarnation)>,
+    /// Its peers among three of which it has heard no new incarnation since it went to five, each with the era then.
+    /// It is emptied whenever this keeper may have forgotten one.
+    pub unmoved: BTreeMap<NodeId, u16>,
     /// Present until this incarnation counts.
     pub merge: Option<Merge>,
     pub catch_up: CatchUp,
@@ -98,6 +103,7 @@ impl Replica {
             oldest: oldest.max(1),
             peers: BTreeMap::new(),
             joined: BTreeMap::new(),
+            unmoved: BTreeMap::new(),
             merge: Some(Merge::new(now)),
             catch_up,
             reads: Reads::default(),
@@ -159,9 +165,10 @@ impl Replica {
             Message::Gossip(mut state) => {
                 let trailer = decode::<(Bequest, Trailer)>(&rest).map(|(_, trailer)| trailer);
                 let first_known = trailer.as_ref().and_then(|trailer| trailer.first_known);
+                let unmoved = trailer.as_ref().map(|trailer| trailer.unmoved.clone()).unwrap_or_default();
                 state.commit_history = self.take_trailer(trailer, group, out);
                 decode(&rest).into_iter().for_each(|bequest| self.store.bequeath(bequest));
-                self.gossip(from, Peer { state, heard: out.now, first_known }, group, out);
+                self.gossip(from, Peer { state, heard: out.now, first_known, unmoved }, group, out);
             }
             Message::Fetch { shape, bytes, label } => {
                 self.answer_fetch(from, &shape, bytes, label, group, out)
@@ -403,8 +410,9 @@ impl Replica {
     fn send_gossip(&self, to: NodeId, group: &Group, out: &mut Outbox) {
         let Some(state) = self.told() else { return };
         let first_known = self.joined.get(&to).map(|&(_, first)| first);
+        let unmoved = self.unmoved.keys().copied().collect();
         let trailer =
-            Trailer { first_known, ..group.trailer(state.commit_history, &[group.me, to], out.now) };
+            Trailer { first_known, unmoved, ..group.trailer(state.commit_history, &[group.me, to], out.now) };
         match self.store.bequest() {
             Some(bequest) => group.send(to, &(Message::Gossip(state), bequest, trailer), out),
             None => group.send(to, &Message::Gossip(state), out),

@@ -10,7 +10,8 @@ use crate::{
     checker::{Survivor, check_converged},
     keeping::{counts, flows},
     publisher::Load,
-    world::{KEEPER, RETENTION, SOURCE, STANDBY, TWIN, World, ms},
+    restoring::{restore_keeper, split},
+    world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, TWIN, World, ms},
 };
 
 struct Chaos {
@@ -352,6 +353,62 @@ fn run_with_a_lasting_cut(seed: u64) {
     assert!(flows(world, &mut chaos.load));
 }
 
+/// A source commits with a bare majority. The rest of that majority dies, and one keeper is put back to before.
+fn run_with_a_restore_beside_the_dead(seed: u64) {
+    let [snapshot, mut chaos] = [(); 2].map(|()| {
+        let mut chaos = begin(seed, 0, &[3]);
+        chaos.kinds = vec![3, 4, 5, 6, 9, 9, 12, 12, 12];
+        chaos.load.run(1000, &mut chaos.world);
+        (0..4).for_each(|_| chaos.step());
+        chaos
+    });
+    let (keepers, restored, source) =
+        (chaos.world.keepers(), chaos.any_keeper(), chaos.any(&[SOURCE, STANDBY]));
+    let others = keepers.iter().copied().filter(|&keeper| keeper != restored);
+    chaos.dead = others.skip(seed as usize / 4 % 2).take(keepers.len() / 2).collect();
+    let world = &mut chaos.world;
+    split(world, &[&chaos.dead[..], &[restored, source]].concat());
+    world.ask(source, |ticket| Request::Takeover { ticket });
+    chaos.load.run(world.rng.random_range(0..2500), world);
+    chaos.dead.iter().chain([&restored]).for_each(|&keeper| world.kill(keeper));
+    match world.rng.random_range(0..4) {
+        0 => world.wipe(source),
+        1 => world.kill(source),
+        _ => {}
+    }
+    world.start(source);
+    world.run(ms(250));
+    restore_keeper(world, restored, snapshot.world, true);
+    chaos.bad_disk = Some((restored, false));
+    (0..15).for_each(|_| chaos.step());
+    chaos.dead.clear();
+    chaos.converge();
+    assert!(chaos.world.alarms.iter().all(|(_, kind, _)| kind != "log_diverged"));
+}
+
+/// Goes to five keepers and back, with faults before and after each step.
+fn run_with_five_and_back(seed: u64) {
+    let mut chaos = begin(4 * seed + 3, 13, &[12]);
+    let five = chaos.world.mesh.streams[&STREAM].keepers.clone();
+    chaos.load.run(1000, &mut chaos.world);
+    chaos.world.order(|stream| stream.keepers.truncate(3));
+    chaos.load.run(1000, &mut chaos.world);
+    [KEEPER + 3, KEEPER + 4].into_iter().for_each(|host| chaos.world.wipe(host));
+    for keepers in [3, 5, 3] {
+        chaos.world.order(|stream| stream.keepers = five[..keepers].to_vec());
+        for host in (KEEPER + 3..KEEPER + 5).filter(|_| keepers == 5) {
+            chaos.world.hosts[host].mesh = chaos.world.mesh.clone();
+            chaos.world.start(host);
+        }
+        for _ in 0..1 + seed % 6 {
+            chaos.fault();
+            chaos.load.run(chaos.world.rng.random_range(0..1000), &mut chaos.world);
+            chaos.browse();
+        }
+    }
+    chaos.converge();
+}
+
 fn run_seeds(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
@@ -378,6 +435,16 @@ fn nor_with_disks_that_all_fill_up() {
 #[test]
 fn nor_with_a_machine_that_is_put_back_to_a_snapshot() {
     run_seeds("0..12", run_with_a_restore);
+}
+
+#[test]
+fn nor_with_one_that_is_put_back_while_its_peers_are_dead() {
+    run_seeds("0..8", run_with_a_restore_beside_the_dead);
+}
+
+#[test]
+fn nor_on_the_way_to_five_keepers_and_back() {
+    run_seeds("0..8", run_with_five_and_back);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Replaces all cuts by one between `side` and the rest.
-fn split(world: &mut World, side: &[usize]) {
+pub fn split(world: &mut World, side: &[usize]) {
     let hosts = world.hosts.len();
     let pairs = (0..hosts).flat_map(|a| (0..hosts).map(move |b| (a, b)));
     world.cut = pairs.filter(|(a, b)| side.contains(a) != side.contains(b)).collect();
@@ -159,7 +159,7 @@ fn what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing() {
 }
 
 /// Puts back a keeper's memory and its disk.
-fn restore_keeper(world: &mut World, host: usize, snapshot: World, clock_goes_back: bool) {
+pub fn restore_keeper(world: &mut World, host: usize, snapshot: World, clock_goes_back: bool) {
     world.hosts[host].disk = snapshot.hosts[host].disk.clone();
     world.restore(host, snapshot, clock_goes_back);
 }
@@ -202,8 +202,10 @@ fn nor_for_a_new_source_whose_first_word_from_the_third_keeper_is_a_frame() {
     for joined_ms in (0..100).step_by(10) {
         let (mut world, _, mut snapshot) = with_snapshot(3);
         let [a, b, c] = [0, 1, 2].map(|keeper| KEEPER + keeper);
-        // The third keeper will copy a batch from the second, and report that at once.
+        // The third keeper last hears frames. It will copy a batch from the second, and report that in a frame.
         for world in [&mut world, &mut snapshot] {
+            world.run(ms(30));
+            assert!(offer(world, SOURCE, "o", 1).is_some());
             split(world, &[c, STANDBY]);
             assert!(offer(world, SOURCE, "p", 1).is_some());
         }
