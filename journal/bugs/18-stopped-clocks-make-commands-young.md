@@ -37,7 +37,7 @@ receivers that restarted, ages were up to 10 s too low. The outside check excuse
 **What failed.** A window of 2.5 s at receivers alone, for the time that a publisher may go by old readings. Ages were then loose for longer than the 2 s that the tests allow, and it still missed offers that TCP sends again seconds later.
 Refusing offers that lie in the source's future misses those from the start of the stop.
 
-**Left.** A source cannot see a stop that is shorter than 0.1 s plus the round trip to its keepers. A keeper's first stamp that was read only after a stop hides it, if every other keeper restarts before the next poll.
+**Left.** A source cannot see a stop that is shorter than 0.1 s plus the round trip to its keepers, since a poll that is slow one way looks the same. That is an expected failure. A keeper's first stamp that was read only after a stop hides it, if every other keeper restarts before the next poll.
 Sources and receivers of earlier releases lack these fixes.
 
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.

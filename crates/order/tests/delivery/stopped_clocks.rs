@@ -1,6 +1,8 @@
 //! Keepers and sources whose virtual machines were paused together with their clocks. [`Client`](crate::client::Client)
 //! checks that no age is too low.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rankcast_topology::Format;
 use rankcast_wire::{
@@ -266,4 +268,27 @@ fn no_age_is_too_low_after_random_stops_and_restarts() {
         world.subscribe("x", Start::Oldest);
         world.run(secs(3));
     }
+}
+
+/// To the source, such a stop is the same as a poll that was slow on its way out and quick on its way back.
+#[test]
+#[should_panic(expected = "known bug: a stop within the keepers' round trip went unseen")]
+fn a_stop_that_is_shorter_than_the_round_trip_to_the_keepers_counts() {
+    let mut sample = chain();
+    let to_keepers = sample.draft.links.iter_mut().filter(|link| link.name.starts_with("s--s-k"));
+    to_keepers.for_each(|link| link.delay_ms = 300.0);
+    let mut world = World::new(&sample, 1);
+    world.run(secs(3));
+    world.publish(1, 100);
+    world.stop("s", ms(500));
+    world.run(secs(3));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.clients[x].excused_until = Duration::MAX;
+    world.run(secs(4));
+    let got = &world.clients[x].batches[0];
+    assert!(
+        got.age.is_none_or(|age| age + ms(100) >= got.latency),
+        "known bug: a stop within the keepers' round trip went unseen"
+    );
 }
