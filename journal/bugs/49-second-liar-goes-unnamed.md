@@ -22,7 +22,8 @@ second liar is a first liar, whose every error is unexplained and whose evidence
 **Tried before.** A fixed hold of 4 s named it on long links, and broke two audit tests.
 
 **Cost.** A relay in a dirty stream holds 25 MB more for each 100 ms of round trip at full rate, which `doctor` counts. An auditor makes about twice as many inquiries,
-up to three requests for each input, and keeps 32 open instead of 16.
+up to three requests for each input, and keeps 32 open instead of 16. With 160 relays, 900 receivers, four liars and quarantine off, inquiries went from 46,000 to 100,000 in 7 s, and all traffic rose by 7%. Links' quotas
+dropped 186,000 requests and answers instead of 60,000, and receivers' `unverifiable` events rose from 3,459 to 5,283. Each liar was named within 20 ms, before and after.
 
 **Left.** Where no relay decodes (quarantine is off, the format is below 4, or the first liar's child gets less than rank n), a second liar escapes by being the only way and dropping requests,
 or by lying briefly at a rank that is common already. A relay whose emissions are wider than 2n holds them for less than the round trip at the full declared rate.

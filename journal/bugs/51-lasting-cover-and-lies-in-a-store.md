@@ -28,7 +28,8 @@ before a dead link is found down, which sending a sample to the children could n
   let n through, which is enough to decode and one too few to invert. Guessing each input's error instead takes 256^t hashes for every verifier. Leaves would add 2% to all traffic.
 - *Linear checksums in statements.* The liar knows the checksum before it lies, and picks an error that it does not see.
 
-**Cost.** Format 4 has a new rule for statements and a new form of proof. Below a convicted liar that plans cannot avoid, a relay decodes and encodes every generation. Errors above t are
+**Cost.** Format 4 has a new rule for statements and a new form of proof. Below a convicted liar that plans cannot avoid, a relay decodes and encodes every generation. In one real run on a busy machine,
+at 500 batches of 48,000 B a second, it took 385 µs for each where the next relay took 276. The full rate has not been run. Errors above t are
 `refused` there, and only `short` at receivers. A generation that such a relay cannot decode is of less use to a receiver that has a second feed.
 
 **Left.** A colluder that gets less than rank n cannot be made to decode, and neither can any with quarantine off. All that honest nodes then see is fewer mixes than it had inputs, and hashes of packets

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankcast_evidence::{
-    Cited, Flaw, Inadmissible, Offence, Proof, Statement, Trail, Unproven, craft::Rewrite,
+    Cited, Flaw, Inadmissible, Offence, Proof, ProofFile, Statement, Trail, Unproven, craft::Rewrite,
 };
 use rankcast_topology::{Format, Sample, Signed};
 
@@ -28,6 +28,9 @@ fn its_lie_is_proved_with_no_help_from_its_parent() {
     let job = flight.job(0);
     desk.audit(&flight, job);
     assert_eq!(desk.convicted(), names(&["b"]));
+    let file =
+        ProofFile::from_bytes(&ProofFile::new(desk.proofs().remove(0), &grid.plan).to_bytes()).unwrap();
+    assert_eq!(file.verify(&[Sample::key("operator").public()]).unwrap().0.offence, Offence::FalseRoot);
 }
 
 #[test]

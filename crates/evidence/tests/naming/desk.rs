@@ -26,8 +26,7 @@ pub struct Desk<'a> {
 impl<'a> Desk<'a> {
     pub fn new(grid: &'a Grid, silent: &[&str]) -> Self {
         let relays = grid.stages[1..].iter().map(|stage| node(stage)).filter(|relay| !silent.contains(relay));
-        let witnesses =
-            relays.map(|relay| grid.identity(relay)).map(|me| (me.node, Witness::new(&me, StreamId(0))));
+        let witnesses = relays.map(|relay| grid.identity(relay)).map(|me| (me.node, Witness::new(&me)));
         let (auditor, out) = (Auditor::new(&grid.identity("x")), Outbox::new(Lane::Audit));
         Self { grid, auditor, out, witnesses: witnesses.collect(), verdicts: Vec::new() }
     }

@@ -109,8 +109,7 @@ fn a_trail_with_more_variants_than_any_honest_one_is_false_and_no_conflict() {
 fn a_relay_gives_a_lost_voucher_on_request() {
     let grid = Grid::new("s>a a>x");
     let (flight, feed) = (Flight::new(&grid, 1, &[]), &grid.plan.plan.sinks[0].feeds[0]);
-    let (mut witness, mut out) =
-        (Witness::new(&grid.identity("a"), StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))));
+    let (mut witness, mut out) = (Witness::new(&grid.identity("a")), Outbox::new(Lane::Stream(StreamId(0))));
     witness.keep(flight.variants[1][0].sent.clone(), &mut out);
     let (header, link) = (flight.terms.header().hash(), feed.link.unwrap());
     let want = Want::Vouchers { header, stage: 1, generation: 0, slice: feed.packets.clone() };
@@ -156,7 +155,7 @@ proptest! {
         let (me, junk) = (grid.identity("a"), Bytes::from(junk));
         let (mut desk, mut out) = (Desk::new(&grid, &[]), Outbox::new(Lane::Stream(StreamId(0))));
         for neighbour in me.mesh.neighbours(me.node) {
-            Witness::new(&me, StreamId(0)).message(neighbour.link, &junk, &mut out);
+            Witness::new(&me).message(neighbour.link, &junk, &mut out);
             prop_assert!(desk.auditor.message(neighbour.link, &junk, &mut desk.out).is_none());
         }
     }
