@@ -28,7 +28,7 @@ pub struct Merge {
     targets: BTreeMap<NodeId, Target>,
     /// Present if the keeper counted until it found its clock behind, and nothing shows that it was more than frozen.
     doubt: Option<Doubt>,
-    /// Its peers among three, if it counted until they went to five. It has lost nothing, and one of those is enough.
+    /// The three keepers, if it counted among them until they went to five. It has lost nothing, and one other is enough.
     among_three: Vec<NodeId>,
 }
 
@@ -56,19 +56,13 @@ impl Replica {
         if keepers.len() < self.incarnations.len() {
             self.merge = Some(Merge::new(out.now));
         }
-        let (grows, mut among_three) = (keepers.len() > self.incarnations.len(), Vec::new());
-        let mut unmoved = std::mem::take(&mut self.unmoved);
-        if grows {
-            unmoved.clear();
-        }
-        if grows && self.merge.is_none() {
-            among_three.extend(self.incarnations.keys().filter(|&&keeper| keeper != group.me));
-            let stays = |(node, peer): &(&NodeId, &Peer)| {
-                let theirs = &peer.state.incarnations;
-                theirs.keys().eq(self.incarnations.keys()) && theirs.get(node) == self.incarnations.get(node)
-            };
-            unmoved.extend(self.peers.iter().filter(stays).map(|(&node, peer)| (node, peer.state.era)));
-        }
+        let grows = keepers.len() > self.incarnations.len();
+        let among_three = if grows && self.merge.is_none() {
+            self.incarnations.keys().copied().collect()
+        } else {
+            Vec::new()
+        };
+        let mut unmoved = if grows { self.still_at_three() } else { std::mem::take(&mut self.unmoved) };
         if grows && self.counts() {
             let new = keepers.iter().filter(|keeper| !self.incarnations.contains_key(keeper));
             self.joined = new.map(|&keeper| (keeper, (group.stream.era, Incarnation::default()))).collect();
@@ -79,11 +73,20 @@ impl Replica {
         self.peers.retain(|peer, _| keepers.contains(peer));
         if grows || self.merge.as_ref().is_some_and(|merge| !merge.incarnated) {
             self.reincarnate(Incarnation::default(), group, out);
-            self.merge.as_mut().into_iter().for_each(|merge| merge.among_three = among_three.clone());
+            self.merge = self.merge.take().map(|merge| Merge { among_three, ..merge });
         }
         // Releases before format 4 go to five under the incarnation that they have.
         unmoved.retain(|_, era| *era == group.stream.era && group.mesh.format >= Format::Four);
         self.unmoved = unmoved;
+    }
+
+    /// The peers whose latest incarnations were last heard among the present keepers, and in which era.
+    fn still_at_three(&self) -> BTreeMap<NodeId, u16> {
+        let stays = |(node, peer): &(&NodeId, &Peer)| {
+            let (theirs, ours) = (&peer.state.incarnations, &self.incarnations);
+            self.merge.is_none() && theirs.keys().eq(ours.keys()) && theirs.get(node) == ours.get(node)
+        };
+        self.peers.iter().filter(stays).map(|(&node, peer)| (node, peer.state.era)).collect()
     }
 
     /// Starts a merge under an incarnation higher than `above` and than its own.
