@@ -14,7 +14,8 @@
 With a delay of 0.8 s, 189 of 2,000 batches now come by repair, where 1,900 did. The p50 went from 257 ms to 11.
 
 **What failed.** Naming any link that was short in one sample blamed sound ones. After a new plan, a sample expects of the new link what the old one was sent: 2 of 4 came, and 11 of 16.
-A link must now be short over two samples together.
+Two samples under three quarters were not enough either: at 50 a second, heartbeats count in lumps of 16, and what had come was up to a lump ahead when a sample ended. That blamed a source's sound link.
+Samples now end at a heartbeat, and two together must bring half at most. And a relay that had left the plan kept its charge for 10 s, by when its honest parent's excuse had lapsed. It now withdraws it.
 
 **Not chosen.** Believing any excuse for some seconds only: behind a liar with no way round it, every honest link would be reported in turn. Having every relay report a late input:
 a slow mesh would bring plan after plan, though no receiver gained by it. Dating flights by wall clocks, which may be wrong.
@@ -24,4 +25,4 @@ each of its inputs as down in turn stays in plans, and shows as links that flap.
 
 **Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. No format changes. 4 KB for each stream at each node. A relay of an older release does not name what starves it until it would have anyway, so its link can be reported for a moment.
 
-**Tests.** `crates/sim/tests/mesh/withholding.rs`, `scenarios/relay-delays-everything.toml`, and `a_charge_is_withdrawn_at_once_or_it_would_outlast_the_senders_excuse`.
+**Tests.** `crates/sim/tests/mesh/withholding.rs`, `only_a_withholders_own_links_are_reported_in_a_generated_mesh`, `scenarios/relay-delays-everything.toml`, and `a_charge_is_withdrawn_at_once_or_it_would_outlast_the_senders_excuse`.

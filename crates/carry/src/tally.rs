@@ -26,6 +26,8 @@ pub struct Tallies {
     pub emitted: u64,
     /// On a receiver: those that repair brought first.
     pub repaired: u64,
+    /// Generations committed while the newest plans left this node out.
+    pub unplanned: u64,
     /// While flights take turns among plans, `expected` holds only on average. It must grow by this much
     /// between comparisons.
     pub sample: u64,

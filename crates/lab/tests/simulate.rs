@@ -1,6 +1,7 @@
 //! Whole meshes in the simulator: every file in `scenarios/`, and seeds drawn at random.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
 };
@@ -10,6 +11,7 @@ use rankcast_lab::{
     scenario::{CampaignKind, Flags, Recipe, Scenario},
     sim::{campaign, simulate},
 };
+use rankcast_wire::LinkFault;
 use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
 fn entries(folder: &Path) -> Vec<PathBuf> {
@@ -79,6 +81,25 @@ fn a_relay_death_leaves_slack_when_repairs_must_turn_round() {
     for seed in [26, 72] {
         let summary = check(&simulate(&recipe.scenario(seed).unwrap()).unwrap());
         assert!(summary.ok && summary.latency_ms.max < 400.0, "seed {seed}\n{summary}");
+    }
+}
+
+#[test]
+fn only_a_withholders_own_links_are_reported_in_a_generated_mesh() {
+    for lie in ["kind = 'drop'", "kind = 'delay', delay = 0.8"] {
+        let text = format!(
+            "duration = 15
+            generate = {{ sources = 1, relays = 14, receivers = 14 }}
+            links = {{ loss = 0.01 }}
+            traffic = {{ rate = 50, size = 3000, arrivals = 'poisson' }}
+            liar = [{{ from = 2, {lie} }}]"
+        );
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, text).unwrap();
+        let summary = check(&simulate(&recipe(file.path()).scenario(1).unwrap()).unwrap());
+        let withholding = summary.bad_links.iter().filter(|bad| bad.kind == LinkFault::Withholding);
+        let senders = BTreeSet::from_iter(withholding.map(|bad| &bad.ends[0]));
+        assert!(summary.ok && senders == summary.liars.iter().collect(), "{senders:?}\n{summary}");
     }
 }
 

@@ -313,6 +313,9 @@ impl Gate {
         self.lateness.committed(next, now);
         let news = self.committed.map_or(0, |known| next.saturating_sub(known).min(MAX_EXPECTED));
         self.committed = self.committed.max(Some(next));
+        if self.window.newest_routes().all(|route| route.feeds.is_empty()) {
+            self.tallies.unplanned += news;
+        }
         let fed = |route: &&Route| route.feeds.iter().filter_map(|feed| feed.link).any(&owe);
         let routes = Vec::from_iter(self.window.newest_routes().filter(fed));
         self.tallies.expect(&routes, next - news..next, owe);

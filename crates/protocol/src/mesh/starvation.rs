@@ -23,20 +23,22 @@ pub struct Starvation {
     pub at: Option<Time>,
     /// The links that last caused it, and when that sample began.
     pub causes: (Vec<LinkId>, Time),
+    caused_at: Time,
     last: BTreeMap<LinkId, Yield>,
 }
 
 impl Starvation {
     /// Takes a sample: what the node emitted, and what each link of the plan brought.
     pub fn judge(&mut self, node: Yield, links: BTreeMap<LinkId, Yield>, [began, now]: [Time; 2]) {
-        if self.at.take_if(|at| now.since(*at) >= EXCUSE).is_some() {
+        self.at.take_if(|at| now.since(*at) >= EXCUSE);
+        if now.since(self.caused_at) >= EXCUSE {
             self.causes.0.clear();
         }
         if starves(node.good, node.expected) || links.values().any(|link| starves(link.good, link.got)) {
             self.at = Some(now);
             let causes = self.causes(node, &links);
             if !causes.is_empty() {
-                self.causes = (causes, began);
+                (self.causes, self.caused_at) = ((causes, began), now);
             }
         }
         self.last = links;
@@ -48,11 +50,9 @@ impl Starvation {
         if short.is_empty() && 2 * node.got < node.expected {
             return links.keys().copied().collect();
         }
-        // One sample may expect what is still on its way, or what an earlier plan sent by another link.
+        // One sample may expect what the last one brought, or what an earlier plan sent by another link.
         let lasts = |(id, link): &(&LinkId, &Yield)| {
-            self.last
-                .get(id)
-                .is_some_and(|last| starves(last.good + link.good, last.expected + link.expected))
+            self.last.get(id).is_some_and(|last| 2 * (last.good + link.good) <= last.expected + link.expected)
         };
         short.into_iter().filter(lasts).map(|(&id, _)| id).collect()
     }

@@ -1,6 +1,6 @@
 //! Judges this node's own inbound links, slowly enough that plans do not flap.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::replace, time::Duration};
 
 use rankcast_carry::Tallies;
 use rankcast_plan::Loss;
@@ -67,6 +67,8 @@ struct Seen {
 struct Stream {
     judged: Tallies,
     judged_at: Time,
+    /// As the latest tallies had it.
+    expected: u64,
     starvation: Starvation,
 }
 
@@ -155,7 +157,16 @@ impl Watch {
     pub fn tallies(&mut self, id: StreamId, tallies: Tallies, now: Time) {
         let stream = self.streams.entry(id).or_default();
         let expected = tallies.expected.saturating_sub(stream.judged.expected);
-        if expected < FEED_SAMPLE.0.max(tallies.sample) || now.since(stream.judged_at) < FEED_SAMPLE.1 {
+        // A charge that nothing can renew would outlast the sender's excuse.
+        if replace(&mut stream.judged.unplanned, tallies.unplanned) < tallies.unplanned {
+            self.links.values_mut().for_each(|seen| _ = seen.short.remove(&id));
+        }
+        // A sample ends at a heartbeat. Between two, what has come is ahead of what is expected.
+        let heard = replace(&mut stream.expected, tallies.expected) < tallies.expected;
+        if !heard
+            || expected < FEED_SAMPLE.0.max(tallies.sample)
+            || now.since(stream.judged_at) < FEED_SAMPLE.1
+        {
             return;
         }
         // A late feed is as good as none once repair has taken its place.
