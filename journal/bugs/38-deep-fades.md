@@ -22,6 +22,7 @@
 - Serving expired batches for three quarters of the retention time more cured it, but took 2.54 times the disk where 2 is allowed, and holds later commands up past a declared expiry.
 - Spacing alone made one variant lose 176 that had lost none. Spaced packets show no queue until the path is full, so the window overshot, was cut twice, and overshot again. A cut now leaves nine tenths of what was delivered.
 - A pause of two round trips ended before the receiver's word came, and the feed drowned the window a second time.
+- Spacing that made up for no late timer held a starved sender to two packets in each of its turns.
 - A threshold of half is what reordering alone can reach, since a late frame counts both as lost and as received.
 - A report that was left over from the fade paused a feed that had just come back, which lost 164.
 - Holding each packet against the quickest so far missed the end under 2 ms of jitter, as the mark crept down. That lost 304.

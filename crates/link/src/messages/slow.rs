@@ -14,6 +14,8 @@ const SPELL: u32 = 50;
 #[derive(Default)]
 pub(crate) struct Spacing {
     free_at: Time,
+    /// Whether packets have waited for their turn since the last one, so that a late timer must be made up for.
+    is_backlogged: bool,
 }
 
 impl Spacing {
@@ -28,9 +30,18 @@ impl Spacing {
 
     /// Notes so many full packets' worth, each of which takes `gap`.
     pub(crate) fn sent(&mut self, now: Time, packets: f64, gap: Duration) {
-        // A late timer is made up for by one packet at most.
-        let earliest = Time(now.0.saturating_sub(gap.as_micros() as u64));
-        self.free_at = self.free_at.max(earliest) + gap.mul_f64(packets);
+        let from = if self.is_backlogged {
+            self.free_at
+        } else {
+            Time(now.0.saturating_sub(gap.as_micros() as u64))
+        };
+        *self =
+            Self { free_at: self.free_at.max(from) + gap.mul_f64(packets), is_backlogged: !gap.is_zero() };
+    }
+
+    /// Notes that QUIC had nothing to send in its turn.
+    pub(crate) fn idle(&mut self) {
+        self.is_backlogged = false;
     }
 }
 

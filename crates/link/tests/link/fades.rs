@@ -78,3 +78,20 @@ fn messages_take_the_feeds_room_within_three_round_trips_of_a_fades_end() {
         assert!(arrived > 1_000, "{jitter:?}: {arrived} kB");
     }
 }
+
+#[test]
+fn a_sender_that_seldom_gets_a_processor_makes_up_for_the_gaps_that_it_missed() {
+    // A packet takes 4 ms. Two in each turn would be 130 kB a second.
+    let mut pair = far();
+    (pair.line[0], pair.queue) = (Some(3_000_000), ms(100));
+    trickle(&mut pair, 150);
+    for _ in 0..1_000 {
+        pair.ends[0].paused = true;
+        pair.run(ms(20));
+        pair.ends[0].paused = false;
+        while pair.send(0, LANE, Topic::Repair, vec![0; 10_000]) {}
+        pair.run(ms(0));
+    }
+    let arrived = 10 * pair.ends[1].messages.len();
+    assert!(arrived > 20 * 150, "{arrived} kB");
+}
