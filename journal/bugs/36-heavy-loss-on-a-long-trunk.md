@@ -15,8 +15,27 @@ In a few seeds of a hundred, up to 13 batches that had room were not repaired be
 
 The first try did next to nothing: a copy that stands in for its packet comes late, which passed for a queue and stopped the copying.
 
-**What is left.** Seed 178 still loses 6. Loss shows only a round trip after it begins, and what is sent meanwhile has no copies.
+**A hole in that fix.** With 42% lost in runs of 9, one seed in twelve still lost batches. The end that asks sends a few small
+packets a second. It needed seconds to lose enough of them to start copying, and one burst then often took a request with all four
+copies. Now a tenth of the frames missing, either way, also starts the copying, and a small packet gets up to 16 copies.
 
-**Cost.** Such a link sends its messages two to five times over, in capacity that nothing else wants. Nothing changes on the wire.
+| on `heavier-loss-on-a-long-trunk.toml`, with the load ended at 17 s | seeds that lose batches |
+| --- | --- |
+| before | 11 of 128 |
+| pings for 3 s after a loss, also past a full window | 13 of 128 |
+| copying starts from the frames' loss | 6 of 128 |
+| 16 copies of a small packet | 5 of 128 |
+| both, with only as many copies as leave 16 waiting | 11 of 256 |
+| both, while under 64 wait | 2 of 256 |
 
-**Test.** `a_long_link_that_loses_much_delivers_nearly_all_messages_at_the_first_try` in `crates/link`.
+The pings were a wrong guess. In one seed the short last link stood still for 3 s with a full window, which looked like QUIC's
+probes backing off. They made no difference under longer bursts either: 42 against 45 of 96.
+
+**What is left.** Those two seeds, and two in five when nearly half is lost in runs of 30, as in
+`scenarios/failing/long-bursts-on-a-long-trunk.toml`. Any number of copies has a burst that outlasts it, and the rule leaves time for only a few
+tries. In each case the receiver is cut off for longer than the retention time within seconds, and gets a notice.
+
+**Cost.** Such a link sends its messages two to five times over, and small ones up to 17 times, in capacity that nothing else wants. Nothing changes on the wire.
+
+**Tests.** `a_long_link_that_loses_much_delivers_nearly_all_messages_at_the_first_try` and
+`requests_get_through_bursts_of_loss_on_a_long_link_at_the_first_try` (296 of 400 come at once, and 153 without the fix) in `crates/link`.

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
-use quinn_proto::Connection;
+use quinn_proto::{Connection, ConnectionStats};
 use rankcast_wire::{Time, earliest};
 
 use super::congestion::HOST_DELAY;
@@ -26,11 +26,21 @@ const MEMORY: u32 = 16;
 /// A long link that loses a tenth of this many packets copies everything. Copies hide the loss, so that lasts for the
 /// whole [`MEMORY`].
 const JUDGED: u64 = 120;
+/// Where little is sent, one burst takes a packet with all its copies. So such a link copies a small one, like a request or a
+/// heartbeat, this often. That outlasts most runs of a dozen losses, and takes less room than the copies of a full packet.
+const SMALL_COPIES: usize = 16;
+const SMALL_BYTES: usize = 300;
+/// Those stop while this many copies wait, as there are then enough packets between a packet and its last copy.
+const CROWD: usize = 4 * SMALL_COPIES;
 
 pub(crate) struct Repeats {
     /// The packets that had been sent and lost when loss was last judged, and when it was last a tenth.
     judged: (u64, u64),
     heavy_at: Option<Time>,
+    /// The percentage of frames that was last missing, in the worse direction, and when it was last a tenth.
+    missing: (u8, Option<Time>),
+    /// How many pieces of messages QUIC has sent.
+    stream_frames: u64,
     /// How many packets QUIC has lost, when it last did, and when a ping should follow what has been sent since.
     lost_packets: u64,
     lost_at: Option<Time>,
@@ -50,6 +60,8 @@ impl Repeats {
         Self {
             judged: (0, 0),
             heavy_at: None,
+            missing: (0, None),
+            stream_frames: 0,
             lost_packets: 0,
             lost_at: None,
             ping_at: None,
@@ -63,7 +75,7 @@ impl Repeats {
     pub(crate) fn sent(&mut self, now: Time, gate: &Gate, quic: &Connection, batch: &[u8], segment: usize) {
         let round_trip = quic.min_rtt();
         let longest = round_trip.max(self.declared_round_trip) + HOST_DELAY;
-        let path = quic.stats().path;
+        let ConnectionStats { path, frame_tx, .. } = quic.stats();
         if std::mem::replace(&mut self.lost_packets, path.lost_packets) < path.lost_packets {
             self.lost_at = Some(now);
         }
@@ -73,23 +85,42 @@ impl Repeats {
             self.judged = (path.sent_packets, path.lost_packets);
             self.heavy_at = if heavy { Some(now) } else { self.heavy_at };
         }
+        self.watch_frames(now, gate, round_trip);
         // Those that the link has had no room for are too late by now.
         while self.waiting.pop_front_if(|(due, ..)| *due + round_trip < now).is_some() {}
         let copies = 1 + (round_trip.as_millis() / LONG.as_millis()).min(MOST_COPIES - 1) as u32;
         self.owed = (self.owed + gate.idle_loss.swap(0, Relaxed) * u64::from(copies)).min(MOST_OWED);
-        let is_lossy = self.heavy_at.is_some_and(|at| now < at + MEMORY * longest);
-        if round_trip >= LONG && is_lossy && gate.idle.load(Relaxed) {
+        let lately = |at: Option<Time>| at.is_some_and(|at| now < at + MEMORY * longest);
+        // Bare acknowledgements are many, and no window would show that their copies had filled the way back.
+        let has_message = std::mem::replace(&mut self.stream_frames, frame_tx.stream) < frame_tx.stream;
+        let is_lossy = lately(self.heavy_at) || has_message && lately(self.missing.1);
+        let copies_all = round_trip >= LONG && is_lossy && gate.idle.load(Relaxed);
+        if copies_all {
             self.owed = self.owed.max(batch.len() as u64);
         }
         if self.owed > 0 {
             let len = batch.len().min((self.owed as usize).next_multiple_of(segment));
             self.owed = self.owed.saturating_sub(len as u64);
             let batch = Bytes::copy_from_slice(&batch[..len]);
+            let room = SMALL_COPIES.min(CROWD.saturating_sub(self.waiting.len())) as u32;
+            let copies =
+                if copies_all && has_message && len <= SMALL_BYTES { copies.max(room) } else { copies };
             for copy in 1..=copies {
                 let due = now + round_trip / SPACING * copy / copies;
                 let at = self.waiting.partition_point(|&(other, ..)| other <= due);
                 self.waiting.insert(at, (due, batch.clone(), segment));
             }
+        }
+    }
+
+    /// Frames show loss sooner than QUIC does, above all to an end that sends only requests.
+    fn watch_frames(&mut self, now: Time, gate: &Gate, round_trip: Duration) {
+        let reports = gate.reports();
+        let missing = reports.near.missing.max(reports.far.missing);
+        // The figure stands still once frames stop, and counts late ones too. Copies alone are never as late as this.
+        let is_reordered = reports.near.hold.max(reports.far.hold) > 2 * round_trip / SPACING;
+        if std::mem::replace(&mut self.missing.0, missing) != missing && missing >= 10 && !is_reordered {
+            self.missing.1 = Some(now);
         }
     }
 
