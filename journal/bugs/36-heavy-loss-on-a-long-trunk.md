@@ -27,15 +27,20 @@ copies. Now a tenth of the frames missing, either way, also starts the copying, 
 | 16 copies of a small packet | 5 of 128 |
 | both, with only as many copies as leave 16 waiting | 11 of 256 |
 | both, while under 64 wait | 2 of 256 |
+| the same, but neither for bare acknowledgements, as built | 7 of 256 |
+
+Sixteen copies of each acknowledgement filled the way back of a slow bottleneck, and took the link down in
+`a_slow_and_distant_bottleneck_is_kept_full_and_seldom_overflows`. A form that copied no acknowledgement at all, and took late frames
+for lost ones, failed `outage-under-seconds-of-jitter.toml`. Over other seeds that scenario fails as often with the fix as without: 3 of 30, and 2 of 34.
 
 The pings were a wrong guess. In one seed the short last link stood still for 3 s with a full window, which looked like QUIC's
 probes backing off. They made no difference under longer bursts either: 42 against 45 of 96.
 
-**What is left.** Those two seeds, and two in five when nearly half is lost in runs of 30, as in
+**What is left.** Those seeds, and about two in five when nearly half is lost in runs of 30, as in
 `scenarios/failing/long-bursts-on-a-long-trunk.toml`. Any number of copies has a burst that outlasts it, and the rule leaves time for only a few
 tries. In each case the receiver is cut off for longer than the retention time within seconds, and gets a notice.
 
 **Cost.** Such a link sends its messages two to five times over, and small ones up to 17 times, in capacity that nothing else wants. Nothing changes on the wire.
 
 **Tests.** `a_long_link_that_loses_much_delivers_nearly_all_messages_at_the_first_try` and
-`requests_get_through_bursts_of_loss_on_a_long_link_at_the_first_try` (296 of 400 come at once, and 153 without the fix) in `crates/link`.
+`requests_get_through_bursts_of_loss_on_a_long_link_at_the_first_try` in `crates/link`.

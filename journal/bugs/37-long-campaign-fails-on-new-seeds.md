@@ -1,6 +1,6 @@
 # The long campaign fails on new seeds
 
-Two seeds failed, for different reasons. The first is fixed, and the second is open.
+Two seeds failed, for different reasons.
 
 ## Repair stays slow after heavy loss
 
@@ -24,6 +24,10 @@ With a fifth lost for 4 s in every 9, over 100 s:
 
 Doubling would also have brought the first bug back after a few spells of loss.
 
+**What is left.** In `scenarios/failing/slow-to-catch-up-after-spells-of-loss.toml` a receiver goes without its feed and catches up a
+few seconds late, in 6 seeds of 6. Nothing is lost. With a memory of a minute it failed 7 of 7, some with losses. With the first fix
+it failed none, as the receiver happened to keep its feed. Why repair alone is that slow there was not traced.
+
 **Cost.** While repairs queue, a loss that comes back after more than 3 s meets a plan without spares again, until it has been
 measured.
 
@@ -32,9 +36,11 @@ measured.
 
 ## A fade of short links before a kill
 
-`scenarios/failing/fade-of-short-links-before-a-kill.toml` loses up to 60 batches in 9 seeds of 10, and did in 8 before.
+`scenarios/fade-of-short-links-before-a-kill.toml` lost up to 60 batches in 9 seeds of 10.
 
 All of one relay's links fade to 2.3 Mbit/s, undeclared, which is more than the streams need as repairs and less than their live
 feed. In the 11 s until it is killed, the receiver gets 25 of about 70 batches, and only two in one stretch of 6 s. It stays dead
-for the retention time, so the rest expire. The faded links are reported `lossy` meanwhile. That looks like the deep fades, where
-the feed drowns a link's messages, but the cause was not confirmed and no fix was tried.
+for the retention time, so the rest expire. The faded links are reported `lossy` meanwhile.
+
+**Cause.** The relay fetched each batch in about 0.3 s. Its faded links down then delivered next to nothing for 4.5 s, and held up
+heartbeats too. That is the cause of [the deep fades](38-deep-fades.md), whose fix cured it: 9 seeds of 9 held, where 6 of 6 had failed.
