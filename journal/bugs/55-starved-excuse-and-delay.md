@@ -8,7 +8,7 @@
 
 - An excuse counts only with an input that the relay reports as down, false or withholding. A source also asks that its plans use that input. Blame that only leads back to the accuser excuses nobody.
 - An honest relay that is charged names the links that starved it, though it would not yet have reported them.
-- A feed that comes 250 ms later than its plan allows, going by heartbeats, is late. A receiver that lives on repair counts it as missing. A relay counts it only for its excuse, from 125 ms.
+- A feed that comes 250 ms later than its plan allows, going by heartbeats, is late. A receiver counts it as missing. A relay counts it only for its excuse, from 125 ms.
 - A charge is withdrawn at once. In a large mesh that waited up to 20 s for the receiver's share of reports, while the excuse lapsed after 3 s.
 
 With a delay of 0.8 s, 189 of 2,000 batches now come by repair, where 1,900 did. The p50 went from 257 ms to 11.
@@ -16,6 +16,7 @@ With a delay of 0.8 s, 189 of 2,000 batches now come by repair, where 1,900 did.
 **What failed.** Naming any link that was short in one sample blamed sound ones. After a new plan, a sample expects of the new link what the old one was sent: 2 of 4 came, and 11 of 16.
 Two samples under three quarters were not enough either: at 50 a second, heartbeats count in lumps of 16, and what had come was up to a lump ahead when a sample ended. That blamed a source's sound link.
 Samples now end at a heartbeat, and two together must bring half at most. And a relay that had left the plan kept its charge for 10 s, by when its honest parent's excuse had lapsed. It now withdraws it.
+Counting lateness only at a receiver that lives on repair missed the delayer of a sparse stream, whose receivers learn to wait.
 
 **Not chosen.** Believing any excuse for some seconds only: behind a liar with no way round it, every honest link would be reported in turn. Having every relay report a late input:
 a slow mesh would bring plan after plan, though no receiver gained by it. Dating flights by wall clocks, which may be wrong.

@@ -24,8 +24,6 @@ pub struct Tallies {
     pub enough: u64,
     /// On a relay: those that the stage emitted, at any rank.
     pub emitted: u64,
-    /// On a receiver: those that repair brought first.
-    pub repaired: u64,
     /// Generations committed while the newest plans left this node out.
     pub unplanned: u64,
     /// While flights take turns among plans, `expected` holds only on average. It must grow by this much
@@ -40,7 +38,7 @@ pub struct Tally {
     pub expected: u64,
     /// Generations that came with at least half of their planned packets.
     pub came: u64,
-    /// Those of them that came long after a heartbeat had spoken of them.
+    /// On a relay: those of them that came long after a heartbeat had spoken of them. A receiver counts none such as come.
     pub late: u64,
     /// Packets that passed the seal, and then failed their root or had a false voucher.
     pub false_packets: u64,

@@ -6,7 +6,7 @@ use rankcast_wire::{Seq, Time};
 
 use crate::route::Route;
 
-/// How far behind its plan a flight may reach a receiver. By then repair has brought its batches.
+/// How far behind its plan a flight may reach a receiver. By then repair could have brought its batches.
 const LATE: Duration = Duration::from_millis(250);
 /// At a relay it is less, so that one whose receivers find it late knows whether its own input was.
 const LATE_AT_RELAY: Duration = Duration::from_millis(125);

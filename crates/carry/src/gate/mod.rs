@@ -260,7 +260,12 @@ impl Gate {
             let generations =
                 Generations(label.generations) & Generations::below(fresh.terms.header().batches.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
-            let untallied = if fresh.stale { Generations::NONE } else { untallied };
+            let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, now);
+            let untallied = if fresh.stale || late && fresh.route.stages.is_empty() {
+                Generations::NONE
+            } else {
+                untallied
+            };
             unpacker.open(label, fresh.terms.header(), packets);
             let (slice_len, slice_end) = (label.packets.len(), label.packets.end.into());
             let (flight, counts) = (fresh.id, Default::default());
@@ -271,7 +276,7 @@ impl Gate {
                 feed,
                 generations,
                 untallied,
-                late: self.lateness.is_late(fresh.terms.header().first, &fresh.route, now),
+                late,
                 top_ups,
                 slice_len,
                 slice_end,

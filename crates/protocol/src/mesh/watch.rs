@@ -169,8 +169,6 @@ impl Watch {
         {
             return;
         }
-        // A late feed is as good as none once repair has taken its place.
-        let on_repair = 2 * tallies.repaired.saturating_sub(stream.judged.repaired) > expected;
         let mut yields = BTreeMap::new();
         for (link, tally) in &tallies.links {
             let Some(seen) = self.links.get_mut(link) else { continue };
@@ -182,8 +180,7 @@ impl Watch {
             let got = tally.came.saturating_sub(before.came);
             let good = got.saturating_sub(tally.late.saturating_sub(before.late));
             yields.extend((expected > 0).then_some((*link, Yield { expected, got, good })));
-            let useful = if on_repair { good } else { got };
-            if expected >= FEED_SAMPLE.0 && 2 * useful < expected && !seen.is_down(now) {
+            if expected >= FEED_SAMPLE.0 && 2 * got < expected && !seen.is_down(now) {
                 let (first, last) = seen.short.entry(id).or_insert((now, now));
                 (*first, *last) = (if now.since(*last) < FEED_MEMORY { *first } else { now }, now);
             } else {

@@ -161,6 +161,16 @@ fn relays_that_judge_a_sparse_stream_at_different_times_are_not_reported() {
 }
 
 #[test]
+fn the_delayer_of_a_sparse_stream_is_reported_though_receivers_wait_for_it() {
+    let (mut rig, _) = with_liar(&with_a_way_round(), delaying(0.8));
+    for _ in 0..60 {
+        rig.load(20);
+        rig.wait(180);
+    }
+    assert_eq!(charged(&rig), ["h>r1"]);
+}
+
+#[test]
 #[should_panic(expected = "known bug: an honest relay's link is reported")]
 fn a_relay_that_hears_only_a_delayer_is_not_reported() {
     let relays = Sample::new().stream("s", &["h", "b"]).link("h", "r").link("b", "d").link("d", "e");
