@@ -3,17 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::{LinkId, NodeId};
-use rankcast_wire::{Identity, Lane, Outbox, Time};
+use rankcast_wire::{Budget, Identity, Lane, Outbox, Time};
 
 use crate::{
     Terms,
-    fetch::{Message, Route, Router, Want, patience},
+    fetch::{Message, Route, Router, SHARE, Want, patience},
 };
 
 #[derive(Debug)]
 struct Ask<T> {
     holder: NodeId,
     route: Vec<LinkId>,
+    /// The lowest cap on that route, in bits a second.
+    narrowest: Option<u64>,
     until: Time,
     purpose: T,
 }
@@ -26,13 +28,22 @@ pub(super) struct Asks<T> {
     secret: [u8; 32],
     count: u64,
     router: Router,
+    /// The milliseconds for which answers fill their share of capped links.
+    room: Budget,
     open: BTreeMap<(u64, LinkId), Ask<T>>,
 }
 
 impl<T: Copy> Asks<T> {
     pub fn new(identity: &Identity) -> Self {
         let secret = identity.seed("packet requests");
-        Self { node: identity.node, secret, count: 0, router: Router::default(), open: BTreeMap::new() }
+        Self {
+            node: identity.node,
+            secret,
+            count: 0,
+            router: Router::default(),
+            room: Budget::new(1_000.0, 1_000),
+            open: BTreeMap::new(),
+        }
     }
 
     /// A number that nobody else can foresee.
@@ -55,13 +66,29 @@ impl<T: Copy> Asks<T> {
         for route in self.router.routes(mesh, self.node, holder, shunned) {
             let (id, first, until) = (self.draw(), route[0], out.now + patience(mesh, &route));
             Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone()).send(first, lane, out);
-            self.open.insert((id, first), Ask { holder, route, until, purpose });
+            let ends = route.iter().flat_map(|link| &mesh.links[link].ends);
+            let narrowest = ends.filter_map(|end| end.capacity).min();
+            self.open.insert((id, first), Ask { holder, route, narrowest, until, purpose });
         }
     }
 
+    /// Whether answers have lately kept within their share of the links that they crossed.
+    pub fn has_room(&self, now: Time) -> bool {
+        self.room.has(now, 1)
+    }
+
     /// Closes a request, and returns its purpose. `is_true` judges the answer, if that can still be done.
-    pub fn answered(&mut self, id: u64, link: LinkId, is_true: impl FnOnce(T) -> Option<bool>) -> Option<T> {
-        let Ask { holder, route, purpose, .. } = self.open.remove(&(id, link))?;
+    pub fn answered(
+        &mut self,
+        id: u64,
+        link: LinkId,
+        (bytes, now): (usize, Time),
+        is_true: impl FnOnce(T) -> Option<bool>,
+    ) -> Option<T> {
+        let Ask { holder, route, narrowest, purpose, .. } = self.open.remove(&(id, link))?;
+        let millis = narrowest.map_or(0.0, |bits| 8_000.0 * bytes as f64 / (SHARE * bits as f64));
+        // At most a turn's worth, so that a huge false answer cannot use up more.
+        self.room.charge(now, (millis as u64).min(2_000));
         match is_true(purpose) {
             Some(true) => self.router.worked(holder, &route),
             Some(false) => self.router.failed(holder, &route),

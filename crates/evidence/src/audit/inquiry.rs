@@ -25,10 +25,12 @@ use crate::{
 /// The most inquiries that are open at once: usually, and for an error not yet explained. A suspect whose parent
 /// never answers keeps two or three open, and one holds a generation's packets at most.
 const OPEN: [usize; 2] = [16, 32];
-/// A turn uses up a secret share of so many milliseconds, so that a suspect cannot lie between its turns.
-const TURN_MS: u64 = 1_000;
+/// A suspect's next turn comes after a secret share of so many milliseconds, so that it cannot lie between them.
+const TURN_MS: u64 = 2_000;
+/// Where links have room it has extra turns, each of which uses up a secret share of so many.
+const EXTRA_MS: u64 = 1_000;
 /// The milliseconds that can be saved up, for errors of a kind that has been rare. That is about four turns.
-const SAVED_MS: u64 = 2 * TURN_MS;
+const SAVED_MS: u64 = 2 * EXTRA_MS;
 /// A suspect is listed as unverifiable after so many inquiries in a row came to nothing.
 const FAILURES: u8 = 3;
 /// The least time between two notices that a stream is dirty.
@@ -50,8 +52,9 @@ struct Inquiry {
 
 #[derive(Debug)]
 pub(super) struct Inquiries {
-    /// Each kind of error has turns of its own, so that the known liar's usual ones do not use them up.
-    turns: BTreeMap<(Suspect, Finding), Budget>,
+    next_turn: BTreeMap<Suspect, Time>,
+    /// Each kind of error has extra turns of its own, so that the known liar's usual ones do not use them up.
+    extras: BTreeMap<(Suspect, Finding), Budget>,
     /// How many inquiries in a row have come to nothing.
     failures: BTreeMap<Suspect, u8>,
     /// By their numbers.
@@ -65,7 +68,8 @@ pub(super) struct Inquiries {
 impl Inquiries {
     pub fn new(identity: &Identity) -> Self {
         Self {
-            turns: BTreeMap::new(),
+            next_turn: BTreeMap::new(),
+            extras: BTreeMap::new(),
             failures: BTreeMap::new(),
             open: BTreeMap::new(),
             asks: Asks::new(identity),
@@ -90,19 +94,19 @@ impl Inquiries {
         self.notify(job, out);
         let turn = |&at: &Place| {
             let suspect = suspect(&job.terms, at);
-            (self.turns.get(&(suspect, job.finding)).map_or(Time(0), |turns| turns.holds_at(0)), suspect, at)
+            (self.next_turn.get(&suspect).copied().unwrap_or(Time(0)), suspect, at)
         };
         let mut turns: Vec<_> = case.suspects.iter().map(turn).collect();
         turns.sort();
         for (turn, suspect, at) in turns {
-            let due = unexplained || turn <= out.now;
+            let extras = self.extras.entry((suspect, job.finding)).or_insert(Budget::new(1_000.0, SAVED_MS));
+            let extra = extras.holds_at(0) <= out.now && self.asks.has_room(out.now);
+            let due = unexplained || turn <= out.now || extra;
             if due && self.open.len() < OPEN[usize::from(unexplained)] && !case.cites_forgery(at) {
-                let turns =
-                    self.turns.entry((suspect, job.finding)).or_insert(Budget::new(1_000.0, SAVED_MS));
-                // Inquiries that are out of turn run up no debt.
-                if turn <= out.now {
-                    turns.charge(out.now, self.asks.draw() % TURN_MS);
+                if extra {
+                    extras.charge(out.now, self.asks.draw() % EXTRA_MS);
                 }
+                self.next_turn.insert(suspect, out.now + Duration::from_millis(self.asks.draw() % TURN_MS));
                 self.inquire(suspect, at, &mut case.replay, liars, out);
             }
         }
@@ -163,8 +167,8 @@ impl Inquiries {
     }
 
     /// Takes fetched packets. Returns a proof if they were the last missing, and the suspect lied.
-    pub fn answer(&mut self, id: u64, link: LinkId, cited: Cited) -> Option<(Proof, Terms)> {
-        let (number, _) = self.asks.answered(id, link, |(number, index)| {
+    pub fn answer(&mut self, id: u64, link: LinkId, cited: Cited, now: Time) -> Option<(Proof, Terms)> {
+        let (number, _) = self.asks.answered(id, link, (cited.packets.len(), now), |(number, index)| {
             let inquiry = self.open.get_mut(&number).filter(|inquiry| inquiry.cited[index].is_none())?;
             let (statement, generation) = (inquiry.entry.statement(), inquiry.generation);
             let input = &statement.mixed(generation)?.inputs[index];

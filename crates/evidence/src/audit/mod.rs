@@ -112,7 +112,7 @@ impl Auditor {
             out.count(Counter::Malformed, 1);
             return None;
         };
-        let (proof, terms) = self.inquiries.answer(route.id, link, cited)?;
+        let (proof, terms) = self.inquiries.answer(route.id, link, cited, out.now)?;
         self.publish(proof, &terms)
     }
 

@@ -9,4 +9,5 @@ mod witness;
 pub use hold::Hold;
 pub use message::{Found, Message, Route, Want};
 pub(crate) use route::{Router, patience};
+pub(crate) use witness::SHARE;
 pub use witness::{Sent, Witness};

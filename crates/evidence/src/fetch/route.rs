@@ -23,8 +23,9 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    /// Up to two routes that share no relay on the way and cross none of `shunned`. Unless there are two and both
-    /// have a good record, it adds the best route of all, since a suspect may be honest.
+    /// Up to two routes that share no relay on the way and cross none of `shunned`. It adds the best route of all,
+    /// since a suspect may be honest: if there is no other, if one has a bad record, or if there is only one and no cap
+    /// makes a second answer dear.
     pub fn routes(
         &mut self,
         mesh: &Mesh,
@@ -46,7 +47,12 @@ impl Router {
         let mut paths = Vec::from_iter(best(shunned));
         let taken = paths.iter().flatten().map(|&(_, node)| node).chain(shunned.iter().copied()).collect();
         paths.extend(best(&taken).filter(|second| !paths.contains(second)));
-        if paths.len() < 2 || paths.iter().flatten().any(|(link, _)| unanswered.contains_key(link)) {
+        let mut ends = paths.iter().flatten().flat_map(|(link, _)| &mesh.links[link].ends);
+        let uncapped = ends.all(|end| end.capacity.is_none());
+        if paths.is_empty()
+            || (paths.len() < 2 && uncapped)
+            || paths.iter().flatten().any(|(link, _)| unanswered.contains_key(link))
+        {
             paths.extend(best(&BTreeSet::new()).filter(|any| !paths.contains(any)));
         }
         paths.into_iter().map(|path| path.into_iter().map(|(link, _)| link).collect()).collect()

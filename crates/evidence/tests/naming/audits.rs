@@ -58,6 +58,15 @@ fn an_honest_relay_behind_a_liar_is_cleared_when_its_parent_answers() {
 }
 
 #[test]
+fn suspects_get_extra_turns_only_where_links_have_room() {
+    let [wide, narrow] = [1000.0, 0.1].map(|mbit| {
+        let grid = Grid::new("s>a a>b b>c c>x").capped(mbit);
+        run(&grid, &[("a", Act::Lies(1))], &[], 300).out.counters[Counter::Inquiries]
+    });
+    assert!(wide > 110 && narrow < 90, "{wide} and {narrow}, into two suspects in 30 s");
+}
+
+#[test]
 fn false_bytes_name_their_sender_at_once_and_with_no_proof() {
     let grid = Grid::new("s>a s>b a>x b>x");
     let desk = run(&grid, &[("b", Act::FalseBytes)], &[], 1);

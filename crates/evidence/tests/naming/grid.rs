@@ -5,7 +5,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed, Plan, Sink, Stage};
-use rankcast_topology::{Format, Mesh, Role, Sample, StreamId, Verified};
+use rankcast_topology::{Format, Mesh, Role, Sample, StreamId, Verified, draft::Capacity};
 use rankcast_wire::{Batch, BatchInfo, FlightHeader, Identity, Time, batch_hash};
 
 /// n is 10, so each link has two spares.
@@ -75,6 +75,16 @@ impl Grid {
         let mut plan = Plan::clone(&self.plan.plan);
         plan.stages[self.stages.iter().position(|stage| stage == name).unwrap()].need = Stage::DECODE;
         self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self
+    }
+
+    /// The same, with a cap on every relay's links.
+    pub fn capped(mut self, mbit: f64) -> Self {
+        let links = self.sample.draft.links.iter_mut().filter(|link| !link.ends.contains(&"s".into()));
+        links.for_each(|link| link.capacity_mbit = Some(Capacity::Both(mbit)));
+        let mesh = self.sample.mesh();
+        let plan = Plan { topology: mesh.hash(), ..Plan::clone(&self.plan.plan) };
+        self.plan = BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh };
         self
     }
 
