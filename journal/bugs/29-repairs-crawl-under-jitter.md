@@ -18,8 +18,11 @@ A fixed limit of seconds was not taken. The wait shrinks slowly on a quiet link,
 We first took the measured round trip alone, but an end that only acknowledges never measures one.
 
 **A fourth cause.** Under 2 s, the most that the lab allows, a whole mesh still lost 566 batches. What may be unacknowledged went by the least round trip, which jitter makes about 0.1 s where the real one is 5.
-So the link sent 11 MB, stopped, and then took its window for unused. That limit now allows for both ends' sorting. Of four seeds, four broke the rule before and none does now.
+So the link sent 11 MB, stopped, and then took its window for unused. That limit now allows for both ends' sorting. Four seeds of four broke the rule before, and one of twelve does now.
 Bursts can then overflow the sorter's 8,192 packets, so that run sends 2.3 bytes for each that it delivers, where it sent 1.7.
+
+**What is left.** In the seed that we traced, the session starts with 40 packets and no room left by frames, and doubling takes 25 s to reach the stream's rate. It lost 243:
+`scenarios/failing/slow-start-under-seconds-of-jitter.toml`. Keeping the window within the sorter saved a tenth of the bytes, but failed two seeds of twelve, and was dropped.
 
 **Cost.** On such a path a real loss waits longer. The pulse's format is the same. An older neighbour still sorts for 100 ms, and believes no longer wait, so both ends need the new build to gain.
 

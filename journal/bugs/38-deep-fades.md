@@ -14,7 +14,7 @@
 | --- | --- | --- |
 | `deep-fade-on-a-far-trunk` | 1,128 | 0 |
 | `long-fade-on-a-trunk` | 14 | 0 |
-| 36 drawn variants: 5 to 60 batches a second, 20 to 700 ms, 1/16 to 5/7 of the stream, on each hop, with and without loss, jitter and a declared capacity | 4,199, in 10 runs | 24, in 1 run |
+| 36 drawn variants: 5 to 60 batches a second, 20 to 700 ms, 1/16 to 5/7 of the stream, on each hop, with and without loss, jitter and a declared capacity | 4,199, in 10 runs | 29, in 1 run |
 
 **What failed.**
 
