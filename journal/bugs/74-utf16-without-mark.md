@@ -15,6 +15,9 @@ A line with a NUL is refused. Before the first line is sent, all that has come i
 Looking only at the byte after the first line feed was not enough. U+4E0A holds the byte of a line feed, so Chinese text had a
 garbled command sent before its first NUL.
 
+Lines that ended with CR alone went as one command. An input with a CR inside and no line feed is now refused. A CR inside a line
+that ends with a line feed is still sent, as some formats have them.
+
 ## Cost
 
 Lines with NULs need `--format framed`. UTF-16 with no character below U+0100, and so no line ending, has no NUL, and cannot be
@@ -22,4 +25,4 @@ told from other bytes.
 
 ## Tests
 
-`no_line_of_utf_16_is_sent_though_it_has_no_mark`.
+`no_line_of_utf_16_is_sent_though_it_has_no_mark` and `lines_that_end_with_cr_alone_are_refused`.

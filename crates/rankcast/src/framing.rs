@@ -87,7 +87,7 @@ impl<R: BufRead> Batches<R> {
         let mut line = Vec::new();
         let longest = BYTE_ORDER_MARK.len() + MAX_BATCH_BYTES + b"\r\n".len();
         self.input.by_ref().take(longest as u64).read_until(b'\n', &mut line)?;
-        line.pop_if(|&mut last| last == b'\n');
+        let is_all = line.pop_if(|&mut last| last == b'\n').is_none() && self.count == 1;
         line.pop_if(|&mut last| last == b'\r');
         ensure!(
             self.count > 1 || !matches!(line[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]),
@@ -97,6 +97,10 @@ impl<R: BufRead> Batches<R> {
             nul_in.is_none() && !line.contains(&0),
             "line {} has a NUL, so it is not text; if it is UTF-16, save it as UTF-8",
             nul_in.unwrap_or(self.count)
+        );
+        ensure!(
+            !(is_all && line.contains(&b'\r')),
+            "its lines end with CR alone, and would go as one; save it with LF or CRLF, or use --format whole"
         );
         if self.count == 1 && line.starts_with(BYTE_ORDER_MARK) {
             line.drain(..BYTE_ORDER_MARK.len());
@@ -142,6 +146,14 @@ mod tests {
         for input in ["a\nb c\n", "a\nb c", "\u{feff}a\r\n\r\nb c\r\n", "\na\n\nb c\n\n"] {
             assert_eq!(cut(input.as_bytes(), Framing::Lines).unwrap(), ["a", "b c"], "{input:?}");
         }
+    }
+
+    #[test]
+    fn lines_that_end_with_cr_alone_are_refused() {
+        for input in ["a\rb".into(), "a\rb\r".into(), "open\r".repeat(MAX_BATCH_BYTES)] {
+            assert!(cut(input.as_bytes(), Framing::Lines).unwrap_err().contains("CR alone"));
+        }
+        assert_eq!(cut(b"a\rb\nc\rd\r", Framing::Lines).unwrap(), ["a\rb", "c\rd"]);
     }
 
     #[test]
