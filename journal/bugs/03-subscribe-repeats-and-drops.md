@@ -17,14 +17,20 @@ saves. What still lies in a pipe counts only at exit, and only if its reader is 
 signal skips nothing that it had not read. A file that fills up is cut back to its last whole batch. Names match in any letter
 case. Of two old lines for one stream, the further holds.
 
+At first, all that was written to a socket counted as read, and some programs give their children sockets for pipes. A Unix socket
+is now paced and counted like a pipe. It shows its writer only the memory that unread bytes take, and drops them when its reader
+goes, so the count is a lower bound, and is exact only when the socket is dry.
+
 ## Cost
 
 A stop may wait 2 s for a pipe's reader. A crash may also repeat what lay in the pipe. What a reader has taken into its own buffer
-and not acted on is still beyond `subscribe`'s sight.
+and not acted on is still beyond `subscribe`'s sight, and so is what a TCP socket has taken: its far end acknowledges bytes before
+they are read, and sends nothing when they are. A Unix socket's reader that leaves bytes unread gets about 0.1 s of its work again.
+The `uapi` crate asks for that memory, which `rustix` cannot without `unsafe`.
 
 ## Tests
 
-`crates/rankcast/tests/cli/stops.rs`: the tests of a batch that is not text, a reader that goes, a file that cannot grow, and
+`crates/rankcast/tests/cli/stops.rs`: the tests of a batch that is not text, a reader that goes from a pipe or a socket, a file that cannot grow, and
 spelling.
 
 ## What was not enough

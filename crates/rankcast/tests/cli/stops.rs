@@ -58,6 +58,26 @@ fn a_reader_that_goes_is_given_what_it_had_not_read() {
 }
 
 #[test]
+fn so_is_the_reader_of_a_socket() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 300, 999);
+    for (lines, signal) in [(100, None), (100, Some(Signal::INT)), (300, Some(Signal::INT))] {
+        _ = std::fs::remove_file(grid.path("at"));
+        let ((mut near, far), mut read) = (UnixStream::pair().unwrap(), vec![0; lines * 1000]);
+        let mut subscribe = Running(grid.command(SUBSCRIBE).stdout(OwnedFd::from(far)).spawn().unwrap());
+        near.read_exact(&mut read).unwrap();
+        eventually("more in the socket", || lines == 300 || ioctl_fionread(&near).unwrap() > 0);
+        drop(near);
+        signal.into_iter().for_each(|signal| subscribe.signal(signal));
+        subscribe.wait();
+        let saved = grid.read("at").parse::<Position>().unwrap().next as usize - 1;
+        // What was read last may be repeated, unless that was all.
+        assert!((1..=lines).contains(&saved) && (lines < 300 || saved == lines), "{saved} of {lines}");
+        assert!(lines == 300 || rest(&grid, &sent) == sent[saved * 1000..]);
+    }
+}
+
+#[test]
 fn a_signal_ends_it_on_a_full_pipe_with_no_batch_cut_short() {
     let grid = Grid::running();
     let sent = publish(&grid, 40, 48_000);
@@ -167,4 +187,14 @@ fn a_saved_position_is_refused_by_a_stream_with_another_history() {
     }
     grid.edit("at", "/north/2", "/north/3");
     assert_eq!(grid.ok(&next), "c");
+}
+
+#[test]
+fn a_position_from_now_holds_the_history_of_the_batch_before() {
+    let grid = Grid::running();
+    grid.publish("a");
+    grid.ok(&format!("{SUBSCRIBE} --count 1"));
+    let _waiting = grid.spawn("subscribe receiver-1 --from now --position now");
+    eventually("a position", || grid.path("now").exists());
+    assert_eq!(grid.read("now"), grid.read("at"));
 }

@@ -2,6 +2,7 @@
 
 mod output;
 mod positions;
+mod socket;
 mod spout;
 
 use std::{path::PathBuf, str::FromStr, time::Duration};

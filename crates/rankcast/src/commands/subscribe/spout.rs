@@ -1,7 +1,7 @@
 //! Standard output, fed no faster than it is read.
 //!
 //! What lies in a pipe goes on ageing, and no state can overtake it. So a pipe is given about a tenth
-//! of a second of its reader's work, and must have run dry before the next event is taken.
+//! of a second of its reader's work, and must have run dry before the next event is taken. A Unix socket counts as a pipe.
 
 use std::{
     fs::{File, FileType},
@@ -20,6 +20,8 @@ use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
+
+use super::socket::Socket;
 
 const ROUND: Duration = Duration::from_millis(100);
 /// How often a pipe is looked at until it is dry: often at first, for a quick reader's sake.
@@ -57,6 +59,7 @@ struct End {
     file: File,
     opened: Instant,
     kind: FileType,
+    socket: Option<Socket>,
     finishing: AtomicBool,
     /// No further event is to be begun.
     halted: AtomicBool,
@@ -67,11 +70,13 @@ impl Spout {
     pub fn new() -> io::Result<Self> {
         let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let (kind, began) = (file.metadata()?.file_type(), Instant::now());
-        let allowance = kind.is_fifo().then_some(0);
+        let socket = Socket::of(&file);
+        let allowance = (kind.is_fifo() || socket.is_some()).then_some(0);
         let end = Arc::new(End {
             file,
             opened: began,
             kind,
+            socket,
             finishing: false.into(),
             halted: false.into(),
             written: 0.into(),
@@ -99,7 +104,7 @@ impl Spout {
     /// How many bytes have been written, less those that still lie in a pipe.
     pub fn taken(&self) -> io::Result<u64> {
         let written = self.end.written.load(SeqCst);
-        Ok(written.saturating_sub(self.end.unread()?))
+        Ok(written.saturating_sub(self.end.unread(written)?))
     }
 
     /// Lets the event that is being written end, and writes no more. It fails if that event is left cut short.
@@ -111,7 +116,11 @@ impl Spout {
         _ = rustix::pipe::fcntl_setpipe_size(&self.end.file, LONGEST_PIPE_BYTES);
         let stuck = |_| io::Error::other("the output is not being read, and its last batch may be cut short");
         match timeout(TO_END_WRITE, writing).await.map_err(stuck)?? {
-            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error),
+            Err(error)
+                if !matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset) =>
+            {
+                Err(error)
+            }
             _ => Ok(()),
         }
     }
@@ -119,7 +128,10 @@ impl Spout {
     /// Gives a pipe's reader, which may have had the same signal, time to read the rest or to go without it.
     pub async fn await_reader(&self) -> io::Result<()> {
         let began = Instant::now();
-        while self.end.unread()? > 0 && !self.end.is_closed()? && began.elapsed() < TO_READ_OR_GO {
+        while self.taken()? < self.end.written.load(SeqCst)
+            && !self.end.is_closed()?
+            && began.elapsed() < TO_READ_OR_GO
+        {
             sleep(LOOKS[1]).await;
         }
         Ok(())
@@ -213,7 +225,11 @@ impl End {
             let last = ends.partition_point(|&end| end <= at + run).saturating_sub(1);
             let end = ends[next.max(last)];
             while at < end {
-                match (&self.file).write(&bytes[at..end]) {
+                let result = match &self.socket {
+                    Some(socket) => socket.write(&self.file, &bytes[at..end]),
+                    None => (&self.file).write(&bytes[at..end]),
+                };
+                match result {
                     Ok(len) => {
                         at += len;
                         self.written.fetch_add(len as u64, SeqCst);
@@ -238,8 +254,13 @@ impl End {
         Ok(())
     }
 
-    fn unread(&self) -> io::Result<u64> {
-        Ok(if self.kind.is_fifo() { rustix::io::ioctl_fionread(&self.file)? } else { 0 })
+    /// At most how many of the first `written` bytes its reader has not taken.
+    fn unread(&self, written: u64) -> io::Result<u64> {
+        match &self.socket {
+            Some(socket) => Ok(written.saturating_sub(socket.taken(&self.file, written)?)),
+            None if self.kind.is_fifo() => Ok(rustix::io::ioctl_fionread(&self.file)?),
+            None => Ok(0),
+        }
     }
 
     fn is_closed(&self) -> io::Result<bool> {
@@ -255,7 +276,7 @@ impl End {
 
     /// Whether a pipe that has been given `total` bytes is worth waiting for. Linux has no event for a dry one.
     fn is_draining(&self, total: u64) -> io::Result<bool> {
-        let left = self.unread()?;
+        let left = self.unread(self.written.load(SeqCst))?;
         let unheeded = left >= total && self.opened.elapsed() >= FIRST_READ;
         Ok(left > 0 && !unheeded && !self.is_closed()? && !self.finishing.load(SeqCst))
     }
