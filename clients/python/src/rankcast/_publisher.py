@@ -6,12 +6,13 @@ everything that is not known to be committed.
 
 import contextlib
 import logging
+import math
 import queue
 import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -27,6 +28,8 @@ MAX_BATCH_BYTES = 49_152
 # How long a source may owe an answer before the next one is tried. A busy source is slow to answer,
 # so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
 _PATIENCE = 30
+# How long it may take to notice that a source is lost or has no keepers. Before that, one served.
+_TO_NOTICE_US = 3_000_000
 _BUNDLE_BYTES = 512 << 10
 # So many of the largest batches fit in a request.
 _REQUEST_BATCHES = 20
@@ -45,10 +48,11 @@ class _Pending:
 
 
 class _Call:
-    """One `Publish` call. It cuts itself off when the source owes an answer for too long."""
+    """One `Publish` call. It cuts itself off when an answer is overdue, or no time is left."""
 
-    def __init__(self, connection: Connection, opening: pb.Open) -> None:
+    def __init__(self, connection: Connection, opening: pb.Open, time_left: Callable[[], float]) -> None:
         self._connection = connection
+        self._time_left = time_left
         self._offers: queue.SimpleQueue[pb.Offer | None] = queue.SimpleQueue()
         self._replies = connection.stream("Publish", self._requests(opening), pb.PublishReply)
         self._sent, self._answered = 1, 0
@@ -97,7 +101,9 @@ class _Call:
 
     def _watch(self) -> None:
         answered, since = 0, time.monotonic()
-        while not self._overdue and not self._closed.wait(_PATIENCE / 10):
+        while not self._overdue and (left := self._time_left()) > 0:
+            if self._closed.wait(min(left, _PATIENCE / 10)):
+                break
             if self._answered == self._sent or self._answered != answered:
                 answered, since = self._answered, time.monotonic()
             self._overdue = time.monotonic() - since > _PATIENCE
@@ -120,8 +126,10 @@ class Publisher:
         self._sources = Rotation(sources)
         self._window = max(1, window)
         self._give_up_after = give_up_after
-        # Since when the opening or a batch has waited for a source that serves.
-        self._failing_since: float | None = None
+        # When it started, or last had a batch committed.
+        self._progressed_us = clock_us()
+        # While the opening or a batch waits for a source that serves: when it gives up, and the latest cause.
+        self._failing: tuple[float, Unavailable] | None = None
         self._warned = False
         self._owner = Owner()
         # A `with` on the condition runs Python code, where a signal's exception could leave the lock held.
@@ -131,7 +139,7 @@ class Publisher:
         self._ended: str | None = None
         self._call: _Call | None
         self._call, self._last_request = self._open()
-        self._failing_since, self._warned = None, False
+        self._failing, self._warned = None, False
         self._highest_offered = self._opening.returns_after = self._last_request
         self._driver = threading.Thread(
             target=self._run, args=[self._call], name="rankcast-publish", daemon=True
@@ -225,7 +233,7 @@ class Publisher:
             try:
                 with contextlib.ExitStack() as on_failure:
                     call = on_failure.enter_context(
-                        contextlib.closing(_Call(self._sources.connect(), self._opening))
+                        contextlib.closing(_Call(self._sources.connect(), self._opening, self._time_left))
                     )
                     last_request = call.reply().opened.request
                     on_failure.pop_all()
@@ -238,13 +246,25 @@ class Publisher:
         if self._ended is not None and not self._pending:
             raise error
         if self._pending or not self._opening.HasField("returns_after"):
-            self._failing_since = self._failing_since or time.monotonic()
-            if time.monotonic() - self._failing_since >= self._give_up_after:
+            if self._failing and self._time_left() <= 0:
+                # The last try was cut short, and has less to say than the one before.
+                raise self._failing[1]
+            made_us = self._pending[0].made_us if self._pending else 0
+            since_us = max(made_us, self._progressed_us, clock_us() - _TO_NOTICE_US)
+            self._failing = (
+                self._failing[0] if self._failing else since_us / 1e6 + self._give_up_after,
+                error,
+            )
+            if self._time_left() <= 0:
                 raise error
         if not self._warned:
             self._warned = True
             _log.warning("%s; trying again", error)
-        time.sleep(self._sources.failed())
+        time.sleep(max(0, min(self._sources.failed(), self._time_left())))
+
+    def _time_left(self) -> float:
+        failing = self._failing
+        return failing[0] - clock_us() / 1e6 if failing else math.inf
 
     def _run(self, call: _Call) -> None:
         # Where the numbering stands, until a new call has been checked against it.
@@ -305,7 +325,7 @@ class Publisher:
     def _resume(self, call: _Call) -> None:
         with self._lock:
             if not self._pending:
-                self._failing_since, self._warned = None, False
+                self._failing, self._warned = None, False
                 if self._ended is not None:
                     call.close()
             for pending in self._pending:
@@ -328,7 +348,7 @@ class Publisher:
                 raise Unavailable(str(error)) from None
             receipt = self._pending.popleft().receipt
             self._changed.notify_all()
-        self._failing_since, self._warned = None, False
+        self._progressed_us, self._failing, self._warned = clock_us(), None, False
         self._opening.returns_after = outcome.request
         self._sources.served()
         receipt.set_result(seq)

@@ -13,11 +13,13 @@ use tokio::{
 };
 
 use super::{Committed, Pending, call::Call, random};
-use crate::{Client, Error, Outcome, endpoint::Rotation, proto};
+use crate::{Client, Error, Outcome, clock, endpoint::Rotation, proto};
 
 /// How long a source may owe an answer before the next one is tried. A busy source is slow to answer,
 /// so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long it may take to notice that a source is lost or has no keepers. Any wait before that was for one that served.
+const TO_NOTICE: Duration = Duration::from_secs(3);
 
 pub(super) struct Driver {
     pub(super) sources: Rotation,
@@ -32,8 +34,10 @@ pub(super) struct Driver {
     committed: Option<u64>,
     /// Nothing that is on offer has a lower number in the stream.
     least_seq: u64,
-    /// Since when the opening or a batch has waited for a source that serves.
-    failing_since: Option<Instant>,
+    /// When it started, or last had a batch committed, on [`clock::now`].
+    progressed: Duration,
+    /// While the opening or a batch waits for a source that serves: when it gives up, and the latest cause.
+    failing: Option<(Duration, Error)>,
     warned: bool,
 }
 
@@ -55,7 +59,8 @@ impl Driver {
             highest: None,
             committed: None,
             least_seq: 0,
-            failing_since: None,
+            progressed: clock::now(),
+            failing: None,
             warned: false,
         }
     }
@@ -71,7 +76,7 @@ impl Driver {
                 returns_after: self.committed,
             };
             let open = async { Call::open(Client::connect(source).await?, open).await };
-            match timeout(PATIENCE, open).await.unwrap_or_else(|_| Err(no_answer())) {
+            match self.in_time(open).await {
                 Ok(call) => break call,
                 Err(error) => self.back_off(error).await?,
             }
@@ -89,7 +94,7 @@ impl Driver {
         }
         self.committed.get_or_insert(request);
         if self.offered.is_empty() {
-            (self.failing_since, self.warned) = (None, false);
+            (self.failing, self.warned) = (None, false);
         }
         Ok(call)
     }
@@ -125,10 +130,17 @@ impl Driver {
 
     /// Waits before the next source is tried, or returns `error` if trying is of no use.
     async fn back_off(&mut self, error: Error) -> Result<(), Error> {
-        let gives_up = if self.highest.is_some() && self.offered.is_empty() && self.queue.is_empty() {
-            self.queue.is_closed()
+        if self.offered.is_empty() {
+            self.offered.extend(self.queue.try_recv());
+        }
+        let gives_up = if self.highest.is_some() && self.offered.is_empty() {
+            self.queue.is_closed() && self.queue.is_empty()
         } else {
-            self.failing_since.get_or_insert_with(Instant::now).elapsed() >= self.give_up_after
+            let made = self.offered.front().map_or(Duration::ZERO, |oldest| oldest.made);
+            let since = made.max(self.progressed).max(clock::now().saturating_sub(TO_NOTICE));
+            let end = self.failing.take().map_or(since.saturating_add(self.give_up_after), |(end, _)| end);
+            self.failing = Some((end, error.clone()));
+            clock::now() >= end
         };
         if gives_up || !matches!(error, Error::Unavailable(_)) {
             return Err(error);
@@ -136,17 +148,38 @@ impl Driver {
         if !std::mem::replace(&mut self.warned, true) {
             tracing::warn!(publisher = self.publisher.id, "{error}; trying again");
         }
-        sleep(self.sources.failed()).await;
+        sleep(self.sources.failed().min(self.patience())).await;
         Ok(())
+    }
+
+    /// How long an answer may take from now.
+    fn patience(&self) -> Duration {
+        self.failing.as_ref().map_or(PATIENCE, |(end, _)| end.saturating_sub(clock::now()).min(PATIENCE))
+    }
+
+    /// What to report when none came in that time.
+    fn no_answer(&self) -> Error {
+        let seconds = PATIENCE.as_secs();
+        match &self.failing {
+            Some((end, cause)) if clock::now() + clock::INTERVAL >= *end => cause.clone(),
+            _ => Error::Unavailable(format!(
+                "the source gave no answer for {seconds} s; offer less, or restart it"
+            )),
+        }
+    }
+
+    async fn in_time<T>(&self, answer: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        timeout(self.patience(), answer).await.map_err(|_| self.no_answer())?
     }
 
     async fn exchange(&mut self, mut call: Call) -> Result<(), Error> {
         self.probe(&mut call).await?;
         self.repeat(&mut call).await?;
         self.offered.iter_mut().for_each(|pending| call.offer(pending));
+        self.highest = self.highest.max(self.offered.back().map(|pending| pending.offer.request));
         let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
         let mut more = true;
-        let mut overdue = std::pin::pin!(sleep_until(Instant::now() + PATIENCE));
+        let mut overdue = std::pin::pin!(sleep(self.patience()));
         while more || !self.offered.is_empty() {
             // What is queued already joins the bundle.
             let due = self.queue.is_empty().then(|| call.send_if_due()).flatten();
@@ -176,7 +209,7 @@ impl Driver {
                     None => more = false,
                 },
                 () = &mut bundle_due, if due.is_some() => {}
-                () = &mut overdue, if !self.offered.is_empty() => return Err(no_answer()),
+                () = &mut overdue, if !self.offered.is_empty() => return Err(self.no_answer()),
             }
         }
         Ok(())
@@ -190,7 +223,7 @@ impl Driver {
         let Some(last) = last else { return Ok(()) };
         call.offer(last);
         call.send();
-        match in_time(call).await?.into() {
+        match self.in_time(call.outcome()).await?.into() {
             Outcome::Committed(_) => Ok(()),
             Outcome::NotSent { retry: false, .. } => Err(self.shared_id()),
             Outcome::NotSent { reason, .. } | Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
@@ -207,7 +240,8 @@ impl Driver {
             call.send();
         }
         for _ in 0..count {
-            self.settle(in_time(call).await?)?;
+            let outcome = self.in_time(call.outcome()).await?;
+            self.settle(outcome)?;
         }
         Ok(())
     }
@@ -227,7 +261,7 @@ impl Driver {
                     let _ = pending.outcome.send(Ok(Committed { seq }));
                 }
                 self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
-                (self.failing_since, self.warned) = (None, false);
+                (self.progressed, self.failing, self.warned) = (clock::now(), None, false);
                 self.sources.served();
                 Ok(())
             }
@@ -238,13 +272,4 @@ impl Driver {
             Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
         }
     }
-}
-
-async fn in_time(call: &mut Call) -> Result<proto::Outcome, Error> {
-    timeout(PATIENCE, call.outcome()).await.map_err(|_| no_answer())?
-}
-
-fn no_answer() -> Error {
-    let seconds = PATIENCE.as_secs();
-    Error::Unavailable(format!("the source gave no answer for {seconds} s; offer less, or restart it"))
 }

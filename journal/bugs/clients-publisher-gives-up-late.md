@@ -1,0 +1,24 @@
+# A publisher gave up 4 s after its timeout
+
+## How it showed
+
+With two of three keepers dead, a Python publisher and `publish --timeout 30s` both gave up after 34.0 s.
+
+## Cause
+
+The time ran from the first failure, which came 2 s after the batch. It was looked at only when another try failed, 2 s apart.
+
+## Fix
+
+It runs from the batch's handing over or the last commit, and a try is cut short when it is up. At most 3 s before the first failure
+count, as that is how long one takes to notice. Counting all would leave no time for a standby once a source had hung for 30 s, or
+had pushed back for that long.
+
+## Cost
+
+A batch that is on offer when the time is up is in doubt, where a few more seconds might have settled it. The first try is never
+cut short, since a source that pushes back serves. So a timeout under 3 s may be overrun, and may leave no time for a standby.
+
+## Tests
+
+`a_publisher_gives_up_on_time_when_its_source_has_no_keepers`, in Rust and in Python.
