@@ -27,21 +27,29 @@ The fix also broke a client of the earlier manual that opens its call, calls `Ch
 no instance, so each check ended its own call: 5 tries of 5. Such a check now spares a call on its own connection that has made no
 offer (`a_client_that_names_no_instance_may_check_what_it_sent_before_its_first_offer`).
 
+And it let questions starve a healthy publisher, as each ended its call or barred the connection on which it was opening the next. With
+a round trip of 50 ms, 1,000 batches took 1.4 s under ten `GetLastRequest` a second, and under fifty none was sent. Now a publisher
+that is seen to come back is left alone for four times as long as it was kept out, up to 3 s, and questions wait for that. They
+then end its call as before, so their answers hold. One that never comes back delays nothing. Having the publisher prove that it
+is alive would spare it the reconnection, but not with a client of an earlier release.
+
 ## Cost
 
 After a source wins a new epoch, each open call's next offer is refused with `retry`, and its publisher reconnects.
-A healthy publisher reconnects at each such question, so polling them slows it. With a round trip of 50 ms, 1,000 batches took
-0.5 s under a `GetLastRequest` each second and 1.4 s under ten. Under fifty the publisher could not open, and failed with nothing sent.
+A healthy publisher reconnects at each such question, and the next may wait for it twice, up to 3 s each.
 "Not sent" takes two rounds to the keepers.
 `CheckSentRequest` has a new optional field.
 
 A proxy that holds a whole connection back, and makes it only after the answer, looks like a new offer. That takes a client that
-sends offers before `opened`, which ours never do.
+sends offers before `opened`, which ours never do. Through a proxy that puts all its clients on one connection, a `CheckSent` that
+names no instance spares another program's call that has yet to make an offer. The source gets the same bytes as from the client
+of the earlier manual, so it cannot tell. `GetOutcome` and `GetLastRequest` spare no call, and our clients name their instance.
 
 ## Tests
 
 `a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out` tries each question at each stage of a call.
-`a_healthy_publisher_goes_on_through_questions_about_it` guards the other side. The hole has
+`a_healthy_publisher_goes_on_through_questions_about_it` and `no_pace_of_questions_starves_a_publisher_that_is_far_away` guard the
+other side. The hole has
 `an_offer_from_before_a_fencing_is_not_sent_when_its_source_is_the_writer_again`, in virtual time. A test on real processes, which
 paused the source with its queue full, passed 5 times of 5 without the fix, and was dropped.
 

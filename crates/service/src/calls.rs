@@ -68,7 +68,7 @@ impl Rankcast for Calls {
         let mut outcome = publisher.outcome(request).await?;
         // No other answer can be made untrue, so no other disturbs the publisher.
         if matches!(outcome.kind, Some(outcome::Kind::NotSent(_))) {
-            self.sessions.end_for_question(&publisher.id, None, &asker);
+            self.sessions.end_for_question(&publisher.id, None, &asker).await;
             outcome = publisher.outcome(request).await?;
         }
         Ok(Response::new(outcome))
@@ -77,7 +77,7 @@ impl Rankcast for Calls {
     async fn get_last_request(&self, request: Request<proto::Publisher>) -> Reply<proto::LastRequest> {
         let asker = Connection::of(&request)?;
         let publisher = Publisher::new(&self.node, request.into_inner())?;
-        self.sessions.end_for_question(&publisher.id, None, &asker);
+        self.sessions.end_for_question(&publisher.id, None, &asker).await;
         publisher.last_request().await.map(Response::new)
     }
 

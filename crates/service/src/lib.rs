@@ -7,6 +7,7 @@ mod connection;
 mod lanes;
 mod listen;
 mod publish;
+mod respites;
 mod sessions;
 mod subscribe;
 

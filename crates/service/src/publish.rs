@@ -50,7 +50,7 @@ pub async fn open(
     let proto::PublishRequest { open, offers } = requests.message().await?.unwrap_or_default();
     let mut open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
     let publisher = Publisher::new(node, open.publisher.take().unwrap_or_default())?;
-    may_open(&publisher.id)?;
+    may_open(&publisher.id).inspect_err(|_| sessions.respites.put_out(&publisher.id))?;
     let offers = stream::iter([Ok(offers)]).chain(requests.map_ok(|request| request.offers));
     let (offers, reading) =
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
@@ -117,7 +117,7 @@ pub async fn check_sent(
     }
     // An older client names no instance. If its call were ended, it might open another and check again, for ever.
     let own = own.or_else(|| sessions.starting_on(&publisher.id, asker));
-    sessions.end_for_question(&publisher.id, own, asker);
+    sessions.end_for_question(&publisher.id, own, asker).await;
     let Numbering { last, digest: committed, .. } = publisher.numbering().await?;
     let problem = match committed {
         _ if count != last => format!("and {count} were given as those"),

@@ -15,11 +15,15 @@ use futures_util::stream::AbortHandle;
 use rankcast_client::proto;
 use tonic::Status;
 
-use crate::connection::{Connection, Connections, lock};
+use crate::{
+    connection::{Connection, Connections, lock},
+    respites::Respites,
+};
 
 pub struct Sessions {
     open: Mutex<BTreeMap<String, Weak<Session>>>,
     connections: Connections,
+    pub respites: Respites,
 }
 
 pub struct Session {
@@ -43,7 +47,7 @@ impl Session {
 
 impl Sessions {
     pub fn new(connections: Connections) -> Self {
-        Self { open: Mutex::default(), connections }
+        Self { open: Mutex::default(), connections, respites: Respites::default() }
     }
 
     /// Makes a call its publisher's only one, unless it is the return of a program that has been replaced.
@@ -77,6 +81,7 @@ impl Sessions {
             ended: OnceLock::new(),
         });
         sessions.insert(id.into(), Arc::downgrade(&session));
+        self.respites.let_in(id);
         Ok(session)
     }
 
@@ -88,10 +93,14 @@ impl Sessions {
 
     /// Lets no offer of this publisher's that is on its way be read, but for those of the `own` instance.
     /// A healthy publisher opens another call, and goes on.
-    pub fn end_for_question(&self, id: &str, own: Option<u64>, asker: &Connection) {
+    pub async fn end_for_question(&self, id: &str, own: Option<u64>, asker: &Connection) {
+        let open = || lock(&self.open).get(id).and_then(Weak::upgrade);
+        if open().is_none_or(|session| Some(session.instance) != own) {
+            self.respites.wait(id).await;
+        }
         self.connections.bar(Some(id), asker);
-        let session = lock(&self.open).get(id).and_then(Weak::upgrade);
-        if let Some(session) = session.filter(|session| Some(session.instance) != own) {
+        if let Some(session) = open().filter(|it| Some(it.instance) != own && it.ended.get().is_none()) {
+            self.respites.put_out(id);
             session.end(Status::unavailable("somebody asked what this publisher has sent"));
         }
     }

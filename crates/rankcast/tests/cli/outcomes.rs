@@ -10,9 +10,13 @@ use rankcast_client::{
 };
 use rustix::process::Signal;
 use tokio::{
-    net::UnixStream,
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        UnixListener, UnixStream,
+        unix::{OwnedReadHalf, OwnedWriteHalf},
+    },
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Code, Status, transport::Channel};
@@ -190,6 +194,82 @@ async fn a_healthy_publisher_goes_on_through_questions_about_it() {
         asker.last_request("", "shared").await.unwrap();
         assert_eq!(receipt.await.unwrap().seq, Some(request));
     }
+}
+
+/// Serves the source's socket as `far`, a tenth of a second's round trip away.
+fn move_away(grid: &Grid) {
+    async fn pass(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
+        let (line, mut arrivals) = mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
+        tokio::spawn(async move {
+            while let Some((due, bytes)) = arrivals.recv().await {
+                sleep_until(due).await;
+                _ = to.write_all(&bytes).await;
+            }
+        });
+        let mut bytes = [0; 4096];
+        while let Ok(len @ 1..) = from.read(&mut bytes).await {
+            _ = line.send((Instant::now() + Duration::from_millis(50), bytes[..len].into()));
+        }
+    }
+    let [far, source] = ["far", "source-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
+    let listener = UnixListener::bind(&far).unwrap();
+    tokio::spawn(async move {
+        while let (Ok((client, _)), Ok(source)) =
+            (listener.accept().await, UnixStream::connect(&source).await)
+        {
+            let (client, source) = (client.into_split(), source.into_split());
+            tokio::spawn(pass(client.0, source.1));
+            tokio::spawn(pass(source.0, client.1));
+        }
+    });
+}
+
+#[tokio::test]
+async fn no_pace_of_questions_starves_a_publisher_that_is_far_away() {
+    let grid = Grid::running();
+    grid.publish("first");
+    move_away(&grid);
+    let watch = async |request: Option<u64>| {
+        let mut asker = client(&grid).await;
+        loop {
+            match request {
+                Some(request) => _ = asker.outcome("", "shared", request).await,
+                None if asker.last_request("", "shared").await == Ok(20) => return,
+                None => {}
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let publish = async {
+        let mut publisher = open(&grid, "far").await;
+        for request in 1..=20 {
+            let receipt = publisher.send("command".into(), None).await.unwrap();
+            assert_eq!(receipt.await.unwrap().seq, Some(request + 1));
+        }
+    };
+    tokio::select! {
+        _ = async { tokio::join!(publish, watch(None)) } => {}
+        () = watch(Some(99)) => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_publisher_gives_up_on_time_when_its_source_has_no_keepers() {
+    // Each try takes 2 s to fail, so counting from the first and looking only at each would take 8 s.
+    const GIVE_UP: Duration = Duration::from_millis(4500);
+    let mut grid = Grid::running();
+    grid.publish("first");
+    let publisher = Publisher::builder("test", grid.endpoints(["source-1"])).give_up_after(GIVE_UP);
+    let mut publisher = publisher.open().await.unwrap();
+    grid.kill("keeper-1 keeper-2");
+    let began = Instant::now();
+    let error = publisher.send("second".into(), None).await.unwrap().await.unwrap_err();
+    assert!(
+        (GIVE_UP..GIVE_UP + Duration::from_millis(1500)).contains(&began.elapsed()),
+        "{:?}",
+        began.elapsed()
+    );
+    assert!(error.to_string().contains("keepers"), "{error}");
 }
 
 #[tokio::test]
