@@ -21,6 +21,10 @@ subscriber that was read again skipped a batch in silence. One inside `threading
 subscriber hung. One inside `send` left a batch queued and never offered, so `close` waited for ever. Now an event is kept, and goes
 on ageing, until it is handed out. The subscriber waits on bare locks, and an interrupted `send` makes the publisher reconnect.
 
+One while connecting could drop a receiver from the list, leave a call that `close` did not end, or leave gRPC's call half made, so that
+the program hung at exit. A subscriber's calls are now made on their own thread. Python's own `Thread.start` may still turn the
+exception into a `RuntimeError`, and a `Client`'s calls and a publisher's first are made on the caller's thread.
+
 `queue.SimpleQueue` was tried for the waits. On Python 3.11.7, with a signal every 3 ms, a `get` with a timeout never returned.
 
 ## Cost

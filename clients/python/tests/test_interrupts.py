@@ -2,8 +2,10 @@
 
 import gc
 import sys
+import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from itertools import count
 from types import FrameType
 
@@ -13,14 +15,21 @@ from rankcast import Batch, Oldest, Publisher, Subscriber
 
 # More than the calls that it takes to hand out one batch.
 PLACES = 60
+# More than it takes to try a receiver, and to move on from it.
+CONNECTING_PLACES = 250
+# A generator that is dropped swallows the exception, and Python's own start of a thread may replace it.
+UNSAFE = ("<genexpr>", "threading")
 
 
-def is_interrupted(work: Callable[[], object], place: int) -> bool:
+def is_interrupted(work: Callable[[], object], place: int, skip: tuple[str, ...] = ()) -> bool:
     """Raises where Python would run a handler: as a function begins, or as a built-in one returns."""
     places = count()
 
     def strike(frame: FrameType, event: str, _: object) -> None:
-        is_ours = frame.f_globals.get("__name__", "").startswith(("rankcast.", "threading"))
+        module = frame.f_globals.get("__name__", "")
+        is_ours = module.startswith(("rankcast.", "threading")) and {module, frame.f_code.co_name}.isdisjoint(
+            skip
+        )
         if event in ("call", "c_return") and is_ours and next(places) == place:
             raise InterruptedError
 
@@ -57,6 +66,23 @@ def test_a_subscriber_skips_no_batch_and_makes_none_look_young(mesh: Mesh) -> No
             if is_interrupted(read, place):
                 time.sleep(0.05)
     assert [batch.seq for batch in batches] == [receipt.result() for receipt in receipts[: len(batches)]]
+
+
+def test_a_subscriber_that_is_connecting_forgets_no_receiver_and_leaves_no_call_behind(mesh: Mesh) -> None:
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        publisher.send(b"command")
+    before = set(threading.enumerate())
+    for place in range(CONNECTING_PLACES):
+        with Subscriber([mesh / "nowhere", mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+            # It ends with the news that the first receiver is lost.
+            is_interrupted(partial(next, subscriber), place, skip=UNSAFE)
+            assert sum(reading._receivers.others for reading in subscriber._readings) == 1
+            assert next(event for event in subscriber if isinstance(event, Batch)).seq == 1
+        with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+            is_interrupted(partial(next, subscriber), place, skip=UNSAFE)
+    for thread in filter(threading.Thread.is_alive, set(threading.enumerate()) - before):
+        thread.join(30)
+        assert not thread.is_alive(), thread.name
 
 
 def test_a_publisher_still_settles_every_batch(mesh: Mesh) -> None:

@@ -165,7 +165,7 @@ class Rotation:
 
     def failed(self) -> float:
         """Moves on from an endpoint that failed, and says how long to wait before using the next."""
-        self._endpoints.append(self._endpoints.pop(0))
+        self._endpoints = self._endpoints[1:] + self._endpoints[:1]
         self._failures += 1
         rounds, within = divmod(self._failures, len(self._endpoints))
         return 0 if within else 0.01 * (1 << min(rounds, 4))

@@ -27,7 +27,7 @@ _log = logging.getLogger("rankcast")
 class Intake:
     """Its caller holds the lock of `changed`, which is given when something has come."""
 
-    def __init__(self, connection: Connection, first: pb.SubscribeRequest, changed: Cue) -> None:
+    def __init__(self, connection: Connection, changed: Cue) -> None:
         self.replied = 0
         """All that the node had to say until then has come. On a slow line that is long ago."""
         self.left: list[str] = []
@@ -47,9 +47,10 @@ class Intake:
         self._failure: Exception | None = None
         self._changed = changed
         self._drained = Cue()
-        # gRPC cannot wait for a reply with a timeout, and a lease may end meanwhile.
-        replies = connection.stream("Subscribe", self._requests(first), pb.SubscribeReply)
-        threading.Thread(target=self._receive, args=[replies], name="rankcast-intake", daemon=True).start()
+
+    def start(self, first: pb.SubscribeRequest) -> None:
+        """Makes the call on another thread, where no signal's exception can leave it half made."""
+        threading.Thread(target=self._receive, args=[first], name="rankcast-intake", daemon=True).start()
 
     def poll(self, batches: bool, all_live: Callable[[], bool]) -> pb.Event | None:
         """The next beginning or state, or else if `batches`, the next batch or gap. It never waits."""
@@ -130,9 +131,10 @@ class Intake:
         self._untold_bytes = 0
         self._cue.give()
 
-    def _receive(self, replies: Iterator[pb.SubscribeReply]) -> None:
+    def _receive(self, first: pb.SubscribeRequest) -> None:
+        """gRPC cannot wait for a reply with a timeout, and a lease may end meanwhile."""
         try:
-            for reply in replies:
+            for reply in self._connection.stream("Subscribe", self._requests(first), pb.SubscribeReply):
                 with self._changed.lock:
                     self._sort(reply)
                     self._changed.give()

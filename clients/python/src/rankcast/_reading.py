@@ -91,7 +91,8 @@ class Reading:
                 headers=self._headers,
                 wait_for_missing=self._several and self._accepted,
             )
-            self._intake = Intake(self._receivers.connect(), first, self._changed)
+            self._intake = Intake(self._receivers.connect(), self._changed)
+            self._intake.start(first)
         intake = self._intake
         while event := intake.poll(batches, self._all_live):
             self._receivers.served()
