@@ -25,9 +25,15 @@ None was measured, as they differ in what they cover.
 of void numbers, and skipped 187 acknowledged batches. A gap dropped its history, and the log had none at its number. Failing every position inside a void would end all subscriptions whenever a log is lost or merely put back.
 So the question is whether the log's end leads up to the subscriber's history. A history's high 36 bits are now its flight's time on the wall clock, or the time before if that is later. One with a later time cannot lead up to
 one with an earlier. That needs no new field in positions, clients or headers, where a receiver's list of past histories would have been bounded, and lost at its restart. The hash keeps 28 bits.
-It misses a source whose wall clock went back with its disks to before the subscriber's last batch, or had once been far ahead, and a client that leaves between the gap and the next heartbeat or batch.
+It misses a source whose wall clock went back with its disks to before the subscriber's last batch, or had once been far ahead.
+At first it also judged a lost batch that a receiver still held among the void numbers, which failed two sound subscriptions in a run on real processes.
 
-**Cost.** 17 bytes in each header. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
+**Another.** Only a batch gave a position its history. One from `now` or `oldest`, or just after a gap, had none, and skipped numbers that were used again with no notice.
+Now every head has the history, a keeper's too, since `now` may be asked while the source is dead. `now` takes that of its fresh head. Nobody has the history at an expiry mark,
+so such a position takes only the time of a head's: a history with a hash of 0, which the log's may not be later than. Void numbers leave the same of the subscriber's own.
+Learning it from the next heartbeat would have changed no message, but a position is saved at its `begin`, and may be the last thing saved for days.
+
+**Cost.** 17 bytes in each header, 12 in each head, and 9 in a keeper's answer to a poll. A gap has a new field. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
 
 **What no fix can reach.** A source with no witness in reach still gives a number a second content. It cannot be told from one whose deployment has just had a power cut, and whose relay is dead.
 

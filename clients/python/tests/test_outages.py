@@ -9,7 +9,20 @@ from collections.abc import Iterator
 import pytest
 from conftest import RANKCAST, Mesh
 
-from rankcast import Batch, Now, Oldest, Publisher, Start, State, StateChange, Subscriber
+from rankcast import (
+    Batch,
+    Begin,
+    Error,
+    Gap,
+    Now,
+    Oldest,
+    Position,
+    Publisher,
+    Start,
+    State,
+    StateChange,
+    Subscriber,
+)
 
 PATIENCE = 60
 two_streams = pytest.mark.parametrize("mesh", [["--streams", "2"]], indirect=True)
@@ -101,3 +114,27 @@ def test_a_deleted_stream_is_silent_and_the_other_goes_on(mesh: Mesh) -> None:
         mesh.start("receiver-1")
         send(mesh, "source-1", b"second")
         assert up_to_batch(subscriber) == (b"second", ["north"])
+
+
+def test_a_publisher_gives_up_on_time_when_its_source_has_no_keepers(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    # Each try takes 2 s to fail, so counting from the first and looking only at each would take 8 s.
+    with Publisher("test", [mesh / "source-1"], give_up_after=4.5) as publisher:
+        mesh.kill("keeper-1", "keeper-2")
+        began = time.monotonic()
+        with pytest.raises(Error, match="keepers"):
+            publisher.send(b"second").result()
+        assert 4.4 < time.monotonic() - began < 6
+
+
+def test_a_position_from_now_or_after_a_gap_has_a_history(mesh: Mesh) -> None:
+    def position(start: Start, kind: type[Begin | Batch | Gap]) -> Position:
+        with subscribe(mesh, ["receiver-1"], start) as subscriber:
+            return next(event.position for event in subscriber if isinstance(event, kind))
+
+    send(mesh, "source-1", b"first")
+    after = position(Oldest("north"), Batch)
+    assert after.last and position(Now("north"), Begin) == after
+    subprocess.run([RANKCAST, "log", "restart", "north", "--topology", mesh.root, "--yes"], check=True)
+    after_gap = position(after, Gap)
+    assert after_gap.last and after_gap.last[0] == after_gap.next - 1

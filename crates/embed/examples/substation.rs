@@ -20,10 +20,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut feed = receiver.feed([(stream.as_str(), start)])?;
         let end = loop {
             match feed.recv().map(|event| act(event.delivery)) {
-                // A feed that begins where it was told to has nothing to add.
-                Ok(Some((next, _))) if matches!(start, Start::After { next: at, .. } if at == next) => {}
-                Ok(Some((next, history))) => {
-                    start = Start::After { deployment: feed.deployment(), next, history }
+                Ok(Some(next)) => {
+                    start = Start::After { deployment: feed.deployment(), next, history: feed.history() }
                 }
                 Ok(None) => {}
                 Err(end) => break end,
@@ -35,19 +33,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 }
 
-/// Handles one event, and returns the position after it if that has moved, with a batch's history.
-fn act(delivery: Delivery) -> Option<(u64, u64)> {
+/// Handles one event, and returns the position after it if that has moved.
+fn act(delivery: Delivery) -> Option<u64> {
     match delivery {
-        Delivery::Begin(next) => return Some((next, 0)),
+        Delivery::Begin(next) => return Some(next),
         Delivery::Batch { batch, stale, age } => {
             let fresh = !stale && age.is_some_and(|age| age <= MAX_AGE);
             let verdict = if fresh { "carried out" } else { "refused as stale" };
             println!("command {} ({} bytes, age {age:?}) {verdict}", batch.seq(), batch.payload().len());
-            return Some((batch.seq() + 1, batch.history()));
+            return Some(batch.seq() + 1);
         }
         Delivery::Gap { seqs, cause, .. } => {
             println!("commands {seqs:?} will never come ({cause:?}): ask for the full state");
-            return Some((seqs.end, 0));
+            return Some(seqs.end);
         }
         Delivery::State(StreamState::Silent) => println!("the control center is silent: fail safe"),
         Delivery::State(state) => println!("the stream is {state:?}"),

@@ -48,13 +48,13 @@ pub enum Start {
         /// The first number that has not been seen.
         next: Seq,
     },
-    /// At the position after a batch. Unlike `At`, it fails if the stream has since given that batch's number to another.
+    /// At the position after an event. Unlike `At`, it fails if the stream has since used lower numbers again.
     After {
         /// The deployment that the position belongs to.
         deployment: DeploymentId,
         /// The first number that has not been seen.
         next: Seq,
-        /// That batch's [`history`](crate::Batch::history).
+        /// The feed's [`history`](Feed::history) after that event.
         history: u64,
     },
     /// At the oldest batch that has not expired.
@@ -91,6 +91,7 @@ pub struct Feed {
     /// When to look for the streams that the receiver does not take.
     look_again: Option<Time>,
     missing: Vec<Arc<str>>,
+    history: u64,
 }
 
 struct Stream {
@@ -141,6 +142,7 @@ impl Feed {
             waits,
             look_again: None,
             missing: Vec::new(),
+            history: 0,
         };
         for (name, start) in starts {
             if feed.streams.iter().any(|stream| stream.name.eq_ignore_ascii_case(name)) {
@@ -181,10 +183,7 @@ impl Feed {
             inlet.push(answer, as_of);
             0
         };
-        let from = match (self.queue.resume(index), stream.from) {
-            (Some(api::Start::At(begun)), from @ api::Start::After { next, .. }) if begun == next => from,
-            (resume, from) => resume.unwrap_or(from),
-        };
+        let from = self.queue.resume(index).unwrap_or(stream.from);
         let subscription =
             self.node.subscribe(id, from, CREDIT, on_answer).map_err(|_| Error::Interrupted)?;
         stream.subscription = Some((id, subscription));
@@ -251,6 +250,12 @@ impl Feed {
         self.deployment
     }
 
+    /// The history of the position after the event just returned, if that was a beginning, a batch or a gap. Save it
+    /// for [`Start::After`].
+    pub fn history(&self) -> u64 {
+        self.history
+    }
+
     /// Blocks until the next event. After an error there are no more. In a burst, an event may wait
     /// a millisecond for those behind it.
     pub fn recv(&mut self) -> Result<Event, Error> {
@@ -304,7 +309,7 @@ impl Feed {
     }
 
     fn poll(&mut self, take: Take, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
-        let Entry { stream, mut delivery, arrived } = loop {
+        let Entry { stream, mut delivery, arrived, history } = loop {
             if self.follow_topology().is_err() {
                 self.queue.interrupt();
             }
@@ -313,7 +318,7 @@ impl Feed {
                 Poll::Pending => ready!(self.poll_alarm(context)),
             }
         };
-        self.arrivals = [self.arrivals[1], arrived];
+        (self.arrivals, self.history) = ([self.arrivals[1], arrived], history);
         let stream = &mut self.streams[stream];
         if let Delivery::Batch { batch, age, stale } = &mut delivery {
             *age = age.map(|age| age + now().since(arrived));

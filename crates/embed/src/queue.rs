@@ -13,7 +13,7 @@ use std::{
 
 use rankcast_node::Unavailable;
 use rankcast_wire::{
-    Seq, Time,
+    History, Seq, Time,
     api::{self, Answer, Delivery, GapCause, StreamState},
 };
 
@@ -47,7 +47,9 @@ struct Shared {
 #[derive(Default)]
 struct Standing {
     /// Where it begins, until the reader has been told.
-    begin: Option<Seq>,
+    begin: Option<(Seq, History)>,
+    /// What its lane gave for the beginning or gap that comes next.
+    history: History,
     /// Where it goes on after all that has been queued, once it has begun.
     resume: Option<api::Start>,
     /// What its lane said last.
@@ -69,6 +71,8 @@ pub struct Entry {
     pub stream: usize,
     pub delivery: Delivery,
     pub arrived: Time,
+    /// That of the position after it.
+    pub history: History,
 }
 
 /// What the reader takes.
@@ -172,18 +176,22 @@ impl Queue {
 impl Shared {
     fn push(&mut self, mut entry: Entry) {
         let standing = &mut self.streams[entry.stream];
+        let history = std::mem::take(&mut standing.history);
         match entry.delivery {
             Delivery::Begin(_) if standing.resume.is_some() => {}
-            Delivery::Begin(seq) => {
-                (standing.begin, standing.resume) = (Some(seq), Some(api::Start::At(seq)))
+            Delivery::Begin(next) => {
+                (standing.begin, standing.resume) =
+                    (Some((next, history)), Some(api::Start::After { next, history }))
             }
             Delivery::State(state) => (standing.reported, standing.live_from) = (Some(state), self.turns),
             Delivery::Batch { ref batch, .. } => {
-                standing.resume = Some(api::Start::After { next: batch.seq() + 1, history: batch.history() });
+                entry.history = batch.history();
+                standing.resume = Some(api::Start::After { next: batch.seq() + 1, history: entry.history });
                 self.enqueue(entry);
             }
             Delivery::Gap { ref seqs, .. } => {
-                standing.resume = Some(api::Start::At(seqs.end));
+                entry.history = history;
+                standing.resume = Some(api::Start::After { next: seqs.end, history });
                 self.fold_into(&mut entry);
                 self.enqueue(entry);
             }
@@ -243,8 +251,8 @@ impl Shared {
         let (reached, ended) = (self.unread().map_or(self.turns, |(turn, _)| turn), self.ended.is_some());
         let draining = ended && !self.entries.is_empty();
         self.streams.iter_mut().enumerate().find_map(|(stream, standing)| {
-            let begin = standing.begin.take().map(Delivery::Begin);
-            let delivery = begin.or_else(|| {
+            let (begin, history) = standing.begin.take().unzip();
+            let delivery = begin.map(Delivery::Begin).or_else(|| {
                 let state = match standing.reported {
                     _ if draining => StreamState::Silent,
                     _ if ended => return None,
@@ -254,7 +262,7 @@ impl Shared {
                 };
                 (standing.told.replace(state) != Some(state)).then_some(Delivery::State(state))
             })?;
-            Some(Entry { stream, delivery, arrived: now })
+            Some(Entry { stream, delivery, arrived: now, history: history.unwrap_or_default() })
         })
     }
 }
@@ -272,7 +280,10 @@ impl Inlet {
 
     pub fn push(&self, answer: Answer, arrived: Time) {
         self.queue.update(|shared| match answer {
-            Answer::Delivery(delivery) => shared.push(Entry { stream: self.stream, delivery, arrived }),
+            Answer::Delivery(delivery) => {
+                shared.push(Entry { stream: self.stream, delivery, arrived, history: 0 })
+            }
+            Answer::History(history) => shared.streams[self.stream].history = history,
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
             Answer::ClockLost(lost) => shared.lose(self.stream, lost),
             // A topology overtook the subscription, which then ends like one that had begun.

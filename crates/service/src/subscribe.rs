@@ -16,7 +16,7 @@ use rankcast_client::{
     proto::{self, event, gap},
     transport::EVENT_BYTES,
 };
-use rankcast_embed::{Delivery, DeploymentId, Event, Feed, GapCause, Start, StreamState};
+use rankcast_embed::{Delivery, Event, Feed, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
 use rankcast_wire::encode;
 use tonic::{Status, Streaming};
@@ -71,7 +71,7 @@ impl Call {
         let (mut events, mut bytes) = (Vec::new(), 0);
         while bytes < BUNDLE_BYTES {
             let event = match self.poll_event(context) {
-                Poll::Ready(Ok(event)) => to_proto(event, self.feed.deployment(), as_of_us, self.headers),
+                Poll::Ready(Ok(event)) => to_proto(event, &self.feed, as_of_us, self.headers),
                 Poll::Ready(Err(error)) if events.is_empty() => return Poll::Ready(Err(status(error))),
                 // A feed that has ended says so again at the next poll.
                 _ => break,
@@ -171,14 +171,15 @@ fn status(error: rankcast_embed::Error) -> Status {
     }
 }
 
-fn to_proto(event: Event, deployment: DeploymentId, as_of_us: u64, headers: bool) -> proto::Event {
-    let stream = event.stream.to_string();
+/// Converts the event that `feed` has just returned.
+fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool) -> proto::Event {
+    let (stream, history) = (event.stream.to_string(), feed.history());
     let kind = match event.delivery {
         Delivery::Begin(next) => event::Kind::Begin(proto::Position {
-            deployment: deployment.to_string(),
+            deployment: feed.deployment().to_string(),
             stream: stream.clone(),
             next,
-            last: None,
+            last: (history != 0).then(|| proto::LastBatch { seq: next - 1, history }),
         }),
         Delivery::Batch { batch, age, stale } => event::Kind::Batch(proto::Batch {
             seq: batch.seq(),
@@ -188,7 +189,7 @@ fn to_proto(event: Event, deployment: DeploymentId, as_of_us: u64, headers: bool
             valid_for_ms: batch.info().valid_for_ms,
             age: age.map(|age| proto::Age { at_most_us: age.as_micros() as u64, as_of_us }),
             stale,
-            history: batch.history(),
+            history,
             header: if headers { encode(batch.header().signed()) } else { Default::default() },
         }),
         Delivery::Gap { seqs, cause, notice } => {
@@ -196,7 +197,13 @@ fn to_proto(event: Event, deployment: DeploymentId, as_of_us: u64, headers: bool
                 GapCause::Expired => gap::Cause::Expired,
                 GapCause::LogRestarted => gap::Cause::LogRestarted,
             };
-            event::Kind::Gap(proto::Gap { first: seqs.start, next: seqs.end, cause: cause.into(), notice })
+            event::Kind::Gap(proto::Gap {
+                first: seqs.start,
+                next: seqs.end,
+                cause: cause.into(),
+                notice,
+                history,
+            })
         }
         Delivery::State(state) => event::Kind::State(match state {
             StreamState::Live => proto::State::Live.into(),

@@ -96,12 +96,12 @@ impl Digest {
 pub enum Start {
     /// At this number.
     At(Seq),
-    /// At this number, for a subscriber that has taken the batch before it. It fails if the stream has since been given
-    /// another history.
+    /// At this number, for a subscriber that has been there. It fails if the stream has since been given another
+    /// history.
     After {
         /// The first number that it has not seen.
         next: Seq,
-        /// The last batch's [history](crate::Batch::history).
+        /// The last batch's [history](crate::Batch::history), or the last [`Answer::History`].
         history: crate::History,
     },
     /// At the oldest batch that has not expired.
@@ -130,6 +130,8 @@ pub enum Answer {
     TookOver(Epoch),
     /// A subscription's next event.
     Delivery(Delivery),
+    /// The history of a subscription's position after the beginning or gap that comes next, if it has one.
+    History(crate::History),
     /// A subscription's lease: its source counts as heard until this time. Past that it is silent,
     /// whether or not the lane runs to say so. It comes before any state that rests on it.
     Lease(Time),

@@ -19,9 +19,19 @@ pub fn conflict(one: History, other: History) -> bool {
     one != other && one != 0 && other != 0
 }
 
-/// Whether `history` is known not to be `other`, nor to lead up to it. A wrong clock can hide that, but not feign it.
-pub fn is_later(history: History, other: History) -> bool {
-    history >> HASH_BITS > other >> HASH_BITS && other != 0
+/// Stands for any history that leads up to this one. It is the time alone, since no flight's hash is 0.
+pub fn up_to(history: History) -> History {
+    history >> HASH_BITS << HASH_BITS
+}
+
+/// Whether the log's history is known not to be a subscriber's, which may come from [`up_to`]. There a wrong clock can
+/// hide that, but not feign it.
+pub fn contradicts(log: History, subscriber: History) -> bool {
+    if subscriber == up_to(subscriber) {
+        subscriber != 0 && up_to(log) > subscriber
+    } else {
+        conflict(log, subscriber)
+    }
 }
 
 /// The history before a flight, and with it.

@@ -50,14 +50,15 @@ class Cursor:
             case "begin", Position(next=seq) if seq == event.begin.next and self._begun:
                 return None
             case "begin", start if not isinstance(start, Position) or start.next == event.begin.next:
-                last = start.last if isinstance(start, Position) else None
+                given = _last(event.begin.last.seq, event.begin.last.history)
+                last = start.last if isinstance(start, Position) else given
                 news = Begin(stream, Position(event.begin.deployment, stream, event.begin.next, last))
             case "batch", Position(deployment, _, seq) if seq == event.batch.seq:
-                last = (seq, event.batch.history) if event.batch.history else None
+                last = _last(seq, event.batch.history)
                 news = _batch(event.batch, Position(deployment, stream, seq + 1, last))
             case "gap", Position(deployment, _, seq) if seq == event.gap.first and event.gap.cause in _CAUSES:
                 gap = event.gap
-                after = Position(deployment, stream, gap.next)
+                after = Position(deployment, stream, gap.next, _last(gap.next - 1, gap.history))
                 news = Gap(stream, after, range(seq, gap.next), _CAUSES[gap.cause], gap.notice)
             case _:
                 raise unexpected("an unknown event, or one out of order")
@@ -72,6 +73,10 @@ class Cursor:
         change, self.stirred = StateChange(self.start.stream, state), clock_us()
         self.state = state
         return change
+
+
+def _last(seq: int, history: int) -> tuple[int, int] | None:
+    return (seq, history) if history else None
 
 
 def _start(start: Start) -> pb.Start:

@@ -40,9 +40,10 @@ impl Cursor {
         Some(if now < due { due } else { *self.doubted.get_or_insert(now) + GRACE })
     }
 
-    /// Moves past an event, and says whether it is news. A batch comes with its `history`.
+    /// Moves past an event, and says whether it is news. A batch or a gap comes with its `history`.
     pub fn advance(&mut self, kind: &mut Kind, history: u64) -> Result<bool, Error> {
         let mut news = true;
+        let last = |seq| (history != 0).then_some(LastBatch { seq, history });
         match (kind, &mut self.start) {
             (Kind::State(state), _) => news = self.state.replace(*state) != Some(*state),
             (Kind::Begin(begin), Start::At(at))
@@ -55,11 +56,10 @@ impl Cursor {
                 (self.start, self.begun) = (Start::At(begin.clone()), true);
             }
             (Kind::Batch(batch), Start::At(at)) if batch.seq == at.next => {
-                at.last = (history != 0).then_some(LastBatch { seq: batch.seq, history });
-                at.next += 1;
+                (at.next, at.last) = (batch.seq + 1, last(batch.seq))
             }
             (Kind::Gap { seqs, .. }, Start::At(at)) if seqs.start == at.next => {
-                (at.next, at.last) = (seqs.end, None)
+                (at.next, at.last) = (seqs.end, last(seqs.end - 1))
             }
             _ => return Err(Error::unexpected("an event out of order")),
         }

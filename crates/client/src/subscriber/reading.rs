@@ -124,8 +124,12 @@ impl Reading {
             return left.ok_or_else(|| Error::unexpected("a stream that was not asked for"));
         };
         let mut history = 0;
-        if let Some(proto::event::Kind::Batch(batch)) = &event.kind {
-            (self.as_of, history) = (clock::boot_time(), batch.history);
+        match &event.kind {
+            Some(proto::event::Kind::Batch(batch)) => {
+                (self.as_of, history) = (clock::boot_time(), batch.history)
+            }
+            Some(proto::event::Kind::Gap(gap)) => history = gap.history,
+            _ => {}
         }
         let mut event = Event::read(event, clock::now())?;
         Ok(cursor.advance(&mut event.kind, history)?.then_some(event))

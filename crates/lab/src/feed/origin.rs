@@ -31,7 +31,7 @@ impl Origin {
         for far in mesh.neighbours(me.node).iter().filter(|far| far.role == Role::Keeper) {
             source.link(far.link, true, &mut out);
             let keeper = keepers.entry(far.link).or_insert(Keeper::new(&identity(far.node), stream));
-            keeper.set_extent(&extent, true, &mut out);
+            keeper.set_extent(&extent, 0, true, &mut out);
             keeper.link(far.link, true, &mut out);
         }
         Self { source, keepers, link: tape.link, extent, committed: Vec::new(), out }
@@ -69,7 +69,7 @@ impl Origin {
                 };
                 let Input::Message { topic, bytes, .. } = input else { continue };
                 let mut answers = Outbox { now: self.out.now, ..Outbox::new(self.out.lane) };
-                keeper.set_extent(&self.extent, true, &mut answers);
+                keeper.set_extent(&self.extent, 0, true, &mut answers);
                 keeper.message(link, topic, &bytes, &mut answers);
                 while let Some(Read { ticket, seqs }) = keeper.next_read() {
                     let before = |seq| self.committed.partition_point(|flight| flight.header().first < seq);

@@ -116,8 +116,10 @@ impl Running {
 
     fn answer(&mut self, Reply { ticket, answer }: Reply) {
         let Entry::Occupied(mut caller) = self.callers.entry(ticket) else { return };
-        let (Callback::Subscriber(callback), Answer::Delivery(_) | Answer::Lease(_) | Answer::ClockLost(_)) =
-            (&mut caller.get_mut().callback, &answer)
+        let (
+            Callback::Subscriber(callback),
+            Answer::Delivery(_) | Answer::History(_) | Answer::Lease(_) | Answer::ClockLost(_),
+        ) = (&mut caller.get_mut().callback, &answer)
         else {
             return caller.remove().finish(answer);
         };

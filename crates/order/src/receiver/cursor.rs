@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use rankcast_wire::{
     Batch, History, Outbox, Seq, Time,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
-    conflict, earliest, encode, is_later,
+    contradicts, earliest, encode, up_to,
 };
 
 use super::{clock::Clock, horizon::Horizon};
@@ -35,10 +35,8 @@ pub(super) struct Cursor {
     pub owner: Owner,
     /// The next number to deliver.
     pub position: Seq,
-    /// That of the batch before.
-    pub history: History,
-    /// Whether it has passed void numbers since. The restarted log may then end before that batch.
-    past_void: bool,
+    /// The log's up to there, as far as it is known.
+    history: History,
     /// Whether the stream has given numbers below `position` to other batches than its client got.
     pub forked: bool,
     pub credit: u32,
@@ -63,13 +61,18 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    pub fn begin(ticket: Ticket, owner: Owner, position: Seq, credit: u32, out: &mut Outbox) -> Self {
+    pub fn begin(
+        ticket: Ticket,
+        owner: Owner,
+        (position, history): (Seq, History),
+        credit: u32,
+        out: &mut Outbox,
+    ) -> Self {
         let cursor = Self {
             ticket,
             owner,
             position,
-            history: 0,
-            past_void: false,
+            history,
             forked: false,
             credit,
             fetched_to: position,
@@ -83,7 +86,7 @@ impl Cursor {
             moved: None,
             run: 0,
         };
-        cursor.send(Delivery::Begin(position), out);
+        cursor.send_with_history(Delivery::Begin(position), out);
         cursor
     }
 
@@ -128,9 +131,18 @@ impl Cursor {
                 if seqs.is_empty() {
                     break;
                 }
-                self.send(Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) }, out);
-                self.past_void = cause == GapCause::LogRestarted;
-                self.move_to(seqs.end, if self.past_void { self.history } else { 0 }, out.now);
+                let later = match cause {
+                    GapCause::Expired => head.history.unwrap_or_default(),
+                    // The restarted log may end before the last batch that was taken.
+                    GapCause::LogRestarted if seqs.end == end => self.history,
+                    // It leads to a batch that the log has lost, and this receiver still holds.
+                    GapCause::LogRestarted => 0,
+                };
+                self.move_to(seqs.end, up_to(later), out.now);
+                self.send_with_history(
+                    Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) },
+                    out,
+                );
                 gaps.push((seqs, cause));
             } else {
                 break;
@@ -142,8 +154,7 @@ impl Cursor {
 
     /// Takes the log's history up to `position`.
     pub fn compare(&mut self, history: History) {
-        self.forked |=
-            if self.past_void { is_later(history, self.history) } else { conflict(history, self.history) };
+        self.forked |= contradicts(history, self.history);
     }
 
     fn deliver(&mut self, batch: &Batch, clock: &Clock, out: &mut Outbox) {
@@ -156,7 +167,7 @@ impl Cursor {
         self.held_until = self.ageless.map(|since| since + TIE_WAIT).filter(|&end| awaits && out.now < end);
         if self.held_until.is_none() {
             self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
-            (self.credit, self.run, self.past_void) = (self.credit - 1, self.run + 1, false);
+            (self.credit, self.run) = (self.credit - 1, self.run + 1);
             self.move_to(self.position + 1, batch.history(), out.now);
         }
     }
@@ -211,6 +222,13 @@ impl Cursor {
         earliest([falls_behind, self.held_until])
     }
 
+    fn send_with_history(&self, delivery: Delivery, out: &mut Outbox) {
+        if self.history != 0 {
+            out.reply(Reply { ticket: self.ticket, answer: Answer::History(self.history) });
+        }
+        self.send(delivery, out);
+    }
+
     fn send(&self, delivery: Delivery, out: &mut Outbox) {
         out.reply(Reply { ticket: self.ticket, answer: Answer::Delivery(delivery) });
     }
@@ -241,7 +259,7 @@ mod tests {
     }
 
     fn live() -> Cursor {
-        let mut cursor = Cursor::begin(0, Owner::Node, 1, 1, &mut Outbox::new(Lane::Mesh));
+        let mut cursor = Cursor::begin(0, Owner::Node, (1, 0), 1, &mut Outbox::new(Lane::Mesh));
         assert_eq!(told(&mut cursor, 0, 10), ["until 3500", "Live"]);
         cursor
     }

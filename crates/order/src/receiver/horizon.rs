@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rankcast_topology::Verified;
-use rankcast_wire::{Epoch, Seq, Time, api::GapCause};
+use rankcast_wire::{Epoch, History, Seq, Time, api::GapCause};
 
 use crate::Head;
 
@@ -53,6 +53,11 @@ impl Horizon {
     /// Everything below this number has expired.
     pub fn oldest(&self) -> Seq {
         self.expiry.as_ref().map_or(1, |head| head.extent.oldest)
+    }
+
+    /// A history that those numbers lead up to.
+    pub fn history_at_expiry(&self) -> History {
+        self.expiry.as_ref().and_then(|head| head.history).unwrap_or_default()
     }
 
     /// The numbers that restarts of the log have given up.

@@ -3,12 +3,14 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use rankcast_wire::{
-    Batch, Counter, Event, Extent, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
+    Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
     api::{Answer, GapCause, Reply, Start, Ticket},
+    up_to,
 };
 
 use super::{clock::Clock, cursor::Cursor, horizon::Horizon, seen::Seen};
 use crate::{
+    Head,
     fetch::{Fetcher, Owner},
     routes::Routes,
     store::Store,
@@ -27,12 +29,13 @@ struct Pending {
 }
 
 impl Pending {
-    fn begin(&self, position: Seq, out: &mut Outbox) -> Cursor {
-        let mut cursor = Cursor::begin(self.ticket, self.owner, position, self.credit, out);
-        if let Start::After { history, .. } = self.from {
-            cursor.history = history;
-        }
-        cursor
+    fn begin(&self, position: (Seq, History), out: &mut Outbox) -> Cursor {
+        Cursor::begin(self.ticket, self.owner, position, self.credit, out)
+    }
+
+    /// The history that it came with.
+    fn history(&self) -> History {
+        if let Start::After { history, .. } = self.from { history } else { 0 }
     }
 }
 
@@ -91,13 +94,21 @@ impl Subscriptions {
         self.pending.last().map(|pending| pending.nonce)
     }
 
-    /// Starts or ends the subscriptions that were made before this nonce, whose head showed `extent`.
-    pub fn fresh(&mut self, nonce: u64, extent: &Extent, horizon: &Horizon, out: &mut Outbox) {
+    /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.
+    pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, out: &mut Outbox) {
+        let history = head.history.unwrap_or_default();
         for pending in self.pending.extract_if(.., |pending| pending.nonce <= nonce) {
             let position = match pending.from {
-                Start::Now => extent.next,
-                Start::Oldest => horizon.oldest(),
-                Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => seq,
+                Start::Now => (head.extent.next, history),
+                // Nothing comes before the first, and a void number may be that of a lost batch, which follows no log.
+                Start::Oldest if horizon.oldest() == 1 || horizon.is_void(horizon.oldest()) => {
+                    (horizon.oldest(), 0)
+                }
+                // The mark may be from a later head than this.
+                Start::Oldest => (horizon.oldest(), up_to(history.max(horizon.history_at_expiry()))),
+                Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
+                    (seq, pending.history())
+                }
                 Start::At(seq) | Start::After { next: seq, .. } => {
                     let reason = format!(
                         "position {seq} is beyond the head, as the next batch will be number {}: \
@@ -170,7 +181,7 @@ impl Subscriptions {
         // Anything signed shows that the log has reached a position, however old it is.
         self.pending.retain(|pending| match pending.from {
             Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
-                self.cursors.push(pending.begin(seq, out));
+                self.cursors.push(pending.begin((seq, pending.history()), out));
                 false
             }
             _ => true,

@@ -69,6 +69,7 @@ impl Client {
         let delivery = match answer {
             Answer::Delivery(delivery) => delivery,
             Answer::Lease(until) => return self.leases.push(until),
+            Answer::History(_) => return,
             Answer::ClockLost(lost) => return self.lost.push(lost),
             Answer::Failed(reason) => return self.failed = Some(reason),
             other => panic!("{other:?} is no event of a subscription"),

@@ -93,7 +93,7 @@ fn a_recorded_answer_to_a_poll_does_not_make_a_fresh_head() {
     // Each run is asked for a fresh head, and gives its peer's answer to its poll.
     let run = |run| {
         let (mut keeper, mut out) = (Keeper::new(&me, STREAM), outbox(run));
-        keeper.set_extent(&EXTENT, true, &mut out);
+        keeper.set_extent(&EXTENT, 0, true, &mut out);
         [relay, peer].into_iter().for_each(|link| keeper.link(link, true, &mut out));
         let ask = Ask { keys: vec![([run; 16], 3000)], reminder: false, coded: false, framed: false };
         keeper.message(relay, Topic::Head, &encode(&HeadMessage::Ask(ask)), &mut out);

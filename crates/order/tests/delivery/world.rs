@@ -343,7 +343,7 @@ impl World {
                     .stuck
                     .get(&id)
                     .map_or((&self.log.extent, true), |(extent, counts)| (extent, *counts));
-                keeper.set_extent(extent, counts, out);
+                keeper.set_extent(extent, 0, counts, out);
                 while let Some(read) = keeper.next_read().filter(|_| !self.hung_disks.contains(&id)) {
                     self.after(DISK_READ, id, Input::Read(read.ticket, self.log.read(read.seqs, self.now)));
                 }

@@ -62,7 +62,7 @@ impl Machine for Keeper {
         }
         let extent = self.log.extent();
         if let Some(extent) = &extent {
-            self.order.set_extent(extent, self.log.counts(), io);
+            self.order.set_extent(extent, self.log.history(), self.log.counts(), io);
         }
         while let Some(read) = self.order.next_read() {
             let served = self.log.read(read.ticket, read.seqs, io);

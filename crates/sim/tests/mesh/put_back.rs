@@ -1,6 +1,6 @@
 //! The disks of a source and all its keepers go back in time together.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rankcast_sim::{Happening, World};
 use rankcast_topology::{Mesh, NodeId, Sample, StreamId, Topology, Verified};
@@ -18,6 +18,7 @@ struct Grid {
     mesh: Mesh,
     /// The subscriber's position, what it has been given, and why its subscription ended.
     position: Start,
+    history: u64,
     got: Vec<String>,
     ended: Option<String>,
     committed: Vec<u64>,
@@ -32,6 +33,11 @@ impl Grid {
 
     /// The same, with these in place of "old".
     fn put_back_from(lost: &[&'static str]) -> Self {
+        Self::put_back_after(lost, |_| {})
+    }
+
+    /// The same, with something done before the disks go back.
+    fn put_back_after(lost: &[&'static str], then: impl FnOnce(&mut Self)) -> Self {
         let sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
         let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(rankcast_protocol::machine)));
         for (&id, node) in &mesh.nodes {
@@ -39,14 +45,23 @@ impl Grid {
             world.start(id);
         }
         let (got, committed) = Default::default();
-        let mut grid =
-            Self { world, mesh, position: Start::At(1), got, ended: None, committed, diverged: false };
+        let mut grid = Self {
+            world,
+            mesh,
+            position: Start::At(1),
+            history: 0,
+            got,
+            ended: None,
+            committed,
+            diverged: false,
+        };
         grid.subscribe();
         grid.wait(2000);
         grid.publish("first");
         let disks = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone()));
         lost.iter().for_each(|text| grid.publish(text));
         assert_eq!(grid.got, [&["first"], lost].concat());
+        then(&mut grid);
         for (node, disk) in disks {
             grid.world.kill(node);
             *grid.world.disk(node) = disk;
@@ -83,6 +98,13 @@ impl Grid {
         );
     }
 
+    /// Has the receiver forget all, and subscribes again.
+    fn resubscribe(&mut self) {
+        self.restart(&["x"]);
+        self.subscribe();
+        self.wait(5000);
+    }
+
     /// Offers a batch under its own text as the publisher's id, and waits for 2 s.
     fn publish(&mut self, text: &'static str) {
         let publish = Publish {
@@ -108,6 +130,12 @@ impl Grid {
                     Answer::Delivery(Delivery::Batch { batch, .. }) => {
                         self.got.push(String::from_utf8(batch.payload().to_vec()).unwrap());
                         self.position = Start::After { next: batch.seq() + 1, history: batch.history() };
+                    }
+                    Answer::History(history) => self.history = history,
+                    Answer::Delivery(
+                        Delivery::Begin(next) | Delivery::Gap { seqs: Range { end: next, .. }, .. },
+                    ) => {
+                        self.position = Start::After { next, history: std::mem::take(&mut self.history) };
                     }
                     Answer::Outcome(Outcome::Committed(seq)) => self.committed.extend(seq),
                     Answer::Failed(reason) => self.ended = Some(reason),
@@ -164,6 +192,63 @@ fn a_saved_position_is_told_though_no_node_remembers() {
     }
 }
 
+/// Ways to come to number 3 with no batch taken there.
+const ARRIVALS: [fn(&mut Grid); 4] = [
+    |grid| arrive(grid, Start::Now),
+    |grid| {
+        grid.world.kill(grid.id("s"));
+        arrive(grid, Start::Now);
+    },
+    |grid| {
+        expire(grid);
+        arrive(grid, Start::Oldest);
+    },
+    |grid| {
+        expire(grid);
+        arrive(grid, Start::At(1));
+    },
+];
+
+fn arrive(grid: &mut Grid, from: Start) {
+    grid.position = from;
+    grid.resubscribe();
+    assert!(matches!(grid.position, Start::After { next: 3, .. }), "{:?}", grid.position);
+}
+
+fn expire(grid: &mut Grid) {
+    let retention = grid.mesh.retention;
+    grid.wait(2 * retention.as_millis() as u64);
+}
+
+#[test]
+fn so_is_a_position_from_now_or_oldest_or_after_a_gap() {
+    for arrival in ARRIVALS {
+        let mut grid = Grid::put_back_after(&["old"], arrival);
+        grid.restart(&["r", "x"]);
+        grid.restart(&LOG);
+        grid.wait(4000);
+        grid.publish("new");
+        assert_eq!(grid.committed, [1, 2, 2]);
+        grid.resubscribe();
+        grid.assert_told(&["old"]);
+    }
+}
+
+#[test]
+fn such_a_position_holds_while_the_log_goes_on() {
+    for arrival in ARRIVALS {
+        Grid::put_back_after(&["old"], |grid| {
+            arrival(grid);
+            grid.restart(&["r", "x"]);
+            grid.restart(&LOG);
+            grid.wait(4000);
+            grid.publish("later");
+            grid.resubscribe();
+            assert_eq!((&grid.ended, grid.got.last().unwrap().as_str()), (&None, "later"));
+        });
+    }
+}
+
 #[test]
 fn a_restart_of_the_log_hides_no_number_that_was_used_again() {
     for from_saved in [false, true] {
@@ -188,6 +273,11 @@ fn a_restart_of_the_log_hides_no_number_that_was_used_again() {
         }
         grid.wait(8000);
         grid.assert_told(&["old", "older"]);
+        // Nor does the position after the gap.
+        assert!(matches!(grid.position, Start::After { next: 5.., .. }));
+        grid.ended = None;
+        grid.resubscribe();
+        grid.assert_told(&["old", "older"]);
     }
 }
 
@@ -202,4 +292,28 @@ fn a_log_that_only_went_back_is_restarted_with_no_subscription_failing() {
         grid.publish("later");
         assert_eq!((grid.ended, grid.got.last().unwrap().as_str()), (None, "later"));
     }
+}
+
+#[test]
+fn nor_does_one_fail_that_is_given_a_lost_batch_which_its_receiver_still_holds() {
+    let mut grid = Grid::put_back_from(&[]);
+    let disks = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone()));
+    grid.restart(&LOG);
+    grid.restart(&["x"]);
+    grid.wait(2000);
+    grid.publish("old");
+    // For this subscription the receiver holds the next batch, and not the last.
+    grid.world.request(grid.id("x"), STREAM, Request::Subscribe { ticket: 9, from: Start::Now, credit: 0 });
+    grid.wait(1000);
+    grid.publish("older");
+    for (node, disk) in disks {
+        grid.world.kill(node);
+        *grid.world.disk(node) = disk;
+    }
+    grid.restart(&LOG);
+    grid.restart_log();
+    grid.subscribe();
+    grid.publish("later");
+    assert_eq!(grid.ended, None);
+    assert_eq!(grid.got, ["first", "older", "later"]);
 }
