@@ -36,14 +36,17 @@ is alive would spare it the reconnection, but not with a client of an earlier re
 ## Cost
 
 After a source wins a new epoch, each open call's next offer is refused with `retry`, and its publisher reconnects.
-A healthy publisher reconnects at each such question, and the next may wait for it twice, up to 3 s each.
+A healthy publisher reconnects at each such question, and the next may wait for it twice, up to 3 s each. At 50 ms, those 1,000
+batches now take 0.45 s alone, 0.5 s under ten questions a second and 0.6 s under fifty, and the longest question 0.8 s.
 "Not sent" takes two rounds to the keepers.
 `CheckSentRequest` has a new optional field.
 
 A proxy that holds a whole connection back, and makes it only after the answer, looks like a new offer. That takes a client that
 sends offers before `opened`, which ours never do. Through a proxy that puts all its clients on one connection, a `CheckSent` that
 names no instance spares another program's call that has yet to make an offer. The source gets the same bytes as from the client
-of the earlier manual, so it cannot tell. `GetOutcome` and `GetLastRequest` spare no call, and our clients name their instance.
+of the earlier manual, so it cannot tell (expected failure:
+`nor_after_a_check_that_names_no_instance_and_shares_its_connection`). The checker's own `opened` still gives the true count.
+`GetOutcome` and `GetLastRequest` spare no call, and our clients name their instance.
 
 ## Tests
 

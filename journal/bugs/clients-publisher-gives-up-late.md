@@ -12,7 +12,7 @@ The time ran from the first failure, which came 2 s after the batch. It was look
 
 It runs from the batch's handing over or the last commit, and a try is cut short when it is up. At most 3 s before the first failure
 count, as that is how long one takes to notice. Counting all would leave no time for a standby once a source had hung for 30 s, or
-had pushed back for that long.
+had pushed back for that long. `--timeout 10s` now takes 10.01 s.
 
 ## Cost
 

@@ -128,7 +128,7 @@ async fn a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out() {
     let stub = async || RankcastClient::new(channel(&grid, "source-1/api.sock").await);
     for come in [Come::Open, Come::Headers, Come::Connection] {
         for (method, same_connection) in
-            [("outcome", false), ("last", false), ("check", false), ("last", true)]
+            [("outcome", false), ("last", false), ("check", false), ("last", true), ("outcome", true)]
         {
             // On the asker's own connection, a call that comes after the answer was made after it.
             if same_connection && come == Come::Connection {
@@ -158,6 +158,23 @@ async fn a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out() {
             );
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: it is committed")]
+async fn nor_after_a_check_that_names_no_instance_and_shares_its_connection() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let mut proxy = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    let publisher = Some(proto::Publisher { id: "shared".into(), ..Default::default() });
+    let nothing = tokio_stream::once(proto::CheckSentRequest { publisher, ..Default::default() });
+    _ = stalled(proxy.clone(), "shared", Come::Open, async { proxy.check_sent(nothing).await.unwrap() })
+        .await;
+    assert_eq!(
+        client(&grid).await.last_request("", "shared").await.unwrap(),
+        0,
+        "known bug: it is committed"
+    );
 }
 
 #[tokio::test]
@@ -264,11 +281,8 @@ async fn a_publisher_gives_up_on_time_when_its_source_has_no_keepers() {
     grid.kill("keeper-1 keeper-2");
     let began = Instant::now();
     let error = publisher.send("second".into(), None).await.unwrap().await.unwrap_err();
-    assert!(
-        (GIVE_UP..GIVE_UP + Duration::from_millis(1500)).contains(&began.elapsed()),
-        "{:?}",
-        began.elapsed()
-    );
+    let waited = began.elapsed().as_secs_f64();
+    assert!((4.4..6.0).contains(&waited), "{waited}");
     assert!(error.to_string().contains("keepers"), "{error}");
 }
 

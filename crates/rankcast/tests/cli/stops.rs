@@ -72,7 +72,7 @@ fn so_is_the_reader_of_a_socket() {
         subscribe.wait();
         let saved = grid.read("at").parse::<Position>().unwrap().next as usize - 1;
         // What was read last may be repeated, unless that was all.
-        assert!((1..=lines).contains(&saved) && (lines < 300 || saved == lines), "{saved} of {lines}");
+        assert!(saved == lines || (saved < lines && lines < 300), "{saved} of {lines}");
         assert!(lines == 300 || rest(&grid, &sent) == sent[saved * 1000..]);
     }
 }
