@@ -19,6 +19,11 @@ relay's statement can tell them apart. For a flight of format 4, a part now come
 - A child that was away may lack the flight's plan. It asks its neighbours for it, and judges the parts that follow.
 - What a relay sends, and what the child demands, both follow from the flight's topology. So raising or lowering the format cannot get an honest relay named.
 
+**Holes in that fix.**
+
+- A part waits in the pool for others. If its sender got a new key meanwhile, the false bytes were held against that one, and a monitor named the reinstated relay. A part now keeps the key that sealed it.
+- Each spoiled part under an unknown plan asked every relay for it: 516 requests for 300 parts. Those spend the link's quota for plans, so a new plan could be dropped for as long as the catch-up lasted. It now asks five times a second.
+
 **Left.** Parts whose pool never decodes are `refused` or unused, and not audited. Parts name only the first liar on their way, and nobody under a plan older than the newest four.
 
 **Cost.** Format 4 has a new kind of repair. A part carries its trail, which is a few hundred bytes on a short path and about 32 KB at most on a mesh of 160 relays. Trails count in a relay's store, and one of over

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rankcast_codec::{Shape, Truth};
 use rankcast_evidence::emission_root;
-use rankcast_topology::{Format, Hash, LinkId, Signed, Verified};
+use rankcast_topology::{Format, Hash, LinkId, PublicKey, Signed, Verified};
 use rankcast_wire::{Batch, FlightHeader};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ pub(super) struct Part {
     /// Its own, since the source may have sent the batch in several flights.
     pub header: Signed<FlightHeader>,
     index: u8,
+    /// The key that sealed it. Its sender may have another by the time that it is judged.
+    sender: PublicKey,
     /// No more than n.
     pub packets: Bytes,
     /// Of all the packets that came.
@@ -29,6 +31,8 @@ pub(super) struct Part {
 pub struct SpoiledPart {
     /// The link that brought it.
     pub link: LinkId,
+    /// The key that sealed it.
+    pub sender: PublicKey,
     /// The true batch, under the header that the part came with.
     pub batch: Batch,
     /// The errors' rank.
@@ -47,11 +51,13 @@ impl Part {
         shape: Shape,
         emission: &[&[u8]],
         trail: Bytes,
+        sender: PublicKey,
     ) -> Self {
         let whole = emission.iter().copied().filter(|packet| packet.len() == shape.packet_len());
         Self {
             header: header.signed().clone(),
             index,
+            sender,
             packets: emission[..emission.len().min(shape.n)].concat().into(),
             root: emission_root(Format::Four, whole),
             trail: Some(trail).filter(|trail| trail.len() <= MAX_TRAIL_BYTES).unwrap_or_default(),
@@ -71,6 +77,13 @@ impl Part {
         );
         let packets = Vec::from_iter(self.packets.chunks_exact(shape.packet_len()));
         let rank = Truth::new(shape, batch.payload()).error(&packets)?.rank();
-        (rank > 0).then_some(SpoiledPart { link, batch, rank, root: self.root, trail: self.trail })
+        (rank > 0).then_some(SpoiledPart {
+            link,
+            sender: self.sender,
+            batch,
+            rank,
+            root: self.root,
+            trail: self.trail,
+        })
     }
 }

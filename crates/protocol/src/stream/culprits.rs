@@ -5,15 +5,27 @@ use rankcast_carry::MissingPlan;
 use rankcast_evidence::{Tainted, Terms, TrailAuditor};
 use rankcast_order::{Corrected, SpoiledPart};
 use rankcast_topology::{Format, Role};
-use rankcast_wire::{Batch, Identity, Lane};
+use rankcast_wire::{Batch, Budget, Identity, Lane};
 
 use super::plans::Plans;
 use crate::{Note, Output, mesh::docket::takes_proofs_under};
 
+/// Requests a second for the plans of parts. They spend a link's quota for plans, of which this is a tenth, and a plan
+/// that finds it empty is dropped.
+const PLAN_REQUESTS: f64 = 5.0;
+
 /// It remembers whom it has convicted. Start a new one with each topology, since proofs that rest on a former
 /// operator may have to be made again.
-#[derive(Default)]
-pub struct Culprits(TrailAuditor);
+pub struct Culprits {
+    auditor: TrailAuditor,
+    plan_requests: Budget,
+}
+
+impl Default for Culprits {
+    fn default() -> Self {
+        Self { auditor: TrailAuditor::default(), plan_requests: Budget::new(PLAN_REQUESTS, 1) }
+    }
+}
 
 impl Culprits {
     pub fn audit(&mut self, tainted: &Tainted, me: &Identity, plans: &mut Plans, out: &mut Output) {
@@ -21,7 +33,7 @@ impl Culprits {
         if !takes_proofs_under(&me.mesh, tainted.terms.plan().mesh.signer) {
             return;
         }
-        let proofs = self.0.audit(tainted, &mut out.io);
+        let proofs = self.auditor.audit(tainted, &mut out.io);
         plans.follow_up(Vec::new(), proofs, out);
     }
 
@@ -38,8 +50,10 @@ impl Culprits {
     }
 
     pub fn part(&mut self, part: SpoiledPart, me: &Identity, plans: &mut Plans, out: &mut Output) {
-        let (SpoiledPart { link, batch, rank, root, trail }, hash) = (&part, part.batch.header().plan);
+        let (SpoiledPart { link, sender, batch, rank, root, trail }, hash) =
+            (&part, part.batch.header().plan);
         match tainted(batch.clone(), *rank, trail.clone(), plans) {
+            None if !self.plan_requests.take(out.io.now, 1) => {}
             // A node that was away has missed plans. With this one, it can judge the parts that follow.
             None => {
                 let relays = me.mesh.neighbours(me.node).iter().filter(|far| far.role == Role::Relay);
@@ -51,7 +65,7 @@ impl Culprits {
             }
             Some(tainted) if tainted.terms.format() < Format::Four => {}
             Some(tainted) if tainted.is_signed_for(*root) => self.audit(&tainted, me, plans, out),
-            Some(_) => out.notes.extend(Note::distrust(me, *link).map(|note| (Lane::Mesh, note))),
+            Some(_) => out.notes.push((Lane::Mesh, Note::Distrust(*link, *sender))),
         }
     }
 }
