@@ -22,6 +22,9 @@ before a dead link is found down, which sending a sample to the children could n
 - It counts those errors apart. As `corrected` they would have raised `ErrorsWithoutAName`, since monitors explain only receivers' errors.
 - A relay cannot make inquiries. So no stage decodes below an unconvicted relay that has passed on a liar's errors.
 
+**A hole in it.** Monitors repeated `refused` and `corrected_at_t` for receivers alone. So behind a decoding relay, errors above t showed neither in `rankcast status` nor in alerts that read only
+monitors' pages. Both now include relays. The console's `refused` figure is still the receivers'.
+
 **Weighed on paper, and not built.**
 
 - *Inverting the mix.* With the parents' leaves, m outputs give the m inputs, and a mismatch convicts. But the liar chooses m. Every slice has a spare, so it can cite n + 1 packets and

@@ -23,14 +23,15 @@ const LINK_TOTALS: [LinkTotal; 4] = [
     ("link_damaged", "Datagrams that failed their seal or checksum", |health| health.damaged),
 ];
 
-/// The counters that alerts read, which a monitor repeats for each receiver. Other roles have only the first three.
+/// The counters that alerts read, which a monitor repeats for each receiver. Relays, which decode below a convicted
+/// liar, have the first five, and other roles the first three.
 const REPORTED: [Counter; 10] = [
     Counter::Overflowed,
     Counter::FramesShed,
     Counter::FlightsShed,
     Counter::Refused,
-    Counter::Corrected,
     Counter::CorrectedAtT,
+    Counter::Corrected,
     Counter::Expired,
     Counter::Repaired,
     Counter::Timed,
@@ -164,7 +165,11 @@ impl Page {
         let unheard = others().map(|node| (vec![subject(node)], flag(node.unheard)));
         self.gauges("unheard", "Whether another node has gone quiet", unheard);
         let totals = others().filter(|node| node.version.is_some()).flat_map(|node| {
-            let counters = if node.role == Role::Receiver { &REPORTED[..] } else { &REPORTED[..3] };
+            let counters = match node.role {
+                Role::Receiver => &REPORTED[..],
+                Role::Relay => &REPORTED[..5],
+                _ => &REPORTED[..3],
+            };
             counters.iter().map(move |counter| {
                 let total = node.counters.get(counter.name()).copied().unwrap_or(0);
                 (vec![subject(node), ("counter", counter.name().into())], total)

@@ -55,6 +55,8 @@ fn a_monitor_alone_shows_everything_that_the_alert_rules_read() {
     for line in [
         r#"rankcast_reported_alarm{node="m",subject="r",kind="send_error"} 1.0"#,
         r#"rankcast_reported_total{node="m",subject="x",counter="expired"} 0"#,
+        r#"rankcast_reported_total{node="m",subject="r",counter="refused"} 0"#,
+        r#"rankcast_reported_total{node="m",subject="r",counter="corrected_at_t"} 0"#,
         r#"rankcast_stream_state{node="m",subject="x",role="receiver",stream="s"} 3.0"#,
         r#"rankcast_gap{node="m",subject="x"} 0.0"#,
         r#"rankcast_unheard{node="m",subject="y"} 1.0"#,

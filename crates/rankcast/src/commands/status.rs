@@ -35,6 +35,7 @@ pub fn run(args: Args) -> Result<()> {
     println!("As {} sees it, under topology version {}", status.node, status.version);
     list("Named relays", named(&status), usize::MAX);
     list("Errors enter on", status.entry_links.clone(), limit);
+    list("Relays that refused errors above t", refusing(&status), limit);
     list("Bad links", bad_links(&status), limit);
     list("Nodes in trouble", troubled(&status), limit);
     list("Alarms in the last 10 minutes", alarms(&status), limit);
@@ -63,6 +64,12 @@ fn named(status: &Status) -> Vec<String> {
                 .map(|relay| format!("({relay} is not named, but could not be cleared)")),
         )
         .collect()
+}
+
+/// Receivers behind such a relay only find the batch short, so their own counts do not show it.
+fn refusing(status: &Status) -> Vec<String> {
+    let line = |node: &NodeStatus| Some(format!("{}: refused {}", node.name, node.counters.get("refused")?));
+    status.nodes.iter().filter(|node| node.role == Role::Relay).filter_map(line).collect()
 }
 
 fn bad_links(status: &Status) -> Vec<String> {
@@ -128,4 +135,25 @@ fn receivers(status: &Status) -> Vec<String> {
         )
     };
     receivers.into_iter().map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_that_refused_errors_is_listed() {
+        let node = |name, role, counters| json!({ "name": name, "role": role, "unheard": false, "counters": counters, "rates": {}, "streams": {} });
+        let nodes = [
+            node("decoder", "relay", json!({ "refused": 7 })),
+            node("other", "relay", json!({})),
+            node("x", "receiver", json!({ "refused": 1 })),
+        ];
+        let status = json!({
+            "node": "m", "version": 1, "named": [], "unverifiable": [], "bad_links": [], "entry_links": [], "nodes": nodes,
+        });
+        assert_eq!(refusing(&serde_json::from_value(status).unwrap()), ["decoder: refused 7"]);
+    }
 }
