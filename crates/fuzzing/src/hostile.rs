@@ -14,7 +14,7 @@ use rankcast_protocol::{Input, Machine, Output, PlanMessage, machine};
 use rankcast_sim::{Conditions, Happening, World};
 use rankcast_topology::{Mesh, NodeId, PlanKind, Role, Sample, Signed, StreamId, draft::Capacity};
 use rankcast_wire::{
-    Action, Budget, Event, Identity, Lane, Time, Topic,
+    Action, Budget, Counter, Event, Identity, Lane, Time, Topic,
     api::{Answer, Delivery, Publish, Request, Start},
     decode,
 };
@@ -260,7 +260,18 @@ pub fn run_with_turns(seed: u64) {
     besiege(&sample, ["a", "b", "c"][seed as usize % 3], seed, ChaCha8Rng::seed_from_u64(seed));
 }
 
-fn besiege(sample: &Sample, relay: &'static str, seed: u64, mut rng: ChaCha8Rng) {
+/// The same, where the hostile relay is the only way to a further receiver, so that its child must decode once it is
+/// convicted. Returns how many errors that child removed.
+///
+/// # Panics
+/// As [`run`] does. That receiver may get nothing, but nothing wrong.
+pub fn run_unavoidable(seed: u64) -> u64 {
+    let sample = sample().link("a", "f").link("f", "g").receiver("w", &["g"]);
+    let siege = besiege(&sample, "a", seed, ChaCha8Rng::seed_from_u64(seed));
+    siege.world.counters(siege.node("f"))[Counter::CorrectedByRelay]
+}
+
+fn besiege(sample: &Sample, relay: &'static str, seed: u64, mut rng: ChaCha8Rng) -> Siege {
     let layers = if rng.random() { LAYERS.to_vec() } else { LAYERS.sample(&mut rng, 2).copied().collect() };
     let chance = rng.random_range(0.05..0.9);
     let mut siege = Siege::new(sample, Hostility { relay, layers, chance, seed }, |_, _, lane| lane);
@@ -275,6 +286,7 @@ fn besiege(sample: &Sample, relay: &'static str, seed: u64, mut rng: ChaCha8Rng)
         assert_eq!(siege.delivered[&siege.node(name)], siege.sizes.len(), "batches at {name}");
     }
     siege.world.request(siege.node("m"), Lane::Mesh, Request::Status { ticket: 0 });
+    siege
 }
 
 #[cfg(test)]

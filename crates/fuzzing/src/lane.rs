@@ -10,6 +10,7 @@ use rankcast_wire::{Action, MAX_MESSAGE_BYTES, api::Request};
 
 use crate::{
     layers::{Forger, LAYERS},
+    parts,
     pieces::cargo,
     recording::{RECORDING, Tape},
 };
@@ -51,7 +52,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for (place, (tape, at, key)) in (0_u16..).zip(&*PLACES) {
         for (number, layer) in (0..).zip(LAYERS) {
             forger(key).rewrite(&tape.inputs[*at].2, layer, &mut |bytes| {
-                seeds.push([&place.to_le_bytes()[..], &[number], bytes].concat());
+                let forms = [bytes.to_vec()].into_iter().chain(parts::spoiled(bytes));
+                seeds.extend(forms.map(|form| [&place.to_le_bytes()[..], &[number], &form].concat()));
                 bytes.to_vec()
             });
         }
@@ -60,10 +62,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn run(data: &[u8]) {
-    let &[low, high, layer, ref bytes @ ..] = data else { return };
+    play(data);
+}
+
+/// Returns all that the lane put out, if the input could be sent.
+fn play(data: &[u8]) -> Option<Output> {
+    let &[low, high, layer, ref bytes @ ..] = data else { return None };
     let (tape, at, key) = &PLACES[usize::from(u16::from_le_bytes([low, high])) % PLACES.len()];
     let (layer, (now, wall, honest)) = (LAYERS[usize::from(layer) % LAYERS.len()], &tape.inputs[*at]);
-    let Some(forged) = forger(key).rewrite(honest, layer, &mut |_| bytes.to_vec()) else { return };
+    let forged = forger(key).rewrite(honest, layer, &mut |_| bytes.to_vec())?;
 
     // The recorded disk answered requests that the lane may no longer make.
     let after = tape.inputs[*at..].iter().filter(|(.., input)| !matches!(input, Input::Disk(_)));
@@ -79,13 +86,29 @@ pub fn run(data: &[u8]) {
     }
     lane.handle(Input::Request(Request::Status { ticket: 0 }), &mut out);
     let too_long =
-        |action| matches!(action, Action::Message { bytes, .. } if bytes.len() > MAX_MESSAGE_BYTES);
-    assert!(!out.io.actions.into_iter().any(too_long));
+        |action: &Action| matches!(action, Action::Message { bytes, .. } if bytes.len() > MAX_MESSAGE_BYTES);
+    assert!(!out.io.actions.iter().any(too_long));
+    Some(out)
 }
 
 #[cfg(test)]
 mod tests {
+    use rankcast_order::message::{Body, RepairMessage};
+    use rankcast_protocol::Note;
+    use rankcast_wire::decode;
+
     use super::*;
+
+    #[test]
+    fn a_seed_takes_a_spoiled_part_as_far_as_its_trail() {
+        let is_part = |seed: &Vec<u8>| {
+            matches!(decode(&seed[3..]), Some(RepairMessage::Batches { batches, .. })
+                if matches!(batches[..], [(_, Body::Vouched { .. }), ..]))
+        };
+        let mut notes =
+            seeds().into_iter().filter(is_part).filter_map(|seed| play(&seed)).flat_map(|out| out.notes);
+        assert!(notes.any(|(_, note)| matches!(note, Note::Distrust(..))));
+    }
 
     #[test]
     fn the_seeds_hold_every_topic_and_every_layer() {

@@ -10,12 +10,13 @@ mod layers;
 mod link;
 mod mutate;
 mod offers;
+mod parts;
 mod pieces;
 mod progress;
 mod pulse;
 mod recording;
 
-pub use hostile::{run as hostile_mesh, run_with_turns as hostile_rota};
+pub use hostile::{run as hostile_mesh, run_unavoidable as hostile_cut, run_with_turns as hostile_rota};
 pub use mutate::mutate;
 
 /// One fuzzer's work.

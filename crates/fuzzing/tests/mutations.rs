@@ -5,7 +5,8 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    DISK, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY, Target, hostile_mesh, hostile_rota, mutate,
+    DISK, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY, Target, hostile_cut, hostile_mesh,
+    hostile_rota, mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -76,6 +77,11 @@ fn a_relay_and_a_receiver_that_sign_garbage_break_no_promise() {
 #[test]
 fn nor_do_they_where_flights_take_turns() {
     all(6, hostile_rota);
+}
+
+#[test]
+fn nor_where_the_relay_cannot_be_avoided_and_its_child_decodes() {
+    assert!(cases(6).map(hostile_cut).sum::<u64>() > 0, "no relay decoded");
 }
 
 #[test]
