@@ -17,7 +17,7 @@ every node behind it, though a longer way existed. A sole uplink could show a no
 **Not chosen.** Flooding the words of nodes that a monitor misses: an overloaded mesh would feed on it. Sending every other word by the detour: a relay that drops words there would
 hide half of them, where it hid none before.
 
-**Left.** An alarm is only in its node's own log if the node restarts before a monitor is reached, or, below format 4, if that takes over 10 minutes. One monitor's call starts the time for all.
+**Left.** An alarm is only in its node's own log if the node restarts before a monitor is reached, which an expected failure shows, or, below format 4, if that takes over 10 minutes. One monitor's call starts the time for all.
 Three relays, one on each way, can still hide a node, which then shows as `unheard`. More ways in turn would each be used too seldom to keep it heard.
 A relay on the shortest way that gets its own copy to the detour first, with false links, can do the same.
 

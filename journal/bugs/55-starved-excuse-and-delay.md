@@ -21,9 +21,17 @@ Counting lateness only at a receiver that lives on repair missed the delayer of 
 **Not chosen.** Believing any excuse for some seconds only: behind a liar with no way round it, every honest link would be reported in turn. Having every relay report a late input:
 a slow mesh would bring plan after plan, though no receiver gained by it. Dating flights by wall clocks, which may be wrong.
 
-**Left.** A relay that hears heartbeats only through the delayer has its own link reported and avoided, which an expected failure shows. A delay that stays within the allowance is not reported. A relay that reports
-each of its inputs as down in turn stays in plans, and shows as links that flap.
+**Left.** A delay that stays within the allowance is not reported. These have expected failures:
 
-**Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. No format changes. 4 KB for each stream at each node. A relay of an older release does not name what starves it until it would have anyway, so its link can be reported for a moment.
+- A relay that hears heartbeats only through the delayer has its own link reported and avoided. That needs no liar: a link before it that turns 500 ms slower than declared does the same.
+  df1fb0e reported nothing there, and stayed on the slow way, with a p50 of 216 ms where it is now 11.
+- A relay that reports each of its inputs as down in turn stays in plans, and shows as links that flap. With turns of 5 s, 992 of 1,000 batches came by repair.
+
+**Tried for the first.** Dating a relay's news by how much longer than usual heartbeats take changed nothing, as a flight comes before its heartbeat. Counting every flight as late while they do
+named the slow link in 9 of 12 runs, but the sound one too in all 12: the relay learns of the delay only after it, and by then its receiver's charge stands. Having receivers pass heartbeats up
+was not built. The relay's copies from upstream would then be old, and it would drop its only route for repairs.
+
+**Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. So can the links out of a relay that is short of processor time, or those that are overfilled:
+7 of 38 runs with slow nodes or links and no liar showed some, against 2 on df1fb0e. In 63 drawn scenarios with no liar it was 2 on each. No format changes. 4 KB for each stream at each node. A relay of an older release does not name what starves it until it would have anyway, so its link can be reported for a moment.
 
 **Tests.** `crates/sim/tests/mesh/withholding.rs`, `only_a_withholders_own_links_are_reported_in_a_generated_mesh`, `scenarios/relay-delays-everything.toml`, and `a_charge_is_withdrawn_at_once_or_it_would_outlast_the_senders_excuse`.

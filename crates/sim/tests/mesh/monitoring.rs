@@ -249,6 +249,23 @@ fn three_relays_that_drop_progress_hide_nobody_who_has_a_fourth_path() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: the alarm is lost")]
+fn an_alarm_reaches_a_monitor_that_was_away_until_its_node_had_restarted() {
+    let mut rig = a_trunk();
+    rig.load(1000);
+    ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    *rig.world.disk(rig.id("s-k1")) = Default::default();
+    rig.world.start(rig.id("s-k1"));
+    rig.wait(20_000);
+    assert!(raised(&rig, "s-k1", "disk_refilled"));
+    rig.world.kill(rig.id("s-k1"));
+    ["m", "s-k1"].into_iter().for_each(|name| rig.world.start(rig.id(name)));
+    rig.wait(30_000);
+    assert_eq!(unheard(&mut rig), [""; 0]);
+    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"], "known bug: the alarm is lost");
+}
+
+#[test]
 fn an_alarm_reaches_a_monitor_that_was_away_for_a_quarter_of_an_hour() {
     let mut rig = a_trunk();
     rig.load(1000);

@@ -13,10 +13,10 @@ use rankcast_lab::{
     liar,
     scenario::{Amount, Liar, LieKind},
 };
-use rankcast_protocol::{Finding, Findings, Input, MeshMessage, Note, Report};
+use rankcast_protocol::{Finding, Findings, Input, MeshMessage, Note, Output, Report};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Role, Sample, StreamId, Verified};
-use rankcast_wire::{Action, Counter, Event, LinkFault, Topic};
+use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Topic};
 
 use crate::{
     rig::{Always, Rig, two_paths},
@@ -42,20 +42,29 @@ fn assert_planned_around(rig: &mut Rig) {
     assert!(repaired < all / 4, "the withholder stays in the plan, and {repaired} of {all} were repaired");
 }
 
-/// `a` sends no frames, and signs that it is starved, with this finding about its link from a neighbour.
+fn gossips(out: &Output) -> bool {
+    out.io.actions.iter().any(|action| matches!(action, Action::Message { topic: Topic::Gossip, .. }))
+}
+
+/// Signs that this node is starved, with this finding about its link from a neighbour.
+fn send_excuse(me: &Identity, number: u64, cause: Option<&(&str, Finding)>, out: &mut Output) {
+    let neighbours = me.mesh.neighbours(me.node);
+    let link = |name| neighbours.iter().find(|far| me.mesh.node_name(far.node) == name).unwrap().link;
+    let links = cause.iter().map(|(name, finding)| (link(*name), finding.clone())).collect();
+    let findings = Findings { links, starved: vec![STREAM] };
+    let report = Report { deployment: me.mesh.deployment, node: me.node, number, findings };
+    let excuse = MeshMessage::Report(Verified::sign(report, &me.key).signed().clone());
+    neighbours.iter().for_each(|far| out.io.send(far.link, Topic::Gossip, &excuse));
+}
+
+/// `a` sends no frames, and gives this cause.
 fn with_excuse(sample: &Sample, cause: Option<(&'static str, Finding)>) -> Rig {
     rig_with(sample, &["a"], move |honest, me, _| {
-        let neighbours = me.mesh.neighbours(me.node).to_vec();
-        let link = |name| neighbours.iter().find(|far| me.mesh.node_name(far.node) == name).unwrap().link;
-        let links = cause.iter().map(|(name, finding)| (link(*name), finding.clone())).collect();
-        let findings = Findings { links, starved: vec![STREAM] };
-        let report = Report { deployment: me.mesh.deployment, node: me.node, number: u64::MAX, findings };
-        let excuse = MeshMessage::Report(Verified::sign(report, &me.key).signed().clone());
+        let (me, cause) = (me.clone(), cause.clone());
         tampered(honest, move |honest, input, out| {
             honest.handle(input, out);
-            let gossips = |action: &Action| matches!(action, Action::Message { topic: Topic::Gossip, .. });
-            if out.io.actions.iter().any(gossips) {
-                neighbours.iter().for_each(|far| out.io.send(far.link, Topic::Gossip, &excuse));
+            if gossips(out) {
+                send_excuse(&me, u64::MAX, cause.as_ref(), out);
             }
             out.io.actions.retain(|action| !matches!(action, Action::Frames { .. }));
         })
@@ -84,6 +93,39 @@ fn a_link_that_does_not_feed_a_relay_is_no_excuse() {
         assert_planned_around(&mut rig);
         assert_eq!(charged(&rig), shown);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the withholder stays in the plan")]
+fn a_relay_that_reports_each_input_down_in_turn_is_planned_around() {
+    let relays = Sample::new().stream("s", &["p", "q"]).link("p", "a").link("q", "a");
+    let relays = relays.link("p", "b").link("b", "c").link("c", "d");
+    let sample = relays.receiver("x", &["a", "d"]).attach("m", Role::Monitor, &["b"]);
+    let repaired = |inputs: &'static [&str]| {
+        let mut rig = rig_with(&sample, &["a"], move |honest, me, _| {
+            let (me, mut began) = (me.clone(), None);
+            tampered(honest, move |honest, input, out| {
+                // Its honest lane would answer its false report with a true one.
+                if !matches!(input, Input::Message { topic: Topic::Gossip, .. }) {
+                    honest.handle(input, out);
+                }
+                if gossips(out) {
+                    let turn = out.io.now.since(*began.get_or_insert(out.io.now)).as_secs() / 5;
+                    let cause =
+                        (inputs[turn as usize % inputs.len()], Finding { down: true, ..Finding::default() });
+                    send_excuse(&me, u64::MAX - 100 + turn, Some(&cause), out);
+                }
+                out.io.actions.retain(|action| !matches!(action, Action::Frames { .. }));
+            })
+        });
+        rig.load(25_000);
+        let before = rig.world.counters(rig.id("x"))[Counter::Repaired];
+        rig.load(20_000);
+        rig.world.counters(rig.id("x"))[Counter::Repaired] - before
+    };
+    assert!(repaired(&["q"]) < 250, "one input is an excuse for good");
+    let all = repaired(&["p", "q"]);
+    assert!(all < 250, "known bug: the withholder stays in the plan, and {all} of 1000 were repaired");
 }
 
 /// The liar `h` comes before three honest relays.
@@ -170,14 +212,36 @@ fn the_delayer_of_a_sparse_stream_is_reported_though_receivers_wait_for_it() {
     assert_eq!(charged(&rig), ["h>r1"]);
 }
 
+/// `r` hears heartbeats only from `h`, and its receiver hears them by another way too.
+fn with_one_way_to_a_relay() -> Sample {
+    let relays = Sample::new().stream("s", &["h", "b"]).link("h", "r").link("b", "d").link("d", "e");
+    relays.receiver("x", &["r", "e"]).attach("m", Role::Monitor, &["b", "e"])
+}
+
 #[test]
 #[should_panic(expected = "known bug: an honest relay's link is reported")]
 fn a_relay_that_hears_only_a_delayer_is_not_reported() {
-    let relays = Sample::new().stream("s", &["h", "b"]).link("h", "r").link("b", "d").link("d", "e");
-    let sample = relays.receiver("x", &["r", "e"]).attach("m", Role::Monitor, &["b", "e"]);
-    let (mut rig, _) = with_liar(&sample, delaying(0.8));
+    let (mut rig, _) = with_liar(&with_one_way_to_a_relay(), delaying(0.8));
     assert_planned_around(&mut rig);
     assert_eq!(charged(&rig), ["h>r"], "known bug: an honest relay's link is reported");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an honest relay's link is reported")]
+fn a_relay_that_hears_only_by_a_link_that_has_turned_slow_is_not_reported() {
+    let mut rig = Rig::new(&with_one_way_to_a_relay());
+    rig.load(2000);
+    slow_down(&mut rig, ["h", "r"], 500);
+    assert_planned_around(&mut rig);
+    assert_eq!(charged(&rig), ["h>r"], "known bug: an honest relay's link is reported");
+}
+
+fn slow_down(rig: &mut Rig, [a, b]: [&str; 2], delay_ms: u64) {
+    for (from, to) in [(a, b), (b, a)] {
+        let link = rig.mesh.neighbours(rig.id(from)).iter().find(|far| far.node == rig.id(to)).unwrap().link;
+        let long = Conditions { delay: Duration::from_millis(delay_ms), ..Conditions::default() };
+        rig.world.set_conditions(link, rig.id(from), long);
+    }
 }
 
 #[test]
@@ -187,11 +251,7 @@ fn a_feed_that_takes_as_long_as_declared_is_not_late() {
     sample.draft.links.last_mut().unwrap().drained = true;
     sample.draft.links.iter_mut().find(|link| link.name == "h--r1").unwrap().delay_ms = 700.0;
     let mut rig = Rig::new(&sample);
-    for (from, to) in [("h", "r1"), ("r1", "h")] {
-        let link = rig.mesh.neighbours(rig.id(from)).iter().find(|far| far.node == rig.id(to)).unwrap().link;
-        let long = Conditions { delay: Duration::from_millis(700), ..Conditions::default() };
-        rig.world.set_conditions(link, rig.id(from), long);
-    }
+    slow_down(&mut rig, ["h", "r1"], 700);
     rig.wait(5000);
     rig.load(15_000);
     assert!(rig.world.counters(rig.id("x"))[Counter::Repaired] > 500, "repair was not ahead");
