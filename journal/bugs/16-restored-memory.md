@@ -37,7 +37,13 @@ A claim and a mark carry it, and a source passes on what other keepers told it. 
 and has claimed no later one. So the keeper has forgotten no promise that anybody can use, and no entry beyond the writer's last. It takes that entry and the commit mark, and counts.
 A source whose keepers' clocks leap ahead of its own may have been restored too, and remembers only from then.
 
-**What is left.** The argument takes each source to have one copy. If a second took over with two keepers, out of the hearing of all other nodes, and one of those is then put back while the other and the copy stay away,
+**Three holes in that**, each of which gave a number two contents after a standby's takeover. Operators could take the dead standby out of the topology, and the old writer's word was then enough.
+A keeper now asks every source that it has known since a mark last found it counting. And a standby that was restored too, to before a restart of every keeper, had no clock left to compare, and claimed
+to remember all. A source now remembers only from when it first heard of one of the keepers' present incarnations.
+One whose clock was set right after its restore saw no leap either. That looks like a pause, so a source also remembers only from the end of its last pause of over a second.
+
+**What is left.** A keeper does not ask a standby that was added after its snapshot, until it has that topology again.
+The argument also takes each source to have one copy. If a second took over with two keepers, out of the hearing of all other nodes, and one of those is then put back while the other and the copy stay away,
 the rest see exactly what they see after a freeze. So a sighting that shows the keeper to have run after its snapshot rules the sources' word out, and so does a later epoch that any relay has shown a source.
 Closing the rest means halting at every freeze while a keeper is dead.
 
@@ -63,7 +69,7 @@ A sighting in each entry would give each keeper its own pieces to encode, and a 
 
 ## Cost
 
-With one of three keepers dead, a freeze of another's virtual machine still halts the stream if the writer restarts or freezes with it, or a standby is dead too. Those cannot be told from a loss.
+With one of three keepers dead, a freeze of another's virtual machine still halts the stream if the writer restarts or freezes with it, if a source is paused for over a second meanwhile, or if a standby is dead too. Those cannot be told from a loss.
 A commit waits for the next mark if the last two were lost. Opening an epoch sends one more mark, and a report has one more byte.
 An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a report 10, or up to 150 when it goes as a message.
 
@@ -72,7 +78,7 @@ An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a re
 In `log/tests/sim/restoring.rs`: `a_source_restored_to_a_recent_snapshot_uses_no_number_twice`, `what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing`,
 `a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up` and `nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace`.
 
-The tests from `a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark` to the end of that file cover the two later fixes. The last is an expected failure.
+The tests from `a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark` to the end of that file cover the two later fixes. One is an expected failure.
 `pauses_cuts_and_drift_halt_no_stream_that_has_a_keeper_dead` in `chaos.rs` looks for keepers that merge without cause.
 
 `nor_with_a_machine_that_is_put_back_to_a_snapshot` in `chaos.rs` restores one in the middle of random faults, and passes on 1,500 seeds. It guards the new rules only: 300 seeds did not find the old bugs.

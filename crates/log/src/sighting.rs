@@ -57,10 +57,17 @@ pub struct Sightings {
     /// Each keeper's sighting, and when it was made.
     known: BTreeMap<NodeId, (Sighting, Time)>,
     /// When a keeper's clock last leapt ahead of this member's, as it does if this member has gone back in time.
-    pub steady_since: Time,
+    leapt: Time,
+    /// When it first heard of each keeper's present incarnation.
+    met: BTreeMap<NodeId, Time>,
 }
 
 impl Sightings {
+    /// Since when this member is known not to have gone back in time. Only an incarnation that it knew before can show that.
+    pub fn steady_since(&self) -> Time {
+        self.leapt.max(self.met.values().copied().min().unwrap_or_default())
+    }
+
     pub fn of(&self, keeper: NodeId, now: Time) -> Option<Sighting> {
         self.known.get(&keeper).map(|&(sighting, at)| sighting.after(now.since(at)))
     }
@@ -68,6 +75,7 @@ impl Sightings {
     /// Forgets keepers that have left. One that joins again would be sent to a second incarnation, and not pass for new.
     pub fn keep_only(&mut self, keepers: &[NodeId]) {
         self.known.retain(|keeper, _| keepers.contains(keeper));
+        self.met.retain(|keeper, _| keepers.contains(keeper));
     }
 
     /// Those of some keepers, to be told to another member.
@@ -80,7 +88,10 @@ impl Sightings {
         for (keeper, theirs) in told.into_iter().filter(|(keeper, _)| keepers.contains(keeper)) {
             let ours = self.of(keeper, now).unwrap_or(theirs);
             if ours.of == theirs.of && theirs.due.since(ours.due) > SLEEP {
-                self.steady_since = now;
+                self.leapt = now;
+            }
+            if ours.of < theirs.of || !self.met.contains_key(&keeper) {
+                self.met.insert(keeper, now);
             }
             let joined = ours.join(theirs);
             self.known.insert(keeper, (joined, now));

@@ -1,7 +1,7 @@
 //! A keeper whose clock has stood still may have been put back to a snapshot, and merges again. A dead peer would then
 //! halt the stream. But only sources act on what a keeper promises or stores, so together they can stand in for that peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::NodeId;
 use rankcast_wire::Time;
@@ -26,7 +26,7 @@ impl Doubt {
 
     /// The writer's account, if that covers all that the keeper can have been counted for. It does if no source knows of
     /// a later epoch, and every other source remembers back to when that writer was last confirmed.
-    pub fn cover(&self, sources: &[NodeId], began: Time) -> Option<Writing> {
+    pub fn cover(&self, sources: &BTreeSet<NodeId>, began: Time) -> Option<Writing> {
         let writers =
             self.accounts.iter().filter_map(|(&source, (account, _))| Some((source, account.writing?)));
         let (writer, writing) = writers.max_by_key(|(_, writing)| writing.tip)?;

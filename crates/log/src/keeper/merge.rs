@@ -52,6 +52,7 @@ impl Replica {
     /// Follows the topology's list of keepers.
     pub fn regroup(&mut self, group: &Group, out: &mut Outbox) {
         let keepers = &group.stream.keepers;
+        self.sources.extend(&group.stream.sources);
         // A majority of three need not overlap a majority of the five before.
         if keepers.len() < self.incarnations.len() {
             self.merge = Some(Merge::new(out.now));
@@ -226,8 +227,7 @@ impl Replica {
         let by_order =
             era > 0 && whole + usize::from(self.whole) >= quorum && out.now.since(began) >= SILENCE;
         let founding = !self.fence.reached(era) && (everyone || by_order);
-        let cover =
-            self.merge.as_ref().and_then(|merge| merge.doubt.as_ref()?.cover(&group.stream.sources, began));
+        let cover = self.merge.as_ref().and_then(|merge| merge.doubt.as_ref()?.cover(&self.sources, began));
         let vouched = cover.filter(|writer| {
             let holds = writer.tip <= tip && has((writer.tip, writer.history));
             holds && writer.tip.epoch == self.fence.epoch && merged.len() + 1 >= quorum

@@ -1,7 +1,7 @@
 //! A keeper that has read its disk: how it answers sources, and what it writes and tells.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -59,6 +59,8 @@ pub struct Replica {
     /// Its peers among three of which it has heard no new incarnation since it went to five, each with the era then.
     /// It is emptied whenever this keeper may have forgotten one.
     pub unmoved: BTreeMap<NodeId, u16>,
+    /// The stream's sources since a mark last found it counting. It may have forgotten a promise to one that has left.
+    pub sources: BTreeSet<NodeId>,
     /// Present until this incarnation counts.
     pub merge: Option<Merge>,
     pub catch_up: CatchUp,
@@ -104,6 +106,7 @@ impl Replica {
             peers: BTreeMap::new(),
             joined: BTreeMap::new(),
             unmoved: BTreeMap::new(),
+            sources: BTreeSet::new(),
             merge: Some(Merge::new(now)),
             catch_up,
             reads: Reads::default(),
@@ -269,6 +272,9 @@ impl Replica {
             return self.report(source, false, group, out);
         }
         (self.hurried, self.probed) = (hurried, self.probed || !hurried);
+        if self.counts() {
+            self.sources.retain(|source| group.stream.sources.contains(source));
+        }
         self.store.bequeath(bequest);
         let index = self.store.index();
         // The latest beat stands, so that a writer whose clock has gone back hears of it.

@@ -366,13 +366,8 @@ fn with_a_minority_dead_a_keeper_whose_clock_stood_still_counts_again_on_the_wor
 fn that_word_counts_only_if_no_source_can_have_forgotten_a_takeover() {
     for standby in ["remembers", "restarts empty", "is restored"] {
         let (mut world, _, snapshot) = with_snapshot(3);
-        let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
-        split(world, &[SOURCE, c]);
-        take_over(world);
-        assert!(offer(world, STANDBY, "q", 1).is_some());
-        [a, b].into_iter().for_each(|host| world.kill(host));
-        world.run(ms(500));
-        restore_keeper(world, b, snapshot, true);
+        let (world, b) = (&mut world, KEEPER + 1);
+        lose_the_keepers_that_knew_of_a_takeover(world, snapshot);
         if standby == "restarts empty" {
             world.wipe(STANDBY);
             world.start(STANDBY);
@@ -449,4 +444,85 @@ fn a_restored_keeper_stays_out_though_only_a_dead_copy_of_the_source_knew_better
     lose_all_that_knew_of_a_twin(&mut world, snapshot);
     world.run(ms(5000));
     assert!(!counts(&world, KEEPER + 1), "known bug: it counts");
+}
+
+/// The standby takes over and commits a batch with two keepers, out of all others' hearing. The first keeper dies, and
+/// the second is put back.
+fn lose_the_keepers_that_knew_of_a_takeover(world: &mut World, snapshot: World) {
+    let [a, b, c] = [0, 1, 2].map(|keeper| KEEPER + keeper);
+    split(world, &[SOURCE, c]);
+    take_over(world);
+    assert!(offer(world, STANDBY, "q", 1).is_some());
+    [a, b].into_iter().for_each(|host| world.kill(host));
+    world.run(ms(500));
+    restore_keeper(world, b, snapshot, true);
+}
+
+#[test]
+fn the_word_of_a_standby_is_still_needed_once_it_has_been_taken_out_of_the_topology() {
+    for writer_knows in [true, false] {
+        let (mut world, _, snapshot) = with_snapshot(3);
+        let world = &mut world;
+        lose_the_keepers_that_knew_of_a_takeover(world, snapshot);
+        world.kill(STANDBY);
+        world.cut.clear();
+        world.order(|stream| stream.sources.truncate(1));
+        if !writer_knows {
+            // It then ignores the order, as one that is older than its own.
+            world.hosts[SOURCE].mesh = world.mesh.clone();
+        }
+        world.run(ms(5000));
+        assert_eq!(offer(world, SOURCE, "p", 1), None, "the writer knows: {writer_knows}");
+    }
+}
+
+#[test]
+fn that_of_a_standby_which_was_put_back_to_before_every_keepers_restart_does_not_count() {
+    let [(mut world, _, old), (snapshot, ..)] = [(); 2].map(|()| {
+        let (mut world, load, old) = with_snapshot(3);
+        for keeper in world.keepers() {
+            world.kill(keeper);
+            world.start(keeper);
+            world.run(ms(1000));
+        }
+        (world, load, old)
+    });
+    let world = &mut world;
+    lose_the_keepers_that_knew_of_a_takeover(world, snapshot);
+    world.hosts[STANDBY].disk = old.hosts[STANDBY].disk.clone();
+    world.restore(STANDBY, old, true);
+    // It hears the others before the keeper that went back, so no clock leaps ahead.
+    split(world, &[STANDBY]);
+    world.run(ms(300));
+    world.cut = [(KEEPER + 1, STANDBY)].into();
+    world.run(ms(300));
+    world.cut.clear();
+    world.run(ms(5000));
+    assert_eq!(offer(world, SOURCE, "p", 1), None);
+}
+
+#[test]
+fn a_standby_that_left_before_a_freeze_is_not_waited_for() {
+    let (world, load) = &mut busy(3);
+    [STANDBY, KEEPER + 1].into_iter().for_each(|host| world.kill(host));
+    world.order(|stream| stream.sources.truncate(1));
+    load.run(1000, world);
+    world.freeze(KEEPER, ms(700));
+    assert!(flows(world, load));
+}
+
+#[test]
+fn a_restored_keeper_stays_out_though_the_standby_was_restored_with_its_clock_set_right() {
+    let (mut world, _, snapshot) = with_snapshot(3);
+    lose_the_keepers_that_knew_of_a_takeover(&mut world, snapshot);
+    split(&mut world, &[STANDBY]);
+    world.run(ms(1000));
+    let old = with_snapshot(3).2;
+    world.hosts[STANDBY].disk = old.hosts[STANDBY].disk.clone();
+    world.restore(STANDBY, old, false);
+    world.cut = [(KEEPER + 1, STANDBY)].into();
+    world.run(ms(300));
+    world.cut.clear();
+    world.run(ms(5000));
+    assert!(!counts(&world, KEEPER + 1));
 }
