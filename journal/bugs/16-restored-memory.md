@@ -41,6 +41,7 @@ A source whose keepers' clocks leap ahead of its own may have been restored too,
 A keeper now asks every source that it has known since a mark last found it counting. And a standby that was restored too, to before a restart of every keeper, had no clock left to compare, and claimed
 to remember all. A source now remembers only from when it first heard of one of the keepers' present incarnations.
 One whose clock was set right after its restore saw no leap either. That looks like a pause, so a source also remembers only from the end of its last pause of over a second.
+`nor_with_one_whose_sources_forget_too` in `chaos.rs` failed on 10 seeds of 200 without these, and on none of 946 with them.
 
 **What is left.** A keeper does not ask a standby that was added after its snapshot, until it has that topology again.
 The argument also takes each source to have one copy. If a second took over with two keepers, out of the hearing of all other nodes, and one of those is then put back while the other and the copy stay away,

@@ -386,6 +386,64 @@ fn run_with_a_restore_beside_the_dead(seed: u64) {
     assert!(chaos.world.alarms.iter().all(|(_, kind, _)| kind != "log_diverged"));
 }
 
+/// The same, while sources are put back to earlier snapshots, frozen or taken out of the topology too.
+fn run_with_sources_that_forget(seed: u64) {
+    let [old, snapshot, mut chaos] = [0, 1, 2].map(|age| {
+        let mut chaos = begin(seed, 0, &[3]);
+        chaos.kinds = vec![3, 4, 5, 6, 9, 9, 12, 12, 12];
+        chaos.load.run(2000, &mut chaos.world);
+        for keeper in chaos.world.keepers().into_iter().filter(|_| age > 0) {
+            if chaos.world.rng.random_bool(0.8) {
+                chaos.world.kill(keeper);
+                chaos.world.start(keeper);
+                chaos.load.run(1000, &mut chaos.world);
+            }
+        }
+        (0..seed % 3).filter(|_| age > 0).for_each(|_| chaos.step());
+        chaos
+    });
+    let (keepers, restored, source) =
+        (chaos.world.keepers(), chaos.any_keeper(), chaos.any(&[SOURCE, STANDBY]));
+    chaos.dead =
+        keepers.iter().copied().filter(|&keeper| keeper != restored).take(keepers.len() / 2).collect();
+    let world = &mut chaos.world;
+    split(world, &[&chaos.dead[..], &[restored, source]].concat());
+    world.ask(source, |ticket| Request::Takeover { ticket });
+    chaos.load.run(world.rng.random_range(1000..2500), world);
+    chaos.dead.iter().chain([&restored, &source]).for_each(|&host| world.kill(host));
+    world.run(ms(250));
+    match world.rng.random_range(0..5) {
+        0 => {
+            let node = world.hosts[source].node;
+            world.order(|stream| stream.sources.retain(|&other| other != node));
+        }
+        1 => {
+            world.wipe(source);
+            world.start(source);
+        }
+        way => {
+            world.hosts[source].disk = old.world.hosts[source].disk.clone();
+            world.restore(source, old.world, way > 2);
+            world.checker.may_repeat = true;
+        }
+    }
+    if world.rng.random_bool(0.3) {
+        world.freeze(SOURCE + STANDBY - source, ms(2000));
+    }
+    restore_keeper(world, restored, snapshot.world, true);
+    // Links come back one by one.
+    while let Some(&link) = Vec::from_iter(&world.cut).choose(&mut world.rng).copied() {
+        world.cut.remove(&link);
+        chaos.load.run(world.rng.random_range(0..100), world);
+    }
+    chaos.load.run(4000, world);
+}
+
+#[test]
+fn nor_with_one_whose_sources_forget_too() {
+    run_seeds("0..12", run_with_sources_that_forget);
+}
+
 /// Goes to five keepers and back, with faults before and after each step.
 fn run_with_five_and_back(seed: u64) {
     let mut chaos = begin(4 * seed + 3, 13, &[12]);
