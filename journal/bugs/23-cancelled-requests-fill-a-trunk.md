@@ -29,6 +29,14 @@ relay then shared a narrow link further up equally, and the one at the edge of e
 happens only while something behind the same neighbour keeps cancelling. A count of cancels for all neighbours together was
 tried too, and would have let any of them change the order of the others.
 
+**A false alarm.** The test of a reader at the same receiver failed in 9 of 16 seeds, with up to 54 batches expired. Its world charged
+that receiver's link for the feed while any receiver wanted it. So once the receiver had left its feed, repair still got only 2.4 of
+8 Mbit/s, for a stream of 3.8. With that put right all 16 hold, within 3.1 s, and the test runs them all. It still fails if cancels
+free their places (48 expired), or if each subscription is a new owner (18.6 s).
+
+**What is left.** In 64 runs with the reader at another receiver nothing expired. But beside one that leaves every 5 s, two hops below the
+narrow link, the slowest batch takes 5 to 7 s, and took 12.8 s in seed 12, where the test allows 10 s.
+
 **Tests.** `crates/order/tests/delivery/cancelling.rs`. Four fail without the fix. Two are controls, and
 `requests_that_were_cancelled_in_time_hold_up_no_later_repair` guards against the fixed wait.
 `scenarios/outages-of-two-lengths-behind-a-trunk.toml` shows the hole.

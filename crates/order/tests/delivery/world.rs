@@ -53,7 +53,7 @@ pub struct Live {
     pub hints: bool,
     /// The receivers that get nothing.
     pub cut: BTreeSet<NodeId>,
-    /// The share of a capped link that it takes while any receiver wants it.
+    /// The share of a capped link that it takes while a receiver beyond it wants it.
     pub share: f64,
 }
 
@@ -403,7 +403,10 @@ impl World {
             message.filter(|_| self.up.contains(&link) && !self.rng.random_bool(self.drops))?;
         let (near, far) = self.mesh.links[&link].seen_from(from).unwrap();
         let sending = near.capacity.map_or(0.0, |bits| {
-            let free = if self.fed().next().is_some() { 1.0 - self.live.share } else { 1.0 };
+            // A receiver's own link carries no feed but its own.
+            let is_last_hop = self.mesh.nodes[&far.node].role == Role::Receiver;
+            let is_fed = self.fed().any(|id| id == far.node || !is_last_hop);
+            let free = if is_fed { 1.0 - self.live.share } else { 1.0 };
             8.0 * bytes.len() as f64 / (bits as f64 * free)
         });
         let busy = self.busy.entry((link, from, topic)).or_default();
