@@ -31,18 +31,25 @@ fn each_start_begins_where_it_says() {
 
 #[test]
 fn a_stale_keeper_alone_starts_and_fails_nothing() {
+    subscribe_beside_a_stale_keeper(&["y"], None);
+}
+
+#[test]
+fn a_heartbeat_that_another_receiver_has_kept_starts_a_position_and_not_now() {
+    subscribe_beside_a_stale_keeper(&[], Some(90));
+}
+
+/// `early` is where a subscription to position 90 begins while only the stale keeper runs.
+fn subscribe_beside_a_stale_keeper(also_killed: &[&str], early: Option<u64>) {
     let mut world = World::new(&chain(), 1);
     world.stuck.insert(world.id("s-k1"), (world.log.extent.clone(), true));
     world.load(100, 100, secs(1));
-    ["s", "s-k2", "s-k3", "a", "b", "x", "y"].into_iter().for_each(|name| world.kill(name));
+    ["s", "s-k2", "s-k3", "a", "b", "x"].iter().chain(also_killed).for_each(|name| world.kill(name));
     ["s-k1", "a", "b", "x"].into_iter().for_each(|name| world.start(name));
     let clients = [Start::Now, Start::At(90)].map(|from| world.subscribe("x", from));
     world.run(secs(10));
-    assert!(
-        clients
-            .iter()
-            .all(|&client| world.clients[client].begin.is_none() && world.clients[client].failed.is_none())
-    );
+    assert_eq!(clients.map(|client| world.clients[client].begin), [None, early]);
+    assert!(clients.iter().all(|&client| world.clients[client].failed.is_none()));
     world.start("s-k3");
     world.run(secs(3));
     assert_eq!(clients.map(|client| world.clients[client].begin), [Some(101), Some(90)]);

@@ -4,7 +4,8 @@ use std::{
     fs,
     path::Path,
     process::{Child, Command, Output, Stdio},
-    time::{SystemTime, UNIX_EPOCH},
+    thread::sleep,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rankcast_lab::records::{Got, Records};
@@ -211,6 +212,8 @@ fn hosts_merge_their_records_although_one_is_killed_and_started_again() {
     });
     doomed.kill().unwrap();
     doomed.wait().unwrap();
+    // The outage lasts a second at least.
+    sleep(Duration::from_secs(1));
     // A process has left its folder a moment before its sockets close.
     let bound = format!(" {:08X}:", u32::from_ne_bytes([127, 255, own as u8, 2]));
     eventually("its nodes to go", || processes(&homes[1]) == 0 && !has(Path::new("/proc/net/udp"), &bound));

@@ -65,9 +65,11 @@ fn a_second_liar_is_named_if_auditors_can_ask_through_it_or_round_it() {
 
 #[test]
 fn a_second_liar_is_named_while_the_shortest_way_round_it_is_down() {
-    let sample = unquarantined(detour(detour(two_liars(), &["detour"]), &["far1", "far2"]));
-    for drops_requests in [false, true] {
-        assert!(second_liar_is_named(&sample, drops_requests, &["detour"]));
+    for setting in [std::convert::identity, unquarantined] {
+        let sample = setting(detour(detour(two_liars(), &["detour"]), &["far1", "far2"]));
+        for drops_requests in [false, true] {
+            assert!(second_liar_is_named(&sample, drops_requests, &["detour"]));
+        }
     }
 }
 
