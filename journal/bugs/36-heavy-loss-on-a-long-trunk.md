@@ -36,7 +36,7 @@ for lost ones, failed `outage-under-seconds-of-jitter.toml`. Over other seeds th
 The pings were a wrong guess. In one seed the short last link stood still for 3 s with a full window, which looked like QUIC's
 probes backing off. They made no difference under longer bursts either: 42 against 45 of 96.
 
-**What is left.** Those seeds, and 21 of 32 (22 without the fix) when nearly half is lost in runs of 30, as in
+**What is left.** Those seeds (`scenarios/failing/heavier-loss-on-a-long-trunk.toml`), and 21 of 32 (22 without the fix) when nearly half is lost in runs of 30, as in
 `scenarios/failing/long-bursts-on-a-long-trunk.toml`. Any number of copies has a burst that outlasts it, and the rule leaves time for only a few
 tries. In each case the receiver is cut off for longer than the retention time within seconds, and gets a notice.
 

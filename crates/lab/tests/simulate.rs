@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_lab::{
-    check::check,
+    check::{Summary, check},
     scenario::{CampaignKind, Flags, Recipe, Scenario},
     sim::{campaign, simulate},
 };
@@ -50,23 +50,42 @@ fn every_scenario_keeps_the_promises() {
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
-/// Each breach must hold the words of one of the file's `# Known bug:` lines. With `# Seeds: N`, the first of that
-/// many seeds to break a rule is judged.
+/// What follows `mark` in each of a file's lines that start with it.
+fn marked(path: &Path, mark: &str) -> Vec<String> {
+    let text = fs::read_to_string(path).unwrap();
+    text.lines().filter_map(|line| line.strip_prefix(mark)).map(String::from).collect()
+}
+
+/// The first run to break a rule. With `# Seeds: N`, that many seeds are tried.
+fn first_failure(path: &Path) -> Option<Summary> {
+    let recipe = recipe(path);
+    let seeds: usize = marked(path, "# Seeds: ").first().map_or(1, |count| count.parse().unwrap());
+    let run = |nth| check(&simulate(&recipe.scenario(recipe.seed() + nth as u64).unwrap()).unwrap());
+    (0..seeds).into_par_iter().map(run).by_exponential_blocks().find_first(|summary| !summary.ok)
+}
+
+#[test]
+#[ignore = "takes minutes on two cores, so .ci/known-bugs runs it"]
+fn a_known_bug_that_took_many_seeds_to_show_is_gone_from_them_all() {
+    let has_seeds = |path: &PathBuf| path.is_file() && !marked(path, "# Seeds: ").is_empty();
+    let judge = |path: PathBuf| Some(format!("{}\n{}", path.display(), first_failure(&path)?));
+    let failures: Vec<_> =
+        entries(&scenarios()).into_par_iter().filter(has_seeds).filter_map(judge).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+/// Each breach must hold the words of one of the file's `# Known bug:` lines.
 #[test]
 #[ignore = "takes minutes on two cores, so .ci/known-bugs runs it"]
 fn every_failing_scenario_shows_its_known_bug_and_no_other() {
     let judge = |path: PathBuf| {
-        let (text, recipe) = (fs::read_to_string(&path).unwrap(), recipe(&path));
-        let marked = |mark| text.lines().filter_map(move |line| line.strip_prefix(mark));
-        let seeds: usize = marked("# Seeds: ").next().map_or(1, |count| count.parse().unwrap());
-        let run = |nth| check(&simulate(&recipe.scenario(recipe.seed() + nth as u64).unwrap()).unwrap());
-        let runs = (0..seeds).into_par_iter().map(run).by_exponential_blocks();
-        let Some(summary) = runs.find_first(|summary| !summary.ok) else {
+        let Some(summary) = first_failure(&path) else {
             return Some(format!("{} holds. If its bug is fixed, move it to scenarios/", path.display()));
         };
         let breaches: Vec<_> = summary.broken.values().flat_map(|breaches| &breaches.examples).collect();
         println!("{}, seed {}: {}", path.file_name().unwrap().display(), summary.seed, breaches[0]);
-        let known = |breach: &&String| marked("# Known bug: ").any(|words| breach.contains(words));
+        let known =
+            |breach: &&String| marked(&path, "# Known bug: ").iter().any(|words| breach.contains(words));
         (!breaches.iter().all(known)).then(|| format!("{} fails in another way\n{summary}", path.display()))
     };
     let failures: Vec<_> = entries(&scenarios().join("failing")).into_par_iter().filter_map(judge).collect();

@@ -1,0 +1,54 @@
+# Tests that changed after df1fb0e
+
+A second reader compared each changed test, scenario, harness and checker with its earlier form. Changes that only follow a new
+field, argument or name are left out. `checker/` did not change.
+
+## Weaker, and restored
+
+| test | what changed, and why | now |
+| --- | --- | --- |
+| `heavier-loss-on-a-long-trunk.toml` | c7ad014 moved it out of `failing/`, which cut its 128 seeds to one, as the manual said to | An expected failure again ([bug 36](bugs/36-heavy-loss-on-a-long-trunk.md)). At 79f133e, 3 of the 128 lost 5, 1 and 19 owed batches. At 912251e the first is seed 141 |
+| `repair-stays-slow-after-heavy-loss.toml` | The same move cut 8 seeds to one | An expected failure again, for lateness only ([bug 37](bugs/37-long-campaign-fails-on-new-seeds.md)). At be86739, 2 of 96 ended late, seed 8 by 0.5 s. At 79f133e none did |
+| `fade-of-short-links-before-a-kill.toml` | The same move cut 24 seeds to one | All hold, and `.ci/known-bugs` runs them all |
+| `a_stale_keeper_alone_starts_and_fails_nothing` | It also kills `y`, whose true heartbeat now reaches `x`. That rightly lets a position begin, but nothing checked `now` beside it | A second test leaves `y` running: the position begins, `now` does not, and neither fails |
+| `hosts_merge_their_records_although_one_is_killed_and_started_again` | Waiting for the ports replaced a second's sleep, which a busy machine outlasted. That could shorten the outage | It does both |
+| `a_second_liar_is_named_while_the_shortest_way_round_it_is_down` | It ran only with quarantine off, where it still needs an inquiry | It runs both ways |
+
+Which seeds fail moves from build to build, so those two expected failures try up to 512, and stop at the first.
+
+## As strict
+
+| test | what changed, and why | why it is as strict |
+| --- | --- | --- |
+| `what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link` | A long declared link, and it sends until frames are shed. On a busy machine the session ended first | Loss is judged after 100 ms on any link. With either `excuse_loss` disabled it fails, with 94,187 or 816 lost |
+| `a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones` | Several shares of a core, as the delay at one share varies between builds | The old share still runs, with each assertion on sessions. Three runs must be 3 s behind, where one was |
+| `order/tests/delivery/world.rs` | The writer has its epoch 10 ms after it starts, and not at once. Without that, 20 tests fail, since a source now doubts a clock that no keeper has watched | No real source wins an epoch in no time, and no limit moved. `keepers_watch_a_sources_clock_before_its_first_batch` shows that order in whole nodes, and `stopped_clocks.rs` the other |
+| `signed_progress_opens` | It counts the record's lines, as df1fb0e's has another number | Every line must verify. The older records have not changed |
+| `await_notes` | It reads the number at its place, since a note now ends with an epoch | The same condition |
+| the log's `may_repeat` | A source whose memory is restored may release a batch again | Only that new fault sets it, and contents must still agree. The old runs keep their seeds and faults |
+| `going_to_five_keepers…` | One expected failure became two tests | Both halves pass with the same steps |
+| test liars | They spoil `Body::Short` and `Body::Vouched` too | Errors of the same rank |
+| `what_is_left_of_an_ended_feed_is_not_live` | It calls `interrupt`, as one closed stream no longer ends a feed | The same assertion. `cli/clients.rs` checks that a stopped node ends it |
+| the simulator | Datagrams go by address, and a topology is saved beside the lanes' disk work | The runtime does both. Costs, buffers and faults are the same |
+| the lab's checker (31cfc60) | Errors that relays see count, and so does a relayed lie beside another liar's | It only adds reasons to demand a name |
+| the plan's judge | It reads `Stage::DECODE` as n | Other stages are judged as before |
+| the auditor's tests | New tests and a constructor's argument | The longer hold moved no limit or time |
+| `watch.rs`'s test of forgetting loss | It says that repairs queue, since only then is loss forgotten early | The same assertions, and a new test of the other case |
+| `a_part_of_which_only_the_first_packets_decode_accuses_nobody` | Format 3, as honest relays send no such part under format 4 | `lies-come-back-in-parts.toml` has format 4 |
+| `second-liars-brief.toml` | More errors from the first liar | The earlier form holds too |
+| `outage-131-hops-away.toml`, `proof-too-large-to-send.toml` | Deleted, as such topologies are refused | Each allowed that, and `topology/tests/files.rs` checks the refusals |
+| other scenarios that left `failing/` | Comments | Seeds, loads and limits are the same |
+
+## Eased, because the test was wrong
+
+Both were minutes old (be86739).
+
+| test | what changed | why |
+| --- | --- | --- |
+| `a_publisher_gives_up_on_time_when_its_source_has_no_keepers` | At least 4.4 s, not 4.5 s. The upper limit is the same | The publisher's clock is not slewed, and the test's is |
+| `so_is_the_reader_of_a_socket` | The saved position may be the start | The manual allows 0.1 s of a reader's work to repeat, which can be all of it. A skip still fails |
+
+## The default format
+
+Tests that name no format now run under format 4, while an upgraded mesh stays at 3 until it is raised. Run once under format 3,
+df1fb0e's scenarios all hold but `coded-repairs-of-small-batches.toml`, which df1fb0e failed too: its fix needs format 4.
