@@ -37,16 +37,16 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `a_part_of_which_only_the_first_packets_decode_accuses_nobody` | Format 3, as honest relays send no such part under format 4 | `lies-come-back-in-parts.toml` has format 4 |
 | `second-liars-brief.toml` | More errors from the first liar | The earlier form holds too |
 | `outage-131-hops-away.toml`, `proof-too-large-to-send.toml` | Deleted, as such topologies are refused | Each allowed that, and `topology/tests/files.rs` checks the refusals |
+| the seeded `lane` fuzzer | It also starts from spoiled parts | The old inputs stay, with the same checks |
 | other scenarios that left `failing/` | Comments | Seeds, loads and limits are the same |
 
 ## Eased, because the test was wrong
-
-Both were minutes old (be86739).
 
 | test | what changed | why |
 | --- | --- | --- |
 | `a_publisher_gives_up_on_time_when_its_source_has_no_keepers` | At least 4.4 s, not 4.5 s. The upper limit is the same | The publisher's clock is not slewed, and the test's is |
 | `so_is_the_reader_of_a_socket` | The saved position may be the start | The manual allows 0.1 s of a reader's work to repeat, which can be all of it. A skip still fails |
+| capped links in `order/tests/delivery/world.rs` (37d635a) | A receiver's own link is charged only for its own feed. The test of a reader at the same receiver runs 16 seeds, not one | No plan sends a feed to a receiver that has left it. Under the old charge all other tests still pass, and so does that test's old seed |
 
 ## The default format
 
