@@ -32,12 +32,16 @@ A relay could also deliver a head from before a stop after one that listed it, w
 **Many stops.** A head lists four, and adds earlier ones to the first. Once that one lay after a receiver's first tie, the receiver counted none of them. With real processes, a source that stopped every 7 s and
 receivers that restarted, ages were up to 10 s too low. The outside check excused that, as another stop was always near. A receiver now keeps what it was told of the time before its first tie.
 
+**A keeper's first stamp** was taken to watch from the start of its poll. One that was read after a stop hid it, if the other keepers restarted before the next poll: ages were 0.33 s too low.
+And if a near keeper restarted and answered twice before the far ones had answered once, the time between counted as unwatched. That ended publishers' calls, and cost later receivers their ages.
+A run now watches from its first answer, which brings another poll. A gap between runs is listed for as long as it is open, and becomes final only once a poll's time has passed.
+
 **Cost of those.** After a stop of its source, half a second of commands looks older by the stop's length, and publishers reconnect once. They also do so when all keepers have restarted.
 
 **What failed.** A window of 2.5 s at receivers alone, for the time that a publisher may go by old readings. Ages were then loose for longer than the 2 s that the tests allow, and it still missed offers that TCP sends again seconds later.
 Refusing offers that lie in the source's future misses those from the start of the stop.
 
-**Left.** A source cannot see a stop that is shorter than 0.1 s plus the round trip to its keepers, since a poll that is slow one way looks the same. That is an expected failure. A keeper's first stamp that was read only after a stop hides it, if every other keeper restarts before the next poll.
+**Left.** A source cannot see a stop that is shorter than 0.1 s plus the round trip to its keepers, since a poll that is slow one way looks the same. That is an expected failure.
 Sources and receivers of earlier releases lack these fixes.
 
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.

@@ -13,14 +13,27 @@ pub(crate) const MAX_STOPS: usize = 4;
 /// Five keepers, and a restart of every one.
 const MAX_RUNS: usize = 10;
 
+/// One run of a keeper.
+#[derive(Clone, Copy)]
+struct Run {
+    /// When the first poll that it answered started, and when that answer came. It saw no stop before its reading.
+    first: Time,
+    since: Time,
+    /// Its latest stamp, and when that poll started.
+    stamp: Stamp,
+    last: Time,
+}
+
 /// A source's recent stops.
 #[derive(Default)]
 pub(super) struct Stops {
-    /// The latest stamp of each keeper's run, and when its poll started. Oldest first.
-    stamps: VecDeque<(Stamp, Time)>,
-    /// From the first stamp or the first epoch up to this time, every stop has been found.
+    /// The one that answered last is last.
+    runs: VecDeque<Run>,
+    /// From the first epoch up to this time, every stop has been found.
     watched: Option<Time>,
     found: Vec<Stop>,
+    /// What was watched when a head last listed a time that may yet be.
+    doubted: Option<Time>,
     /// Whether one has been found, or could not be ruled out, since this was last taken.
     pub news: bool,
 }
@@ -31,20 +44,12 @@ impl Stops {
         self.watched.get_or_insert(now);
     }
 
-    /// Takes a keeper's answer to the poll that started at `started`.
-    pub fn stamp(&mut self, now: Stamp, started: Time) {
-        if self.stamps.is_empty() && self.watched.is_some() {
-            // The source has been taking batches, and its clock may have stopped before any keeper read this poll.
-            self.add(unwatched(started));
-            self.watched = self.watched.max(Some(started));
-        }
-        let watched = *self.watched.get_or_insert(started);
-        let known = self.stamps.iter().position(|(then, _)| then.run == now.run);
-        if let Some((then, earlier)) = known.and_then(|place| self.stamps.remove(place)) {
-            if earlier > watched {
-                self.add(unwatched(earlier));
-            }
-            self.watched = Some(watched.max(started));
+    /// Takes a keeper's answer to the poll that started at `started`. Polls wait for `patience`. Returns whether another
+    /// poll must follow at once, for the other keepers to watch the time up to a new run's first answer.
+    pub fn stamp(&mut self, now: Stamp, started: Time, patience: Duration) -> bool {
+        let known = self.runs.iter().position(|run| run.stamp.run == now.run);
+        let known = known.and_then(|place| self.runs.remove(place));
+        if let Some(Run { stamp: then, last: earlier, .. }) = known {
             let (theirs, ours) = (now.time.since(then.time), started.since(earlier));
             let between = self.found.iter().filter(|stop| earlier < stop.before && stop.before <= started);
             let explained = ours + between.map(|stop| stop.lost).filter(|&lost| lost < Duration::MAX).sum();
@@ -53,8 +58,33 @@ impl Stops {
                 self.add(Stop { before: started, lost: theirs + then.within() - explained });
             }
         }
-        self.stamps.push_back((now, started));
-        self.stamps.drain(..self.stamps.len().saturating_sub(MAX_RUNS));
+        let (first, since) = known.map_or((started, started + now.within()), |run| (run.first, run.since));
+        self.runs.push_back(Run { first, since, stamp: now, last: started });
+        // A keeper that kept running may be slower to answer than one that has restarted.
+        let crowded = self.runs.len() > MAX_RUNS;
+        let (gaps, watched) = self.gaps(|run| crowded || run.since + patience < started);
+        gaps.into_iter().for_each(|gap| self.add(gap));
+        self.watched = watched;
+        self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS));
+        known.is_none() && self.watched.is_some()
+    }
+
+    /// Follows the runs on from what is watched, and lists the gaps between them. It ends at one that it may not `pass`.
+    fn gaps(&self, pass: impl Fn(&Run) -> bool) -> (Vec<Stop>, Option<Time>) {
+        let Some(mut watched) = self.watched else { return Default::default() };
+        let (mut runs, mut gaps) = (Vec::from_iter(&self.runs), Vec::new());
+        runs.sort_by_key(|run| run.since);
+        for (place, run) in runs.iter().enumerate() {
+            if run.since > watched {
+                if !pass(run) {
+                    break;
+                }
+                // A receiver counts only what is listed as before its first tie, which may be from any of these polls.
+                gaps.extend(runs[place..].iter().map(|run| run.first).min().map(unwatched));
+            }
+            watched = watched.max(run.since).max(run.last);
+        }
+        (gaps, Some(watched))
     }
 
     fn add(&mut self, stop: Stop) {
@@ -70,8 +100,8 @@ impl Stops {
     pub fn until(&mut self, time: Time, retention: Duration) -> Vec<Stop> {
         self.found.retain(|stop| time < stop.before + 2 * retention);
         // The answer of a keeper that kept running may yet come.
-        let open = self.watched.filter(|&watched| watched < time).map(|_| unwatched(time));
-        self.news |= open.is_some();
+        let (open, _) = self.gaps(|_| self.watched < Some(time));
+        self.news |= !open.is_empty() && std::mem::replace(&mut self.doubted, self.watched) != self.watched;
         self.found.iter().copied().chain(open).collect()
     }
 }

@@ -292,3 +292,46 @@ fn a_stop_that_is_shorter_than_the_round_trip_to_the_keepers_counts() {
         "known bug: a stop within the keepers' round trip went unseen"
     );
 }
+
+/// Sets the delay from the source to these keepers.
+fn with_far(keepers: &[&str], delay_ms: f64) -> World {
+    let mut sample = chain();
+    let is_far = |name: &str| keepers.iter().any(|keeper| name == format!("s--{keeper}"));
+    sample.draft.links.iter_mut().filter(|link| is_far(&link.name)).for_each(|link| link.delay_ms = delay_ms);
+    World::new(&sample, 1)
+}
+
+#[test]
+fn a_keeper_does_not_vouch_for_the_time_before_it_read_its_first_poll() {
+    let mut world = with_far(&["s-k3"], 400.0);
+    ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
+    world.load(50, 100, secs(3));
+    // Its link comes up, so the source polls. The near keepers answer before the stop, and the far one after it.
+    world.start("s-k3");
+    world.run(ms(40));
+    world.stop("s", ms(350));
+    KEEPERS[..2].iter().for_each(|keeper| world.kill(keeper));
+    for keeper in &KEEPERS[..2] {
+        world.run(secs(2));
+        world.start(keeper);
+    }
+    world.start("x");
+    tight_ages(&mut world);
+}
+
+#[test]
+fn the_restart_of_a_near_keeper_is_no_stop_though_the_others_answer_later() {
+    let mut world = with_far(&KEEPERS[1..], 30.0);
+    world.load(50, 100, secs(3));
+    let before = world.counter("s", Counter::ClockStops);
+    world.kill("s-k1");
+    world.run(secs(1));
+    world.start("s-k1");
+    // Each subscription brings a poll.
+    for _ in 0..10 {
+        world.subscribe("y", Start::Now);
+        world.run(ms(10));
+    }
+    world.run(secs(2));
+    assert_eq!(world.counter("s", Counter::ClockStops), before);
+}
