@@ -27,6 +27,11 @@
 - A report that was left over from the fade paused a feed that had just come back, which lost 164.
 - Holding each packet against the quickest so far missed the end under 2 ms of jitter, as the mark crept down. That lost 304.
 
+**A hole in the fix.** A link may declare a loss of half, and its plan has spares for that. Reports over 200 frames then stray above 60%, so the
+pause took away a feed that was decoding. On a trunk of 300 ms the p99 went from 0.3 s to 11 s. The 60% is now of what the declared loss leaves.
+A report stands until 200 more frames have come, so one bad sample can still pause a feed that comes in clumps. With 500 frames once a
+second, on a link that declares and loses 10 to 30% in runs of 30 to 200, that took 2 to 6% of the clumps before this change.
+
 **What is left.** The end of a fade shows only if a full packet took 1 ms to cross, so at 12 Mbit/s or less, and not through a policer. Otherwise the window still needs about six round trips more.
 At 120 kbit/s, pulses at the pace of the declared capacity take a third of the link. `scenarios/failing/fade-to-a-trickle.toml` shows that.
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use rankcast_wire::Time;
 
-/// The percentage of missing frames that no plan's spares cover. It is clear of the half that reordering alone can
-/// give, since a late frame counts both as lost and as received.
-const HOPELESS: u8 = 60;
+/// The percentage of missing frames that no plan's spares cover, among those that the declared loss leaves. It is clear of
+/// the half that reordering alone can give, since a late frame counts both as lost and as received.
+const HOPELESS: u16 = 60;
 /// The loss must outlast a short outage, which the neighbour finds in 200 ms and reports until 200 more frames have come.
 const LASTING: (Duration, u64) = (Duration::from_millis(500), 400);
 /// A receiver asks for what a heartbeat speaks of within 2 s, and says that it is behind soon after.
@@ -41,10 +41,12 @@ impl Drowning {
         true
     }
 
-    /// Takes the percentage of frames that the neighbour is `missing`. Returns whether a pause begins.
-    pub(crate) fn hear(&mut self, now: Time, missing: u8, round_trip: Duration) -> bool {
+    /// Takes the percentage of frames that the neighbour is `missing`, and the `declared` loss in thousandths. Returns
+    /// whether a pause begins.
+    pub(crate) fn hear(&mut self, now: Time, missing: u8, declared: u16, round_trip: Duration) -> bool {
+        let least = HOPELESS + (100 - HOPELESS) * declared.min(1000) / 1000;
         // For a round trip, reports are still about the frames before the silence.
-        let hopeless = missing >= HOPELESS && now >= self.flowing.0 + round_trip;
+        let hopeless = u16::from(missing) >= least && now >= self.flowing.0 + round_trip;
         self.since = self.since.or(Some((now, self.sent))).filter(|_| hopeless);
         let lasted =
             self.since.take_if(|(at, sent)| now >= *at + LASTING.0 && self.sent >= *sent + LASTING.1);

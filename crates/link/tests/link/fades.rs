@@ -95,3 +95,20 @@ fn a_sender_that_seldom_gets_a_processor_makes_up_for_the_gaps_that_it_missed() 
     let arrived = 10 * pair.ends[1].messages.len();
     assert!(arrived > 20 * 150, "{arrived} kB");
 }
+
+#[test]
+fn a_link_that_loses_what_it_declares_keeps_its_feed_until_it_fades() {
+    let mut pair =
+        Pair::new(|terms| (terms.round_trip, terms.loss_permille, terms.burst) = (ms(600), 500, 5));
+    pair.delay = ms(300);
+    pair.run(ms(5_000));
+    (pair.loss, pair.burst) = ([0.5; 2], Some(5.0));
+    // Clumps make reports stray furthest from the mean.
+    for _ in 0..300 {
+        pair.offer(0, LANE, vec![Bytes::from_static(b"frame"); 500]);
+        pair.run(ms(1_000));
+    }
+    assert_eq!(feed(&mut pair, 20), 0);
+    fade(&mut pair);
+    assert!(feed(&mut pair, 40) > 0);
+}
