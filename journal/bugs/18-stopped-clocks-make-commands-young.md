@@ -48,3 +48,17 @@ Sources and receivers of earlier releases lack these fixes.
 
 **Tests.** `order/tests/delivery/stopped_clocks.rs`. All but the test of tight ages across restarts fail without the fix.
 Also `rankcast/tests/cli/ages.rs`, `sim/tests/mesh/ages.rs`, and the unit test in `receiver/clock.rs`.
+
+## A source's first commands had no age
+
+**How it showed.** `two_commands_publish_at_once` failed in 17 of 400 runs on a busy machine. Commands from a mesh's first second were left out as stale, though they were valid for an hour.
+
+**Cause.** Keepers begin to count in turn, and a source could have its epoch before most had answered a poll. A head that only the later ones answered then listed an unwatched time.
+
+**Fix.** A source signs no plan, and so takes no batch, until a majority of its keepers have answered a poll. Every later head shares a keeper with those.
+
+**A wrong guess.** Waiting for one keeper's answer left the failures at 17 of 400.
+
+**Cost.** A source that starts may wait for one more beat and round trip to its keepers.
+
+**Test.** `even_if_it_has_its_epoch_before_any_answer_to_its_polls` in `sim/tests/mesh/ages.rs`.

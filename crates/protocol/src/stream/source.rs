@@ -58,9 +58,14 @@ impl Source {
         }
     }
 
+    /// The writer's epoch, once keepers watch its clock. Until then it has no plan, and so takes no batch.
+    fn epoch(&self) -> Option<Epoch> {
+        self.writer.epoch().filter(|_| self.order.is_watched())
+    }
+
     /// Only the writer signs a plan, so that plans are ordered as epochs are.
     fn sign_plan(&mut self, out: &mut Outbox) {
-        let (Some((drafts, signed_in)), Some(epoch)) = (&mut self.draft, self.writer.epoch()) else { return };
+        let (Some(epoch), Some((drafts, signed_in))) = (self.epoch(), &mut self.draft) else { return };
         let Some(first) = drafts.first().filter(|draft| draft.topology == self.me.mesh.hash()) else {
             return;
         };
@@ -84,7 +89,7 @@ impl Source {
 
     fn writing(&self) -> Option<Writing> {
         Some(Writing {
-            epoch: self.writer.epoch()?,
+            epoch: self.epoch()?,
             extent: self.writer.extent()?,
             history: self.writer.history()?,
             confirmed: self.writer.confirmed_at()?,
