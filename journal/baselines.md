@@ -85,6 +85,8 @@ The same mesh for 15 s at 3,000 batches a second, in turns, on a shared 32-core 
 
 | run | command | result |
 | --- | --- | --- |
+| 2,016 seeds of long outages on narrow, bursty links, before df1fb0e | `rankcast lab sim --campaign long --seeds 2016` | every promise held. [New seeds then failed](bugs/37-long-campaign-fails-on-new-seeds.md) |
+| 10,000 seeds of long, lossy links behind liars, before df1fb0e | `rankcast lab sim --campaign lossy-liars --seeds 10000` | every promise held, and no honest relay was named |
 | 10,080 seeds of kills, pauses, restarts and partitions, at d1e5ad6 | `rankcast lab sim --sources 2 --relays 12 --receivers 24 --rate 50 --duration 20 --loss 0.01 --chaos --seeds 10080` | every promise held, over 480 million deliveries |
 | 10,080 seeds of random meshes, faults, liars and key rotations, at d1e5ad6 | `rankcast lab sim --random --seeds 10080` | every promise held, and no honest relay was named |
 | the whole grid on 100 machines of two cores, with a liar, three power cuts and a partition, at 35f09d4 | `rankcast lab run scenarios/bench/grid-on-hosts.toml --hosts ...`, then `lab check` | every promise held. All 1,528,200 deliveries came, 3.7% of them by repair |
@@ -105,3 +107,19 @@ In each ten minutes of the hour at 7057894, over all 23 nodes:
 | its p99, ms | 14 | 14 | 15 | 15 | 14 | 14 |
 
 Handles, disk and delay show no trend. Memory rose by 5%, half of it in the first step, and the run is too short to show that it levels off.
+
+## Honest relays
+
+As recorded in 2341316. `rankcast lab sim --random --seeds 5000` drew meshes, faults, takeovers, key rotations and 4,339 liars.
+It named no honest relay, and named every liar that the promise covers in time. `--campaign lossy-liars --seeds 2000` put long, lossy
+links behind 1,945 liars, and named no honest relay either. One liar above t was named only after 5.5 s, when the first repair came.
+
+## Fuzzing
+
+As recorded in 11f8258, before the targets `pulse` and `offers`. These runs, on a busy 32-core AMD EPYC, found nothing. They are short, and `lane` was still reaching new code.
+
+| run | `lane` | `link` | `disk` | `proof` | `progress` | `topology` | whole meshes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| fuzzers, inputs | 460,000 | 28,000 | 57,000 | 1,350,000 | 3,200,000 | 870,000 | |
+| fuzzers, core-minutes | 18 | 3 | 3 | 2 | 2 | 3 | |
+| `FUZZ_ROUNDS=10`, cases | 30,000 | 2,000 | 5,000 | 20,000 | 20,000 | 20,000 | 210 |

@@ -46,6 +46,22 @@ that the worst second is only 54 to 90% at twice the limit. The limit also read 
 
 I first tried to find the limit from the cores' busy share at a low rate. That gave half the true value, as flights shrink and the cores stay nearly as busy.
 
+## Past the limit, beside 0.3.0
+
+As recorded in 56ce464, by [the manual's method](../docs/delivery.md#past-the-limit). The builds took turns.
+
+| offered | what | each run | 0.3.0 |
+| --- | --- | --- | --- |
+| 1.5 times the limit | the mean after the first second, % | 129, 133, 150, 126, 130, 145 | 68, 58, 120, 120, 140, 89 |
+| | the worst of those seconds | 99, 90, 119, 99, 93, 99 | 37, 18, 76, 74, 120, 31 |
+| | the first second | 96, 95, 113, 101, 96, 73 | 93, 50, 105, 86, 125, 69 |
+| twice the limit | the mean after the first second | 164, 194, 188, 161, 157, 172 | 91, 89, 89, 90, 141, 91 |
+| | the worst of those seconds | 88, 175, 118, 107, 100, 104 | 15, 15, 62, 34, 58, 20 |
+| `scenarios/bench/surge-on-four-cores.toml`, scaled | seconds from the surge's end until the p99 is under 0.5 s. Spare capacity allows 26 | 2, 8, 5, 8, 4, 3 | over 35, 10, over 35, 24, 4, 9 |
+| | the worst p99 after that, s | 0.2, **1.7**, 0.1, 0.3, 0.1, 0.2 | |
+
+When the relay in use died, the slowest batch took 186, 169 and 201 ms, against 224, 191 and 212 for 0.3.0. When a keeper died it took 22, 28 and 34, against 25, 21 and 27.
+
 ## The full load, side by side
 
 Neither build held 12,000 a second on the busy hosts of that day: both were 17 to 26 s late. Below that, in alternating runs of 10 s on 32 cores, the p99.9 in ms was:
