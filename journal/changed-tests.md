@@ -22,7 +22,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | --- | --- | --- |
 | `what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link` | A long declared link, and it sends until frames are shed. On a busy machine the session ended first | Loss is judged after 100 ms on any link. With either `excuse_loss` disabled it fails, with 94,187 or 816 lost |
 | `a_relay_that_is_seconds_behind_keeps_its_sessions_and_starts_new_ones` | Several shares of a core, as the delay at one share varies between builds | The old share still runs, with each assertion on sessions. Three runs must be 3 s behind, where one was |
-| `order/tests/delivery/world.rs` | The writer has its epoch 10 ms after it starts, and not at once. Without that, 20 tests fail, since a source now doubts a clock that no keeper has watched | No real source wins an epoch in no time, and no limit moved. `keepers_watch_a_sources_clock_before_its_first_batch` shows that order in whole nodes, and `stopped_clocks.rs` the other |
+| `order/tests/delivery/world.rs` | The writer has its epoch 10 ms after it starts, and not at once. Without that, 20 tests fail, since a source now doubts a clock that no keeper has watched | No real source wins an epoch in no time, and no limit moved. The delay does hide an epoch that comes before any keeper's answer, which can happen. Since 6115b2a a source takes no batch until then, and `sim/tests/mesh/ages.rs` has both orders |
 | `signed_progress_opens` | It counts the record's lines, as df1fb0e's has another number | Every line must verify. The older records have not changed |
 | `await_notes` | It reads the number at its place, since a note now ends with an epoch | The same condition |
 | the log's `may_repeat` | A source whose memory is restored may release a batch again | Only that new fault sets it, and contents must still agree. The old runs keep their seeds and faults |
