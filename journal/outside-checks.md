@@ -4,16 +4,64 @@
 
 ## Release 0.4.0
 
-Two judges ran release builds on 8 cores of a shared host, with every node as its own process. One is `checker/run`. The other, a second outside judge, shares no code with it or with the product.
-It also rotates keys, edits topologies, restarts logs, stops clocks and hangs disks. Its clients are plain gRPC, the Python client, and `publish` and `subscribe`, which use the Rust client.
+Two judges ran release builds on 8 cores of a shared host, with every node as its own process. One is `checker/run`. The other, a second outside judge, is not in this repository and shares no code with it.
+It also rotates keys, edits topologies, restarts logs, stops clocks, hangs disks and shapes links. Its clients are plain gRPC, the Python client, and `publish` and `subscribe`, which use the Rust client.
+One run had an embedded receiver, and one had df1fb0e's commands. Its seeds were new, from 740000. Most runs were in format 4, and 15 in format 3 with half of the nodes on df1fb0e, of which five upgraded on the way.
+A doctored record broke each of its rules that we tried, in 25 trials.
 
-At 7a962e4 the second judge ran 93 scenarios on new seeds, five of them with half of the nodes on df1fb0e. Run F held in three seeds, and G in two.
+| commit | second judge: runs; acknowledged, delivered | `checker/run` | what broke |
+| --- | --- | --- | --- |
+| 7a962e4 | 93; 336,801, 3,048,581 | `F 740401 740402 201`, `G 740411 740412 2` | 1, 2, 3, 4 |
+| 2db2237 | 55; 286,670, 3,325,547 | J's links, seeds 202 and 740421 | 2, 3, 5 |
+| b3aec92 | 29; 106,795, 1,251,735 | `--seeds 742401 742402`; J's links, seed 202; the rota | 7 |
+| 28c6fe1 | 27; 93,059, 879,465 | `--seeds 743402`, `F 743401`, `G 740411 743411`; the rota | 6, 7 |
+| 15160b5 | 4, of under a minute's load | none | nothing |
 
-| what broke | promise |
+J needs 16 cores, so its links ran on the nodes' own: `--duration 180 --delay-ms 2 --jitter-ms 10 --loss 0.04 --late 0.1 --repeated 0.05`. The rota is `--seeds 742403 --turns --loss 0.02 --flipped 0.005`.
+
+| | what broke | since |
+| --- | --- | --- |
+| 1 | With one of three keepers dead, a stop of another's clock halted publishing | 9c7d757. It held from 2db2237 |
+| 2 | All disks went back with no witness, three numbers were used again, and the log was restarted. A reader that came back was not told | c40d823. It held from b3aec92 |
+| 3 | Without a majority, publishers gave up after 34 s, and not 30 | 59fa943. They took 30.0 s at 28c6fe1 |
+| 4 | Rotating a key on a healthy mesh raised `unserved` | 0d780e8. It held from 2db2237 |
+| 5 | `recoverable` on J's links, for 1,433 and 37 deliveries. The emulator ran up to 2.5 and 3.4 s late | Seed 202 held once at b3aec92, with the emulator 2.4 s late. Seed 740421 was not run again, so bug 39 is not shown to be gone |
+| 6 | Commands that were published as a mesh started came as stale, so `subscribe --max-age 10s` left them out: in 8 of 120 starts, and in none of 120 on df1fb0e | None of 150 at 15160b5. We think that 6115b2a or ce27795 mended it, and did not trace it |
+| 7 | `conditions_reported` in the rota: a link that lost and damaged datagrams was reported as `corrupting`, and never as `lossy` | Open. Nodes do that by design, as in df1fb0e, and the rule asks for both. We changed neither |
+
+The rota's first run shared its cores with two others. Its emulator ran 11 s late and 11,501 deliveries were lost. Alone at 28c6fe1 it lost none that was owed.
+In G's seed 740411 a monitor logged 3 reports of `withholding` at 7a962e4 and 22 at 28c6fe1, though relays were only starved or paused. No rule judges that.
+
+At 28c6fe1 we also ran 54 of the scripts that first showed the known bugs, and 51 held. One met the sixth breach. One is the known issue of false bytes to a single receiver.
+The third, a source's restart with a long retention, had not ended when we stopped it after 130 s.
+
+### Promises that nobody had checked from outside
+
+Each held at 28c6fe1, unless it gives another commit.
+
+| promise | how |
 | --- | --- |
-| With one of three keepers dead, a stop of another's clock halted publishing | publishing goes on |
-| All disks went back with no witness, three numbers were used again, and the log was restarted. A reader that came back was not told | one number, one content |
-| Without a majority, publishers gave up after 34 s | they give up after 30 s |
+| A repeat with other bytes is refused, and `CheckSent` and `--resume` skip only what was committed | Across a restart, a takeover, refills, a restart of the whole log and expiry, with a job that signals kept interrupting |
+| A displaced id is refused | 4,250 other ids, at 2db2237 |
+| Without a majority, offers are answered in 2 s, and publishers move on in 3 s and give up after 30 s | Two keepers dead or with hung disks. Offers took up to 2.1 s where we read the times, and the judge allows 0.5 s more |
+| Only `takeover` changes the writer, and the later of two copies wins | Random restarts, wipes, backups, new keys and eras, while a client kept offering at the standby |
+| `status` shows a gap for an hour | Across restarts of the receiver and a wiped monitor, and a new key. The hour passed by a step of the clock |
+| A monitor with an empty disk recovers proofs and link reports | With its relays restarting too |
+| The API is closed until granted | Ten calls by eleven kinds of client, among them a certificate that a holder had issued |
+| Alerts work from a monitor's page alone | A real Prometheus. Nine fired and, where they should, cleared. A mesh that only took orders raised none, and `ErrorsWithoutAName` stayed quiet after a reinstatement. Six more fired at 7a962e4 |
+
+### Where the judge was wrong
+
+It objected to a removed keeper's version and its `key_not_listed`, to a standby's true `unserved`, to a plain connection that got no answer, and to a missing `gap` at a receiver that was not yet live. We mended those.
+We left two: it objects to "beyond the head" after all disks have gone back, which is true, and to `corrupting` while two copies of a source share one address.
+It forgave every age near any stop of a clock. From 28c6fe1 it forgives only a stop of that reader's receivers or that stream's sources, and by no more than its length.
+
+### Not checked
+
+- The full load, a declared rate of more than 500 a second, runs B to E, H and I, real power cuts, and memory over a long run.
+- `NodeOverloaded`, `RelayUnverifiable` and a true `ErrorsWithoutAName`.
+- Colluders that cover for each other, a node that is restored with its memory, and a mesh with 0.3.0.
+- A gap notice's signature, and the Rust client's `outcome`.
 
 ## Release 0.1.0
 
