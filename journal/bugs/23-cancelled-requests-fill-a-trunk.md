@@ -36,6 +36,7 @@ free their places (48 expired), or if each subscription is a new owner (18.6 s).
 
 **What is left.** In 64 runs with the reader at another receiver nothing expired. But beside one that leaves every 5 s, two hops below the
 narrow link, the slowest batch takes 5 to 7 s, and took 12.8 s in seed 12, where the test allows 10 s.
+`a_reader_that_leaves_every_five_seconds_holds_up_no_other_for_long` shows that, as an expected failure.
 
 **Tests.** `crates/order/tests/delivery/cancelling.rs`. Four fail without the fix. Two are controls, and
 `requests_that_were_cancelled_in_time_hold_up_no_later_repair` guards against the fixed wait.
