@@ -36,6 +36,10 @@ receivers that restarted, ages were up to 10 s too low. The outside check excuse
 And if a near keeper restarted and answered twice before the far ones had answered once, the time between counted as unwatched. That ended publishers' calls, and cost later receivers their ages.
 A run now watches from its first answer, which brings another poll. A gap between runs is listed for as long as it is open, and becomes final only once a poll's time has passed.
 
+**A hole in that.** A gap also became final at once if a run had to be forgotten, as one has to at every restart from the eighth on. Each then counted as a stop, and a later receiver had an age for none of 150 commands.
+That now happens only if the gap lies before the run that is forgotten (`restarts_of_one_keeper_at_a_time_are_no_stops_however_many`). In 1,200 runs of 30 quick restarts no age was too low.
+Seven had one false stop, all with two keepers that restarted many times a second and the third 0.2 s away.
+
 **Cost of those.** After a stop of its source, half a second of commands looks older by the stop's length, and publishers reconnect once. They also do so when all keepers have restarted.
 
 **What failed.** A window of 2.5 s at receivers alone, for the time that a publisher may go by old readings. Ages were then loose for longer than the 2 s that the tests allow, and it still missed offers that TCP sends again seconds later.

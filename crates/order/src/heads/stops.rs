@@ -60,8 +60,9 @@ impl Stops {
         }
         let (first, since) = known.map_or((started, started + now.within()), |run| (run.first, run.since));
         self.runs.push_back(Run { first, since, stamp: now, last: started });
+        // A gap before the run that is about to be forgotten cannot stay open.
+        let crowded = self.runs.len() > MAX_RUNS && Some(self.runs[0].since) > self.watched;
         // A keeper that kept running may be slower to answer than one that has restarted.
-        let crowded = self.runs.len() > MAX_RUNS;
         let (gaps, watched) = self.gaps(|run| crowded || run.since + patience < started);
         gaps.into_iter().for_each(|gap| self.add(gap));
         self.watched = watched;

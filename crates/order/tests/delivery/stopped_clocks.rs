@@ -335,3 +335,16 @@ fn the_restart_of_a_near_keeper_is_no_stop_though_the_others_answer_later() {
     world.run(secs(2));
     assert_eq!(world.counter("s", Counter::ClockStops), before);
 }
+
+#[test]
+fn restarts_of_one_keeper_at_a_time_are_no_stops_however_many() {
+    let mut world = World::new(&chain(), 1);
+    world.load(50, 100, secs(3));
+    let before = world.counter("s", Counter::ClockStops);
+    for keeper in KEEPERS.iter().cycle().take(15) {
+        world.start(keeper);
+        world.run(secs(1));
+    }
+    world.start("x");
+    assert_eq!((tight_ages(&mut world), world.counter("s", Counter::ClockStops)), (150, before));
+}
