@@ -413,3 +413,18 @@ fn a_naming_by_two_witnesses_is_stored_at_both_ends_until_a_witness_has_a_new_ke
     restart(&mut rig, &all);
     assert_eq!(named(&mut rig), [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "known bug: damage hides a link's loss")]
+fn a_link_that_loses_much_and_damages_a_little_is_reported_for_both() {
+    let shown = |corruption| {
+        let mut rig = Rig::new(&one_relay());
+        rig.set("a", "x", Conditions { loss: 0.2, corruption, ..Conditions::default() });
+        rig.load(10_000);
+        Vec::from_iter(rig.status("m").bad_links.into_iter().map(|bad| bad.kind))
+    };
+    assert_eq!(shown(0.0), [LinkFault::Lossy]);
+    let both = shown(0.01);
+    assert!(both.contains(&LinkFault::Corrupting), "{both:?}");
+    assert!(both.contains(&LinkFault::Lossy), "known bug: damage hides a link's loss");
+}
