@@ -33,6 +33,15 @@ that is seen to come back is left alone for four times as long as it was kept ou
 then end its call as before, so their answers hold. One that never comes back delays nothing. Having the publisher prove that it
 is alive would spare it the reconnection, but not with a client of an earlier release.
 
+## What is left
+
+A connection remembers 64 barred ids, and is then barred for all. A respite holds up only the questions about its own id. So questions
+about more than 64 others, in the time that a publisher takes to connect, keep it out for as long as they go on. With real processes
+and 100 ids, `publish --timeout 6s` failed with nothing sent at 1,400 questions a second and a round trip of 0.3 s, and at 400 a second
+and 0.6 s. At 1,700 a second and 0.1 s it took 1.8 s. With 60 ids it was not held up. No answer is made untrue.
+No fix has been tried. A higher bound would only move the limit, and cost memory on every connection.
+`a_new_connection_opens_its_call_however_many_other_ids_are_asked_about` in `service/src/connection.rs` is an expected failure.
+
 ## Cost
 
 After a source wins a new epoch, each open call's next offer is refused with `retry`, and its publisher reconnects.

@@ -147,3 +147,21 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Accepted<S> {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug: questions about others keep a publisher out")]
+    fn a_new_connection_opens_its_call_however_many_other_ids_are_asked_about() {
+        let opens_after = |ids| {
+            let all = Connections::default();
+            let [asker, publisher] = [(); 2].map(|()| all.accept((), Peer::User(0)).connection);
+            (0..ids).for_each(|id| all.bar(Some(&format!("other-{id}")), &asker));
+            publisher.begin_call()("far").is_ok()
+        };
+        assert!(opens_after(60));
+        assert!(opens_after(100), "known bug: questions about others keep a publisher out");
+    }
+}
