@@ -128,6 +128,9 @@ def main() -> None:
         command.add_argument("--duration", type=float, default=90, help="seconds of load and faults")
         command.add_argument("--rate", type=int, default=100, help="the busier stream's declared rate")
         command.add_argument("--offered", type=float, default=1, help="scales the load, but not the topology")
+        # On, it checks flights that take turns among narrow links. Off by default, as most meshes have room.
+        # Turn it on after a change to planning. The gain was not measured: journal/outside-checks.md has runs
+        # with it.
         command.add_argument("--turns", action="store_true", help="a mesh so full that it needs a rota")
     host = commands.add_parser("host", help="run one host's share; repeat it after a power cut")
     host.add_argument("deployment", type=_path)

@@ -90,6 +90,9 @@ pub struct Shape {
     #[arg(long, default_value = "bbr")]
     pub congestion: Congestion,
     /// Leaves TCP's buffers and timers as the kernel has them
+    // On, the peers run as on a host that nobody has tuned. Off by default, so that they are compared at
+    // their best: tuning gave a p99.9 of 72 ms against 80, which is within the noise. Turn it on to see what
+    // tuning does. See journal/alternatives.md.
     #[arg(long)]
     pub stock_tcp: bool,
 }

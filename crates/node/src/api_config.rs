@@ -15,6 +15,9 @@ pub struct ApiConfig {
     /// Who may order a takeover, read the status and apply a topology.
     pub operate: Vec<Principal>,
     /// The TCP listener, if there is one.
+    // On, clients on other machines can connect. Off by default, as it opens a port and needs certificates.
+    // Turn it on for such clients, and for those that fail over to another machine. The gain was not
+    // measured. See journal/operations.md.
     pub tls: Option<TlsConfig>,
 }
 

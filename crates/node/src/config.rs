@@ -15,11 +15,16 @@ pub struct Config {
     /// How many threads carry traffic. The default follows the role and the declared rates.
     pub threads: Option<NonZeroU8>,
     /// Where to serve `/metrics` and `/health`, if anywhere.
+    // On, a node can be watched without a monitor. Off by default, as the port has no login or TLS. Turn it
+    // on where Prometheus scrapes, on a network that you trust. The gain was not measured. See
+    // journal/alerts.md.
     pub metrics: Option<SocketAddr>,
     /// The client service.
     #[serde(default)]
     pub api: ApiConfig,
     /// The web console, which is of most use on a monitor.
+    // On, a browser shows the mesh. Off by default, as it opens a port that most nodes do not need. Turn it
+    // on at monitors. The gain was not measured. See journal/operations.md.
     pub console: Option<ConsoleConfig>,
 }
 

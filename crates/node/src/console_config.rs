@@ -11,6 +11,9 @@ pub struct ConsoleConfig {
     /// A loopback address, unless `remote` is set.
     pub listen: SocketAddr,
     /// TLS and a login.
+    // On, other machines can reach the console. Off by default, as it needs a certificate and a password.
+    // Turn it on when operators do not work at the monitor. The gain was not measured, and has no journal
+    // entry.
     pub remote: Option<RemoteConsole>,
 }
 

@@ -26,6 +26,9 @@ pub struct Draft {
     #[serde(default = "defaults::t")]
     pub t: u8,
     /// How much redundancy plans carry.
+    // `n-1` is off by default. It turns a stall of about 350 ms at a relay's death into none, but takes 1.85
+    // times the bytes, and a stall loses nothing. Turn it on where such a stall cannot be borne and the links
+    // have room. See journal/planner.md.
     #[serde(default = "defaults::plan", deserialize_with = "text::word")]
     pub plan: PlanKind,
     /// Whether plans avoid named relays.
@@ -35,6 +38,9 @@ pub struct Draft {
     #[serde(default = "defaults::retention_s")]
     pub retention_s: u32,
     /// The form of statements: that of the version before, or the newest for a first version.
+    // A newer format stays off in a running mesh, since older nodes could not read its topology. It brings
+    // the fixes that change what crosses the mesh, so turn it on once every node is upgraded. The gain as a
+    // whole was not measured. See journal/operations.md.
     pub format: Option<Format>,
     /// The streams.
     #[serde(rename = "stream")]
@@ -75,6 +81,9 @@ pub struct Node {
     pub site: Option<String>,
     pub position: Option<[f32; 2]>,
     pub takes: Option<Vec<String>>,
+    // On, plans avoid the node, so that stopping it stalls nobody. Off by default, as its capacity would go
+    // unused. Turn it on before removing a relay, or while one is in doubt. The gain was not measured:
+    // journal/planner.md has the stall at a relay's death.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drained: bool,
     /// The most memory that it fills with batches for those who are behind.
@@ -100,6 +109,8 @@ pub struct Link {
     pub mtu: u16,
     #[serde(default)]
     pub dscp: u8,
+    // As a node's `drained`: off so that the link is used, and on before it is removed or while it is bad.
+    // The gain was not measured. See journal/planner.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drained: bool,
 }

@@ -32,6 +32,9 @@ class Subscriber:
     def __init__(
         self, receivers: Iterable[Endpoint], starts: Iterable[Start], *, headers: bool = False
     ) -> None:
+        # `headers` is off by default, as the receiver has checked each batch, and a header adds bytes to
+        # each. Turn it on for an archive that a third party can check later. The gain was not measured, and
+        # has no journal entry.
         cursors = [Cursor(start) for start in starts]
         if len({cursor.start.stream for cursor in cursors}) < len(cursors):
             raise ValueError("give each stream one start")

@@ -35,7 +35,13 @@ pub struct File {
     pub plan: Option<PlanKind>,
     pub quarantine: Option<bool>,
     pub retention: Option<u32>,
+    // On, the promises are tried under faults that nobody chose. Off by default, so that a run has only the
+    // faults that it lists. Turn it on, with many seeds, to look for bugs. The gain was not measured:
+    // journal/outside-checks.md has runs with it.
     pub chaos: bool,
+    // On, nodes skip the shaper, which took about 5% of their time in one profile. Off by default, as
+    // loopback has no loss or delay of its own. Turn it on across a network that has them. See
+    // journal/lab.md.
     pub real_links: bool,
     pub generate: Option<Generate>,
     pub links: ConditionKeys,
@@ -193,6 +199,8 @@ shared_keys! {
         nodes: Option<Several<String>>,
         others: Option<Several<String>>,
         links: Option<Several<String>>,
+        // On, a partition cuts one direction, which its two ends see differently. Off by default, as most
+        // cuts take both. Turn it on to test that case. The gain was not measured, and has no journal entry.
         one_way: Option<bool>,
         disk: Option<NumberOrWord>,
         seconds: Option<f64>,
@@ -251,6 +259,8 @@ pub struct LiarTable {
     pub victims: Several<String>,
     pub colluders: Several<String>,
     pub accuse: Option<String>,
+    // On, it tests lies that matter only when other packets are lost. Off by default, as most such lies spoil
+    // nothing. Turn it on beside loss. The gain was not measured, and has no journal entry.
     pub spares_only: bool,
     pub delay: Option<f64>,
 }

@@ -55,6 +55,7 @@ pub struct Flags {
     #[arg(long, value_name = "BYTES")]
     mtu: Option<u16>,
     /// Declare the links' conditions, and leave it to the real network to impose them
+    // Off by default: see `File::real_links`.
     #[arg(long)]
     real_links: bool,
     /// How much redundancy plans carry
@@ -76,15 +77,24 @@ pub struct Flags {
     #[arg(long, value_name = "SHARE")]
     taint: Option<f64>,
     /// Keep using relays that have been named
+    // On, a liar stays in the plans, so decoding is tried for the whole run. Off by default, as deployments
+    // avoid named relays. Turn it on to time the decoder or to test inquiries. The gain was not measured:
+    // journal/baselines.md has runs with it.
     #[arg(long)]
     no_quarantine: bool,
     /// Add kills, pauses, restarts and partitions of every role, within what the promises cover
+    // Off by default: see `File::chaos`.
     #[arg(long)]
     chaos: bool,
     /// Draw a small mesh with its traffic, faults, liars and key rotations from the seed
+    // On, each seed tries another mesh: the first 1,000 seeds failed 29 times, on one bug. Off by default, as
+    // a run is usually of a mesh that was asked for. Turn it on to look for bugs. See journal/lab.md.
     #[arg(long, conflicts_with = "scenario")]
     pub random: bool,
     /// Draw the scenario from the seed, as `lab draw` prints it
+    // On, each seed tries another scenario of that kind, with faults that `--random` is too short for. Off by
+    // default, as a long seed takes 10 to 12 core-seconds. Turn it on after a change to repair or to links.
+    // The gain was not measured. See journal/simulator.md.
     #[arg(long, value_name = "KIND", ignore_case = true, conflicts_with_all = ["scenario", "random"])]
     pub campaign: Option<CampaignKind>,
     /// Every random choice follows from it [default: 1]

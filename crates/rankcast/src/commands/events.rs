@@ -22,6 +22,8 @@ pub struct Args {
     /// The node's folder. A monitor's log covers the whole mesh
     folder: PathBuf,
     /// Keep printing events as they happen
+    // On, new events show as they come. Off by default, so that the command ends. Turn it on to watch a
+    // change or a fault. The gain was not measured, and has no journal entry.
     #[arg(long, short)]
     follow: bool,
     /// Print only these events

@@ -33,6 +33,8 @@ pub struct Args {
     #[command(subcommand)]
     command: Command,
     /// Print the summary as one JSON object
+    // On, a program can read the output. Off by default, as text suits people. Turn it on in scripts. The
+    // gain was not measured, and has no journal entry.
     #[arg(long, global = true)]
     json: bool,
 }

@@ -59,12 +59,17 @@ pub struct Args {
     #[arg(long)]
     id: Option<String>,
     /// Finish an interrupted run. The input must start with all that this id has committed, which is skipped
+    // On, a job that is run again sends nothing twice. Off by default, as the input is usually new, and would
+    // be refused. Turn it on to finish a job that was interrupted. The gain was not measured. See
+    // journal/resuming.md.
     #[arg(long, requires = "id")]
     resume: bool,
     /// Give up after this long without a source that serves
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Do not print each batch's number
+    // On, a long job prints less. Off by default, as the numbers show what was committed. Turn it on when
+    // nothing reads them. The gain was not measured, and has no journal entry.
     #[arg(long, short)]
     quiet: bool,
     #[command(flatten)]

@@ -32,12 +32,17 @@ pub struct ApplyArgs {
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// Do not ask first
+    // On, it needs no terminal. Off by default, so that somebody reads the changes before they are signed.
+    // Turn it on in scripts. The gain was not measured, and has no journal entry.
     #[arg(long, short)]
     yes: bool,
     /// How long to wait for every node to report the new version
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Duration,
     /// Fail unless every node reports it in that time
+    // On, success means that every node has the version. Off by default, as a node that is away takes it when
+    // it returns. Turn it on before a step that needs it everywhere, such as revoking a key. The gain was not
+    // measured. See journal/bugs/68-apply-reports-a-forked-version.md.
     #[arg(long)]
     all: bool,
     #[command(flatten)]

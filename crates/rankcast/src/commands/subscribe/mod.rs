@@ -36,6 +36,9 @@ pub struct Args {
     #[arg(long, value_name = "START", required_unless_present = "position")]
     from: Option<Origin>,
     /// Resume from the positions in this file, and keep them there
+    // On, a run goes on where the last one stopped. Off by default, as it needs a file of its own, so without
+    // it `--from` must be given. Turn it on wherever a restart must not repeat or skip a batch. The gain was
+    // not measured. See journal/bugs/03-subscribe-repeats-and-drops.md.
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
     /// Stop after this many batches

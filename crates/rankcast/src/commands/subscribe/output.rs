@@ -24,12 +24,20 @@ pub struct OutputArgs {
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
     /// Keep each batch's signed header, for `rankcast verify`. Needs --out or --format json
+    // On, a third party can check each batch later. Off by default, as the receiver has checked it, and a
+    // header adds bytes to each. Turn it on for an archive. The gain was not measured, and has no journal
+    // entry.
     #[arg(long)]
     pub headers: bool,
     /// Take a batch for stale past this age, whatever its publisher set, as in 10s
+    // On, old batches are left out even if their publisher set no limit. Off by default, as no one limit
+    // suits every use. Turn it on where acting late does harm. The gain was not measured. See
+    // journal/ages.md.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     max_age: Option<Duration>,
     /// Write stale batches too. Otherwise only --format json does, which can mark them
+    // On, the output is complete. Off by default, as a reader could not tell a stale command from a fresh
+    // one. Turn it on for a record that nothing acts on. The gain was not measured. See journal/ages.md.
     #[arg(long)]
     stale: bool,
 }
