@@ -1,22 +1,23 @@
-//! Clients' connections, and which of them may hold offers that an answer has ruled out.
-//!
-//! A whole `Publish` call may be stalled on its way, offers and all. Nothing shows whether it was made before an
-//! answer about its publisher or after. So once that answer is given, only a newer connection may open the call.
+//! Clients' connections, which are hung up on when they may hold offers that an answer has ruled out.
 
 use std::{
-    collections::BTreeSet,
     io::{self, IoSlice},
     net::SocketAddr,
     pin::Pin,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     task::{Context, Poll},
 };
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::Instant,
+};
 use tonic::{Request, Status, transport::server::Connected};
 
-/// Past this many ids a connection is barred for all, which bounds its memory and costs it one reconnection.
-const MAX_BARRED_IDS: usize = 64;
+use crate::bars::{Bars, Turn};
 
 /// Who is at the other end, as the kernel has it.
 #[derive(Clone, Copy)]
@@ -25,24 +26,17 @@ pub enum Peer {
     Address(SocketAddr),
 }
 
-/// Every open connection. Clones share them.
+/// What all connections have in common. Clones share it.
 #[derive(Clone, Default)]
-pub struct Connections(Arc<Mutex<Vec<Weak<Mutex<State>>>>>);
+pub struct Connections(Arc<Mutex<Bars>>);
 
 /// One connection, as its calls see it.
 #[derive(Clone)]
 pub struct Connection {
     pub peer: Peer,
-    state: Arc<Mutex<State>>,
-}
-
-#[derive(Default)]
-struct State {
-    barred_ids: BTreeSet<String>,
-    barred_for_all: bool,
-    /// How many times its own calls have barred others.
-    questions: u64,
-    hung_up: bool,
+    accepted: Turn,
+    all: Connections,
+    hung_up: Arc<AtomicBool>,
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -51,23 +45,19 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Connections {
     pub fn accept<S>(&self, stream: S, peer: Peer) -> Accepted<S> {
-        let (state, mut all) = (Arc::default(), lock(&self.0));
-        all.retain(|state| state.strong_count() > 0);
-        all.push(Arc::downgrade(&state));
-        Accepted { stream, connection: Connection { peer, state } }
+        let accepted = lock(&self.0).next_turn();
+        let connection = Connection { peer, accepted, all: self.clone(), hung_up: Arc::default() };
+        Accepted { stream, connection }
     }
 
-    /// Lets no call that has been made so far open for this publisher, or with `None`, for any. The `asker`'s own
-    /// connection keeps its calls in order, so its later ones may.
+    /// Until when a question about this publisher must wait, so that no new connection is barred for want of memory.
+    pub fn full_until(&self, publisher: &str) -> Option<Instant> {
+        lock(&self.0).full_until(publisher)
+    }
+
+    /// Lets no call that has been made so far open for this publisher, or with `None`, for any.
     pub fn bar(&self, publisher: Option<&str>, asker: &Connection) {
-        for shared in lock(&self.0).iter().filter_map(Weak::upgrade) {
-            let mut state = lock(&shared);
-            match publisher {
-                _ if Arc::ptr_eq(&shared, &asker.state) => state.questions += 1,
-                Some(id) if state.barred_ids.len() < MAX_BARRED_IDS => _ = state.barred_ids.insert(id.into()),
-                _ => state.barred_for_all = true,
-            }
-        }
+        lock(&self.0).bar(publisher, asker.accepted);
     }
 }
 
@@ -77,17 +67,17 @@ impl Connection {
     }
 
     pub fn is(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.state, &other.state)
+        self.accepted == other.accepted
     }
 
     /// To be called as a `Publish` call begins. It gives the check for when the call has named its publisher.
     pub fn begin_call(self) -> impl FnOnce(&str) -> Result<(), Status> {
-        let questions = lock(&self.state).questions;
+        let began = lock(&self.all.0).next_turn();
         move |publisher| {
-            let mut state = lock(&self.state);
+            let bars = lock(&self.all.0);
             // A client would retry on the same connection for ever.
-            state.hung_up |= state.barred_for_all || state.barred_ids.contains(publisher);
-            if state.hung_up || state.questions != questions {
+            self.hung_up.fetch_or(bars.is_connection_barred(publisher, self.accepted), SeqCst);
+            if self.hung_up.load(SeqCst) || bars.is_asked_since(publisher, began) {
                 return Err(Status::unavailable("the call may be older than an answer about its publisher"));
             }
             Ok(())
@@ -129,7 +119,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Accepted<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if lock(&self.connection.state).hung_up {
+        if self.connection.hung_up.load(SeqCst) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         Pin::new(&mut self.stream).poll_write_vectored(context, slices)
@@ -153,7 +143,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known bug: questions about others keep a publisher out")]
     fn a_new_connection_opens_its_call_however_many_other_ids_are_asked_about() {
         let opens_after = |ids| {
             let all = Connections::default();
@@ -162,6 +151,27 @@ mod tests {
             publisher.begin_call()("far").is_ok()
         };
         assert!(opens_after(60));
-        assert!(opens_after(100), "known bug: questions about others keep a publisher out");
+        assert!(opens_after(100), "questions about others keep a publisher out");
+    }
+
+    #[test]
+    fn a_call_on_the_askers_connection_is_barred_only_by_questions_about_its_own_id() {
+        let all = Connections::default();
+        let proxy = all.accept((), Peer::User(0)).connection;
+        let [first, second] = [(); 2].map(|()| proxy.clone().begin_call());
+        all.bar(Some("asked"), &proxy);
+        assert!(first("other").is_ok());
+        assert!(second("asked").is_err());
+        assert!(proxy.begin_call()("asked").is_ok());
+    }
+
+    #[test]
+    fn asking_does_not_lift_the_bar_of_an_earlier_question() {
+        for id in [Some("asked"), None] {
+            let all = Connections::default();
+            let askers = [(); 2].map(|()| all.accept((), Peer::User(0)).connection);
+            askers.iter().for_each(|asker| all.bar(id, asker));
+            assert!(askers.into_iter().all(|asker| asker.begin_call()("asked").is_err()));
+        }
     }
 }

@@ -13,6 +13,7 @@ use std::{
 
 use futures_util::stream::AbortHandle;
 use rankcast_client::proto;
+use tokio::time::sleep_until;
 use tonic::Status;
 
 use crate::{
@@ -95,8 +96,12 @@ impl Sessions {
     /// A healthy publisher opens another call, and goes on.
     pub async fn end_for_question(&self, id: &str, own: Option<u64>, asker: &Connection) {
         let open = || lock(&self.open).get(id).and_then(Weak::upgrade);
-        if open().is_none_or(|session| Some(session.instance) != own) {
-            self.respites.wait(id).await;
+        loop {
+            if open().is_none_or(|session| Some(session.instance) != own) {
+                self.respites.wait(id).await;
+            }
+            let Some(room) = self.connections.full_until(id) else { break };
+            sleep_until(room).await;
         }
         self.connections.bar(Some(id), asker);
         if let Some(session) = open().filter(|it| Some(it.instance) != own && it.ended.get().is_none()) {
@@ -111,5 +116,39 @@ impl Sessions {
         for session in std::mem::take(&mut *lock(&self.open)).values().filter_map(Weak::upgrade) {
             session.end(Status::unavailable("the source is taking the stream over"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::{sleep, timeout};
+    use tonic::transport::server::Connected;
+
+    use super::*;
+    use crate::connection::Peer;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_questions_keeps_no_new_connection_out_and_lets_no_barred_one_in() {
+        let all = Connections::default();
+        let sessions = Sessions::new(all.clone());
+        let connect = || all.accept((), Peer::User(0)).connect_info();
+        let (asker, stalled) = (connect(), connect());
+        sessions.end_for_question("asked", None, &asker).await;
+        let flood = async {
+            for id in 0..200_000 {
+                sessions.end_for_question(&format!("other-{id}"), None, &asker).await;
+            }
+        };
+        let publishers = async {
+            for _ in 0..5 {
+                let far = connect();
+                sleep(Duration::from_secs(3)).await;
+                assert!(far.begin_call()("far").is_ok());
+            }
+        };
+        timeout(Duration::from_secs(60), async { tokio::join!(biased; publishers, flood) }).await.unwrap();
+        assert!(stalled.begin_call()("asked").is_err());
     }
 }
