@@ -33,14 +33,24 @@ that is seen to come back is left alone for four times as long as it was kept ou
 then end its call as before, so their answers hold. One that never comes back delays nothing. Having the publisher prove that it
 is alive would spare it the reconnection, but not with a client of an earlier release.
 
+That sparing was a hole. Through a proxy that puts all its clients on one connection, the spared call may be another program's, with
+its first offer stalled. So that offer must now show, by its `made_us`, that it was made after the check. If not, it ends the call
+with `UNAVAILABLE`, and nothing behind it is read.
+
+The bars kept far publishers out. A connection remembered 64 barred ids, and was then barred for all. With real processes and 100 ids,
+`publish --timeout 6s` failed with nothing sent at 1,400 questions a second and a round trip of 0.3 s. Now one table for all
+connections says when each id was last asked about. It holds two generations of 16,384 ids, and connections that are older than what
+it has forgotten are barred for all. A bound alone would only move the limit, so a question waits rather than have the table
+forget anything of the last 4 s. A twin went with it: on the asker's own connection, a question about any id refused every call
+whose `open` had yet to come.
+
 ## What is left
 
-A connection remembers 64 barred ids, and is then barred for all. A respite holds up only the questions about its own id. So questions
-about more than 64 others, in the time that a publisher takes to connect, keep it out for as long as they go on. With real processes
-and 100 ids, `publish --timeout 6s` failed with nothing sent at 1,400 questions a second and a round trip of 0.3 s, and at 400 a second
-and 0.6 s. At 1,700 a second and 0.1 s it took 1.8 s. With 60 ids it was not held up. No answer is made untrue.
-No fix has been tried. A higher bound would only move the limit, and cost memory on every connection.
-`a_new_connection_opens_its_call_however_many_other_ids_are_asked_about` in `service/src/connection.rs` is an expected failure.
+A client never publishes if it checks after every opening, names no instance, and has a first offer that is undated or older than the
+check. Its error says what to change. No source can serve it and keep the answer true: if its bytes lead to a commit, so do the same bytes
+from two programs behind a proxy, one that checks and one whose offer stalled. Sparing only its second try has the same flaw, one try later.
+The halt was chosen over the wrong answer. No released client or command does this, as each checks once.
+`a_client_that_names_no_instance_and_dates_no_offer_may_check_at_every_opening` is an expected failure.
 
 ## Cost
 
@@ -51,11 +61,10 @@ batches now take 0.45 s alone, 0.5 s under ten questions a second and 0.6 s unde
 `CheckSentRequest` has a new optional field.
 
 A proxy that holds a whole connection back, and makes it only after the answer, looks like a new offer. That takes a client that
-sends offers before `opened`, which ours never do. Through a proxy that puts all its clients on one connection, a `CheckSent` that
-names no instance spares another program's call that has yet to make an offer. The source gets the same bytes as from the client
-of the earlier manual, so it cannot tell (expected failure:
-`nor_after_a_check_that_names_no_instance_and_shares_its_connection`). The checker's own `opened` still gives the true count.
-`GetOutcome` and `GetLastRequest` spare no call, and our clients name their instance.
+sends offers before `opened`, which ours never do.
+
+The table takes about 5 MB when full, and lets through about 4,000 questions a second if each is about another id. A client that names no
+instance, and checks once, may have to reconnect once.
 
 ## Tests
 
@@ -64,6 +73,8 @@ of the earlier manual, so it cannot tell (expected failure:
 other side. The hole has
 `an_offer_from_before_a_fencing_is_not_sent_when_its_source_is_the_writer_again`, in virtual time. A test on real processes, which
 paused the source with its queue full, passed 5 times of 5 without the fix, and was dropped.
+The proxy has `nor_after_a_check_that_names_no_instance_and_shares_its_connection` and
+`an_offer_that_may_be_older_than_such_a_check_takes_a_new_call`. The table's tests are in the service's `connection.rs` and `sessions.rs`.
 
 ## What was not enough
 

@@ -1,6 +1,6 @@
 //! The `Publish` call, and questions about a publisher.
 
-use std::sync::{Arc, atomic::Ordering::SeqCst};
+use std::sync::Arc;
 
 use futures_util::{
     StreamExt, TryStreamExt,
@@ -56,7 +56,7 @@ pub async fn open(
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
     let session = sessions.enter(&publisher.id, &open, connection, reading)?;
     let entered = Arc::clone(&session);
-    let offers = offers.inspect(move |_| entered.has_offered.store(true, SeqCst));
+    let offers = offers.map(move |offer: Result<_, Status>| entered.admit(offer?));
     let numbering = publisher.numbering().await?;
     let check_date = date_check(node.clone());
     let opened = proto::PublishReply {
@@ -116,7 +116,7 @@ pub async fn check_sent(
         request = requests.message().await?;
     }
     // An older client names no instance. If its call were ended, it might open another and check again, for ever.
-    let own = own.or_else(|| sessions.starting_on(&publisher.id, asker));
+    let own = own.or_else(|| sessions.spare_starting(&publisher.id, asker));
     sessions.end_for_question(&publisher.id, own, asker).await;
     let Numbering { last, digest: committed, .. } = publisher.numbering().await?;
     let problem = match committed {

@@ -5,14 +5,13 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Mutex, OnceLock, Weak,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, Mutex, OnceLock, Weak},
 };
 
 use futures_util::stream::AbortHandle;
 use rankcast_client::proto;
+use rankcast_node::now;
+use rankcast_wire::Time;
 use tokio::time::sleep_until;
 use tonic::Status;
 
@@ -33,13 +32,35 @@ pub struct Session {
     rank: u64,
     reading: AbortHandle,
     connection: Connection,
-    /// Whether any of its offers has been read.
-    pub has_offered: AtomicBool,
+    stage: Mutex<Stage>,
     /// Why the source ended it.
     pub ended: OnceLock<Status>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Opened,
+    /// It was left open by a check at this time, which may or may not have been its own program's.
+    Spared(Time),
+    Offering,
+}
+
 impl Session {
+    /// Lets an offer through, unless it may have been on its way when a check left this call open.
+    pub fn admit(&self, offer: proto::Offer) -> Result<proto::Offer, Status> {
+        if let Stage::Spared(checked) = std::mem::replace(&mut *lock(&self.stage), Stage::Offering)
+            && offer.made_us.is_none_or(|made| Time(made) <= checked)
+        {
+            let why = Status::unavailable(
+                "the offer may be older than a CheckSent that named no instance; offer it in a new call, and \
+                 name `instance` if you check again",
+            );
+            self.end(why.clone());
+            return Err(why);
+        }
+        Ok(offer)
+    }
+
     fn end(&self, why: Status) {
         let _ = self.ended.set(why);
         self.reading.abort();
@@ -78,7 +99,7 @@ impl Sessions {
             rank,
             reading,
             connection,
-            has_offered: false.into(),
+            stage: Mutex::new(Stage::Opened),
             ended: OnceLock::new(),
         });
         sessions.insert(id.into(), Arc::downgrade(&session));
@@ -86,10 +107,15 @@ impl Sessions {
         Ok(session)
     }
 
-    /// The instance whose call is open on this connection, and has yet to make an offer.
-    pub fn starting_on(&self, id: &str, connection: &Connection) -> Option<u64> {
+    /// The instance whose call is open on this connection, and has yet to make an offer. Behind a proxy that may be
+    /// another program's, so its first offer must now show that it was made later.
+    pub fn spare_starting(&self, id: &str, connection: &Connection) -> Option<u64> {
         let session = lock(&self.open).get(id)?.upgrade()?;
-        (session.connection.is(connection) && !session.has_offered.load(SeqCst)).then_some(session.instance)
+        let mut stage = lock(&session.stage);
+        (session.connection.is(connection) && *stage != Stage::Offering).then(|| {
+            *stage = Stage::Spared(now());
+            session.instance
+        })
     }
 
     /// Lets no offer of this publisher's that is on its way be read, but for those of the `own` instance.

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use tonic::{Code, Status, transport::Channel};
+use tonic::{Code, Status, Streaming, transport::Channel};
 
 use crate::grid::{Grid, PATIENCE};
 
@@ -161,7 +161,6 @@ async fn a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: it is committed")]
 async fn nor_after_a_check_that_names_no_instance_and_shares_its_connection() {
     let grid = Grid::running();
     grid.publish("first");
@@ -170,35 +169,107 @@ async fn nor_after_a_check_that_names_no_instance_and_shares_its_connection() {
     let nothing = tokio_stream::once(proto::CheckSentRequest { publisher, ..Default::default() });
     _ = stalled(proxy.clone(), "shared", Come::Open, async { proxy.check_sent(nothing).await.unwrap() })
         .await;
-    assert_eq!(
-        client(&grid).await.last_request("", "shared").await.unwrap(),
-        0,
-        "known bug: it is committed"
-    );
+    assert_eq!(client(&grid).await.last_request("", "shared").await.unwrap(), 0, "it is committed");
+}
+
+/// A call of a client that names no instance in its checks, and makes them on the same connection.
+struct OlderCall {
+    stub: RankcastClient<Channel>,
+    requests: mpsc::UnboundedSender<proto::PublishRequest>,
+    replies: Streaming<proto::PublishReply>,
+    /// The source's clock, and ours when that came.
+    clocks: (u64, Instant),
+}
+
+impl OlderCall {
+    fn publisher() -> Option<proto::Publisher> {
+        Some(proto::Publisher { id: "older".into(), ..Default::default() })
+    }
+
+    async fn open(mut stub: RankcastClient<Channel>) -> Self {
+        let (requests, outgoing) = mpsc::unbounded_channel();
+        let open =
+            proto::Open { publisher: Self::publisher(), instance: 7, clock: true, returns_after: None };
+        requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() }).unwrap();
+        let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
+        let clocks = (replies.message().await.unwrap().unwrap().clock_us.unwrap(), Instant::now());
+        Self { stub, requests, replies, clocks }
+    }
+
+    async fn check(&mut self, payloads: &[&'static str]) {
+        let payloads = payloads.iter().map(|&payload| payload.into()).collect();
+        let check = proto::CheckSentRequest { publisher: Self::publisher(), payloads, instance: None };
+        self.stub.check_sent(tokio_stream::once(check)).await.unwrap();
+    }
+
+    fn made_now(&self) -> Option<u64> {
+        Some(self.clocks.0 + self.clocks.1.elapsed().as_micros() as u64)
+    }
+
+    /// Offers request 1 once for each of these dates.
+    async fn offer(&mut self, dates: &[Option<u64>]) -> Result<Outcome, Status> {
+        let offer = proto::Offer { request: 1, payload: "command".into(), ..Default::default() };
+        let offers = dates.iter().map(|&made_us| proto::Offer { made_us, ..offer.clone() }).collect();
+        self.requests.send(proto::PublishRequest { open: None, offers }).unwrap();
+        self.outcome().await
+    }
+
+    async fn outcome(&mut self) -> Result<Outcome, Status> {
+        loop {
+            if let Some(outcome) = self.replies.message().await?.unwrap().outcomes.pop() {
+                return Ok(outcome.into());
+            }
+        }
+    }
 }
 
 #[tokio::test]
 async fn a_client_that_names_no_instance_may_check_what_it_sent_before_its_first_offer() {
     let grid = Grid::running();
     grid.publish("first");
-    let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
-    let publisher = Some(proto::Publisher { id: "older".into(), ..Default::default() });
-    let (requests, outgoing) = mpsc::unbounded_channel();
-    let open = Some(proto::Open { publisher: publisher.clone(), instance: 7, ..Default::default() });
-    requests.send(proto::PublishRequest { open, offers: Vec::new() }).unwrap();
-    let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
-    replies.message().await.unwrap();
-    let mut check = proto::CheckSentRequest { publisher, ..Default::default() };
-    stub.check_sent(tokio_stream::once(check.clone())).await.unwrap();
-
-    let offers = vec![proto::Offer { request: 1, payload: "command".into(), ..Default::default() }];
-    requests.send(proto::PublishRequest { open: None, offers }).unwrap();
-    let outcome = replies.message().await.unwrap().unwrap().outcomes.remove(0);
-    assert!(matches!(outcome.into(), Outcome::Committed(Some(2))));
+    let began = Instant::now();
+    let mut call = OlderCall::open(RankcastClient::new(channel(&grid, "source-1/api.sock").await)).await;
+    call.check(&[]).await;
+    // Its reckoning of the source's clock lags by no more than the opening took.
+    sleep(call.clocks.1 - began).await;
+    assert_eq!(call.offer(&[call.made_now()]).await.unwrap(), Outcome::Committed(Some(2)));
     // From now on, more of its offers may be on their way.
-    check.payloads.push("command".into());
-    stub.check_sent(tokio_stream::once(check)).await.unwrap();
-    assert_eq!(replies.message().await.unwrap_err().code(), Code::Unavailable);
+    call.check(&["command"]).await;
+    assert_eq!(call.outcome().await.unwrap_err().code(), Code::Unavailable);
+}
+
+#[tokio::test]
+async fn an_offer_that_may_be_older_than_such_a_check_takes_a_new_call() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    for is_dated in [true, false] {
+        let mut call = OlderCall::open(stub.clone()).await;
+        let made = call.made_now().filter(|_| is_dated);
+        call.check(&[]).await;
+        assert_eq!(call.offer(&[made, call.made_now()]).await.unwrap_err().code(), Code::Unavailable);
+    }
+    let mut call = OlderCall::open(stub).await;
+    call.check(&[]).await;
+    let mut call = OlderCall::open(call.stub.clone()).await;
+    assert_eq!(call.offer(&[None]).await.unwrap(), Outcome::Committed(Some(2)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: it never publishes")]
+async fn a_client_that_names_no_instance_and_dates_no_offer_may_check_at_every_opening() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    for _ in 0..5 {
+        let mut call = OlderCall::open(stub.clone()).await;
+        call.check(&[]).await;
+        match call.offer(&[None]).await {
+            Ok(outcome) => return assert_eq!(outcome, Outcome::Committed(Some(2))),
+            Err(end) => assert!(end.message().contains("name `instance`"), "{end}"),
+        }
+    }
+    panic!("known bug: it never publishes");
 }
 
 #[tokio::test]
