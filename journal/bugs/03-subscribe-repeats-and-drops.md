@@ -21,18 +21,26 @@ At first, all that was written to a socket counted as read, and some programs gi
 is now paced and counted like a pipe. It shows its writer only the memory that unread bytes take, and drops them when its reader
 goes, so the count is a lower bound, and is exact only when the socket is dry.
 
+A TCP socket allows no such bound. Its far end acknowledges bytes before they are read, and need send nothing when they are. So a
+reader that dies after one of ten short batches, and one that dies after nine, send the same packets, and no position is right for
+both. Ten batches that nobody read were saved as read. Now `--position` is refused, before anything is written, if batches would go
+to any socket but a Unix stream.
+
 ## Cost
 
 A stop may wait 2 s for a pipe's reader. A crash may also repeat what lay in the pipe. What a reader has taken into its own buffer
-and not acted on is still beyond `subscribe`'s sight, and so is what a TCP socket has taken: its far end acknowledges bytes before
-they are read, and sends nothing when they are. A Unix socket's reader that leaves bytes unread gets about 0.1 s of its work again.
+and not acted on is still beyond `subscribe`'s sight. A command that wrote to TCP with `--position` no longer starts: it must run beside
+its reader, or have that keep the position. A Unix socket's reader that leaves bytes unread gets about 0.1 s of its work again.
 The `uapi` crate asks for that memory, which `rustix` cannot without `unsafe`.
 
 ## Tests
 
-`crates/rankcast/tests/cli/stops.rs`: the tests of a batch that is not text, a reader that goes from a pipe or a socket, a file that cannot grow, and
-spelling.
+`crates/rankcast/tests/cli/stops.rs`: the tests of a batch that is not text, a reader that goes from a pipe or a socket, a file that cannot grow, spelling,
+and `no_position_is_kept_for_the_reader_of_a_tcp_socket`.
 
 ## What was not enough
 
 Saving after what the pipe has accepted repeats nothing, but skips what lay in it when its reader died.
+
+For TCP, leaving out what is unacknowledged still skips what lay at the far end, which may be megabytes. Saving only after a clean close
+skips nothing, but any reset or crash would repeat every command since the start.

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{Read, Write},
+    net::{TcpListener, TcpStream},
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
     time::Duration,
@@ -75,6 +76,25 @@ fn so_is_the_reader_of_a_socket() {
         assert!(saved == lines || (saved < lines && lines < 300), "{saved} of {lines}");
         assert!(lines == 300 || rest(&grid, &sent) == sent[saved * 1000..]);
     }
+}
+
+#[test]
+fn no_position_is_kept_for_the_reader_of_a_tcp_socket() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 10, 9);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    // Its reader takes nothing until the command has ended.
+    let run = |command: &str| {
+        let far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let near = listener.accept().unwrap().0;
+        let run = grid.command(&format!("{command} --count 10")).stdout(OwnedFd::from(far)).output().unwrap();
+        (run.status.success(), String::from_utf8(run.stderr).unwrap(), std::io::read_to_string(near).unwrap())
+    };
+    let (succeeded, said, written) = run(SUBSCRIBE);
+    assert!(!grid.path("at").exists(), "{}", grid.read("at"));
+    assert!(!succeeded && said.contains("--position could skip") && written.is_empty(), "{said}");
+    assert_eq!(run("subscribe receiver-1 --from oldest").2, sent);
+    assert!(run(&format!("{SUBSCRIBE} --out saved")).0);
 }
 
 #[test]
