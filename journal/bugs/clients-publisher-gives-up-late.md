@@ -16,8 +16,16 @@ had pushed back for that long. `--timeout 10s` now takes 10.01 s.
 
 ## Cost
 
-A batch that is on offer when the time is up is in doubt, where a few more seconds might have settled it. The first try is never
-cut short, since a source that pushes back serves. So a timeout under 3 s may be overrun, and may leave no time for a standby.
+A batch that is on offer when the time is up is in doubt, where a few more seconds might have settled it.
+
+## What is left
+
+The first try is never cut short, since a source that pushes back serves. So a timeout under 3 s may be overrun, and may leave no time
+for a standby. `so_does_one_with_a_short_timeout` is an expected failure in Rust and in Python.
+
+No change to the clients alone can cure it. For 2 s, a source without keepers sends the same bytes as one that pushes back, and
+`a_source_that_pushes_back_is_not_taken_for_a_lost_one` rightly demands that even a timeout of zero waits for that. A source could say when it
+pushes back, which would be a new field. Even it cannot tell lost keepers from far ones in less than a few round trips. That was not built.
 
 ## Tests
 

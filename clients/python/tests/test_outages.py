@@ -127,6 +127,17 @@ def test_a_publisher_gives_up_on_time_when_its_source_has_no_keepers(mesh: Mesh)
         assert 4.4 < time.monotonic() - began < 6
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: a short timeout is overrun")
+def test_so_does_one_with_a_short_timeout(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    with Publisher("test", [mesh / "source-1"], give_up_after=0.5) as publisher:
+        mesh.kill("keeper-1", "keeper-2", "keeper-3")
+        began = time.monotonic()
+        with pytest.raises(Error):
+            publisher.send(b"second").result()
+        assert time.monotonic() - began < 1.5
+
+
 def test_a_position_from_now_or_after_a_gap_has_a_history(mesh: Mesh) -> None:
     def position(start: Start, kind: type[Begin | Batch | Gap]) -> Position:
         with subscribe(mesh, ["receiver-1"], start) as subscriber:

@@ -358,6 +358,19 @@ async fn a_publisher_gives_up_on_time_when_its_source_has_no_keepers() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug: a short timeout is overrun")]
+async fn so_does_one_with_a_short_timeout() {
+    let mut grid = Grid::running();
+    grid.publish("first");
+    let publisher = Publisher::builder("test", grid.endpoints(["source-1"]));
+    let mut publisher = publisher.give_up_after(Duration::from_millis(500)).open().await.unwrap();
+    grid.kill("keeper-1 keeper-2 keeper-3");
+    let began = Instant::now();
+    publisher.send("second".into(), None).await.unwrap().await.unwrap_err();
+    assert!(began.elapsed() < Duration::from_millis(1500), "known bug: a short timeout is overrun");
+}
+
+#[tokio::test]
 async fn an_idle_publisher_outlasts_an_outage() {
     const GIVE_UP: Duration = Duration::from_secs(5);
     let mut grid = Grid::running();
