@@ -1,24 +1,38 @@
 """An exception from a signal's handler, wherever it strikes, loses nothing and leaves nothing stuck."""
 
+import contextlib
 import gc
+import signal
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import count
+from pathlib import Path
 from types import FrameType
 
+import pytest
 from conftest import Mesh
 
-from rankcast import Batch, Oldest, Publisher, Subscriber
+from rankcast import Batch, Client, Oldest, Publisher, Refused, Subscriber
 
 # More than the calls that it takes to hand out one batch.
 PLACES = 60
 # More than it takes to try a receiver, and to move on from it.
 CONNECTING_PLACES = 250
-# A generator that is dropped swallows the exception, and Python's own start of a thread may replace it.
-UNSAFE = ("<genexpr>", "threading")
+# A generator that is dropped swallows the exception, and so does a finalizer.
+UNSAFE = ("<genexpr>", "__del__")
+MODULES = ("rankcast.", "threading", "grpc", "concurrent")
+
+
+@pytest.fixture(autouse=True)
+def no_hang() -> Iterator[None]:
+    before = signal.signal(signal.SIGALRM, lambda *_: pytest.fail("it hangs"))
+    signal.setitimer(signal.ITIMER_REAL, 300, 5)
+    yield
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    signal.signal(signal.SIGALRM, before)
 
 
 def is_interrupted(work: Callable[[], object], place: int, skip: tuple[str, ...] = ()) -> bool:
@@ -27,9 +41,7 @@ def is_interrupted(work: Callable[[], object], place: int, skip: tuple[str, ...]
 
     def strike(frame: FrameType, event: str, _: object) -> None:
         module = frame.f_globals.get("__name__", "")
-        is_ours = module.startswith(("rankcast.", "threading")) and {module, frame.f_code.co_name}.isdisjoint(
-            skip
-        )
+        is_ours = module.startswith(MODULES) and {module, frame.f_code.co_name}.isdisjoint(skip)
         if event in ("call", "c_return") and is_ours and next(places) == place:
             raise InterruptedError
 
@@ -37,13 +49,20 @@ def is_interrupted(work: Callable[[], object], place: int, skip: tuple[str, ...]
     gc.disable()
     sys.setprofile(strike)
     try:
-        work()
-    except InterruptedError:
-        return True
+        with contextlib.suppress(InterruptedError):
+            work()
     finally:
         sys.setprofile(None)
         gc.enable()
-    return False
+    # A library may have swallowed it.
+    return next(places) > place
+
+
+def assert_threads_end(before: set[threading.Thread]) -> None:
+    deadline = time.monotonic() + 30
+    while left := set(threading.enumerate()) - before:
+        assert time.monotonic() < deadline, left
+        time.sleep(0.02)
 
 
 def test_a_subscriber_skips_no_batch_and_makes_none_look_young(mesh: Mesh) -> None:
@@ -80,9 +99,7 @@ def test_a_subscriber_that_is_connecting_forgets_no_receiver_and_leaves_no_call_
             assert next(event for event in subscriber if isinstance(event, Batch)).seq == 1
         with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
             is_interrupted(partial(next, subscriber), place, skip=UNSAFE)
-    for thread in filter(threading.Thread.is_alive, set(threading.enumerate()) - before):
-        thread.join(30)
-        assert not thread.is_alive(), thread.name
+    assert_threads_end(before)
 
 
 def test_a_publisher_still_settles_every_batch(mesh: Mesh) -> None:
@@ -91,3 +108,70 @@ def test_a_publisher_still_settles_every_batch(mesh: Mesh) -> None:
             if not is_interrupted(lambda: publisher.send(b"command"), place):
                 break
     assert place > 0
+
+
+def test_a_client_goes_on_and_closes(mesh: Mesh) -> None:
+    before = set(threading.enumerate())
+    for step in (Client.describe, Client.close):
+        for place in count():
+            with Client(mesh / "source-1") as client:
+                if not is_interrupted(partial(step, client), place, skip=UNSAFE):
+                    break
+                if step is Client.describe:
+                    assert client.describe().node == "source-1"
+        assert place > 0
+    assert_threads_end(before)
+
+
+def test_a_publisher_that_is_opening_leaves_no_call_behind(mesh: Mesh) -> None:
+    before, opened = set(threading.enumerate()), list[Publisher]()
+    for source in ("source-1", "nowhere"):
+        for place in count():
+
+            def open_one(sources: tuple[Path, ...] = (mesh / source, mesh / "source-1")) -> None:
+                opened.append(Publisher("test", sources))
+
+            interrupted = is_interrupted(open_one, place, skip=UNSAFE)
+            while opened:
+                opened.pop().close()
+            assert_threads_end(before)
+            if not interrupted:
+                break
+        assert place > 0
+
+
+@pytest.mark.parametrize("step", ["send", "result", "done", "close", "skip_sent"])
+def test_a_wait_that_is_interrupted_holds_up_no_batch(mesh: Mesh, step: str) -> None:
+    before = set(threading.enumerate())
+    for place in count():
+        with Publisher(f"test-{place}", [mesh / "source-1"], window=1) as publisher:
+            receipt = publisher.send(b"command")
+            if step == "skip_sent":
+                receipt.result()
+            steps: dict[str, Callable[[], object]] = {
+                "send": partial(publisher.send, b"behind a full window"),
+                "result": receipt.result,
+                "done": receipt.done,
+                "close": publisher.close,
+                "skip_sent": partial(publisher.skip_sent, [b"command"]),
+            }
+            interrupted = is_interrupted(steps[step], place, skip=UNSAFE)
+        assert receipt.result(0)
+        if not interrupted:
+            break
+    assert place > 0
+    assert_threads_end(before)
+
+
+def test_a_handler_that_closes_the_publisher_within_send_does_not_hang(mesh: Mesh) -> None:
+    def handler(frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and frame.f_code.co_name == "_offer":
+            publisher.close()
+
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        sys.setprofile(handler)
+        try:
+            with pytest.raises(Refused, match="handler"):
+                publisher.send(b"command")
+        finally:
+            sys.setprofile(None)

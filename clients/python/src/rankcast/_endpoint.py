@@ -1,8 +1,9 @@
 """Where a node listens, and connections to it."""
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TypeAlias, TypeVar
 from urllib.parse import quote
@@ -11,6 +12,7 @@ import grpc
 from google.protobuf.message import Message
 
 from ._errors import Error, Refused, Unavailable
+from ._threads import shielded
 
 _Reply = TypeVar("_Reply", bound=Message)
 
@@ -72,20 +74,21 @@ class Owner:
 
 
 class Connection:
-    """Calls to one node, which fail with this package's errors."""
+    """Calls to one node, which fail with this package's errors. Only `stream` is not for the main thread."""
 
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
         self._folder: int | None = None
         self._owner = Owner()
+        self._channel = shielded(self._connect)
+
+    def _connect(self) -> grpc.Channel:
+        endpoint = self._endpoint
         if isinstance(endpoint, Remote):
             pem = [Path(file).read_bytes() for file in (endpoint.ca, endpoint.key, endpoint.certificate)]
-            self._channel = grpc.secure_channel(
-                endpoint.address, grpc.ssl_channel_credentials(*pem), _OPTIONS
-            )
-        else:
-            options = [*_OPTIONS, ("grpc.default_authority", "localhost")]
-            self._channel = grpc.insecure_channel(f"unix:{quote(self._socket(Path(endpoint)))}", options)
+            return grpc.secure_channel(endpoint.address, grpc.ssl_channel_credentials(*pem), _OPTIONS)
+        options = [*_OPTIONS, ("grpc.default_authority", "localhost")]
+        return grpc.insecure_channel(f"unix:{quote(self._socket(Path(endpoint)))}", options)
 
     def _socket(self, path: Path) -> bytes:
         """A name for the socket that fits in a socket address, however deep its folder is."""
@@ -100,16 +103,16 @@ class Connection:
 
     def call(self, method: str, request: Message, reply: type[_Reply], timeout: float) -> _Reply:
         self._owner.check()
-        stub = self._channel.unary_unary(_SERVICE + method, _encode, reply.FromString)
-        try:
-            return stub(request, timeout=timeout)
-        except grpc.RpcError as error:
-            raise self._translate(error) from None
+        stub = partial(self._channel.unary_unary, _SERVICE + method, _encode, reply.FromString)
+        return shielded(partial(self._ask, lambda: stub()(request, timeout=timeout)))
 
     def upload(self, method: str, requests: Iterator[Message], reply: type[_Reply]) -> _Reply:
-        stub = self._channel.stream_unary(_SERVICE + method, _encode, reply.FromString)
+        stub = partial(self._channel.stream_unary, _SERVICE + method, _encode, reply.FromString)
+        return shielded(partial(self._ask, lambda: stub()(requests)))
+
+    def _ask(self, call: Callable[[], _Reply]) -> _Reply:
         try:
-            return stub(requests)
+            return call()
         except grpc.RpcError as error:
             raise self._translate(error) from None
 
@@ -132,8 +135,10 @@ class Connection:
         return kind(f"{self._endpoint}: {error.details()}")
 
     def close(self) -> None:
-        if self._owner.is_parent():
-            return
+        if not self._owner.is_parent():
+            shielded(self._close)
+
+    def _close(self) -> None:
         self._channel.close()
         folder, self._folder = self._folder, None
         if folder is not None:

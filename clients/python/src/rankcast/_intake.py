@@ -1,17 +1,16 @@
 """One `Subscribe` call, read ahead so that states come first."""
 
 import logging
-import threading
 from collections import deque
 from collections.abc import Callable, Iterator
 from itertools import chain
 
 from . import rankcast_pb2 as pb
 from ._clock import INTERVAL_US, clock_us
-from ._cue import Cue
 from ._endpoint import Connection
 from ._errors import Unavailable
 from ._standings import Standings
+from ._threads import Cue, start_thread
 
 _WINDOW_BYTES = 4 << 20
 _EVENT_BYTES = 256
@@ -50,7 +49,7 @@ class Intake:
 
     def start(self, first: pb.SubscribeRequest) -> None:
         """Makes the call on another thread, where no signal's exception can leave it half made."""
-        threading.Thread(target=self._receive, args=[first], name="rankcast-intake", daemon=True).start()
+        start_thread("intake", lambda: self._receive(first))
 
     def poll(self, batches: bool, all_live: Callable[[], bool]) -> pb.Event | None:
         """The next beginning or state, or else if `batches`, the next batch or gap. It never waits."""
@@ -88,7 +87,7 @@ class Intake:
         self._cue.give()
         self._drained.give()
         # It may wait for the thread that receives, and that for the caller's lock.
-        threading.Thread(target=self._connection.close, name="rankcast-close", daemon=True).start()
+        start_thread("close", self._connection.close)
 
     def _is_fresh(self, now: int) -> bool:
         """Whether the states are recent. If not, it asks for newer ones."""

@@ -22,6 +22,7 @@ from ._clock import PeerClock, clock_us
 from ._endpoint import Connection, Endpoint, Owner, Rotation
 from ._errors import NotSent, Refused, Unavailable, Unknown, unexpected
 from ._receipt import Callbacks, Receipt
+from ._threads import Condition, Cue, shielded, start_thread
 
 MAX_BATCH_BYTES = 49_152
 
@@ -59,8 +60,8 @@ class _Call:
         self._overdue = False
         # A source of release 0.3.0 does not show its clock.
         self._source_clock: PeerClock | None = None
-        self._closed = threading.Event()
-        threading.Thread(target=self._watch, name="rankcast-watch", daemon=True).start()
+        self._closed = Cue()
+        start_thread("watch", self._watch)
 
     def send(self, pending: _Pending) -> None:
         offer = pb.Offer()
@@ -97,12 +98,12 @@ class _Call:
         return reply
 
     def close(self) -> None:
-        self._closed.set()
+        self._closed.give()
 
     def _watch(self) -> None:
         answered, since = 0, time.monotonic()
         while not self._overdue and (left := self._time_left()) > 0:
-            if self._closed.wait(min(left, _PATIENCE / 10)):
+            if self._closed.take(min(left, _PATIENCE / 10)):
                 break
             if self._answered == self._sent or self._answered != answered:
                 answered, since = self._answered, time.monotonic()
@@ -132,12 +133,22 @@ class Publisher:
         self._failing: tuple[float, Unavailable] | None = None
         self._warned = False
         self._owner = Owner()
-        # A `with` on the condition runs Python code, where a signal's exception could leave the lock held.
-        self._lock = threading.RLock()
-        self._changed = threading.Condition(self._lock)
+        self._lock = Condition()
         self._pending: deque[_Pending] = deque()
         self._ended: str | None = None
-        self._call: _Call | None
+        # The call that takes offers, and the latest, which may still be opening.
+        self._call: _Call | None = None
+        self._latest: _Call | None = None
+        try:
+            shielded(self._start)
+        except BaseException:
+            # If a signal's handler raised it, the opening is still under way.
+            self._ended = "the publisher did not open"
+            if self._latest:
+                self._latest.close()
+            raise
+
+    def _start(self) -> None:
         self._call, self._last_request = self._open()
         self._failing, self._warned = None, False
         self._highest_offered = self._opening.returns_after = self._last_request
@@ -185,7 +196,8 @@ class Publisher:
             raise NotSent(f"the batch has {len(payload)} bytes, and one holds 1 to {MAX_BATCH_BYTES}")
         valid_for_ms = None if valid_for is None else int(min(valid_for * 1e3, 2**32 - 1))
         with self._lock:
-            self._changed.wait_for(lambda: len(self._pending) < self._window or self._ended is not None)
+            while len(self._pending) >= self._window and self._ended is None:
+                self._lock.wait()
             if self._ended is not None:
                 raise NotSent(self._ended)
             offer = pb.Offer(request=self._last_request + 1, payload=payload, valid_for_ms=valid_for_ms)
@@ -207,13 +219,16 @@ class Publisher:
         """Waits until every batch has its outcome, which its receipt holds, and its callbacks have run."""
         if self._owner.is_parent():
             return
+        if self._lock.is_held():
+            raise Refused("a signal's handler cannot close the publisher that it interrupted; raise instead")
         with self._lock:
             self._ended = self._ended or "the publisher is closed"
-            self._changed.notify_all()
-            self._changed.wait_for(lambda: not self._pending)
+            self._lock.notify_all()
+            while self._pending:
+                self._lock.wait()
             if self._call:
                 self._call.close()
-        self._driver.join()
+        shielded(self._driver.join)
         self._callbacks.wait()
 
     def __enter__(self) -> Self:
@@ -232,9 +247,10 @@ class Publisher:
         while True:
             try:
                 with contextlib.ExitStack() as on_failure:
-                    call = on_failure.enter_context(
-                        contextlib.closing(_Call(self._sources.connect(), self._opening, self._time_left))
-                    )
+                    self._latest = call = _Call(self._sources.connect(), self._opening, self._time_left)
+                    on_failure.callback(call.close)
+                    if self._ended is not None and not self._pending:
+                        raise Unavailable(self._ended)
                     last_request = call.reply().opened.request
                     on_failure.pop_all()
                     return call, last_request
@@ -347,7 +363,7 @@ class Publisher:
             except Unknown as error:
                 raise Unavailable(str(error)) from None
             receipt = self._pending.popleft().receipt
-            self._changed.notify_all()
+            self._lock.notify_all()
         self._progressed_us, self._failing, self._warned = clock_us(), None, False
         self._opening.returns_after = outcome.request
         self._sources.served()
@@ -357,7 +373,7 @@ class Publisher:
         with self._lock:
             self._ended = self._ended or reason
             failed, self._pending = self._pending, deque()
-            self._changed.notify_all()
+            self._lock.notify_all()
         if failed:
             _log.error("%d batches were not sent, or are in doubt: %s", len(failed), reason)
         # Requests commit in order, so none can follow one that certainly was not sent.

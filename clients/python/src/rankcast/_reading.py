@@ -10,12 +10,12 @@ from collections.abc import Callable
 
 from . import rankcast_pb2 as pb
 from ._clock import clock_us
-from ._cue import Cue
 from ._cursor import Cursor
 from ._endpoint import Rotation
 from ._errors import Refused, Unavailable, unexpected
 from ._events import Event, State
 from ._intake import Intake
+from ._threads import Cue
 
 # How long a receiver may bring nothing of a silent stream before the next is tried: enough to fetch a batch
 # from the keepers of a dead source, and a small part of the usual retention time.

@@ -9,6 +9,7 @@ from functools import partial
 
 from ._endpoint import Owner
 from ._errors import Unknown
+from ._threads import Condition, shielded
 
 _log = logging.getLogger("rankcast")
 
@@ -33,7 +34,7 @@ class Callbacks:
 
     def wait(self) -> None:
         if threading.current_thread() is not self._thread:
-            self._thread.join()
+            shielded(self._thread.join)
 
     def _work(self) -> None:
         for callback in iter(self._queue.get, None):
@@ -52,6 +53,8 @@ class Receipt(Future[int | None]):
 
     def __init__(self, request: int, owner: Owner, callbacks: Callbacks) -> None:
         super().__init__()
+        # With its own, an interrupted `result` could keep the publisher from ever settling it.
+        self._condition = Condition()  # type: ignore[assignment]
         self.request = request
         self._owner, self._runner = owner, callbacks
         self.set_running_or_notify_cancel()

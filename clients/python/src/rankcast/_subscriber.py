@@ -10,11 +10,11 @@ from collections.abc import Iterable
 from typing import Self
 
 from ._clock import clock_us
-from ._cue import Cue
 from ._cursor import Cursor, aged
 from ._endpoint import Endpoint, Owner, Rotation
 from ._events import Batch, Event, Start
 from ._reading import Reading
+from ._threads import Cue
 
 
 class Subscriber:

@@ -1,0 +1,94 @@
+"""Starting, waking and waiting for threads, from one that a signal's handler may interrupt.
+
+The handler runs on the main thread, as a Python function begins or a built-in one returns. gRPC and
+`threading` take their locks in Python, where its exception can leave one held, or a call half made.
+"""
+
+import _thread
+import contextlib
+import operator
+import sys
+import threading
+from collections.abc import Callable
+from typing import TypeVar
+
+_Result = TypeVar("_Result")
+
+
+class Cue:
+    """Wakes one thread."""
+
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        """For whatever the cue is about."""
+        self._withheld = threading.Lock()
+        self._withheld.acquire()
+
+    def give(self) -> None:
+        # It may have been given already.
+        with contextlib.suppress(RuntimeError):
+            self._withheld.release()
+
+    def take(self, seconds: float | None = None) -> bool:
+        """Waits until it has been given, or for so long, and says whether it was."""
+        return self._withheld.acquire(timeout=-1 if seconds is None else max(0, seconds))
+
+
+class Condition(_thread.RLock):  # type: ignore[misc]
+    """Stands in for `threading`'s. It is its own lock, so a `with` on it runs no Python code."""
+
+    def __init__(self) -> None:
+        self._waiting: set[Cue] = set()
+
+    def is_held(self) -> bool:
+        """Whether this thread holds it."""
+        return bool(self._is_owned())  # type: ignore[attr-defined]
+
+    def wait(self, timeout: float | None = None) -> bool:
+        cue, held = Cue(), list[object]()
+        try:
+            self._waiting.add(cue)
+            # One built-in call, so that nothing comes between letting go and noting that.
+            held.extend(map(operator.call, [self._release_save]))  # type: ignore[attr-defined]
+            return cue.take(timeout)
+        finally:
+            if held:
+                self._acquire_restore(held[0])  # type: ignore[attr-defined]
+            self._waiting.discard(cue)
+
+    def notify_all(self) -> None:
+        for cue in tuple(self._waiting):
+            cue.give()
+
+
+def shielded(work: Callable[[], _Result]) -> _Result:
+    """Does `work` where no handler runs. An exception ends only the wait for it."""
+    # No new thread runs once the interpreter is ending.
+    if threading.get_ident() != threading.main_thread().ident or sys.is_finalizing():
+        return work()
+    done, results, failures = Cue(), list[_Result](), list[BaseException]()
+
+    def run() -> None:
+        try:
+            results.append(work())
+        except BaseException as failure:
+            failures.append(failure)
+        done.give()
+
+    def launch() -> None:
+        try:
+            threading.Thread(target=run, name="rankcast-shielded", daemon=True).start()
+        except RuntimeError as failure:
+            failures.append(failure)
+            done.give()
+
+    # A bare thread starts in one built-in call. But `threading` would list it for ever if it did the work.
+    _thread.start_new_thread(launch, ())
+    done.take()
+    if failures:
+        raise failures.pop()
+    return results.pop()
+
+
+def start_thread(name: str, work: Callable[[], object]) -> None:
+    shielded(lambda: threading.Thread(target=work, name=f"rankcast-{name}", daemon=True).start())
