@@ -52,12 +52,15 @@ function renderFigures(substations) {
   const rate = (counter) => sum(substations, (each) => each.rate(counter));
   const delays = substations.filter((each) => each.delay !== null).map((each) => each.delay);
   const live = substations.filter((each) => each.state === "live").length;
+  // Relays that decode refuse too, but do not count their receptions.
+  const byRelays = sum(status.nodes, (node) => (node.role === "relay" ? rateOf(node, "refused") : 0));
   const figures = [
     ["substations live", `${number(live)} of ${number(substations.length)}`, live < substations.length && "behind"],
     ["batches a second", number(sum(status.nodes, (node) => rateOf(node, "acknowledged")))],
     ["worst mean delay", delays.length ? `${number(Math.max(...delays), 1)} ms` : "–"],
     ["corrected", percent(rate("corrected"), rate("receptions"))],
     ["refused", percent(rate("refused"), rate("receptions")), rate("refused") && "silent"],
+    ["refused at relays, a second", number(byRelays, 1), byRelays && "silent"],
     ["by repair", percent(rate("repaired"), rate("timed"))],
     ["named relays", number(status.named.length), status.named.length && "liar"],
   ];
@@ -116,7 +119,9 @@ function trouble(node) {
   if (node.gap) return `missed ${number(node.missed)} batches for good, the last ${number(node.missed_seconds_ago)} s ago`;
   if (node.version !== status.version) return `on topology version ${node.version}`;
   const is = (state) => Object.values(node.streams).some((stream) => stream.state === state);
-  return is("silent") ? "its stream's thread does not answer" : is("behind") && "catching up";
+  if (is("silent")) return "its stream's thread does not answer";
+  if (rateOf(node, "refused")) return `refusing errors above t, ${number(node.counters.refused)} times so far`;
+  return is("behind") && "catching up";
 }
 
 // Substations have the table to show how they stand now.

@@ -132,6 +132,19 @@ def test_a_substation_that_missed_batches_is_not_shown_as_live(page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_relay_that_refuses_errors_is_counted_and_listed(page):
+    def doctor(route):
+        status = route.fetch().json()
+        relay = next(node for node in status["nodes"] if node["name"] == "relay2")
+        relay.update(unheard=False, counters={"refused": 70}, rates={"refused": 3})
+        route.fulfill(json=status)
+
+    page.route("**/status.json", doctor)
+    expect(page.locator("#figures div", has_text="refused at relays").locator("dd")).to_have_text("3")
+    expect(page.locator("#troubled")).to_contain_text("relay2 (relay): refusing errors above t, 70 times")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_it_says_when_the_monitor_stops_answering(page):
     expect(page.locator("#stale")).to_be_hidden()
     page.route("**/status.json", lambda route: route.abort())
