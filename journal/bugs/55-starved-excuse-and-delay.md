@@ -9,6 +9,8 @@
 - An excuse counts only with an input that the relay reports as down, false or withholding. A source also asks that its plans use that input. Blame that only leads back to the accuser excuses nobody.
 - An honest relay that is charged names the links that starved it, though it would not yet have reported them.
 - A feed that comes 250 ms later than its plan allows, going by heartbeats, is late. A receiver counts it as missing. A relay counts it only for its excuse, from 125 ms.
+- Failed inputs excuse a relay's link for 15 s in all, and a source then avoids it. One that reported each input as down in turn had stayed in plans, and 992 of 1,000 batches came by repair.
+  Time without a charge counts back at an eighth, so a pause buys little. A monitor reports nothing more, since the relay may be honest. So an honest one whose inputs fail for that long is avoided too.
 - A charge is withdrawn at once. In a large mesh that waited up to 20 s for the receiver's share of reports, while the excuse lapsed after 3 s.
 
 With a delay of 0.8 s, 189 of 2,000 batches now come by repair, where 1,900 did. The p50 went from 257 ms to 11.
@@ -21,11 +23,10 @@ Counting lateness only at a receiver that lives on repair missed the delayer of 
 **Not chosen.** Believing any excuse for some seconds only: behind a liar with no way round it, every honest link would be reported in turn. Having every relay report a late input:
 a slow mesh would bring plan after plan, though no receiver gained by it. Dating flights by wall clocks, which may be wrong.
 
-**Left.** A delay that stays within the allowance is not reported. These have expected failures:
+**Left.** A delay that stays within the allowance is not reported. This has expected failures:
 
 - A relay that hears heartbeats only through the delayer has its own link reported and avoided. That needs no liar: a link before it that turns 500 ms slower than declared does the same.
   df1fb0e reported nothing there, and stayed on the slow way, with a p50 of 216 ms where it is now 11.
-- A relay that reports each of its inputs as down in turn stays in plans, and shows as links that flap. With turns of 5 s, 992 of 1,000 batches came by repair.
 
 **Tried for the first.** Dating a relay's news by how much longer than usual heartbeats take changed nothing, as a flight comes before its heartbeat. Counting every flight as late while they do
 named the slow link in 9 of 12 runs, but the sound one too in all 12: the relay learns of the delay only after it, and by then its receiver's charge stands. Having receivers pass heartbeats up

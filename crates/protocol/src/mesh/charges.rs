@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::{replace, take},
     time::Duration,
 };
 
@@ -16,6 +17,8 @@ const SETTLE: Duration = Duration::from_millis(400);
 /// How long an input still explains a shortage once it is mended, or out of the plan. Verdicts on a feed outlast
 /// their cause by 10 s if the stream pauses.
 pub const AFTERMATH: Duration = Duration::from_secs(15);
+/// Time without a charge makes up for an eighth as much with one, so a withholder gains little by pausing.
+const RECOVERY: u32 = 8;
 
 #[derive(Default)]
 pub struct Charges {
@@ -23,6 +26,9 @@ pub struct Charges {
     since: BTreeMap<(Direction, StreamId), Time>,
     /// When each direction was last said to be down, or to bring false packets.
     failed: BTreeMap<Direction, Time>,
+    /// How long each has lately been excused by a failed input of the sender's own, and whether it still is.
+    borne: BTreeMap<(Direction, StreamId), (Duration, bool)>,
+    settled_at: Time,
 }
 
 /// Where a relay says that its shortage comes from.
@@ -61,14 +67,25 @@ impl Charges {
             let blamed = Vec::from_iter(short.filter_map(|(direction, _)| Some(input(direction)?.node)));
             (failed || !blamed.is_empty()).then_some(((relay, stream), Excuse { failed, blamed }))
         };
-        let excuses = board.starved().filter_map(excuse).collect();
+        let excuses: BTreeMap<_, _> = board.starved().filter_map(excuse).collect();
+
+        let elapsed = now.since(replace(&mut self.settled_at, now));
+        self.borne.retain(|_, (borne, excused)| {
+            *borne = match take(excused) {
+                true => AFTERMATH.min(*borne + elapsed),
+                false => borne.saturating_sub(elapsed / RECOVERY),
+            };
+            !borne.is_zero()
+        });
 
         let mut since = BTreeMap::new();
         for (direction, finding) in board.findings(mesh).filter(|(_, finding)| !finding.down) {
             for &stream in &finding.withheld {
-                if !sender(direction).is_some_and(|far| is_excused(&excuses, stream, far.node, direction.1)) {
-                    let charge = (direction, stream);
+                let (charge, far) = ((direction, stream), sender(direction));
+                if !far.is_some_and(|far| is_excused(&excuses, stream, far.node, direction.1)) {
                     since.insert(charge, self.since.get(&charge).copied().unwrap_or(now));
+                } else if far.and_then(|far| excuses.get(&(far.node, stream))).is_some_and(|it| it.failed) {
+                    self.borne.entry(charge).or_default().1 = true;
                 }
             }
         }
@@ -78,6 +95,12 @@ impl Charges {
             .filter(|&(_, &since)| now.since(since) >= SETTLE)
             .map(|(&charge, _)| charge)
             .collect()
+    }
+
+    /// The charges that failed inputs have excused for longer than one failure explains. Plans have had time to give
+    /// the sender another input, so whether or not it lies, its children had better look elsewhere.
+    pub fn overdue(&self) -> impl Iterator<Item = (Direction, StreamId)> {
+        self.borne.iter().filter(|&(_, &borne)| borne == (AFTERMATH, true)).map(|(&charge, _)| charge)
     }
 }
 

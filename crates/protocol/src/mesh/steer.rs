@@ -217,7 +217,8 @@ impl Steer {
         let feeds = |input| {
             self.inputs.get(&input).is_some_and(|ended| ended.is_none_or(|at| now.since(at) < AFTERMATH))
         };
-        let charges = self.charges.standing(mesh, board, feeds, now);
+        let mut charges = self.charges.standing(mesh, board, feeds, now);
+        charges.extend(self.charges.overdue());
         for (direction, _) in charges.into_iter().filter(|&(_, stream)| stream == self.stream) {
             let probation = self.probation.entry(direction).or_insert(Probation { until: now, offences: 0 });
             if probation.until <= now {

@@ -96,7 +96,6 @@ fn a_link_that_does_not_feed_a_relay_is_no_excuse() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the withholder stays in the plan")]
 fn a_relay_that_reports_each_input_down_in_turn_is_planned_around() {
     let relays = Sample::new().stream("s", &["p", "q"]).link("p", "a").link("q", "a");
     let relays = relays.link("p", "b").link("b", "c").link("c", "d");
@@ -125,7 +124,7 @@ fn a_relay_that_reports_each_input_down_in_turn_is_planned_around() {
     };
     assert!(repaired(&["q"]) < 250, "one input is an excuse for good");
     let all = repaired(&["p", "q"]);
-    assert!(all < 250, "known bug: the withholder stays in the plan, and {all} of 1000 were repaired");
+    assert!(all < 250, "the withholder stays in the plan, and {all} of 1000 were repaired");
 }
 
 /// The liar `h` comes before three honest relays.
