@@ -12,16 +12,21 @@ every node behind it, though a longer way existed. A sole uplink could show a no
   releases do not read them. It is the relay that chooses, as receivers do not know which links are down.
 - Where a third way exists, copies take it in turn with the second. With the second alone, two relays could hide a node.
 - An alarm's 10 minutes begin when a monitor's next call reaches the node. Counted from the alarm, they ran out in any longer outage.
+- An alarm is kept in `data/alarm-KIND` until a word with it has left between two calls (`mesh/alarms.rs`), and the next run tells it again. Keeping it for all of its 10 minutes
+  would have it logged again at each restart, just as an operator has mended the cause. A failure to save it raises no alarm, which would need saving in turn.
+- A call lists the nodes that its monitor does not hear. After two such calls the first relay sends that node's copies by one detour alone, and after two more by the next.
+  Moving a pair of detours along failed: a receiver with two uplinks took the good one only every 8 s, and stayed `unheard`.
 - Monitors' calls date each word: see [the fast clock](66-unheard-after-a-fast-clock.md).
 
 **Not chosen.** Flooding the words of nodes that a monitor misses: an overloaded mesh would feed on it. Sending every other word by the detour: a relay that drops words there would
 hide half of them, where it hid none before.
 
-**Left.** An alarm is only in its node's own log if the node restarts before a monitor is reached, which an expected failure shows, or, below format 4, if that takes over 10 minutes. One monitor's call starts the time for all.
-Three relays, one on each way, can still hide a node, which then shows as `unheard`. More ways in turn would each be used too seldom to keep it heard.
-A relay on the shortest way that gets its own copy to the detour first, with false links, can do the same.
+**Left.** Below format 4 nobody calls. There an alarm is only in its node's own log if no monitor is reached within 10 minutes or before a restart, and three relays can hide a node.
+One monitor's call counts for all. Relays on three ways or more hide a node for about 8 s for each, until the search has passed them.
+A relay on the shortest way that gets its own copy to the detour first, with false links, may hide it for good: that is by reading, and has no test.
 
 **Cost.** Where a second way exists, each word crosses the mesh twice, and monitors check twice the signatures. A word is a few hundred bytes longer for 10 minutes after an alarm.
-A monitor of an older release shows such an alarm for 20 minutes. No format changes.
+A monitor of an older release shows such an alarm for 20 minutes. An alarm costs one synced write and one removal, and is logged twice if its node restarts within about 10 s.
+A call, which only format 4 has, is up to 2 bytes longer for each unheard node. A node that has been missed for another cause may be left with one detour, so that two relays hide it until the search moves on.
 
-**Tests.** In `crates/sim/tests/mesh/monitoring.rs`, the six about alarms, longer paths and a sole uplink, which were expected failures.
+**Tests.** In `crates/sim/tests/mesh/monitoring.rs`, the six about alarms, longer paths and a sole uplink, which were expected failures. Also the three about alarms and restarts or three relays, and `relays_on_all_ways_but_one_hide_nobody_for_long_and_never_again`.

@@ -2,7 +2,7 @@
 //! monitor's own clock. A node's own numbers cannot: they go back with its clock and its disk.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -12,7 +12,10 @@ use rankcast_topology::{
 use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{message::Message, progress::Progress};
+use super::{
+    message::Message,
+    progress::{Progress, QUIET},
+};
 
 /// Half of the time after which a node is unheard, so that one whose numbers went back is heard again within it.
 const PERIOD: Duration = Duration::from_secs(4);
@@ -22,6 +25,10 @@ const CURRENT_FOR: Duration = Duration::from_secs(10);
 const REMEMBERED: usize = 16;
 /// How many of one monitor's calls a relay passes on, each second and at once: several times what it needs.
 const PASSED: (f64, u64) = (1.0, 8);
+/// A way has failed when this many calls in a row say so. One may have left before the first word could take it.
+const TRIAL: u64 = 2;
+/// Nearly twice the nodes of the largest mesh, and 4 KB.
+const MOST_UNHEARD: usize = 2000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
@@ -29,6 +36,8 @@ pub struct Call {
     monitor: NodeId,
     /// It rises, also across restarts: whoever holds a higher one hands that back.
     number: u64,
+    /// The nodes whose words should try other ways.
+    unheard: BTreeSet<NodeId>,
 }
 
 impl Signable for Call {
@@ -40,7 +49,9 @@ pub struct Calls {
     /// Each monitor's newest.
     held: BTreeMap<NodeId, Verified<Call>>,
     passed: BTreeMap<NodeId, Budget>,
-    /// When one of those last gave way to a newer, which shows that its monitor runs and is within reach.
+    /// For each monitor, and this node or a neighbour: how many calls have said that the node is unheard.
+    missed: BTreeMap<(NodeId, NodeId), u64>,
+    /// When a call last gave way to a newer, which shows that its monitor runs and is within reach.
     pub renewed: Time,
     /// When this run made its first call, and its latest ones.
     began: Option<Time>,
@@ -64,16 +75,19 @@ impl Calls {
     }
 
     /// Makes a call, if one is due.
-    pub fn call(&mut self, me: &Identity, out: &mut Outbox) {
+    pub fn call(&mut self, me: &Identity, is_heard: impl Fn(NodeId) -> bool, out: &mut Outbox) {
         if self.deadline(me).is_none_or(|due| out.now < due) {
             return;
         }
         let number = self.held.get(&me.node).map_or(0, |last| last.number.saturating_add(1)).max(out.wall);
-        let call = Verified::sign(Call { deployment: me.mesh.deployment, monitor: me.node, number }, &me.key);
+        let listened = out.now.since(*self.began.get_or_insert(out.now)) >= QUIET;
+        let nodes = me.mesh.nodes.keys().copied();
+        let unheard = nodes.filter(|&node| listened && !is_heard(node)).take(MOST_UNHEARD).collect();
+        let call = Call { deployment: me.mesh.deployment, monitor: me.node, number, unheard };
+        let call = Verified::sign(call, &me.key);
         flood(me, &call, None, out);
         self.held.insert(me.node, call);
         self.renewed = out.now;
-        self.began.get_or_insert(out.now);
         self.made.truncate(REMEMBERED - 1);
         self.made.push_front((number, out.now));
         self.due = out.now + PERIOD;
@@ -94,8 +108,9 @@ impl Calls {
             }
             return Ok(());
         }
-        let entitled =
-            claimed.deployment == me.mesh.deployment && has_role(&me.mesh, claimed.monitor, Role::Monitor);
+        let entitled = claimed.deployment == me.mesh.deployment
+            && has_role(&me.mesh, claimed.monitor, Role::Monitor)
+            && claimed.unheard.len() <= MOST_UNHEARD;
         let call = signed.verify(|call| me.mesh.key(call.monitor).filter(|_| entitled))?;
         let passed = self.passed.entry(call.monitor).or_insert(Budget::new(PASSED.0, PASSED.1));
         if call.monitor == me.node {
@@ -103,10 +118,26 @@ impl Calls {
         } else if has_role(&me.mesh, me.node, Role::Relay) && passed.take(out.now, 1) {
             flood(me, &call, Some(link), out);
         }
+        let near = me.mesh.neighbours(me.node).iter().map(|far| far.node).chain([me.node]);
+        for node in BTreeSet::from_iter(near) {
+            let missed = self.missed.entry((call.monitor, node)).or_default();
+            *missed = if call.unheard.contains(&node) { *missed + 1 } else { *missed - *missed % TRIAL };
+        }
         if self.held.insert(call.monitor, call).is_some() {
             self.renewed = out.now;
         }
         Ok(())
+    }
+
+    /// How often a node's words have failed to reach a monitor for a whole trial.
+    pub fn failures(&self, monitor: NodeId, node: NodeId) -> u64 {
+        self.missed.get(&(monitor, node)).map_or(0, |missed| missed / TRIAL)
+    }
+
+    /// A neighbour's link has come up, so the ways of its words were not why it was unheard.
+    pub fn link_up(&mut self, me: &Identity, link: LinkId) {
+        let far = me.mesh.neighbour(me.node, link).map(|far| far.node);
+        self.missed.retain(|&(_, node), _| Some(node) != far);
     }
 
     /// Brings a neighbour up to date.
@@ -121,6 +152,8 @@ impl Calls {
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
         self.held.retain(|&monitor, _| mesh.key(monitor) == before.key(monitor));
         self.passed.retain(|monitor, _| self.held.contains_key(monitor));
+        self.missed
+            .retain(|(monitor, node), _| self.held.contains_key(monitor) && mesh.nodes.contains_key(node));
         self.dated.retain(|&node, _| mesh.key(node) == before.key(node));
     }
 

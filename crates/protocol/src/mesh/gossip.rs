@@ -166,7 +166,7 @@ impl MeshLane {
             (Verdict::Pass { node, turn }, None) => {
                 self.pass_on(monitor, turn, progress.clone(), out);
                 if self.me.mesh.neighbour(self.me.node, link).is_some_and(|far| far.node == node) {
-                    self.send_by_detour(monitor, turn, progress, out);
+                    self.send_by_detour([node, monitor], turn, progress, out);
                 }
             }
             (Verdict::Excess, _) => out.count(Counter::Throttled, 1),
@@ -175,8 +175,15 @@ impl MeshLane {
         Some(())
     }
 
-    fn send_by_detour(&mut self, monitor: NodeId, turn: u64, progress: Signed<Progress>, out: &mut Outbox) {
-        if let Some(links) = self.routes().detour(monitor, turn).map(<[_]>::to_vec) {
+    fn send_by_detour(
+        &mut self,
+        [node, monitor]: [NodeId; 2],
+        turn: u64,
+        progress: Signed<Progress>,
+        out: &mut Outbox,
+    ) {
+        let failures = self.calls.failures(monitor, node);
+        if let Some(links) = self.routes().detour(monitor, turn, failures).map(<[_]>::to_vec) {
             self.pass_along(monitor, &links, progress, out);
         }
     }
@@ -205,12 +212,14 @@ impl MeshLane {
         let (monitors, before) = (self.routes().monitors(), out.actions.len());
         for &monitor in &monitors {
             self.pass_on(monitor, self.teller.told, progress.signed().clone(), out);
-            self.send_by_detour(monitor, self.teller.told, progress.signed().clone(), out);
+            self.send_by_detour([self.me.node, monitor], self.teller.told, progress.signed().clone(), out);
         }
         if monitors.is_empty() || out.actions.len() > before {
             // Below format 4 nobody calls, so a node cannot tell whether a monitor runs.
             let calls = self.me.mesh.format >= Format::Four && !monitors.is_empty();
-            self.teller.sent(out.now, if calls { self.calls.renewed } else { out.now });
+            let called = if calls { self.calls.renewed } else { out.now };
+            self.teller.sent(out.now, called);
+            self.alarms.sent(called, out);
         }
     }
 

@@ -48,6 +48,10 @@ impl Heard {
         Self { progress, before, at, alarms }
     }
 
+    pub fn is_current(&self, now: Time) -> bool {
+        now.since(self.at) <= QUIET
+    }
+
     fn rates(&self) -> BTreeMap<String, f32> {
         let Some(before) = &self.before else { return BTreeMap::new() };
         let seconds = self.progress.clock.since(before.clock).as_secs_f32().max(1e-3);
@@ -90,7 +94,7 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
         name: mesh.node_name(node),
         role,
         heard_ms_ago: silence.map(|silence| silence.as_millis() as u64),
-        unheard: silence.is_none_or(|silence| silence > QUIET),
+        unheard: !heard.is_some_and(|heard| heard.is_current(now)),
         version: heard.map(|heard| heard.progress.version),
         streams: streams.map(|(id, standing)| (mesh.stream_name(id), standing)).collect(),
         // A receiver on 0.3.0 has only this run's count.

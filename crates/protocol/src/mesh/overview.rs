@@ -85,6 +85,10 @@ impl Overview {
         self.heard.insert(progress.node, Heard::new(progress, last, at));
     }
 
+    pub fn hears(&self, node: NodeId, now: Time) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.is_current(now))
+    }
+
     /// Remembers a relay that a receiver could not verify.
     pub fn note(&mut self, mesh: &Mesh, by: NodeId, event: &Event, now: Time) {
         if let Event::Unverifiable { relay } = event

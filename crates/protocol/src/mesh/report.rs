@@ -82,7 +82,7 @@ impl Finding {
             (self.down, LinkFault::Down),
             (self.corrupting, LinkFault::Corrupting),
             (self.false_packets, LinkFault::FalsePackets),
-            (self.loss.is_some() && !self.corrupting, LinkFault::Lossy),
+            (self.loss.is_some(), LinkFault::Lossy),
         ]
         .into_iter()
         .filter_map(|(found, fault)| found.then_some(fault))

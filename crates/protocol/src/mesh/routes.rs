@@ -18,7 +18,7 @@ type Distance = (u32, u32);
 #[derive(Default)]
 pub struct Routes {
     toward: BTreeMap<NodeId, Vec<(LinkId, u32)>>,
-    /// On a relay: for each monitor, up to two more ways, which avoid relays of the shortest.
+    /// On a relay: for each monitor, more ways, which avoid relays of the shortest.
     detours: BTreeMap<NodeId, Vec<Vec<LinkId>>>,
 }
 
@@ -42,10 +42,12 @@ impl Routes {
         Self { detours: toward.keys().filter(|_| relay).map(detours).collect(), toward }
     }
 
-    /// The detours take turns. With more than two, a node that only one reaches would be unheard between its turns.
-    pub fn detour(&self, monitor: NodeId, turn: u64) -> Option<&[LinkId]> {
+    /// Two detours take turns. With more, a node that only one reaches would be unheard between its turns. So if that
+    /// has failed, each is tried alone, and the one that works stays.
+    pub fn detour(&self, monitor: NodeId, turn: u64, failures: u64) -> Option<&[LinkId]> {
         let detours = self.detours.get(&monitor)?;
-        Some(&detours[turn.checked_rem(detours.len() as u64)? as usize])
+        let at = failures.checked_sub(1).unwrap_or(turn % 2).checked_rem(detours.len() as u64)?;
+        Some(&detours[at as usize])
     }
 
     pub fn monitors(&self) -> Vec<NodeId> {
@@ -61,8 +63,8 @@ impl Routes {
     }
 }
 
-/// The way that shares the fewest relays with the shortest, unless it shares them all. Then one that avoids some of
-/// that way's too, if it gives up nothing for it.
+/// The way that shares the fewest relays with the shortest, unless it shares them all. Then each that avoids some
+/// of that way's too, while they give up nothing for it.
 fn detours(
     mesh: &Mesh,
     [me, monitor]: [NodeId; 2],
@@ -75,14 +77,19 @@ fn detours(
         std::iter::successors(step(me), |&(_, node)| step(node)).unzip()
     };
     let (_, shortest) = way(named);
-    let shunned = named | &shortest;
+    let mut shunned = named | &shortest;
     let (links, first) = way(&shunned);
     if shortest.is_subset(&first) {
         return Vec::new();
     }
-    let (others, second) = way(&(&shunned | &first));
-    let helps = !first.is_subset(&second) && (&second & &shunned).is_subset(&first);
-    [links].into_iter().chain(helps.then_some(others)).collect()
+    let further = std::iter::from_fn(|| {
+        let (links, next) = way(&(&shunned | &first));
+        let is_new = !next.is_subset(&first) && !first.is_subset(&next);
+        let helps = is_new && (&next & &shunned).is_subset(&first);
+        shunned.extend(next);
+        helps.then_some(links)
+    });
+    [links].into_iter().chain(further).collect()
 }
 
 /// A link that leads nearer to a monitor, and the node at its far end.

@@ -9,11 +9,18 @@ use rankcast_wire::{
 };
 
 const MAX_FILE_BYTES: usize = 16 << 20;
-/// The token of every operation but a read.
+/// The token of every other operation but a read.
 const UNTRACKED: u64 = 0;
+/// The token of those whose failure raises no alarm.
+const TRIED: u64 = u64::MAX;
 
 pub fn save(file: String, bytes: Bytes, out: &mut Outbox) {
     out.disk(UNTRACKED, Op::Replace { file, bytes });
+}
+
+/// For the files of alarms, where an alarm about a failure would bring another.
+pub fn try_to(op: Op, out: &mut Outbox) {
+    out.disk(TRIED, op);
 }
 
 /// Reads files back at a start.
@@ -42,6 +49,7 @@ impl Loader {
             }
             Ok(Outcome::Read(bytes)) => return Some((file?, bytes)),
             Ok(Outcome::Changed) => {}
+            Err(_) if done.token == TRIED => {}
             Err(cause) => {
                 let detail = format!("the data folder failed: {cause}; check the disk and its free space");
                 out.event(Event::Alarm { kind: "disk".into(), detail });

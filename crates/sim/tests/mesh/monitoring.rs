@@ -207,16 +207,21 @@ fn a_receiver_is_called_unserved_when_it_is_cut_off_and_not_when_a_key_changes()
     assert!(raised(&rig, "s", "unserved"));
 }
 
-/// Who is unheard, a minute after these relays began to drop the progress of others.
-fn hidden_by(sample: &Sample, liars: &'static [&str]) -> Vec<String> {
-    let mut rig = rig_with(sample, liars, |honest, me, _| {
+/// These relays drop the progress of others.
+fn dropping_progress(sample: &Sample, liars: &'static [&str]) -> Rig {
+    rig_with(sample, liars, |honest, me, _| {
         let me = me.clone();
         tampered(honest, move |honest, input, out| {
             honest.handle(input, out);
             let hidden = |action: &Action| matches!(action, Action::Message { bytes, .. } if is_progress_of_another(bytes, &me));
             out.io.actions.retain(|action| !hidden(action));
         })
-    });
+    })
+}
+
+/// Who is unheard, a minute after they began.
+fn hidden_by(sample: &Sample, liars: &'static [&str]) -> Vec<String> {
+    let mut rig = dropping_progress(sample, liars);
     rig.wait(60_000);
     unheard(&mut rig)
 }
@@ -239,17 +244,32 @@ fn two_relays_that_drop_progress_hide_nobody_who_has_a_third_path() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: running nodes are unheard")]
 fn three_relays_that_drop_progress_hide_nobody_who_has_a_fourth_path() {
     let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c");
     let relays = relays.link("a", "h1").link("a", "h2").link("a", "h3");
     let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h1", "h2", "h3"]);
     assert_eq!(hidden_by(&sample, &["h1", "h2"]), [""; 0]);
-    assert_eq!(hidden_by(&sample, &["h1", "h2", "h3"]), [""; 0], "known bug: running nodes are unheard");
+    assert_eq!(hidden_by(&sample, &["h1", "h2", "h3"]), [""; 0], "running nodes are unheard");
 }
 
 #[test]
-#[should_panic(expected = "known bug: the alarm is lost")]
+fn relays_on_all_ways_but_one_hide_nobody_for_long_and_never_again() {
+    const LIARS: [&str; 6] = ["h1", "h2", "h3", "h4", "h5", "h6"];
+    // Every way shares `a`, `e` and `z`, and `y` has a second uplink.
+    let relays = Sample::new().stream("s", &["a"]).link("a", "e").link("a2", "e");
+    let relays = relays.link("e", "b").link("b", "c").link("c", "z");
+    let relays = LIARS.iter().fold(relays, |relays, liar| relays.link("e", liar).link(liar, "z"));
+    let sample = relays.receiver("x", &["a"]).receiver("y", &["a", "a2"]).attach("m", Role::Monitor, &["z"]);
+    let mut rig = dropping_progress(&sample, &LIARS);
+    // It is unheard after 8 s, and each way gets as long.
+    rig.wait(80_000);
+    for second in 0..60 {
+        assert_eq!(unheard(&mut rig), [""; 0], "after {second} s more");
+        rig.wait(1000);
+    }
+}
+
+#[test]
 fn an_alarm_reaches_a_monitor_that_was_away_until_its_node_had_restarted() {
     let mut rig = a_trunk();
     rig.load(1000);
@@ -262,7 +282,39 @@ fn an_alarm_reaches_a_monitor_that_was_away_until_its_node_had_restarted() {
     ["m", "s-k1"].into_iter().for_each(|name| rig.world.start(rig.id(name)));
     rig.wait(30_000);
     assert_eq!(unheard(&mut rig), [""; 0]);
-    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"], "known bug: the alarm is lost");
+    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"], "the alarm is lost");
+}
+
+fn restart(rig: &mut Rig, name: &str) {
+    rig.world.kill(rig.id(name));
+    rig.world.start(rig.id(name));
+}
+
+#[test]
+fn an_alarm_outlasts_restarts_behind_a_cut_trunk_and_is_logged_once() {
+    let mut rig = a_trunk();
+    let cut = |rig: &mut Rig, blocked| {
+        for (from, to) in [("a", "b"), ("b", "a")] {
+            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+        }
+    };
+    cut(&mut rig, true);
+    rig.wait(30_000);
+    // These runs are too short to raise it again.
+    for _ in 0..2 {
+        restart(&mut rig, "x");
+        rig.wait(500);
+    }
+    cut(&mut rig, false);
+    for _ in 0..3 {
+        rig.wait(20_000);
+        restart(&mut rig, "x");
+    }
+    let told = rig.events.iter().filter(|(_, event)| match event {
+        Event::Reported { by, what } => by == "x" && format!("{what:?}").contains("not_connected"),
+        _ => false,
+    });
+    assert_eq!(told.count(), 1);
 }
 
 #[test]
@@ -415,7 +467,6 @@ fn a_naming_by_two_witnesses_is_stored_at_both_ends_until_a_witness_has_a_new_ke
 }
 
 #[test]
-#[should_panic(expected = "known bug: damage hides a link's loss")]
 fn a_link_that_loses_much_and_damages_a_little_is_reported_for_both() {
     let shown = |corruption| {
         let mut rig = Rig::new(&one_relay());
@@ -426,5 +477,5 @@ fn a_link_that_loses_much_and_damages_a_little_is_reported_for_both() {
     assert_eq!(shown(0.0), [LinkFault::Lossy]);
     let both = shown(0.01);
     assert!(both.contains(&LinkFault::Corrupting), "{both:?}");
-    assert!(both.contains(&LinkFault::Lossy), "known bug: damage hides a link's loss");
+    assert!(both.contains(&LinkFault::Lossy), "damage hides a link's loss");
 }
