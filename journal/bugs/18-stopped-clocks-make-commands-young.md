@@ -37,16 +37,33 @@ And if a near keeper restarted and answered twice before the far ones had answer
 A run now watches from its first answer, which brings another poll. A gap between runs is listed for as long as it is open, and becomes final only once a poll's time has passed.
 
 **A hole in that.** A gap also became final at once if a run had to be forgotten, as one has to at every restart from the eighth on. Each then counted as a stop, and a later receiver had an age for none of 150 commands.
-That now happens only if the gap lies before the run that is forgotten (`restarts_of_one_keeper_at_a_time_are_no_stops_however_many`). In 1,200 runs of 30 quick restarts no age was too low.
-Seven had one false stop, all with two keepers that restarted many times a second and the third 0.2 s away.
+Doing so only if the gap lay before that run still left a false stop in 7 of 1,200 runs, all with two keepers that restarted many times a second and the third 0.2 s away.
+Now a run is forgotten only once its keeper has a later one and no gap before it is open, so no gap has to be closed early.
 
 **Cost of those.** After a stop of its source, half a second of commands looks older by the stop's length, and publishers reconnect once. They also do so when all keepers have restarted.
 
 **What failed.** A window of 2.5 s at receivers alone, for the time that a publisher may go by old readings. Ages were then loose for longer than the 2 s that the tests allow, and it still missed offers that TCP sends again seconds later.
 Refusing offers that lie in the source's future misses those from the start of the stop.
 
-**Left.** A source cannot see a stop that is shorter than 0.1 s plus the round trip to its keepers, since a poll that is slow one way looks the same. That is an expected failure.
-Sources and receivers of earlier releases lack these fixes.
+**Short stops.** A source cannot find a stop that is shorter than 0.1 s plus the round trip to its keepers, since a poll that is slow one way looks the same. Each poll was compared only with the last, so any number of them added up unseen.
+We had taken that to mean that no fix was possible. But an age needs only a bound, and there is one: the most that a keeper's clock is ahead now, less the least that it has been (`heads/offset.rs`).
+
+- Each fresh head gives that bound, as a stop before `Time::NEVER`, which df1fb0e's receivers pass over. So it works under format 3. A receiver adds it where it has no earlier tie.
+- It is the greatest of a majority's, since one keeper may stop together with the source. A keeper's new run takes over the others' bound, and its own stop cancels nothing.
+- It shrinks by 1 ms a second, which receivers add to every age anyway. Short stops that provably add up to 0.1 s are listed as one. So is a bound that restarts have taken past twice a poll's time.
+- A publisher goes by a reading from before such a stop for up to 2 s. So the earlier ties are now those from 2 s before the batch, or the first after a known stop.
+
+At first a new run took the tightest of the others' bounds. That was the one of a keeper that had stopped with the source, and after a rolling restart an age was 51 ms too low.
+
+**Cost of that.** Every age is about 2 ms higher, and a slow spell of nonces shows in ages for 2 s longer. Batches from before a receiver's or a source's first 2 s are over look older by the round trip to a majority of the keepers,
+and by one more for a while after each rolling restart. A fresh head is about 15 bytes longer.
+
+**A long halt,** found by a tester on real processes. A source listed a stop for twice the retention time, and a receiver kept its ties for as long. But a batch's retention starts at its commit. One that waited 95 s for
+its keepers, across a stop of 20 s, was 20 s too young and passed for fresh. A source now lists its stops for good, and a receiver keeps the loosest tie that it has let go.
+The cost is that after five stops in one run, the oldest of the four that are listed holds all earlier ones, however old.
+
+**Left.** An offer that waits on its way while its publisher has had no reading for over 2 s can still look younger by one short stop. That is by reading, and has no test. Short stops of the source together with most of its keepers go unseen, like long ones.
+Sources and receivers of earlier releases lack these fixes, and below format 3 only the earlier ties count.
 
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.
 

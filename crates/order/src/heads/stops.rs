@@ -2,33 +2,42 @@
 //!
 //! A receiver that was running sees such a stop in its ties. One that starts later has to be told.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
+use rankcast_topology::NodeId;
 use rankcast_wire::Time;
 
-use super::head::{LEAST_STOP, Stamp, Stop};
+use super::{
+    head::{LEAST_STOP, Stamp, Stop},
+    offset::Offset,
+};
 
 /// The stops that a head lists. Earlier ones are added to the first.
 pub(crate) const MAX_STOPS: usize = 4;
-/// Five keepers, and a restart of every one.
-const MAX_RUNS: usize = 10;
+/// A keeper's first answers may be slow. For this long, which spans a few polls, it takes the others' word where theirs is tighter.
+/// From then on it goes by its own clock, since another may stop together with the source.
+const YOUTH: Duration = Duration::from_secs(2);
 
 /// One run of a keeper.
 #[derive(Clone, Copy)]
 struct Run {
+    keeper: NodeId,
+    id: u64,
+    /// Whether the keeper has answered in a later one. It is then kept only while a gap before it is open.
+    ended: bool,
     /// When the first poll that it answered started, and when that answer came. It saw no stop before its reading.
     first: Time,
     since: Time,
-    /// Its latest stamp, and when that poll started.
-    stamp: Stamp,
+    /// When the latest poll that it answered started.
     last: Time,
+    offset: Offset,
 }
 
-/// A source's recent stops.
+/// A source's stops.
 #[derive(Default)]
 pub(super) struct Stops {
-    /// The one that answered last is last.
-    runs: VecDeque<Run>,
+    /// In the order of their first answers.
+    runs: Vec<Run>,
     /// From the first epoch up to this time, every stop has been found.
     watched: Option<Time>,
     found: Vec<Stop>,
@@ -41,40 +50,73 @@ pub(super) struct Stops {
 impl Stops {
     /// The source may take batches from now on, so a time without stamps counts as unwatched.
     pub fn begin(&mut self, now: Time) {
-        self.watched.get_or_insert(now);
+        if self.watched.is_none() {
+            self.watched = Some(now);
+            self.runs.iter_mut().for_each(|run| run.offset.reset());
+        }
     }
 
     /// Takes a keeper's answer to the poll that started at `started`. Polls wait for `patience`. Returns whether another
     /// poll must follow at once, for the other keepers to watch the time up to a new run's first answer.
-    pub fn stamp(&mut self, now: Stamp, started: Time, patience: Duration) -> bool {
-        let known = self.runs.iter().position(|run| run.stamp.run == now.run);
-        let known = known.and_then(|place| self.runs.remove(place));
-        if let Some(Run { stamp: then, last: earlier, .. }) = known {
-            let (theirs, ours) = (now.time.since(then.time), started.since(earlier));
-            let between = self.found.iter().filter(|stop| earlier < stop.before && stop.before <= started);
-            let explained = ours + between.map(|stop| stop.lost).filter(|&lost| lost < Duration::MAX).sum();
-            // The clocks' rates may differ by 0.1%.
-            if theirs.saturating_sub(explained) > ours / 1000 + now.within() + LEAST_STOP {
-                self.add(Stop { before: started, lost: theirs + then.within() - explained });
-            }
+    pub fn stamp(&mut self, keeper: NodeId, stamp: Stamp, started: Time, patience: Duration) -> bool {
+        let (offset, now) = (Offset::new(stamp, started), started + stamp.within());
+        let known = self.runs.iter().position(|run| run.id == stamp.run);
+        let place = known.unwrap_or(self.runs.len());
+        if known.is_none() {
+            self.runs.iter_mut().filter(|run| run.keeper == keeper).for_each(|run| run.ended = true);
+            let (id, first, since, last) = (stamp.run, started, now, started);
+            self.runs.push(Run { keeper, id, ended: false, first, since, last, offset });
         }
-        let (first, since) = known.map_or((started, started + now.within()), |run| (run.first, run.since));
-        self.runs.push_back(Run { first, since, stamp: now, last: started });
-        // A gap before the run that is about to be forgotten cannot stay open.
-        let crowded = self.runs.len() > MAX_RUNS && Some(self.runs[0].since) > self.watched;
+        let run = &mut self.runs[place];
+        run.offset.follow(offset, started.since(run.last));
+        let between = self.found.iter().filter(|stop| run.last < stop.before && stop.before <= started);
+        run.offset.explain(between.map(|stop| stop.lost).filter(|&lost| lost < Duration::MAX).sum());
+        (run.last, run.ended) = (started, false);
+        let is_young = started < run.since + YOUTH;
+        if is_young {
+            run.offset.mark(now);
+        }
+        // Each new run adds a round trip to what may have been lost. Once that is listed, later batches are free of it.
+        if run.offset.proven() > LEAST_STOP || !is_young && run.offset.lasting() > 2 * patience {
+            let lost = run.offset.unseen();
+            run.offset.explain(lost);
+            self.add(Stop { before: started, lost });
+        }
         // A keeper that kept running may be slower to answer than one that has restarted.
-        let (gaps, watched) = self.gaps(|run| crowded || run.since + patience < started);
+        let (gaps, watched) = self.gaps(|run| run.since + patience < started);
         gaps.into_iter().for_each(|gap| self.add(gap));
         self.watched = watched;
-        self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS));
+        self.hand_on();
+        self.runs.retain(|run| !run.ended || watched.is_some_and(|watched| run.since > watched));
         known.is_none() && self.watched.is_some()
+    }
+
+    /// Tells young runs what the others make of the time before their answers.
+    fn hand_on(&mut self) {
+        for place in 0..self.runs.len() {
+            let Run { id, since, offset, .. } = self.runs[place];
+            let Some(marked) = offset.marked() else { continue };
+            let others = self.runs.iter().filter(|it| it.id != id && it.offset.reaches_back);
+            let unseen = others.filter(|it| it.last >= marked).map(|it| it.offset.unseen()).min();
+            // The tightest may have stopped together with the source.
+            let proofs = self.runs.iter().filter(|it| it.id != id && it.offset.proven() > Duration::ZERO);
+            let unseen = unseen.map(|unseen| proofs.map(|it| it.offset.unseen()).fold(unseen, Duration::max));
+            let offset = &mut self.runs[place].offset;
+            unseen.into_iter().for_each(|unseen| offset.inherit(unseen));
+            // What no other has watched is listed as a gap.
+            offset.reaches_back |= Some(since) <= self.watched;
+        }
+    }
+
+    /// By a run that has just answered, the most that the source's clock can have lost beyond the listed stops.
+    pub fn unseen(&self, run: u64) -> Duration {
+        self.runs.iter().find(|it| it.id == run).map_or(Duration::ZERO, |run| run.offset.unseen())
     }
 
     /// Follows the runs on from what is watched, and lists the gaps between them. It ends at one that it may not `pass`.
     fn gaps(&self, pass: impl Fn(&Run) -> bool) -> (Vec<Stop>, Option<Time>) {
         let Some(mut watched) = self.watched else { return Default::default() };
-        let (mut runs, mut gaps) = (Vec::from_iter(&self.runs), Vec::new());
-        runs.sort_by_key(|run| run.since);
+        let (runs, mut gaps) = (&self.runs, Vec::new());
         for (place, run) in runs.iter().enumerate() {
             if run.since > watched {
                 if !pass(run) {
@@ -97,9 +139,8 @@ impl Stops {
         }
     }
 
-    /// The stops that unexpired batches may span, for a head that is read at `time`.
-    pub fn until(&mut self, time: Time, retention: Duration) -> Vec<Stop> {
-        self.found.retain(|stop| time < stop.before + 2 * retention);
+    /// The stops for a head that is read at `time`. None is too old, since a batch may wait for its keepers for any time.
+    pub fn until(&mut self, time: Time) -> Vec<Stop> {
         // The answer of a keeper that kept running may yet come.
         let (open, _) = self.gaps(|_| self.watched < Some(time));
         self.news |= !open.is_empty() && std::mem::replace(&mut self.doubted, self.watched) != self.watched;
@@ -110,4 +151,21 @@ impl Stops {
 /// No keeper that ran all through a time before this has answered, so a stop of any length may lie in it.
 fn unwatched(before: Time) -> Stop {
     Stop { before, lost: Duration::MAX }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stop_is_listed_however_long_ago_it_was() {
+        let (secs, mut stops) = (|secs: u64| Time(secs * 1_000_000), Stops::default());
+        for (ours, theirs) in [(1, 1), (2, 22), (1000, 1020)] {
+            let stamp = Stamp { run: 1, time: secs(theirs), within_us: 0 };
+            stops.stamp(NodeId(0), stamp, secs(ours), Duration::from_secs(1));
+            stops.begin(secs(ours));
+        }
+        let [stop] = stops.until(secs(1000))[..] else { panic!("the stop is forgotten") };
+        assert_eq!((stop.before, stop.lost.as_secs()), (secs(2), 20));
+    }
 }

@@ -272,7 +272,6 @@ fn no_age_is_too_low_after_random_stops_and_restarts() {
 
 /// To the source, such a stop is the same as a poll that was slow on its way out and quick on its way back.
 #[test]
-#[should_panic(expected = "known bug: a stop within the keepers' round trip went unseen")]
 fn a_stop_that_is_shorter_than_the_round_trip_to_the_keepers_counts() {
     let mut sample = chain();
     let to_keepers = sample.draft.links.iter_mut().filter(|link| link.name.starts_with("s--s-k"));
@@ -289,7 +288,7 @@ fn a_stop_that_is_shorter_than_the_round_trip_to_the_keepers_counts() {
     let got = &world.clients[x].batches[0];
     assert!(
         got.age.is_none_or(|age| age + ms(100) >= got.latency),
-        "known bug: a stop within the keepers' round trip went unseen"
+        "a stop within the keepers' round trip went unseen"
     );
 }
 
@@ -347,4 +346,83 @@ fn restarts_of_one_keeper_at_a_time_are_no_stops_however_many() {
     }
     world.start("x");
     assert_eq!((tight_ages(&mut world), world.counter("s", Counter::ClockStops)), (150, before));
+}
+
+#[test]
+fn short_stops_of_the_source_count_however_many_and_whichever_keepers_restart_or_stop() {
+    type Upset = fn(&mut World);
+    let upsets: [Upset; 3] = [
+        |_| {},
+        |world| KEEPERS.iter().for_each(|keeper| (world.start(keeper), world.run(secs(1))).0),
+        |world| KEEPERS.iter().for_each(|keeper| (world.stop(keeper, ms(300)), world.run(secs(2))).0),
+    ];
+    for (upset, stops) in upsets.into_iter().flat_map(|upset| [(upset, 1), (upset, 12)]) {
+        for together in [None, Some("s-k1"), Some("s-k2")] {
+            let mut world = World::new(&chain(), 1);
+            world.load(50, 100, secs(3));
+            for _ in 0..stops {
+                together.into_iter().chain(["s"]).for_each(|node| world.stop(node, ms(70)));
+                world.run(secs(1));
+            }
+            upset(&mut world);
+            world.start("x");
+            assert_eq!(tight_ages(&mut world), 150);
+        }
+    }
+}
+
+/// A publisher dates an offer too late by as much as the stop, if it waits that long on its way.
+#[test]
+fn what_was_dated_by_a_reading_from_before_a_short_stop_keeps_its_age() {
+    for late in [false, true] {
+        let mut world = World::new(&chain(), 1);
+        world.run(secs(5));
+        world.stop("s", ms(80));
+        world.run(ms(80));
+        if late {
+            world.start("x");
+        }
+        for _ in 0..19 {
+            world.run(ms(100));
+            world.publish_made(1, 100, world.now - ms(80));
+        }
+        assert_eq!(tight_ages(&mut world), 19);
+    }
+}
+
+#[test]
+fn two_keepers_that_keep_restarting_are_no_stop_while_a_far_one_runs_on() {
+    let mut world = with_far(&["s-k3"], 200.0);
+    world.load(50, 100, secs(3));
+    for keeper in KEEPERS[..2].iter().cycle().take(60) {
+        world.start(keeper);
+        world.run(ms(20));
+    }
+    world.run(secs(2));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(4));
+    world.assert_complete(x);
+    // The far keeper's round trip is all that can be vouched for.
+    assert!(
+        world.clients[x].batches.iter().all(|got| got.age.is_some_and(|age| age < got.latency + ms(500)))
+    );
+}
+
+#[test]
+fn a_long_run_of_restarts_leaves_later_ages_no_looser_for_good() {
+    let mut world = with_far(&KEEPERS, 40.0);
+    for keeper in KEEPERS.iter().cycle().take(120) {
+        world.start(keeper);
+        world.run(ms(500));
+    }
+    world.run(secs(5));
+    world.load(50, 100, secs(1));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(4));
+    world.assert_complete(x);
+    assert!(
+        world.clients[x].batches.iter().all(|got| got.age.is_some_and(|age| age < got.latency + ms(300)))
+    );
 }

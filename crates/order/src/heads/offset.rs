@@ -1,0 +1,100 @@
+//! How far one keeper's clock is ahead of the source's. A stop of the source raises that by its length.
+//!
+//! A poll shows the offset only to within its round trip, so a short stop cannot be told from a poll that was slow on its
+//! way out. It can be bounded all the same: by the most that the offset is now, less the least that it has been.
+
+use std::time::Duration;
+
+use rankcast_wire::Time;
+
+use super::head::{DRIFT, Stamp};
+
+type Micros = i128;
+
+fn span(micros: Micros) -> Duration {
+    Duration::from_micros(u64::try_from(micros.max(0)).unwrap_or(u64::MAX))
+}
+
+/// Bounds on the offset.
+#[derive(Clone, Copy)]
+pub(super) struct Offset {
+    /// At the latest answer.
+    least: Micros,
+    most: Micros,
+    /// On the lowest that it has been, plus the stops that have been listed since. Both rise as fast as clocks may
+    /// drift, since receivers add that much to every age.
+    floor: Micros,
+    ceiling: Micros,
+    /// `least` as it was at a time, until another keeper has vouched for what came before.
+    mark: Option<(Time, Micros)>,
+    /// Whether `floor` covers the time before this keeper's first answer.
+    pub reaches_back: bool,
+}
+
+impl Offset {
+    /// By an answer to the poll that started at `started`.
+    pub fn new(stamp: Stamp, started: Time) -> Self {
+        let most = Micros::from(stamp.time.0) - Micros::from(started.0);
+        let least = most - Micros::from(stamp.within_us);
+        Self { least, most, floor: least, ceiling: most, mark: None, reaches_back: false }
+    }
+
+    /// Takes the bounds of a poll that started `elapsed` after the last.
+    pub fn follow(&mut self, next: Self, elapsed: Duration) {
+        let drift = (elapsed / DRIFT).as_micros() as Micros;
+        let (least, most) = (self.least - drift, self.most + drift);
+        self.floor = least.min(self.floor + drift);
+        self.ceiling = most.min(self.ceiling + drift);
+        (self.least, self.most) = (next.least.max(least), next.most);
+        // The keeper's own clock has stopped, which must not cancel an earlier stop of the source's.
+        if next.most < least {
+            self.floor -= most - next.least;
+            (self.least, self.mark) = (next.least, None);
+        }
+    }
+
+    /// A stop of this length has been listed.
+    pub fn explain(&mut self, lost: Duration) {
+        let bounds = [&mut self.floor, &mut self.ceiling].into_iter();
+        let marked = self.mark.iter_mut().map(|(_, least)| least);
+        bounds.chain(marked).for_each(|bound| *bound += lost.as_micros() as Micros);
+    }
+
+    /// Forgets what the source's clock may have lost so far.
+    pub fn reset(&mut self) {
+        (self.floor, self.reaches_back) = (self.least, true);
+    }
+
+    /// Asks for another keeper's word on the time up to `now`, when the latest answer came.
+    pub fn mark(&mut self, now: Time) {
+        self.mark.get_or_insert((now, self.least));
+    }
+
+    /// Up to when it asks for that.
+    pub fn marked(&self) -> Option<Time> {
+        self.mark.map(|(time, _)| time)
+    }
+
+    /// By another keeper, the source's clock had lost at most `unseen` by then.
+    pub fn inherit(&mut self, unseen: Duration) {
+        let Some((_, least)) = self.mark.take() else { return };
+        let floor = least - unseen.as_micros() as Micros;
+        self.floor = if self.reaches_back { floor.max(self.floor) } else { floor };
+        self.reaches_back = true;
+    }
+
+    /// The least that the source's clock has lost, beyond the listed stops.
+    pub fn proven(&self) -> Duration {
+        span(self.least - self.ceiling)
+    }
+
+    /// The most that it can have lost, beyond those.
+    pub fn unseen(&self) -> Duration {
+        span(self.most - self.floor)
+    }
+
+    /// The part of that which no quicker answer would take away.
+    pub fn lasting(&self) -> Duration {
+        span(self.least - self.floor)
+    }
+}
