@@ -29,7 +29,9 @@ impl EarlierWriters {
         if Some(epoch) == writes || (epoch <= self.reached.0 && next <= self.reached.1) {
             return None;
         }
-        self.forgeries.check(link, out, || Head::verify(head, &routes.mesh, routes.stream))?;
+        let former = |_| Head::verify_former(&head, &routes.mesh, routes.stream);
+        self.forgeries
+            .check(link, out, || Head::verify(head.clone(), &routes.mesh, routes.stream).or_else(former))?;
         self.reached = (self.reached.0.max(epoch), self.reached.1.max(next));
         Some((epoch, next))
     }

@@ -29,6 +29,7 @@ pub(super) struct Board {
     /// When each of those came from a neighbour.
     came: BTreeMap<NodeId, Time>,
     /// The writer's heartbeat that reached furthest. If a later one has replaced it, the log has gone back in time.
+    /// It outlives its signer's key, since a source that is set up anew has another.
     furthest: Option<Verified<Head>>,
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
     waiting: BTreeMap<NodeId, Time>,
@@ -37,6 +38,12 @@ pub(super) struct Board {
     look: Option<(Time, Range<Seq>)>,
     /// The expiry mark at the look before that.
     earlier_oldest: Seq,
+}
+
+/// A heartbeat, by the key that signed it.
+enum Beat {
+    Current(Verified<Head>),
+    Former(Verified<Head>),
 }
 
 impl Board {
@@ -63,10 +70,20 @@ impl Board {
             return None;
         }
         let head = self.forgeries.check(link, out, || {
-            let head = Head::verify(signed, &routes.mesh, routes.stream)?;
-            // A fresh head is no heartbeat, and says nothing of where the log is now.
-            if head.serial == 0 { Err(Rejected::Malformed) } else { Ok(head) }
+            match Head::verify(signed.clone(), &routes.mesh, routes.stream) {
+                // A fresh head is no heartbeat, and says nothing of where the log is now.
+                Ok(head) if head.serial == 0 => Err(Rejected::Malformed),
+                Ok(head) => Ok(Beat::Current(head)),
+                Err(_) => Head::verify_former(&signed, &routes.mesh, routes.stream).map(Beat::Former),
+            }
         })?;
+        let head = match head {
+            Beat::Current(head) => head,
+            Beat::Former(head) => {
+                self.take_former(link, head, routes, out);
+                return None;
+            }
+        };
         routes.heard(link, distance, true, out.now);
         if head.clock.is_some()
             && self.furthest.as_ref().is_none_or(|held| held.extent.next <= head.extent.next)
@@ -84,6 +101,16 @@ impl Board {
             self.flush(routes, out);
         }
         Some(head)
+    }
+
+    /// Passes on a heartbeat under a former key, if it reaches further than any here.
+    fn take_former(&mut self, link: LinkId, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
+        if self.furthest.as_ref().is_none_or(|held| held.extent.next < head.extent.next) {
+            let passes_on = routes.role != Role::Receiver && !routes.writes;
+            let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
+            send(&head, onward.filter(|_| passes_on).map(|(link, _)| link), routes, out);
+            self.furthest = Some(head);
+        }
     }
 
     fn look(&mut self, routes: &mut Routes, now: Time) {
@@ -159,7 +186,13 @@ impl Board {
     /// ones who can tell a signer where its serials had got to.
     pub fn greet(&self, link: LinkId, routes: &Routes, out: &mut Outbox) {
         if let Some(peer) = routes.peer(link) {
-            let furthest = self.furthest.iter().filter(|_| peer.role == Role::Source);
+            // Once its signer's latest has been pruned, nothing else tells a neighbour that has restarted.
+            let is_due = |head: &&Verified<Head>| match peer.role {
+                Role::Source => true,
+                Role::Receiver => false,
+                _ => !self.latest.contains_key(&head.signer),
+            };
+            let furthest = self.furthest.iter().filter(is_due);
             self.latest.values().chain(furthest).for_each(|head| send(head, [link], routes, out));
         }
     }
@@ -170,7 +203,9 @@ impl Board {
             |head: &Verified<Head>| Head::verify(head.signed().clone(), &routes.mesh, routes.stream).is_ok();
         self.latest.retain(|_, head| holds(head));
         self.came.retain(|signer, _| self.latest.contains_key(signer));
-        self.furthest.take_if(|head| !holds(head));
+        let vouches =
+            |head: &Verified<Head>| Head::verify_former(head.signed(), &routes.mesh, routes.stream).is_ok();
+        self.furthest.take_if(|head| !holds(head) && !vouches(head));
     }
 }
 

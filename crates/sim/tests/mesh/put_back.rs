@@ -5,13 +5,17 @@ use std::{ops::Range, time::Duration};
 use rankcast_sim::{Happening, World};
 use rankcast_topology::{Mesh, NodeId, Sample, StreamId, Topology, Verified};
 use rankcast_wire::{
-    Event, Lane,
+    Counter, Event, Lane,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
     encode,
 };
 
 const STREAM: Lane = Lane::Stream(StreamId(0));
 const LOG: [&str; 4] = ["s", "s-k1", "s-k2", "s-k3"];
+
+fn sample() -> Sample {
+    Sample::new().stream("s", &["r"]).receiver("x", &["r"])
+}
 
 struct Grid {
     world: World,
@@ -38,8 +42,7 @@ impl Grid {
 
     /// The same, with something done before the disks go back.
     fn put_back_after(lost: &[&'static str], then: impl FnOnce(&mut Self)) -> Self {
-        let sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
-        let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(rankcast_protocol::machine)));
+        let (mesh, mut world) = (sample().mesh(), World::new(1, Box::new(rankcast_protocol::machine)));
         for (&id, node) in &mesh.nodes {
             world.install(id, Sample::key(&node.name), mesh.clone());
             world.start(id);
@@ -116,7 +119,8 @@ impl Grid {
             valid_for_ms: None,
             payload: text.into(),
         };
-        self.world.request(self.id("s"), STREAM, Request::Publish { ticket: 1, publish });
+        let source = self.mesh.streams[&StreamId(0)].sources[0];
+        self.world.request(source, STREAM, Request::Publish { ticket: 1, publish });
         self.wait(2000);
     }
 
@@ -316,4 +320,54 @@ fn nor_does_one_fail_that_is_given_a_lost_batch_which_its_receiver_still_holds()
     grid.publish("later");
     assert_eq!(grid.ended, None);
     assert_eq!(grid.got, ["first", "older", "later"]);
+}
+
+/// The source is set up anew with another key and under `name`, and these others restart too.
+fn rebuilt(name: &str, revokes: bool, restarted: &[&str]) -> Grid {
+    let mut grid = Grid::put_back();
+    let mut sample = sample();
+    let draft = &mut sample.draft;
+    let source = draft.nodes.iter_mut().find(|node| node.name == "s").unwrap();
+    let old_key = std::mem::replace(&mut source.key, Sample::key("new").public().to_string());
+    draft.revoked.extend(revokes.then_some(old_key));
+    let ends = draft.links.iter_mut().flat_map(|link| &mut link.ends);
+    let names = ends.chain(&mut draft.streams[0].sources).chain([&mut source.name]);
+    names.filter(|it| *it == "s").for_each(|it| *it = name.into());
+    grid.mesh = sample.after(&grid.mesh);
+    let apply = Request::Apply { ticket: 2, topology: encode(grid.mesh.signed()) };
+    grid.world.request(grid.id("r"), Lane::Mesh, apply);
+    grid.wait(2000);
+    grid.restart(restarted);
+    grid.wait(2000);
+    for node in [name, "s-k1", "s-k2", "s-k3"] {
+        let key = Sample::key(if node == name { "new" } else { node });
+        grid.world.install(grid.id(node), key, grid.mesh.clone());
+        // Keepers that remember another writer would have it wait for a takeover.
+        if name != "s" {
+            *grid.world.disk(grid.id(node)) = Default::default();
+        }
+        grid.world.start(grid.id(node));
+    }
+    grid.wait(2000);
+    grid.publish("new");
+    grid
+}
+
+#[test]
+fn a_source_that_is_set_up_anew_learns_what_its_former_key_committed() {
+    for (name, restarted) in [("s", &[][..]), ("s", &["r"]), ("successor", &[]), ("successor", &["r"])] {
+        let mut grid = rebuilt(name, false, restarted);
+        assert!(grid.committed == [1, 2] && grid.diverged, "{name} {restarted:?}: {:?}", grid.committed);
+        assert_eq!(grid.world.counters(grid.id(name))[Counter::Malformed], 0);
+        grid.restart_log();
+        grid.publish("newer");
+        assert!(grid.committed.last() > Some(&2));
+    }
+}
+
+/// Whoever has stolen a key could otherwise halt the stream with one heartbeat, even after it was revoked.
+#[test]
+#[should_panic(expected = "known bug: a number is used twice")]
+fn so_it_does_if_that_key_is_revoked() {
+    assert_eq!(rebuilt("s", true, &[]).committed, [1, 2], "known bug: a number is used twice");
 }
