@@ -16,7 +16,14 @@ Merging all of `history/` without being asked would renumber running nodes on ac
 
 **Cost.** Format 4 adds 32 bytes a revoked key, and up to 1.1 kB of ancestors. A revocation cannot be taken back. A fork that would undo an order lasts until an operator merges it.
 
-**Left.** Under formats 1 to 3 a node cannot know of a revocation, as earlier releases could not read the field. There, only `apply` guards it.
+**Below format 4** the signed form has no room for revocations, and a stale version brought the key back. Now a version that gives up any key uses up one link id. A version from before it
+then lacks a deletion, or gives that id to a link, and both are refused already: by new nodes, and by the `apply` of df1fb0e too. It costs no byte. A fork across a plain rotation now needs a merge as well.
+
+Having nodes remember every former key was weighed. A version that undoes a mistaken rotation would then be refused too, and the node whose key was mistyped is the one that is cut off.
+
+**Left.** Below format 4, a stale version is still taken if its own side has given up a key too, or added a link and deleted it, or if an earlier release signed the rotation.
+A counter cannot tell two such lines apart. Demanding one id for each key that differs would, but would strand a node that catches up over an earlier release's versions.
+The expected failure is `nor_does_a_stale_one_that_replaces_another_key`.
 
 **Tests.** `sim/tests/mesh/forks.rs`, `topology/tests/lineage.rs`, `stale_files_undo_nothing_however_often_they_are_signed` and `a_fork_fails_apply_and_is_healed_by_a_merge`
 in `rankcast/tests/cli/operating.rs`, and `a_version_number_is_never_signed_twice` in `setup.rs` there.

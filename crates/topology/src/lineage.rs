@@ -11,6 +11,10 @@ const MAX_ANCESTORS: usize = 32;
 /// Fills in what `topology` remembers of `previous`, if its format has room.
 pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[PublicKey]) {
     if topology.format < Format::Four {
+        // With no room for revocations, giving up a key uses up a link's id. A version that is made from an earlier one
+        // then does not descend from this, though one that is made from this may still take the key back.
+        let gives_up_a_key = previous.is_some_and(|previous| !keys(previous).is_subset(&keys(topology)));
+        topology.unused.1.0 += u32::from(gives_up_a_key);
         return;
     }
     let mut past = Past { revoked: revoked.iter().copied().collect(), ..Past::default() };
@@ -21,6 +25,18 @@ pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[P
         past.ancestors = ancestors.rev().take(MAX_ANCESTORS).collect();
     }
     topology.additions.past = past;
+}
+
+/// Every key that counts for something.
+fn keys(topology: &Topology) -> BTreeSet<PublicKey> {
+    let former = topology.streams.values().flat_map(|stream| &stream.former_keys).map(|&(_, key)| key);
+    topology
+        .nodes
+        .values()
+        .map(|node| node.key)
+        .chain(topology.operators.iter().copied())
+        .chain(former)
+        .collect()
 }
 
 impl Topology {
@@ -42,7 +58,7 @@ impl Topology {
         }
         let forgets = self.unused.0 < unused.0 || self.unused.1 < unused.1 || self.unused.2 < unused.2;
         if forgets || era::fresh(self) < era::fresh(earlier) {
-            return Err("it does not know of all that was deleted".into());
+            return Err("it does not know of all that was deleted or replaced".into());
         }
         Ok(())
     }

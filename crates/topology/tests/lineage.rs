@@ -114,3 +114,40 @@ fn no_change_to_what_format_4_adds_passes_or_panics() {
         assert!(first.vouch(postcard::from_bytes(&changed).unwrap()).is_err());
     }
 }
+
+#[test]
+fn below_format_four_only_a_version_that_knew_of_a_keys_end_takes_it_back() {
+    let mut without_operator = sample();
+    without_operator.draft.operators = vec![key("next").to_string()];
+    for format in [Format::One, Format::Two, Format::Three] {
+        for mut edited in [revoking(), without_operator.clone()] {
+            let mut unchanged = sample();
+            (unchanged.draft.format, edited.draft.format) = (Some(format), None);
+            let first = unchanged.mesh();
+            let second = read(&edited.after(&first));
+            assert_eq!(second.descends_from(&first), Ok(()));
+            for mut stale in [unchanged.clone(), unchanged.clone().link("r1", "sub")] {
+                for format in [format, Format::Four] {
+                    stale.draft.format = Some(format);
+                    assert!(stale.after(&stale.after(&first)).descends_from(&second).is_err());
+                }
+            }
+            let next = |sample: &Sample| sample.draft.compile(Some(&second), second.signer).unwrap();
+            assert!(next(&edited).says_the_same_as(&second));
+            assert_eq!(next(&unchanged).descends_from(&second), Ok(()));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a revoked key came back")]
+fn nor_does_a_stale_one_that_replaces_another_key() {
+    let mut stale = sample();
+    stale.draft.format = Some(Format::Three);
+    let first = stale.mesh();
+    let mut edited = revoking();
+    edited.draft.format = None;
+    stale.draft.nodes.iter_mut().find(|node| node.name == "r2").unwrap().key = key("other").to_string();
+    let descends = stale.after(&stale.after(&first)).descends_from(&edited.after(&first));
+    assert!(descends.is_err(), "known bug: a revoked key came back");
+}

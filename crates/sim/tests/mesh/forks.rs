@@ -101,7 +101,6 @@ fn a_stale_version_of_format_three_lowers_no_era() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a revoked key came back")]
 fn a_stale_version_of_format_three_undoes_no_revocation() {
-    assert!(format_three_keeps(revoking()), "known bug: a revoked key came back");
+    assert!(format_three_keeps(revoking()), "a revoked key came back");
 }
