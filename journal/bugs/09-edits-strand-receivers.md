@@ -23,8 +23,13 @@ by both ends too, and its correction then had no way in. So a former link now wa
 **Cost.** Two more threads with bug 12, and one small file. A moved link stops carrying traffic at once, and not 0.5 s later. A neighbour of an earlier release never
 confirms, and gets ten knocks a second until it is upgraded or removed. Removing a receiver's last relay now takes two versions. The wire format is unchanged.
 
-**Left.** A node that has itself moved gives up its old address once its neighbours have caught up, so one of them that later returns with an older disk needs another
-link or a copy by hand. That is an expected failure. Listening there for good would hold a port that operators have given up. `apply` knows of a node that is behind only from the monitor's memory and `history/`.
+**A relay that has left its address.** A node with a disk from before that stayed cut off, and so did one that was away while the relay went to another machine. Listening at the old address for good
+would hold a port that operators have given up, and is no use on another machine. But the relay still calls the node, from its new address. So a node that has had such strays for 3 s, with no link up,
+tries its links there in turn (`node/src/net/search.rs`). Such a link lingers like a former one.
+
+That has a cost. Whoever forges a sender's address can have a node that is cut off send handshakes there, for 3 s in every 6. A try with the wrong link shows at the neighbour as a refused handshake.
+
+**Left.** That finds no link that was also renamed, and no node that has moved too. `apply` knows of a node that is behind only from the monitor's memory and `history/`.
 
 **Tests.** `sim/tests/mesh/rewiring.rs`, `topology/tests/rewiring.rs`, `a_former_link_carries_only_hello_and_topologies` in `node/tests/node/change.rs`, and
 `a_receiver_that_is_away_moves_to_another_relay_and_is_never_stranded` in `rankcast/tests/cli/reshaping.rs`.

@@ -13,6 +13,8 @@ use rankcast_protocol::MeshMessage as Message;
 use rankcast_topology::{End, KnownLinks, Link, LinkId, Mesh, NodeId, Wiring};
 use rankcast_wire::{Lane, Time, Topic, decode, encode};
 
+use super::search::Search;
+
 /// A link that keeps its id and addresses connects again this much later, by when its far end has mostly changed too.
 const SETTLE: Duration = Duration::from_millis(500);
 /// A former link that has done its work stays this long, and four round trips more, for its last `Hello` to arrive.
@@ -24,6 +26,8 @@ const REOPEN: Duration = Duration::from_secs(60);
 const MAX_FORMER_IDS: usize = 8;
 /// Former links are held under ids from here up, as a link that moves keeps its own. No topology comes near it.
 const FIRST_FORMER_SLOT: u32 = 1 << 31;
+/// The slot of a link that is tried at another address.
+const TRIAL_SLOT: LinkId = LinkId(u32::MAX);
 
 /// Whether a slot holds a link that the topology no longer has.
 pub fn is_former(slot: LinkId) -> bool {
@@ -42,6 +46,7 @@ pub struct Links {
     mesh: Mesh,
     /// Oldest first.
     former: Vec<Former>,
+    search: Search,
     next_slot: u32,
     settle_at: Time,
     /// When [`Links::plan`] next has something to change.
@@ -97,9 +102,9 @@ impl Plan {
 impl Links {
     /// Starts from what an earlier run [saved](Links::to_bytes), under whichever version.
     pub fn new(node: NodeId, mesh: &Mesh, saved: &[u8]) -> Self {
-        let (former, settle_at, due) = Default::default();
+        let (former, search, settle_at, due) = Default::default();
         let mut links =
-            Self { node, mesh: mesh.clone(), former, next_slot: FIRST_FORMER_SLOT, settle_at, due };
+            Self { node, mesh: mesh.clone(), former, search, next_slot: FIRST_FORMER_SLOT, settle_at, due };
         let saved = KnownLinks::from_bytes(saved).filter(|known| known.deployment == mesh.deployment);
         links.retire(saved.map(|known| known.links).unwrap_or_default());
         links
@@ -116,6 +121,7 @@ impl Links {
     pub fn follow(&mut self, mesh: &Mesh, now: Time) {
         let before = self.present().collect();
         (self.mesh, self.settle_at, self.due) = (mesh.clone(), now + SETTLE, now);
+        self.search = Search::default();
         self.retire(before);
         for former in &mut self.former {
             (former.caught_up, former.closes) = (false, former.closes.max(now + REOPEN));
@@ -141,7 +147,11 @@ impl Links {
                 _ => {}
             }
         }
+        let is_free = |terms: &Terms| wanted.values().all(|it| (it.near, it.far) != (terms.near, terms.far));
+        let trial = self.search.trial(now).filter(|(terms, _)| is_free(terms));
+        wanted.extend(trial.map(|(terms, _)| (TRIAL_SLOT, terms.clone())));
         let changes = self.former.iter().map(|former| former.closes).chain([self.settle_at]);
+        let changes = changes.chain(trial.map(|(_, ends)| ends));
         self.due = changes.filter(|&at| now < at).min().unwrap_or(Time::NEVER);
         Plan { wanted, settled: self.settle_at <= now }
     }
@@ -154,8 +164,12 @@ impl Links {
     /// Notes a message that a lingering link brought. Returns whether to answer with a hello: the far end has just
     /// caught up, and heard the last one too early for that to tell it the same of this end.
     pub fn hear(&mut self, slot: LinkId, bytes: &[u8]) -> bool {
-        let same =
-            matches!(decode(bytes), Some(Message::Hello { topology, .. }) if topology == self.mesh.hash());
+        let Some(Message::Hello { version, topology, .. }) = decode(bytes) else { return false };
+        if slot == TRIAL_SLOT {
+            self.search.hear(version > self.mesh.version);
+            self.due = Time(0);
+        }
+        let same = topology == self.mesh.hash();
         let awaited = self.former.iter().find(|it| same && it.slot == slot && !it.caught_up);
         let Some(node) = awaited.map(|former| former.far.node) else { return false };
         self.former.iter_mut().filter(|it| it.far.node == node).for_each(|it| it.caught_up = true);
@@ -165,6 +179,7 @@ impl Links {
     /// Notes that one of the topology's links is up. Nothing else ends a former one, since a version whose links do
     /// not work can be corrected only by the old ones.
     pub fn note_up(&mut self, link: LinkId, now: Time) {
+        self.search.note_up();
         for former in self.former.iter_mut().filter(|it| now + it.grace() < it.closes) {
             let leads_there =
                 self.mesh.neighbour(self.node, link).is_some_and(|it| it.node == former.far.node);
@@ -177,6 +192,9 @@ impl Links {
 
     /// Notes a datagram that came by no open link.
     pub fn note_stray(&mut self, near: SocketAddr, far: SocketAddr, now: Time) {
+        if self.search.note_stray(&self.mesh, self.node, [near, far], now) {
+            self.due = now;
+        }
         for former in self.former.iter_mut().filter(|it| (it.near, it.far.address) == (near, far)) {
             // The far end closes a little later, and must not open this one again meanwhile.
             if former.closes + 2 * former.grace() < now {

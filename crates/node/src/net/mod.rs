@@ -7,6 +7,7 @@ mod change;
 mod drops;
 pub(crate) mod links;
 mod outlet;
+mod search;
 pub(crate) mod shelf;
 mod socket;
 mod upkeep;

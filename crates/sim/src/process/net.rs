@@ -167,7 +167,10 @@ fn transmit(
     processor.spend(Cost::SEND, 1, batch.len());
     let wire = outside.wires.get_mut(&(terms.link, terms.node)).expect("links stay laid");
     let route = (terms.far, terms.near);
-    let far = outside.listeners[&(route, terms.link)];
+    // A link that is tried at another address may reach the far end of a different one.
+    let mut listeners =
+        outside.listeners.iter().filter(|&(&(other, _), _)| other == route).map(|(_, far)| far);
+    let Some(&far) = outside.listeners.get(&(route, terms.link)).or_else(|| listeners.next()) else { return };
     for Group { at, span } in
         wire.send(processor.at(), batch, segment, terms.mtu - terms.max_datagram, flipped)
     {

@@ -208,7 +208,6 @@ fn a_receiver_listens_at_its_old_address_until_it_has_a_link_at_the_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an old disk knows only an address that its relay has left")]
 fn a_receiver_comes_back_with_a_disk_from_before_its_only_relay_moved() {
     let mut sample = before(1.0);
     let mut rig = Rig::new(&sample);
@@ -218,5 +217,29 @@ fn a_receiver_comes_back_with_a_disk_from_before_its_only_relay_moved() {
     assert_served(&mut rig, "its relay moves");
     rig.world.kill(rig.id("x"));
     start_with(&mut rig, &first);
-    assert_served(&mut rig, "known bug: an old disk knows only an address that its relay has left");
+    assert_served(&mut rig, "an old disk knows only an address that its relay has left");
+}
+
+#[test]
+fn so_it_does_whichever_end_dials_and_though_its_other_relay_is_dead() {
+    for (delay_ms, dials) in [(1.0, false), (1.0, true), (300.0, false), (300.0, true)] {
+        let mut sample = before(delay_ms).link("b", "x");
+        // The node with the lower id dials.
+        sample.draft.nodes.rotate_right(dials.into());
+        sample.draft.links.rotate_right(1);
+        let mut rig = Rig::new(&sample);
+        let first = rig.mesh.clone();
+        assert_eq!(rig.id("x") < rig.id("a"), dials);
+        ["b", "x"].iter().for_each(|name| rig.world.kill(rig.id(name)));
+        move_node(&mut sample, "a");
+        rig.change(&sample, "operator");
+        rig.wait(10_000);
+        // The relay is on another machine, which has never had the old address.
+        rig.world.kill(rig.id("a"));
+        rig.world.forget_links(rig.id("a"));
+        rig.world.start(rig.id("a"));
+        start_with(&mut rig, &first);
+        rig.wait(15_000);
+        assert_served(&mut rig, "its relay is on another machine");
+    }
 }

@@ -1,0 +1,78 @@
+//! Looks for a neighbour at an address that this node's topology does not list.
+//!
+//! A node with an old version may know only addresses that its neighbours have left. They still call it, from their new
+//! ones. So a node that has no link up tries one of its links at the address that calls. The neighbour's key must answer,
+//! and the link then carries only `Hello` and topologies.
+
+use std::{net::SocketAddr, time::Duration};
+
+use rankcast_link::Terms;
+use rankcast_topology::{Mesh, NodeId};
+use rankcast_wire::Time;
+
+/// How long strays must have come with no link up, before each try. Links that work are up well within that, and
+/// whoever forges a sender's address gets a few handshakes sent there in that time at most.
+const CUT_OFF: Duration = Duration::from_secs(3);
+/// A try waits this long, and four round trips more, for the neighbour's `Hello`.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Then it waits this long for the version, which may be large and the link narrow.
+const TRANSFER: Duration = Duration::from_secs(60);
+
+/// One node's search, under one version.
+#[derive(Default)]
+pub(super) struct Search {
+    /// The first stray since a link was last up, or the last try ended.
+    since: Option<Time>,
+    trial: Option<Trial>,
+    /// How many there have been. Each takes the next link.
+    tries: usize,
+    /// Where a neighbour had no later version. It takes the link for a sound one, so that is not tried again.
+    fruitless: Option<SocketAddr>,
+}
+
+struct Trial {
+    terms: Terms,
+    ends: Time,
+    answered: bool,
+}
+
+impl Search {
+    /// One of the topology's links is up.
+    pub fn note_up(&mut self) {
+        self.since = None;
+    }
+
+    /// Notes a datagram that came by no open link. Returns whether a try begins.
+    pub fn note_stray(&mut self, mesh: &Mesh, node: NodeId, route: [SocketAddr; 2], now: Time) -> bool {
+        let [near, far] = route;
+        if self.trial(now).is_some() || self.fruitless == Some(far) {
+            return false;
+        }
+        if now < *self.since.get_or_insert(now) + CUT_OFF {
+            return false;
+        }
+        self.since = None;
+        let links = Vec::from_iter(Terms::all(mesh, node).into_iter().filter(|terms| terms.near == near));
+        if links.is_empty() || mesh.links.values().flat_map(|link| &link.ends).any(|end| end.address == far) {
+            return false;
+        }
+        let terms = Terms { far, ..links[self.tries % links.len()].clone() };
+        self.tries += 1;
+        self.trial = Some(Trial { ends: now + PATIENCE + 4 * terms.round_trip, terms, answered: false });
+        true
+    }
+
+    /// The neighbour has said whether it holds a later version.
+    pub fn hear(&mut self, is_ahead: bool) {
+        if !is_ahead {
+            self.fruitless = self.trial.take().map(|trial| trial.terms.far).or(self.fruitless);
+        } else if let Some(trial) = self.trial.as_mut().filter(|trial| !trial.answered) {
+            (trial.ends, trial.answered) = (trial.ends + TRANSFER, true);
+        }
+    }
+
+    /// The link that is being tried, and until when.
+    pub fn trial(&self, now: Time) -> Option<(&Terms, Time)> {
+        self.trial.as_ref().filter(|trial| now < trial.ends).map(|trial| (&trial.terms, trial.ends))
+    }
+}
