@@ -9,6 +9,9 @@ before a dead link is found down, which sending a sample to the children could n
 
 **Cost.** At most 5% of a core for each stream and rank, while there are errors. Trails count in the store's budget. **Test.** `scenarios/lies-end-in-a-relays-store.toml`.
 
+**Left.** A relay with too few packets to decode cannot see an error, as any such packets fit some batch. The liar is named once a receiver pools them as parts, but not if the relay restarts first.
+The relay would have to fetch true batches on the chance of a lie, over the very links that are too narrow for them. The expected failure is `scenarios/failing/lies-end-undecoded-in-a-relays-store.toml`.
+
 ## Lasting cover
 
 **Cause.** The colluder cites packets that its accomplice altered and hides, so it looks like an honest relay behind that accomplice. Quarantine removed the cover only if the plan had another way.
@@ -34,6 +37,9 @@ monitors' pages. Both now include relays. The console's `refused` figure is stil
 **Cost.** Format 4 has a new rule for statements and a new form of proof. Below a convicted liar that plans cannot avoid, a relay decodes and encodes every generation. In one real run on a busy machine,
 at 500 batches of 48,000 B a second, it took 385 µs for each where the next relay took 276. The full rate has not been run. Errors above t are
 `refused` there, and only `short` at receivers. A generation that such a relay cannot decode is of less use to a receiver that has a second feed.
+
+**Beside df1fb0e,** with real processes, on a chain of a liar and two relays. Under format 3 no relay decodes, and old and new receivers corrected the errors. `apply` refused format 4. When that was put in by hand,
+the liar's child decoded, and the old nodes below it got nothing until they were upgraded. They then had all 852 batches exactly, and only the liar was ever named.
 
 **Left.** A colluder that gets less than rank n cannot be made to decode, and neither can any with quarantine off. All that honest nodes then see is fewer mixes than it had inputs, and hashes of packets
 that only the two hold. For any such view there are inputs that an honest relay would have mixed the same way, and only the hidden packets show that they are not the signed ones. Such a colluder can do nothing that its accomplice
