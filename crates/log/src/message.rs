@@ -82,6 +82,8 @@ pub struct Writing {
     pub marked: u64,
     /// How long ago a majority last confirmed it.
     pub unconfirmed: Duration,
+    /// When it first heard of the keeper's incarnation, by the clock of its marks.
+    pub met: Time,
 }
 
 /// Orders a keeper's reports.

@@ -12,7 +12,7 @@ use crate::{group::BEAT, message::Incarnation};
 /// Two machines' clocks drift apart by at most one part in this many.
 const DRIFT: u32 = 1000;
 /// A keeper that runs looks at its clock at each beat, so it slept through a longer span than this.
-const SLEEP: Duration = BEAT.saturating_mul(2);
+pub const SLEEP: Duration = BEAT.saturating_mul(2);
 
 /// What is known of one incarnation's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -66,6 +66,14 @@ impl Sightings {
     /// Since when this member is known not to have gone back in time. Only an incarnation that it knew before can show that.
     pub fn steady_since(&self) -> Time {
         self.leapt.max(self.met.values().copied().min().unwrap_or_default())
+    }
+
+    /// When it first heard of a keeper's incarnation, if that is the latest.
+    pub fn met(&self, keeper: NodeId, of: Incarnation) -> Option<Time> {
+        self.met
+            .get(&keeper)
+            .copied()
+            .filter(|_| self.known.get(&keeper).is_some_and(|(seen, _)| seen.of == of))
     }
 
     pub fn of(&self, keeper: NodeId, now: Time) -> Option<Sighting> {

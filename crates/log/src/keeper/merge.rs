@@ -116,10 +116,10 @@ impl Replica {
             group.sightings.of(group.me, out.now).zip(self.incarnations.get(&group.me))
             && (seen.of, seen.due) > (mine, out.now)
         {
-            let doubts =
-                seen.of == mine && seen.may_have_frozen(out.now) && (self.merge.is_none() || self.doubts());
+            let since = self.merge.as_ref().map_or(self.echo, |merge| Some(merge.doubt.as_ref()?.since));
+            let since = since.filter(|_| seen.of == mine && seen.may_have_frozen(out.now));
             self.reincarnate(seen.of, group, out);
-            self.merge.iter_mut().for_each(|merge| merge.doubt = doubts.then(Doubt::default));
+            self.merge.iter_mut().for_each(|merge| merge.doubt = since.map(Doubt::new));
             // It may have forgotten a joiner's first incarnation.
             self.joined.clear();
         }

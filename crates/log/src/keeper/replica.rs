@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
 use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, decode, disk};
 
-use super::{Served, catch_up::CatchUp, merge::Merge, reads::Reads};
+use super::{Served, catch_up::CatchUp, doubt::LEASE, merge::Merge, reads::Reads};
 use crate::{
     entry::Entry,
     epoch::{Fence, Position, era},
@@ -73,7 +73,9 @@ pub struct Replica {
     pub forked: bool,
     grant: Option<Grant>,
     promise_due: bool,
-    echo: Option<Echo>,
+    pub echo: Option<Echo>,
+    /// When the [`LEASE`] of the last mark ends. An earlier run may have given one.
+    leased: Time,
     report_due: bool,
     serial: Serial,
     /// The writer last spoke in frames, so it takes them.
@@ -117,6 +119,7 @@ impl Replica {
             grant: None,
             promise_due: false,
             echo: None,
+            leased: now + LEASE,
             report_due: false,
             hurried: false,
             probed: false,
@@ -281,7 +284,7 @@ impl Replica {
         if self.echo.is_none_or(|last| (last.epoch, last.beat) <= (epoch, beat)) {
             self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
         }
-        self.report_due = true;
+        (self.report_due, self.leased) = (true, out.now + LEASE);
         self.oldest = self.oldest.max(oldest);
         self.marked = self.marked.max((commit.unwrap_or_default(), history));
         self.learn_commit(self.marked);
@@ -327,7 +330,7 @@ impl Replica {
             }
             return None;
         }
-        let standing = |state: &State| (state.era, state.incarnations.clone(), state.counts);
+        let standing = |state: &State| (state.era, state.incarnations.clone(), state.counts, state.fence);
         let before = self.store.synced().map(standing);
         match self.store.written(done.token, done.result.err(), out)? {
             Ok(()) if before != self.store.synced().map(standing) => self.announce(group, out),
@@ -397,6 +400,11 @@ impl Replica {
     fn promise(&mut self, group: &Group, out: &mut Outbox) {
         let (Some(Grant { fence, run }), Some(state)) = (self.grant, self.told()) else { return };
         let Some(source) = fence.source.filter(|_| state.fence == fence) else { return };
+        // Any majority that this keeper is in holds one of so many peers.
+        let told = self.peers.values().filter(|peer| peer.state.fence >= fence).count();
+        if out.now < self.leased && told < group.quorum() {
+            return;
+        }
         // An order may have set aside the disks that overruled this one's last entries, so a new era
         // keeps only what is known to be committed.
         let index = self.store.index();

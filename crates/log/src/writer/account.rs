@@ -19,6 +19,7 @@ impl Writer {
     /// or that this source has gone back in time too.
     pub(super) fn give_account(&self, keeper: NodeId, out: &mut Outbox) {
         let Some(to) = self.roll.registered(keeper, &self.group, out.now) else { return };
+        let Some(met) = self.group.sightings.met(keeper, to) else { return };
         let steady_since = self.group.sightings.steady_since().max(self.awake_since(out.now));
         let confirmed = self.confirmed_at().filter(|&at| at > steady_since);
         let writing = self.lead().zip(confirmed).map(|(lead, confirmed)| Writing {
@@ -26,9 +27,10 @@ impl Writer {
             history: lead.pipeline.history(),
             marked: lead.pipeline.stored,
             unconfirmed: out.now.since(confirmed),
+            met,
         });
         let (claimed, remembered) = (self.candidacy.claimed, out.now.since(steady_since));
-        let known = self.used().0.max(self.roll.highest.epoch);
+        let known = self.used().0.max(self.roll.highest_ever);
         self.group.send(keeper, &Message::Account(Account { to, claimed, known, remembered, writing }), out);
     }
 }

@@ -12,7 +12,7 @@ use crate::group::{BEAT, Group, is_uncapped};
 
 /// How far, beyond its link's round trip, a mark may overtake frames.
 const OVERTAKING: Duration = Duration::from_millis(10);
-/// A mark leaves at each beat, so one has gone at most this long before any entry, even if the beat was late.
+/// A mark leaves at each beat, so a keeper has had one at most this long before any report, even if the beat was late.
 const MARK_GAP: Duration = BEAT.saturating_mul(2);
 const LEAST_REST: Duration = Duration::from_millis(50);
 const MOST_REST: Duration = Duration::from_secs(30);
@@ -37,7 +37,9 @@ pub struct Follower {
     paced: Time,
     /// The entries that went as frames and that no mark has asked after, and when each must have arrived.
     airborne: VecDeque<(u64, Time)>,
-    /// The entries that left long after the last mark that it has echoed, and when each left.
+    /// The last entry that it is counted for.
+    checked: u64,
+    /// The later tips that it has reported, and when each came.
     unchecked: VecDeque<(u64, Time)>,
     /// How long it goes without frames after `rewound`.
     rest: Duration,
@@ -56,21 +58,24 @@ impl Follower {
     pub fn launched(&mut self, now: Time) {
         self.sent += 1;
         self.airborne.push_back((self.sent, now + self.grace));
-        self.unchecked.push_back((self.sent, now));
     }
 
     /// The next entry has gone as a message.
-    pub fn posted(&mut self, now: Time) {
+    pub fn posted(&mut self) {
         self.sent += 1;
         self.posted = Some(self.sent);
-        self.unchecked.push_back((self.sent, now));
     }
 
-    /// The last entry that it may be counted for, once it has echoed the mark that left at `beat`. A keeper that is put
-    /// back to a snapshot learns of that from a mark, and an entry may reach it first.
-    pub fn countable(&mut self, beat: Time) -> u64 {
-        while self.unchecked.pop_front_if(|(_, left)| *left <= beat + MARK_GAP).is_some() {}
-        self.unchecked.front().map_or(u64::MAX, |&(entry, _)| entry - 1)
+    /// The last entry that it may be counted for, given its tip and when the echo of its last mark was `due`. A keeper that
+    /// is put back to a snapshot learns of that from a mark, and an entry may reach it first, however long ago that left.
+    pub fn countable(&mut self, tip: u64, due: Time, now: Time) -> u64 {
+        if tip > self.unchecked.back().map_or(self.checked, |&(last, _)| last) {
+            self.unchecked.push_back((tip, now));
+        }
+        while let Some((tip, _)) = self.unchecked.pop_front_if(|(_, came)| *came <= due + MARK_GAP) {
+            self.checked = tip;
+        }
+        self.checked
     }
 
     /// A mark that overtook a message would make that look lost.
@@ -114,6 +119,7 @@ impl Follower {
         };
         let mut unchecked = std::mem::take(&mut self.unchecked);
         unchecked.retain(|&(entry, _)| entry <= tip);
-        *self = Self { sent: tip, rewound: now, rest, unchecked, ..Self::default() };
+        let checked = self.checked.min(tip);
+        *self = Self { sent: tip, rewound: now, rest, checked, unchecked, ..Self::default() };
     }
 }

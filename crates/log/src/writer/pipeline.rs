@@ -174,7 +174,7 @@ impl Pipeline {
                     } else if held.committed.is_none() || follower.may_catch_up(held.bytes(), group, out.now)
                     {
                         out.send_bytes(id, Topic::Log, held.message());
-                        follower.posted(out.now);
+                        follower.posted();
                     } else {
                         break;
                     }
@@ -248,8 +248,11 @@ impl Pipeline {
     ) -> Vec<Flight> {
         let epoch = self.epoch;
         let echoed = |report: &Report| report.echo.filter(|echo| echo.epoch == epoch).map(|echo| echo.beat);
+        let last = self.tip();
         let countable = |(&keeper, follower): (&NodeId, &mut Follower)| {
-            Some((keeper, follower.countable(echoed(roll.report(keeper)?)?)))
+            let report = roll.report(keeper).filter(|report| report.state.tip.epoch == epoch)?;
+            let due = echoed(report)? + group.round_trip(keeper);
+            Some((keeper, follower.countable(report.state.tip.index.min(last), due, out.now)))
         };
         let countable: BTreeMap<_, _> = self.followers.iter_mut().filter_map(countable).collect();
         let reached = |position: fn(&Report) -> Position| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::NodeId;
-use rankcast_wire::Time;
+use rankcast_wire::{Epoch, Time};
 
 use crate::{
     epoch::Fence,
@@ -33,6 +33,8 @@ pub struct Roll {
     reports: BTreeMap<NodeId, (Report, Time)>,
     /// The highest fence in recent reports. Sources that went by older ones could each defer to the other.
     pub highest: Fence,
+    /// The highest epoch in any report.
+    pub highest_ever: Epoch,
 }
 
 impl Roll {
@@ -43,6 +45,7 @@ impl Roll {
     }
 
     pub fn hear(&mut self, keeper: NodeId, report: Report, now: Time) {
+        self.highest_ever = self.highest_ever.max(report.state.fence.epoch);
         self.reports.insert(keeper, (report, now));
         self.highest = self.recent(now).map(|(_, report)| report.state.fence).max().unwrap_or_default();
     }
