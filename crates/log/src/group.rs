@@ -43,6 +43,8 @@ pub struct Group {
     pub id: StreamId,
     pub stream: Stream,
     pub mesh: Mesh,
+    /// The era in the topology that this run started with.
+    pub era_at_start: u16,
     pub sightings: Sightings,
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
@@ -56,6 +58,7 @@ impl Group {
         Self {
             me: identity.node,
             id,
+            era_at_start: stream.era,
             stream,
             mesh,
             sightings: Sightings::default(),

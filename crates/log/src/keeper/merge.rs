@@ -17,7 +17,7 @@ use crate::{
     message::{Account, Incarnation, State, Trailer},
 };
 
-/// How long a merge may take before operators hear of it.
+/// How long a merge may take before operators hear of it, and a peer that has more may be silent before it is given up.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A merge under way.
@@ -58,6 +58,8 @@ impl Replica {
             self.merge = Some(Merge::new(out.now));
         }
         let grows = keepers.len() > self.incarnations.len();
+        let stayed = keepers.iter().filter(|keeper| self.incarnations.contains_key(keeper)).count();
+        let replaces = stayed < keepers.len().min(self.incarnations.len());
         let among_three = if grows && self.merge.is_none() {
             self.incarnations.keys().copied().collect()
         } else {
@@ -76,8 +78,10 @@ impl Replica {
             self.reincarnate(Incarnation::default(), group, out);
             self.merge = self.merge.take().map(|merge| Merge { among_three, ..merge });
         }
-        // Releases before format 4 go to five under the incarnation that they have.
-        unmoved.retain(|_, era| *era == group.stream.era && group.mesh.format >= Format::Four);
+        // Releases before format 4 go to five under the incarnation that they have. And once any keeper has been replaced,
+        // a majority may form without the first three.
+        let holds = group.mesh.format >= Format::Four && !replaces;
+        unmoved.retain(|peer, era| holds && *era == group.stream.era && keepers.contains(peer));
         self.unmoved = unmoved;
     }
 
@@ -223,9 +227,13 @@ impl Replica {
         let joining = merged.iter().filter(|(peer, _, target)| target.counts && is_first(peer)).count() >= 2;
         // Until a source has claimed an epoch in this era, there is nothing of it to have lost. All
         // keepers together can tell that. So can a majority that kept its disks, if an operator
-        // has given up on the rest.
-        let by_order =
-            era > 0 && whole + usize::from(self.whole) >= quorum && out.now.since(began) >= SILENCE;
+        // has given up on the rest, and none of those turns out to run and have more. An order that is older than this
+        // run may have been carried out before the disk was put back.
+        let is_ahead = |peer: &Peer| peer.state.commit > tip && out.now.since(peer.heard) < PATIENCE;
+        let by_order = era > group.era_at_start
+            && whole + usize::from(self.whole) >= quorum
+            && out.now.since(began) >= SILENCE
+            && !self.peers.values().any(is_ahead);
         let founding = !self.fence.reached(era) && (everyone || by_order);
         let cover = self.merge.as_ref().and_then(|merge| merge.doubt.as_ref()?.cover(&self.sources, began));
         let vouched = cover.filter(|writer| {
@@ -243,7 +251,8 @@ impl Replica {
         if !covered && !joining && !grown && !undone && !founding && vouched.is_none() {
             return;
         }
-        let commits: Vec<_> = merged.iter().map(|(_, _, target)| target.commit).collect();
+        let latest = self.peers.values().map(|peer| (peer.state.commit, peer.state.commit_history));
+        let commits: Vec<_> = merged.iter().map(|(_, _, target)| target.commit).chain(latest).collect();
         commits.into_iter().for_each(|commit| self.learn_commit(commit));
         self.commit = self.commit.max(vouched.map_or(0, |writer| writer.marked));
         if !self.whole && tip.index > 1 {

@@ -246,7 +246,11 @@ impl Writer {
         }
         let states: Vec<_> = promises.values().map(|promise| promise.state.clone()).collect();
         promises.retain(|&keeper, promise| counts(keeper, &promise.state, &states, &self.group));
-        if promises.len() < self.group.quorum() {
+        // After an order, a majority may lack what another keeper has. It copies that, and is asked again.
+        let committed = self.roll.committed(out.now);
+        if promises.len() < self.group.quorum()
+            || promises.values().all(|promise| promise.ledger.at < committed)
+        {
             return;
         }
         promises.values().for_each(|promise| self.expiry.inherit(promise.state.oldest));

@@ -6,7 +6,7 @@ use rankcast_topology::NodeId;
 use rankcast_wire::{Epoch, Time};
 
 use crate::{
-    epoch::Fence,
+    epoch::{Fence, Position},
     group::{Group, SILENCE},
     message::{Incarnation, Report, Serial, State},
 };
@@ -95,6 +95,11 @@ impl Roll {
         let lists = |state: &State| group.agrees(state) && state.incarnations.get(&keeper) == Some(latest);
         (self.recent(now).filter(|(_, report)| lists(&report.state)).count() >= group.quorum())
             .then_some(*latest)
+    }
+
+    /// The most that a keeper which is heard knows to be committed, whether or not it counts.
+    pub fn committed(&self, now: Time) -> Position {
+        self.recent(now).map(|(_, report)| report.state.commit).max().unwrap_or_default()
     }
 
     /// Whether a majority counts without these.

@@ -306,10 +306,10 @@ fn a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark
 }
 
 /// Restarts the log while the third keeper is away, and commits a batch. The first keeper then dies, the second
-/// gets its disk from before the order, and the third comes back. Returns that batch's number.
-fn undo_a_restart_of_the_log(world: &mut World) -> u64 {
+/// gets its log from before the order, maybe `with_topology`, and the third comes back. Returns that batch's number.
+fn undo_a_restart_of_the_log(world: &mut World, with_topology: bool) -> u64 {
     let [a, b, c] = [0, 1, 2].map(|keeper| KEEPER + keeper);
-    let old = world.hosts[b].disk.clone();
+    let (old, mesh) = (world.hosts[b].disk.clone(), world.mesh.clone());
     world.kill(c);
     world.order(|stream| stream.era += 1);
     world.run(ms(2000));
@@ -318,6 +318,9 @@ fn undo_a_restart_of_the_log(world: &mut World) -> u64 {
     [SOURCE, STANDBY, a, b].into_iter().for_each(|host| world.kill(host));
     world.run(ms(10));
     world.hosts[b].disk = old;
+    if with_topology {
+        world.hosts[b].mesh = mesh;
+    }
     [b, c].into_iter().for_each(|host| world.start(host));
     seq
 }
@@ -326,7 +329,7 @@ fn undo_a_restart_of_the_log(world: &mut World) -> u64 {
 fn a_source_keeps_an_order_from_restarting_the_log_twice() {
     let (mut world, _, _) = with_snapshot(3);
     let world = &mut world;
-    let seq = undo_a_restart_of_the_log(world);
+    let seq = undo_a_restart_of_the_log(world, true);
     world.start(SOURCE);
     world.run(ms(4000));
     assert_eq!(offer(world, SOURCE, "q", 1), None);
@@ -338,16 +341,29 @@ fn a_source_keeps_an_order_from_restarting_the_log_twice() {
     assert_eq!(offer(world, SOURCE, "q", 1), Some(seq + 1));
 }
 
-#[test]
-#[should_panic(expected = "known bug: it goes on")]
-fn an_order_restarts_the_log_once_though_no_witness_is_left() {
+/// The same, after which the source starts with no disk.
+fn undo_it_with_no_witness(with_topology: bool) -> World {
     let (mut world, _, _) = with_snapshot(3);
-    let world = &mut world;
-    undo_a_restart_of_the_log(world);
+    undo_a_restart_of_the_log(&mut world, with_topology);
     world.wipe(SOURCE);
     world.start(SOURCE);
     world.run(ms(4000));
-    assert!(world.extent(SOURCE).is_none(), "known bug: it goes on");
+    world
+}
+
+#[test]
+fn an_order_restarts_the_log_once_though_no_witness_is_left() {
+    let world = &mut undo_it_with_no_witness(false);
+    assert!(world.extent(SOURCE).is_none(), "it goes on");
+    world.order(|stream| stream.era += 1);
+    world.run(ms(2000));
+    assert_eq!(offer(world, SOURCE, "q", 1), Some(rankcast_wire::era_start(2)));
+}
+
+#[test]
+#[should_panic(expected = "known bug: it goes on")]
+fn even_if_the_keepers_topology_was_put_back_too() {
+    assert!(undo_it_with_no_witness(true).extent(SOURCE).is_none(), "known bug: it goes on");
 }
 
 #[test]
