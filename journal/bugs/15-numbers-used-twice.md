@@ -38,6 +38,9 @@ Learning it from the next heartbeat would have changed no message, but a positio
 **What no fix can reach.** A source with no witness in reach still gives a number a second content. It cannot be told from one whose deployment has just had a power cut, and whose relay is dead.
 
 Likewise an order can restart the log twice: if one keeper missed it, another's disk is put back to before it, and the third is dead, the two have exactly the disks that the order was meant for.
-Any witness stops that (`a_source_keeps_an_order_from_restarting_the_log_twice`). With none it is an expected failure, `an_order_restarts_the_log_once_though_no_witness_is_left`.
+Any witness stops that (`a_source_keeps_an_order_from_restarting_the_log_twice`). So does the keeper's own topology, if only its log was put back: a bare majority now takes only an order
+that reached it while it ran (`an_order_restarts_the_log_once_though_no_witness_is_left`). The cost is a second order if one of them restarts before the first is carried out.
+If its topology went back too, the same nodes get the same order on the same disks, so only a change to the order could help. It would have to name the keepers' present runs, which needs a monitor that hears them
+in the midst of a disaster, or lapse by a wall clock, which a restore may put back. Neither was built. That is the expected failure `even_if_the_keepers_topology_was_put_back_too`. Subscribers are told by their histories.
 
 **Tests.** `sim/tests/mesh/put_back.rs`, and `a_source_notices_the_loss_of_every_keepers_disk_however_soon_after_a_restart_of_the_log` in `log/tests/sim/restoring.rs`.

@@ -28,6 +28,8 @@ A claim and a mark carry it, and a source passes on what other keepers told it. 
 | compare tips with what the keeper said before | The survivors may never have heard of the lost batch, as in the case above. |
 
 **What no fix can reach.** If the clock is set right too, and no survivor heard the keeper after the snapshot, every node sees exactly what it would see after a pause.
+The same holds if the survivors' clocks have all stood still since the snapshot: they and the keeper are then just as they were at that moment. To stay out there, a keeper would have to merge after every cut, which halts a stream that has one dead.
+Both are expected failures in `vouching.rs`. A relay that saw the lost epoch stops the source, and a subscriber that took a lost batch is told by its history (bug 15).
 
 ## What the keeper's fix broke
 
@@ -43,10 +45,25 @@ to remember all. A source now remembers only from when it first heard of one of 
 One whose clock was set right after its restore saw no leap either. That looks like a pause, so a source also remembers only from the end of its last pause of over a second.
 `nor_with_one_whose_sources_forget_too` in `chaos.rs` failed on 10 seeds of 200 without these, and on none of 946 with them.
 
-**What is left.** A keeper does not ask a standby that was added after its snapshot, until it has that topology again.
-The argument also takes each source to have one copy. If a second took over with two keepers, out of the hearing of all other nodes, and one of those is then put back while the other and the copy stay away,
-the rest see exactly what they see after a freeze. So a sighting that shows the keeper to have run after its snapshot rules the sources' word out, and so does a later epoch that any relay has shown a source.
-Closing the rest means halting at every freeze while a keeper is dead.
+A sighting that shows the keeper to have run after its snapshot rules the sources' word out, and so does a later epoch that any relay has shown a source.
+
+**Three more,** found by reading, and then shown by tests. The keeper asked neither a second copy of a source, nor a standby that was added after its snapshot.
+And if the writer and the third keeper froze through the takeover, the writer seemed to have been confirmed just now, so a standby that had lost its disk remembered far enough back.
+
+No list of sources to ask can be complete. Take keepers a, b and c. In one run a dies and b freezes. In another a new source commits with a and b, out of all others' hearing, then it and a die,
+and b is put back. The survivors are in the same state after both. So either b stays out after the freeze, or the second run must take longer than the freeze did.
+
+**Fix.** Make it take longer. For 1.2 s after a mark, a keeper sends no promise until enough peers have the claim that any majority holds one. The writer vouches only if it heard of the keeper's doubt
+within 1 s of sending the last mark that the keeper remembers. The other 0.2 s is what the writer's own clock can lose unseen. A source also tells the highest epoch that any keeper ever reported,
+and must remember 0.2 s further back.
+
+| option | why not |
+| --- | --- |
+| no vouching at all | The few milliseconds for which a backup or a live migration stops a machine would halt a stream that has a keeper dead. |
+| a longer lease | With a keeper dead, each restart of a source waits for it, and requests fail after 2 s. |
+| two keepers agree to disregard a third that is away, until both hear it again | It allows any freeze. But if one of the two then dies, the third's return no longer ends the halt, so mere cuts would halt a majority. |
+
+None was built, as they differ in what they cover.
 
 ## An entry that came before any mark
 
@@ -56,7 +73,8 @@ The third keeper then served a second content for the number.
 **Fix.** A writer counts a keeper for an entry only once it has echoed a mark that left at most two beats before that entry. Normally it has, however long the link, since both take the same way.
 A sighting in each entry would give each keeper its own pieces to encode, and a mark after each would add a round trip to every commit.
 
-**What is left.** An entry that left within 0.2 s of the snapshot, and is still on its way after the takeover and the restore. A mark that is as late passes too.
+**A hole in that,** found by reading. An entry that left just after the snapshot, and was on its way through the takeover and the restore, still counted. The 0.2 s and a round trip now run back from when the keeper's report came.
+A later report counts once a later mark is echoed, so a slow link only costs time. What is left needs the takeover and the restore to fit in that span, or in one mark's time on its way.
 
 ## A claim that left before the sighting came
 
@@ -70,8 +88,9 @@ A sighting in each entry would give each keeper its own pieces to encode, and a 
 
 ## Cost
 
-With one of three keepers dead, a freeze of another's virtual machine still halts the stream if the writer restarts or freezes with it, if a source is paused for over a second meanwhile, or if a standby is dead too. Those cannot be told from a loss.
-A commit waits for the next mark if the last two were lost. Opening an epoch sends one more mark, and a report has one more byte.
+With one of three keepers dead, a freeze of another's virtual machine halts the stream if it lasts over about 0.8 s, if the writer restarts or freezes with it, if a source is paused for over a second meanwhile, or if a standby is dead too. Those cannot be told from a loss.
+With one of three dead, a takeover from a running writer or a quick restart waits up to 1.2 s. With all running it waits for one message between keepers.
+A commit waits for the next mark if the last two were lost, or if a link is over 0.1 s slower than declared. Opening an epoch sends one more mark, and a report has one more byte.
 An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a report 10, or up to 150 when it goes as a message.
 
 ## Tests
@@ -79,7 +98,8 @@ An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a re
 In `log/tests/sim/restoring.rs`: `a_source_restored_to_a_recent_snapshot_uses_no_number_twice`, `what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing`,
 `a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up` and `nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace`.
 
-The tests from `a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark` to the end of that file cover the two later fixes. One is an expected failure.
+The tests from `a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark` to the end of that file and those in `vouching.rs` cover the later fixes.
+The test of freezes with a minority dead had two of 1.5 and 7 s, which cannot be told from the second copy's takeover. They now demand a halt, an alarm, and that nothing is lost.
 `pauses_cuts_and_drift_halt_no_stream_that_has_a_keeper_dead` in `chaos.rs` looks for keepers that merge without cause.
 
 `nor_with_a_machine_that_is_put_back_to_a_snapshot` in `chaos.rs` restores one in the middle of random faults, and passes on 1,500 seeds. It guards the new rules only: 300 seeds did not find the old bugs.

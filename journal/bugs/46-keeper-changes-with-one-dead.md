@@ -13,6 +13,10 @@ They now forget a keeper that leaves.
 Undoing the change still halted, as the dead keeper might only have been cut off, and have formed a majority with the two new ones. Now one of the three counts among five only once it has registered a new incarnation with another
 of the three. If neither has heard of one, and neither can have forgotten, it never counted there, and the two need only each other. That holds from format 4, which older releases cannot read.
 
+**A hole in that,** found by a tester on real processes. Once the dead keeper had been replaced among the five, the other two still held that it had never counted, and went to three without their third.
+Its replacement and the two new keepers were a majority, so one number got two acknowledged contents. Any replacement now ends that shortcut, and it serves only for a keeper that is one of the three.
+`going_to_three_needs_all_three_once_a_keeper_that_never_joined_the_five_has_been_replaced` shows it.
+
 **Cost.** Two bytes in each log message's trailer. Going to five pauses commits for a round trip and a few syncs. A keeper that was away for it then needs one of its old peers, or three that count.
 
 **What is left.** Going from five to three of which one died among the five still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
