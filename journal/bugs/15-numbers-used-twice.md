@@ -23,9 +23,8 @@ None was measured, as they differ in what they cover.
 
 **A hole in that.** Fewer numbers were used again than had been lost, the source then heard a witness and stopped, and operators restarted the log. A subscriber beyond the log's end got only the notice
 of void numbers, and skipped 187 acknowledged batches. A gap dropped its history, and the log had none at its number. Failing every position inside a void would end all subscriptions whenever a log is lost or merely put back.
-So the question is whether the log's end leads up to the subscriber's history. A history's high 36 bits are now its flight's time on the wall clock, or the time before if that is later. One with a later time cannot lead up to
-one with an earlier. That needs no new field in positions, clients or headers, where a receiver's list of past histories would have been bounded, and lost at its restart. The hash keeps 28 bits.
-It misses a source whose wall clock went back with its disks to before the subscriber's last batch, or had once been far ahead.
+So the question is whether the log's end leads up to the subscriber's history. A history's high bits are now its flight's time on the wall clock, or the time before if that is later. One with a later time cannot lead up to
+one with an earlier. That needs no new field in positions, clients or headers, where a receiver's list of past histories would have been bounded, and lost at its restart.
 At first it also judged a lost batch that a receiver still held among the void numbers, which failed two sound subscriptions in a run on real processes.
 
 **Another.** Only a batch gave a position its history. One from `now` or `oldest`, or just after a gap, had none, and skipped numbers that were used again with no notice.
@@ -33,7 +32,15 @@ Now every head has the history, a keeper's too, since `now` may be asked while t
 so such a position takes only the time of a head's: a history with a hash of 0, which the log's may not be later than. Void numbers leave the same of the subscriber's own.
 Learning it from the next heartbeat would have changed no message, but a position is saved at its `begin`, and may be the last thing saved for days.
 
-**Cost.** 17 bytes in each header, 12 in each head, and 9 in a keeper's answer to a poll. A gap has a new field. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
+**A third,** found by reading. A wall clock that went back with the disks, or had once been far ahead, hid both. So a history also has a branch of 8 bits, which a writer draws anew unless every keeper
+in its majority has been sent a flight since it started. Only there can a log have been put back. It holds a tag of its own and that of the branch before, and the log's end must be on one of those two of a position in a void. With one tag, a log that merely went back to before a power cut failed its subscribers. A branch for each epoch would need no word from keepers, but would fail
+subscribers whenever the lost batches spanned a takeover. A position after expired numbers now has the whole history if nothing follows them.
+
+The time has 34 bits and the hash 22, where it had 28. A subscription now fails needlessly if a restarted log merely went back by two branches. A fork of one branch is always told. If the two sides began more between them, tags agree about once in 13, and only the time tells.
+What is left is a position at an expiry mark with later batches, saved before it took any. The branch there may rightly differ from the head's, and the mark may lie inside a flight, which has no history of its own.
+That is the expected failure `a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back`.
+
+**Cost.** A byte in each promise. 17 bytes in each header, 12 in each head, and 9 in a keeper's answer to a poll. A gap has a new field. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
 
 **What no fix can reach.** A source with no witness in reach still gives a number a second content. It cannot be told from one whose deployment has just had a power cut, and whose relay is dead.
 

@@ -131,7 +131,7 @@ impl Bequest {
 pub enum Message {
     /// Source to keeper: asks for an epoch. `run` tells two copies of one source apart.
     Claim { epoch: Epoch, run: u64 },
-    /// Keeper to source: grants it. A [`Bequest`], of epoch 0 if there is none, and the ledger's annex may follow.
+    /// Keeper to source: grants it. A [`Bequest`], of epoch 0 if there is none, the ledger's annex and `fed` may follow.
     Promise(Promise),
     /// Source to keeper: one entry follows.
     Append,
@@ -162,6 +162,9 @@ pub struct Promise {
     pub ledger: Ledger,
     /// The latest batches, newest first.
     pub receipts: Vec<(Seq, Receipt)>,
+    /// A writer has sent it a flight since it started, so its disk has not been put back since that was made.
+    #[serde(skip)]
+    pub fed: bool,
 }
 
 /// What a writer knows to be committed and expired.

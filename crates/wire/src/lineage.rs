@@ -6,13 +6,21 @@ use crate::{Epoch, Hashed, Seq, encode};
 
 /// Stands for a stream's flights up to one. It is 0 where that is not known.
 ///
-/// Its low bits are a hash of them. The rest say when the last was made, and never fall from one flight to the next.
+/// Its low bits are a hash of them, and the next are the last one's [`Branch`]. The rest say when that was made, and never
+/// fall from one flight to the next.
 pub type History = u64;
 
+/// Changes wherever a log may have been put back, and is never 0. It tells a fork from a loss with no clock.
+///
+/// Its high half is the tag of the branch before, and its low half its own.
+pub type Branch = u8;
+const TAGS: Branch = 1 << (Branch::BITS / 2);
+
 /// Only accidents make two histories, and their times must be the same too for the hash to matter.
-const HASH_BITS: u32 = 28;
-/// No log is put back and written again within a sixteenth of a second, and the other bits count those until 2106.
-const TICK_US: u64 = 62_500;
+const HASH_BITS: u32 = 22;
+const TIME_SHIFT: u32 = HASH_BITS + Branch::BITS;
+/// No log is put back and written again within a quarter of a second, and the other bits count those until 2106.
+const TICK_US: u64 = 250_000;
 
 /// Whether two histories are known to differ.
 pub fn conflict(one: History, other: History) -> bool {
@@ -21,14 +29,38 @@ pub fn conflict(one: History, other: History) -> bool {
 
 /// Stands for any history that leads up to this one. It is the time alone, since no flight's hash is 0.
 pub fn up_to(history: History) -> History {
+    history >> TIME_SHIFT << TIME_SHIFT
+}
+
+/// The same, but only for those on its branch.
+pub fn along(history: History) -> History {
     history >> HASH_BITS << HASH_BITS
 }
 
-/// Whether the log's history is known not to be a subscriber's, which may come from [`up_to`]. There a wrong clock can
-/// hide that, but not feign it.
+fn branch(history: History) -> Branch {
+    (history >> HASH_BITS) as Branch
+}
+
+/// The branch of the flights that follow `history`. If the log may have been put back to there, it is a new one, by `draw`.
+pub fn branch_after(history: History, may_be_put_back: bool, draw: u64) -> Branch {
+    let old = branch(history);
+    if old != 0 && !may_be_put_back {
+        return old;
+    }
+    let free = Vec::from_iter((1..TAGS).filter(|tag| ![old % TAGS, old / TAGS].contains(tag)));
+    old % TAGS * TAGS + free[(draw % free.len() as u64) as usize]
+}
+
+/// Whether a log on this branch may lead up to the other.
+fn leads_to(log: Branch, other: Branch) -> bool {
+    log == 0 || other == 0 || log == other || log % TAGS == other / TAGS
+}
+
+/// Whether the log's history is not a subscriber's, which may come from [`up_to`] or [`along`]. A wrong clock can hide
+/// that from the first, but not feign it.
 pub fn contradicts(log: History, subscriber: History) -> bool {
-    if subscriber == up_to(subscriber) {
-        subscriber != 0 && up_to(log) > subscriber
+    if subscriber == along(subscriber) {
+        (subscriber != 0 && up_to(log) > subscriber) || !leads_to(branch(log), branch(subscriber))
     } else {
         conflict(log, subscriber)
     }
@@ -47,11 +79,35 @@ pub struct Lineage {
 
 impl Lineage {
     /// For a flight that an epoch numbers from `first`, at this time on the wall clock.
-    pub fn new(before: History, epoch: Epoch, first: Seq, batches: &[Hashed], wall: u64) -> Self {
+    pub fn new(
+        before: History,
+        branch: Branch,
+        epoch: Epoch,
+        first: Seq,
+        batches: &[Hashed],
+        wall: u64,
+    ) -> Self {
         let infos: Vec<_> = batches.iter().map(Hashed::info).collect();
         let hash = blake3::hash(&encode(&(before, epoch, first, infos)));
         let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) % (1 << HASH_BITS);
-        let time = (wall / TICK_US).clamp(before >> HASH_BITS, History::MAX >> HASH_BITS);
-        Self { before, after: time << HASH_BITS | hash.max(1) }
+        let time = (wall / TICK_US).clamp(before >> TIME_SHIFT, History::MAX >> TIME_SHIFT);
+        Self { before, after: time << TIME_SHIFT | u64::from(branch) << HASH_BITS | hash.max(1) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_branch_is_told_from_the_one_that_it_left_whatever_is_drawn() {
+        let on = |branch: Branch| History::from(branch) << HASH_BITS | 1;
+        for (old, draw) in (1..=Branch::MAX)
+            .filter(|old| old % TAGS != 0)
+            .flat_map(|old| (0..16).map(move |draw| (old, draw)))
+        {
+            let new = on(branch_after(on(old), true, draw));
+            assert!(contradicts(new, along(on(old))) && !contradicts(on(old), along(new)));
+        }
     }
 }

@@ -13,7 +13,7 @@ use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, decode, 
 
 use super::{Served, catch_up::CatchUp, doubt::LEASE, merge::Merge, reads::Reads};
 use crate::{
-    entry::Entry,
+    entry::{Body, Entry},
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
     message::{Bequest, Echo, Incarnation, Mark, Message, Promise, Report, Serial, State, Trailer},
@@ -73,6 +73,8 @@ pub struct Replica {
     pub forked: bool,
     grant: Option<Grant>,
     promise_due: bool,
+    /// See [`Promise::fed`].
+    fed: bool,
     pub echo: Option<Echo>,
     /// When the [`LEASE`] of the last mark ends. An earlier run may have given one.
     leased: Time,
@@ -118,6 +120,7 @@ impl Replica {
             forked: false,
             grant: None,
             promise_due: false,
+            fed: false,
             echo: None,
             leased: now + LEASE,
             report_due: false,
@@ -231,6 +234,7 @@ impl Replica {
             Some((entry, _)) if self.obey(source, entry.at.epoch, group, out.now) => {
                 if self.extend(&entry, frame, group, out) {
                     self.catch_up.fed = Some(out.now);
+                    self.fed |= matches!(entry.body, Body::Flight(_));
                     self.learn_commit(self.marked);
                 }
             }
@@ -411,11 +415,12 @@ impl Replica {
         let upto = if era(index.tip().epoch) == era(fence.epoch) { index.tip().index } else { self.commit };
         let receipts =
             index.receipts(upto).take(PROMISED_RECEIPTS).map(|(seq, receipt)| (seq, receipt.clone()));
-        let promise = Promise { run, state, ledger: index.ledger(upto), receipts: receipts.collect() };
+        let promise =
+            Promise { run, state, ledger: index.ledger(upto), receipts: receipts.collect(), fed: self.fed };
         let (annex, nothing) = (promise.ledger.annex(), Bequest::default());
         group.send(
             source,
-            &(Message::Promise(promise), self.store.bequest().unwrap_or(&nothing), annex),
+            &(Message::Promise(promise), self.store.bequest().unwrap_or(&nothing), annex, self.fed),
             out,
         );
         self.promise_due = false;

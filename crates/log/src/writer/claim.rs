@@ -10,7 +10,7 @@ use rankcast_topology::NodeId;
 use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
     api::{Answer, Reply},
-    era_of, era_start,
+    branch_after, era_of, era_start,
 };
 
 use super::{Lead, Role, Writer, intake::PATIENCE, pipeline::Pipeline, register::Register, roll::counts};
@@ -255,6 +255,7 @@ impl Writer {
         }
         promises.values().for_each(|promise| self.expiry.inherit(promise.state.oldest));
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
+        let may_be_put_back = !promises.values().all(|promise| promise.fed);
         let best = std::mem::take(promises).into_iter().max_by_key(|(_, promise)| promise.ledger.at);
         let Some((holder, Promise { mut ledger, receipts, .. })) = best else { return };
         self.candidacy.tried.insert(holder);
@@ -277,7 +278,8 @@ impl Writer {
         ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
         let (pipeline, register) =
             (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts));
-        self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None }));
+        let branch = branch_after(history, may_be_put_back, self.run);
+        self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None, branch }));
         // A keeper is counted for the opening only once it has echoed a mark.
         self.confirm(out);
     }

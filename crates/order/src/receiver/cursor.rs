@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use rankcast_wire::{
-    Batch, History, Outbox, Seq, Time,
+    Batch, History, Outbox, Seq, Time, along,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
     contradicts, earliest, encode, up_to,
 };
@@ -131,14 +131,15 @@ impl Cursor {
                 if seqs.is_empty() {
                     break;
                 }
-                let later = match cause {
-                    GapCause::Expired => head.history.unwrap_or_default(),
+                let history = match cause {
+                    GapCause::Expired if seqs.end == head.extent.next => head.history.unwrap_or_default(),
+                    GapCause::Expired => up_to(head.history.unwrap_or_default()),
                     // The restarted log may end before the last batch that was taken.
-                    GapCause::LogRestarted if seqs.end == end => self.history,
+                    GapCause::LogRestarted if seqs.end == end => along(self.history),
                     // It leads to a batch that the log has lost, and this receiver still holds.
                     GapCause::LogRestarted => 0,
                 };
-                self.move_to(seqs.end, up_to(later), out.now);
+                self.move_to(seqs.end, history, out.now);
                 self.send_with_history(
                     Delivery::Gap { seqs: seqs.clone(), cause, notice: encode(head.signed()) },
                     out,

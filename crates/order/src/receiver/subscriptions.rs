@@ -104,6 +104,7 @@ impl Subscriptions {
                 Start::Oldest if horizon.oldest() == 1 || horizon.is_void(horizon.oldest()) => {
                     (horizon.oldest(), 0)
                 }
+                Start::Oldest if horizon.oldest() == head.extent.next => (head.extent.next, history),
                 // The mark may be from a later head than this.
                 Start::Oldest => (horizon.oldest(), up_to(history.max(horizon.history_at_expiry()))),
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
@@ -139,7 +140,7 @@ impl Subscriptions {
         for Cursor { ticket, owner, position, .. } in self.cursors.extract_if(.., |cursor| cursor.forked) {
             let stream = routes.mesh.stream_name(routes.stream);
             let reason = format!(
-                "stream {stream}: its log has gone back in time, and numbers below {position} were used again for other \
+                "stream {stream}: its log has gone back in time, and numbers below {position} may have been used again for other \
                  batches. Have operators run `rankcast log restart` unless they have, and subscribe from `now` or `oldest`"
             );
             out.event(Event::Alarm { kind: "log_diverged".into(), detail: reason.clone() });

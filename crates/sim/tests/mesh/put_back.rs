@@ -1,14 +1,23 @@
 //! The disks of a source and all its keepers go back in time together.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use rankcast_sim::{Happening, World};
 use rankcast_topology::{Mesh, NodeId, Sample, StreamId, Topology, Verified};
 use rankcast_wire::{
-    Counter, Event, Lane,
+    Counter, Event, Identity, Lane,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
     encode,
 };
+
+use crate::tamper::tampered;
 
 const STREAM: Lane = Lane::Stream(StreamId(0));
 const LOG: [&str; 4] = ["s", "s-k1", "s-k2", "s-k3"];
@@ -20,6 +29,7 @@ fn sample() -> Sample {
 struct Grid {
     world: World,
     mesh: Mesh,
+    behind_us: Arc<AtomicU64>,
     /// The subscriber's position, what it has been given, and why its subscription ended.
     position: Start,
     history: u64,
@@ -42,7 +52,17 @@ impl Grid {
 
     /// The same, with something done before the disks go back.
     fn put_back_after(lost: &[&'static str], then: impl FnOnce(&mut Self)) -> Self {
-        let (mesh, mut world) = (sample().mesh(), World::new(1, Box::new(rankcast_protocol::machine)));
+        let behind_us = Arc::new(AtomicU64::new(0));
+        let clock = Arc::clone(&behind_us);
+        let machine = move |identity: &Identity, lane| {
+            let behind = clock.load(Relaxed);
+            tampered(rankcast_protocol::machine(identity, lane), move |honest, input, out| {
+                out.io.wall -= behind;
+                honest.handle(input, out);
+                out.io.wall += behind;
+            })
+        };
+        let (mesh, mut world) = (sample().mesh(), World::new(1, Box::new(machine)));
         for (&id, node) in &mesh.nodes {
             world.install(id, Sample::key(&node.name), mesh.clone());
             world.start(id);
@@ -51,6 +71,7 @@ impl Grid {
         let mut grid = Self {
             world,
             mesh,
+            behind_us,
             position: Start::At(1),
             history: 0,
             got,
@@ -81,6 +102,11 @@ impl Grid {
             self.world.kill(self.id(name));
             self.world.start(self.id(name));
         }
+    }
+
+    /// Nodes that start from now on have wall clocks an hour behind.
+    fn put_clocks_back(&self) {
+        self.behind_us.store(3_600_000_000, Relaxed);
     }
 
     fn restart_log(&mut self) {
@@ -226,8 +252,13 @@ fn expire(grid: &mut Grid) {
 
 #[test]
 fn so_is_a_position_from_now_or_oldest_or_after_a_gap() {
-    for arrival in ARRIVALS {
+    for (arrival, clocks_go_back) in
+        ARRIVALS.into_iter().flat_map(|arrival| [(arrival, false), (arrival, true)])
+    {
         let mut grid = Grid::put_back_after(&["old"], arrival);
+        if clocks_go_back {
+            grid.put_clocks_back();
+        }
         grid.restart(&["r", "x"]);
         grid.restart(&LOG);
         grid.wait(4000);
@@ -255,8 +286,11 @@ fn such_a_position_holds_while_the_log_goes_on() {
 
 #[test]
 fn a_restart_of_the_log_hides_no_number_that_was_used_again() {
-    for from_saved in [false, true] {
+    for (from_saved, clocks_go_back) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut grid = Grid::put_back_from(&["old", "older"]);
+        if clocks_go_back {
+            grid.put_clocks_back();
+        }
         grid.world.pause(grid.id("r"));
         grid.restart(&LOG);
         grid.wait(4000);
@@ -296,6 +330,44 @@ fn a_log_that_only_went_back_is_restarted_with_no_subscription_failing() {
         grid.publish("later");
         assert_eq!((grid.ended, grid.got.last().unwrap().as_str()), (None, "later"));
     }
+}
+
+#[test]
+fn nor_if_its_source_had_restarted_among_the_batches_that_are_lost() {
+    let mut grid = Grid::put_back_after(&["old"], |grid| {
+        grid.restart(&["s"]);
+        grid.publish("older");
+        assert_eq!(grid.got.len(), 3);
+    });
+    grid.restart(&LOG);
+    grid.wait(4000);
+    grid.restart_log();
+    grid.publish("later");
+    assert_eq!((grid.ended, grid.got.last().unwrap().as_str()), (None, "later"));
+}
+
+#[test]
+#[should_panic(expected = "known bug: it is not told")]
+fn a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back() {
+    let mut grid = Grid::put_back_after(&["old"], |grid| {
+        grid.wait(grid.mesh.retention.as_millis() as u64 / 2);
+        grid.publish("older");
+        grid.wait(grid.mesh.retention.as_millis() as u64 * 2 / 3);
+        // It takes its position, and no batch.
+        grid.restart(&["x"]);
+        let subscribe = Request::Subscribe { ticket: 0, from: Start::Oldest, credit: 0 };
+        grid.world.request(grid.id("x"), STREAM, subscribe);
+        grid.wait(3000);
+        assert!(matches!(grid.position, Start::After { next: 3, .. }), "{:?}", grid.position);
+    });
+    grid.put_clocks_back();
+    grid.restart(&["r", "x"]);
+    grid.restart(&LOG);
+    grid.wait(4000);
+    grid.publish("new");
+    assert_eq!(grid.committed, [1, 2, 3, 2]);
+    grid.resubscribe();
+    assert!(grid.ended.is_some(), "known bug: it is not told");
 }
 
 #[test]
