@@ -20,12 +20,16 @@ Its replacement and the two new keepers were a majority, so one number got two a
 **Cost.** Two bytes in each log message's trailer. Going to five pauses commits for a round trip and a few syncs. A keeper that was away for it then needs one of its old peers, or three that count.
 
 **What is left.** Going from five to three of which one died among the five still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
-keeper that leaves would have to stay and be merged from, and its lane ends with the version that drops it. Going to three that all run works.
+keeper that leaves would have to stay and be merged from, and its lane ends with the version that drops it. Going to three that all run works, and `log restart` ends the halt.
+
+The two that remain cannot tell this from a cut behind which the other three go on, so nothing that they do alone is safe. `apply` therefore refuses the step if the monitor shows one of the three as away or behind,
+and as having held a version with five. That leaves a keeper that died in the last 8 s, one that the monitor has never heard, and a version that enters at another node.
 
 | option | why not |
 | --- | --- |
 | a leaver's last word | The version that drops it usually drops its links too, and nothing would send that word again. |
 | let the sources vouch, as for a frozen keeper (bug 16) | The absent keeper and the leavers may only be cut off, and still a majority under the old version. A source that starts among them with that version would use numbers again. |
+| the other four disregard a silent keeper until it has merged again | Any two of them could then do without it. But one that was only cut off could no longer make up a majority after two others fail. |
 
 **Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` `keepers_that_were_dropped_join_like_new_ones` and the five tests around it.
-`nor_does_going_to_three_of_which_one_died_among_the_five` is an expected failure. `nor_on_the_way_to_five_keepers_and_back` in `chaos.rs` has random faults.
+`nor_does_going_to_three_of_which_one_died_among_the_five` is an expected failure, and `cli/reshaping.rs` tests the refusal. `nor_on_the_way_to_five_keepers_and_back` in `chaos.rs` has random faults.

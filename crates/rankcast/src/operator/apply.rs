@@ -11,7 +11,7 @@ use anstream::{eprint, println};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
-use rankcast_protocol::status::{NodeStatus, Status};
+use rankcast_protocol::status::{NodeStatus, State, Status};
 use rankcast_topology::{Mesh, Wiring};
 use rankcast_wire::{decode, encode};
 
@@ -102,6 +102,7 @@ impl<'a> Session<'a> {
             )
         })?;
         self.check_reach(&next).await?;
+        self.check_keepers(&next).await?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
         if !self.args.yes {
@@ -174,6 +175,37 @@ impl<'a> Session<'a> {
             next.version,
             Vec::from_iter(stranded.into_iter().map(|node| next.node_name(node))).join(", ")
         );
+        Ok(())
+    }
+
+    /// Going from five keepers to three needs each of them that has been among the five, and cannot be undone without it.
+    async fn check_keepers(&mut self, next: &Mesh) -> Result<()> {
+        let nodes = self.nodes().await?;
+        for (id, stream) in &next.streams {
+            let shrinks = |from: &Mesh| {
+                from.streams
+                    .get(id)
+                    .is_some_and(|from| from.era == stream.era && from.keepers.len() > stream.keepers.len())
+            };
+            let remains = |node: &&NodeStatus| {
+                shrinks(&self.in_force)
+                    && next.node_named(&node.name).is_some_and(|id| stream.keepers.contains(&id))
+            };
+            for node in nodes.iter().filter(remains) {
+                let Some(version) = node.version else { continue };
+                let name = self.in_force.stream_name(*id);
+                let counts =
+                    !node.unheard && node.streams.get(&name).is_some_and(|it| it.state == State::Live);
+                let joined = version == self.in_force.version
+                    || self.desk.history.get(version)?.is_some_and(|theirs| shrinks(&theirs));
+                ensure!(
+                    counts || !joined,
+                    "nothing was applied: stream {name} would halt, as going to three keepers needs all three, and {} \
+                     is away or does not count. Keep three that are live",
+                    node.name
+                );
+            }
+        }
         Ok(())
     }
 

@@ -98,6 +98,39 @@ fn every_keeper_is_replaced_in_turn() {
 }
 
 #[test]
+fn a_stream_is_not_taken_to_three_keepers_of_which_one_died_among_the_five() {
+    let mut mesh = Watched::new();
+    let three = mesh.grid.read("topology.toml");
+    let mut five = three.replace("\"keeper-3\"]\nrate", "\"keeper-3\", \"keeper-4\", \"keeper-5\"]\nrate");
+    let mut peers = vec!["source-1", "standby-1", "relay-1", "keeper-1", "keeper-2", "keeper-3"];
+    for (new, port) in [("keeper-4", 17404), ("keeper-5", 17405)] {
+        let (key, host) = (mesh.grid.ok(&format!("keygen node {new}")), &mesh.grid.address);
+        five += &format!(
+            "[[node]]\nname = '{new}'\nrole = 'keeper'\nkey = '{}'\naddress = '{host}:{port}'\n",
+            key.trim()
+        );
+        five.extend(
+            peers
+                .iter()
+                .map(|peer| format!("[[link]]\nname = '{peer}--{new}'\nends = ['{peer}', '{new}']\n")),
+        );
+        peers.push(new);
+    }
+    mesh.grid.write("topology.toml", five);
+    mesh.apply("topology apply --yes --wait 0s");
+    ["keeper-4", "keeper-5"].into_iter().for_each(|new| mesh.install(new));
+    mesh.grid.start("keeper-4 keeper-5");
+    mesh.apply(APPLY);
+
+    mesh.grid.kill("keeper-3");
+    mesh.grid.write("topology.toml", three);
+    let refused = |grid: &Grid| grid.run("topology apply", b"").err.contains("keeper-3 is away");
+    eventually("the monitor to miss it", || refused(&mesh.grid));
+    mesh.grid.start("keeper-3");
+    eventually("it to be let through", || mesh.grid.run("topology apply", b"").err.contains("add --yes"));
+}
+
+#[test]
 fn a_spare_from_the_shelf_gets_the_versions_that_it_missed() {
     let mut mesh = Watched::new();
     mesh.grid.kill("receiver-2");
