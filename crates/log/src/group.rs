@@ -1,6 +1,9 @@
 //! A stream's sources and keepers, as one of them sees them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankcast_topology::{Link, LinkId, Mesh, NodeId, Role, Stream, StreamId};
@@ -43,8 +46,9 @@ pub struct Group {
     pub id: StreamId,
     pub stream: Stream,
     pub mesh: Mesh,
-    /// The era in the topology that this run started with.
-    pub era_at_start: u16,
+    /// This run has seen operators restart the log of these very keepers. Any other order may have been carried out
+    /// before a disk was put back, or by a majority of other keepers.
+    pub ordered: bool,
     pub sightings: Sightings,
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
@@ -58,7 +62,7 @@ impl Group {
         Self {
             me: identity.node,
             id,
-            era_at_start: stream.era,
+            ordered: false,
             stream,
             mesh,
             sightings: Sightings::default(),
@@ -69,6 +73,8 @@ impl Group {
 
     pub fn set_mesh(&mut self, mesh: Mesh) {
         if let Some(stream) = mesh.streams.get(&self.id) {
+            let same = BTreeSet::from_iter(&stream.keepers) == BTreeSet::from_iter(&self.stream.keepers);
+            self.ordered = same && (self.ordered || stream.era > self.stream.era);
             self.stream = stream.clone();
             self.mesh = mesh;
             self.sightings.keep_only(&self.stream.keepers);

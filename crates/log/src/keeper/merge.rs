@@ -227,10 +227,9 @@ impl Replica {
         let joining = merged.iter().filter(|(peer, _, target)| target.counts && is_first(peer)).count() >= 2;
         // Until a source has claimed an epoch in this era, there is nothing of it to have lost. All
         // keepers together can tell that. So can a majority that kept its disks, if an operator
-        // has given up on the rest, and none of those turns out to run and have more. An order that is older than this
-        // run may have been carried out before the disk was put back.
+        // has given up on the rest, and none of those turns out to run and have more.
         let is_ahead = |peer: &Peer| peer.state.commit > tip && out.now.since(peer.heard) < PATIENCE;
-        let by_order = era > group.era_at_start
+        let by_order = group.ordered
             && whole + usize::from(self.whole) >= quorum
             && out.now.since(began) >= SILENCE
             && !self.peers.values().any(is_ahead);

@@ -334,11 +334,18 @@ impl Replica {
             }
             return None;
         }
-        let standing = |state: &State| (state.era, state.incarnations.clone(), state.counts, state.fence);
+        let standing = |state: &State| (state.era, state.incarnations.clone(), state.counts);
         let before = self.store.synced().map(standing);
+        let fence = self.store.synced().map(|state| state.fence);
         match self.store.written(done.token, done.result.err(), out)? {
             Ok(()) if before != self.store.synced().map(standing) => self.announce(group, out),
-            Ok(()) => self.report_to_holder(group, out),
+            Ok(()) => {
+                self.report_to_holder(group, out);
+                // Their promises may wait for this.
+                if fence != self.store.synced().map(|state| state.fence) {
+                    group.peers().for_each(|peer| self.send_gossip(peer, group, out));
+                }
+            }
             Err(error) => {
                 self.commit = self.committed().index;
                 let detail =
