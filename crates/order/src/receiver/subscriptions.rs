@@ -26,6 +26,8 @@ struct Pending {
     credit: u32,
     /// The first nonce that was drawn after it was made.
     nonce: u64,
+    /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
+    awaits_writer: bool,
 }
 
 impl Pending {
@@ -64,7 +66,7 @@ impl Subscriptions {
         if matches!(from, Start::At(0) | Start::After { next: 0, .. }) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
         } else if let Some(owner) = free {
-            self.pending.push(Pending { ticket, owner, from, credit, nonce });
+            self.pending.push(Pending { ticket, owner, from, credit, nonce, awaits_writer: false });
         } else {
             fail(
                 ticket,
@@ -91,13 +93,13 @@ impl Subscriptions {
 
     /// The number that a nonce needs at least, to start every subscription that waits.
     pub fn awaited_nonce(&self) -> Option<u64> {
-        self.pending.last().map(|pending| pending.nonce)
+        self.pending.iter().rfind(|pending| !pending.awaits_writer).map(|pending| pending.nonce)
     }
 
     /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.
     pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, out: &mut Outbox) {
         let history = head.history.unwrap_or_default();
-        for pending in self.pending.extract_if(.., |pending| pending.nonce <= nonce) {
+        for pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             let position = match pending.from {
                 Start::Now => (head.extent.next, history),
                 // Nothing comes before the first, and a void number may be that of a lost batch, which follows no log.
@@ -109,6 +111,11 @@ impl Subscriptions {
                 Start::Oldest => (horizon.oldest(), up_to(history.max(horizon.history_at_expiry()))),
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
                     (seq, pending.history())
+                }
+                // A keeper that is cut off may know of more commits than the majority, and have served those batches.
+                Start::At(_) | Start::After { .. } if head.clock.is_none() => {
+                    self.pending.push(Pending { awaits_writer: true, ..pending });
+                    continue;
                 }
                 Start::At(seq) | Start::After { next: seq, .. } => {
                     let reason = format!(

@@ -30,6 +30,33 @@ fn each_start_begins_where_it_says() {
 }
 
 #[test]
+fn keepers_that_lack_the_last_commits_leave_a_position_to_the_writer() {
+    let mut world = World::new(&chain(), 1);
+    world.load(100, 100, secs(1));
+    for keeper in ["s-k2", "s-k3"] {
+        world.stuck.insert(world.id(keeper), (world.log.extent.clone(), true));
+    }
+    world.publish(3, 100);
+    world.run(ms(100));
+    let next = world.log.extent.next;
+    ["s", "s-k1", "s-k2", "s-k3", "a", "b", "x", "y"].iter().for_each(|name| world.kill(name));
+    ["s-k2", "s-k3", "a", "b", "x"].into_iter().for_each(|name| world.start(name));
+    let [given, wrong, now] =
+        [Start::At(next), Start::At(next + 1), Start::Now].map(|from| world.subscribe("x", from));
+    world.run(secs(10));
+    assert_eq!(world.clients[now].begin, Some(next - 3));
+    assert_eq!(world.clients[given].failed, None);
+
+    world.stuck.clear();
+    world.start("s");
+    world.run(secs(3));
+    assert_eq!(world.clients[given].begin, Some(next));
+    assert!(world.clients[wrong].failed.as_ref().unwrap().contains("beyond the head"));
+    world.load(10, 100, secs(2));
+    world.assert_complete(given);
+}
+
+#[test]
 fn a_stale_keeper_alone_starts_and_fails_nothing() {
     subscribe_beside_a_stale_keeper(&["y"], None);
 }
