@@ -15,7 +15,8 @@ keyed by spelling.
 Each event's position is noted with the output's length at its end, and is saved once the output has taken that much. Every exit
 saves. What still lies in a pipe counts only at exit, and only if its reader is still there, so a reader that dies of the same
 signal skips nothing that it had not read. A file that fills up is cut back to its last whole batch. Names match in any letter
-case. Of two old lines for one stream, the further holds.
+case. Of two old lines for one stream, the further holds. A tester then found that only ASCII letters were folded, while the topology folds all: after
+`Österreich` became `österreich`, `--from now` skipped commands. Positions, nodes, `log restart` and `apply`'s review now fold as the topology does.
 
 At first, all that was written to a socket counted as read, and some programs give their children sockets for pipes. A Unix socket
 is now paced and counted like a pipe. It shows its writer only the memory that unread bytes take, and drops them when its reader

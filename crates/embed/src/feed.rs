@@ -145,7 +145,7 @@ impl Feed {
             history: 0,
         };
         for (name, start) in starts {
-            if feed.streams.iter().any(|stream| stream.name.eq_ignore_ascii_case(name)) {
+            if feed.streams.iter().any(|stream| stream.name.to_lowercase() == name.to_lowercase()) {
                 return Err(Error::Refused(format!("stream {name} has two starts; give it one")));
             }
             let from = start.within(mesh.deployment)?;

@@ -44,7 +44,9 @@ pub fn own_stream(node: &Handle, name: &str) -> Result<StreamId, Status> {
     let is_source = mesh.nodes.get(&id).is_some_and(|node| node.role == Role::Source);
     let source = mesh.node_name(id);
     match mesh.streams.iter().find(|&(&stream, _)| is_source && mesh.carries(id, stream)) {
-        Some((&stream, own)) if name.is_empty() || name.eq_ignore_ascii_case(&own.name) => Ok(stream),
+        Some((&stream, own)) if name.is_empty() || name.to_lowercase() == own.name.to_lowercase() => {
+            Ok(stream)
+        }
         Some((_, own)) => {
             Err(Status::failed_precondition(format!("{source} sends stream {}, not {name:?}", own.name)))
         }

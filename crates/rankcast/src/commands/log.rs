@@ -58,7 +58,8 @@ fn with_era(text: &str, stream: &str, era: u16) -> Option<String> {
         }
     };
     let named = |table: &mut &mut dyn TableLike| {
-        field(*table, "name").is_some_and(|name| name.as_str() == Some(stream))
+        field(*table, "name").and_then(|name| name.as_str()).map(str::to_lowercase)
+            == Some(stream.to_lowercase())
     };
     let at = tables.iter_mut().position(named)?;
     let era = Value::from(i64::from(era));

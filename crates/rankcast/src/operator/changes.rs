@@ -10,10 +10,12 @@ type Fields = Vec<(&'static str, String)>;
 /// One line for each difference.
 pub fn describe(old: &Topology, new: &Topology) -> Vec<String> {
     let (old, new) = (things(old), things(new));
-    let mut lines: Vec<_> =
-        old.keys().filter(|name| !new.contains_key(*name)).map(|name| format!("- {name}")).collect();
+    // A name in another letter case is the same thing's.
+    let mut gone =
+        BTreeMap::from_iter(old.iter().map(|(name, fields)| (name.to_lowercase(), (name, fields))));
+    let mut lines = Vec::new();
     for (name, fields) in &new {
-        let Some(before) = old.get(name) else {
+        let Some((former, before)) = gone.remove(&name.to_lowercase()) else {
             let fields = Vec::from_iter(fields.iter().map(|(field, value)| format!("{field} {value}")));
             lines.push(if fields.is_empty() {
                 format!("+ {name}")
@@ -22,12 +24,15 @@ pub fn describe(old: &Topology, new: &Topology) -> Vec<String> {
             });
             continue;
         };
+        if former != name {
+            lines.push(format!("~ {former}: now {name}"));
+        }
         let changed = before.iter().zip(fields).filter(|(before, after)| before != after);
         lines.extend(
             changed.map(|((field, before), (_, after))| format!("~ {name}: {field} {before} -> {after}")),
         );
     }
-    lines
+    gone.into_values().map(|(name, _)| format!("- {name}")).chain(lines).collect()
 }
 
 fn things(topology: &Topology) -> BTreeMap<String, Fields> {

@@ -151,6 +151,23 @@ fn a_position_holds_however_its_stream_is_spelt() {
 }
 
 #[test]
+fn so_it_does_with_letters_that_are_not_ascii() {
+    let grid = Grid::running();
+    grid.edit("topology.toml", "\"north\"", "\"Öst\"");
+    grid.ok("topology apply --yes --all --wait 50s");
+    grid.publish("a b c");
+    let next = |more: &str| grid.ok(&format!("{SUBSCRIBE} --count 1{more}"));
+    assert_eq!(next(""), "a");
+    grid.edit("topology.toml", "\"Öst\"", "\"öst\"");
+    let run = grid.run("topology apply --yes --all --wait 50s", b"");
+    let review = String::from_utf8(run.out).unwrap() + &run.err;
+    assert_eq!([next(""), next(" --stream ÖST")], ["b", "c"]);
+    assert!(review.contains("~ stream Öst: now stream öst") && !review.contains("- stream"), "{review}");
+    grid.fails(&format!("{SUBSCRIBE} --stream öst --stream Öst"), "two starts");
+    grid.ok("log restart ÖST --yes --wait 50s");
+}
+
+#[test]
 fn publish_says_what_it_committed_when_it_is_interrupted_or_cannot_print() {
     let mut grid = Grid::with_rate(200);
     grid.start_all();

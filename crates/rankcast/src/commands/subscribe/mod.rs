@@ -194,7 +194,7 @@ async fn streams_taken(receivers: &[Endpoint]) -> Result<Vec<String>> {
 fn start(stream: String, saved: Option<&PositionFile>, from: Option<&Origin>) -> Result<Start> {
     Ok(match (saved.and_then(|file| file.get(&stream)), from) {
         (Some(position), _) => Start::At(Position { stream, ..position.clone() }),
-        (None, Some(Origin::At(position))) if position.stream.eq_ignore_ascii_case(&stream) => {
+        (None, Some(Origin::At(position))) if position.stream.to_lowercase() == stream.to_lowercase() => {
             Start::At(Position { stream, ..position.clone() })
         }
         (None, Some(Origin::Oldest)) => Start::Oldest(stream),

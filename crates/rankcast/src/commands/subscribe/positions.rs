@@ -80,5 +80,5 @@ impl PositionFile {
 
 /// Nodes take a stream's name in any letter case.
 fn key(stream: &str) -> String {
-    stream.to_ascii_lowercase()
+    stream.to_lowercase()
 }
