@@ -27,6 +27,8 @@ reader that dies after one of ten short batches, and one that dies after nine, s
 both. Ten batches that nobody read were saved as read. Now `--position` is refused, before anything is written, if batches would go
 to any socket but a Unix stream.
 
+A tester's non-blocking pipe ended the command within a batch when it filled, so a cut command came before its repeat. Such a write now waits for room.
+
 ## Cost
 
 A stop may wait 2 s for a pipe's reader. A crash may also repeat what lay in the pipe. What a reader has taken into its own buffer

@@ -10,7 +10,10 @@ use std::{
 };
 
 use rankcast_client::Position;
-use rustix::{io::ioctl_fionread, process::Signal};
+use rustix::{
+    io::{ioctl_fionbio, ioctl_fionread},
+    process::Signal,
+};
 
 use crate::grid::{Grid, Running, eventually};
 
@@ -123,6 +126,19 @@ fn nor_on_a_full_socket() {
     assert!(subscribe.wait().success());
     near.read_to_string(&mut read).unwrap();
     assert!(read + &rest(&grid, &sent) == sent);
+}
+
+#[test]
+fn a_full_pipe_that_does_not_block_is_waited_for() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 40, 48_000);
+    let (near, far) = std::io::pipe().unwrap();
+    ioctl_fionbio(&far, true).unwrap();
+    let command = format!("{SUBSCRIBE} --count 40");
+    let mut subscribe = Running(grid.command(&command).stdout(far).spawn().unwrap());
+    eventually("a full pipe", || ioctl_fionread(&near).unwrap() > 48_001);
+    assert!(std::io::read_to_string(near).unwrap() == sent);
+    assert!(subscribe.wait().success());
 }
 
 #[test]

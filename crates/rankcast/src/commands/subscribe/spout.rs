@@ -240,6 +240,10 @@ impl End {
                         self.written.fetch_add(len as u64, SeqCst);
                     }
                     Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    // Whoever shares the output may have made it non-blocking.
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                        self.await_event(PollFlags::OUT, ROUND)?;
+                    }
                     Err(error) => {
                         let whole = ends.iter().rfind(|&&end| end <= at).copied().unwrap_or(0);
                         return self.take_back((at - whole) as u64).and(Err(error));
