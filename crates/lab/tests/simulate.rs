@@ -156,3 +156,10 @@ fn a_seed_replays_exactly() {
         assert!(first == second, "seed {seed} ran differently");
     }
 }
+
+#[test]
+fn so_does_one_whose_packets_outlive_their_connections() {
+    let (_, scenario) = read(scenarios().join("restarts-on-links-that-reorder.toml")).unwrap();
+    let runs: Vec<_> = (0..4).into_par_iter().map(|_| simulate(&scenario).unwrap()).collect();
+    assert!(runs.iter().all(|run| *run == runs[0]));
+}

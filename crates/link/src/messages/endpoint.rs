@@ -10,12 +10,13 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionId, DatagramEvent, EndpointConfig, EndpointEvent, Event,
-    Incoming, RandomConnectionIdGenerator, ServerConfig, TransportErrorCode,
+    Incoming, ServerConfig, TransportErrorCode,
 };
 
 use super::{
     Arrival, Connection, Keyring,
-    numbering::{ID_BYTES, Numbered},
+    ids::{ID_BYTES, MarkedIds},
+    numbering::Numbered,
     tls, transport,
 };
 use crate::{Gate, MAX_BATCH_BYTES, Terms};
@@ -67,7 +68,7 @@ impl Endpoint {
     pub(crate) fn new(terms: &Terms, keys: &Keyring, gate: Arc<Gate>, seed: [u8; 32]) -> Self {
         let mut config = EndpointConfig::default();
         config.grease_quic_bit(false).rng_seed(Some(seed));
-        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(ID_BYTES)));
+        config.cid_generator(|| Box::new(MarkedIds));
         config.max_udp_payload_size(terms.max_datagram as u16).expect("a topology's MTUs are at least 1280");
         let transport = transport::config(terms, gate);
         let dialer = terms.dials.then(|| {
@@ -231,6 +232,10 @@ impl Endpoint {
             self.next_retry = Some(now + ACCEPT_GAP);
             self.spent.truncate(SPENT_TOKENS);
             self.spent.push_front(id);
+        } else if id.len() == ID_BYTES {
+            // It is addressed to an id of ours, so its handshake has been forgotten, and cannot finish.
+            self.quic.ignore(incoming);
+            return false;
         } else if Some(now) < self.next_attempt || self.attempts.len() == MAX_ATTEMPTS {
             _ = self.quic.retry(incoming, response).expect("it has not been asked before");
             return false;

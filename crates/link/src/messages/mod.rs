@@ -4,6 +4,7 @@
 mod congestion;
 mod connection;
 mod endpoint;
+mod ids;
 mod incoming;
 mod jitter;
 mod loss;

@@ -21,8 +21,8 @@ use quinn_proto::{
     transport_parameters::TransportParameters,
 };
 
-/// The length of the connection ids that an endpoint gives out.
-pub(super) const ID_BYTES: usize = 8;
+use super::ids::{ID_BYTES, MARK};
+
 /// A packet's flags, its connection id, up to 4 bytes of number, and the sample that the mask comes from.
 const HEAD_BYTES: usize = 1 + ID_BYTES + 4 + 16;
 /// Set in the first byte of the handshake's packets, which are numbered apart.
@@ -55,7 +55,8 @@ impl Numbering {
 
     /// The number that a packet claims. Only its low bytes travel, so it is the nearest that ends in them.
     pub(super) fn read(&self, packet: &[u8]) -> Option<u64> {
-        let mut head = *packet.first_chunk::<HEAD_BYTES>().filter(|head| head[0] & LONG_HEADER == 0)?;
+        let numbered = |head: &&[u8; HEAD_BYTES]| head[0] & LONG_HEADER == 0 && head[1..].starts_with(MARK);
+        let mut head = *packet.first_chunk().filter(numbered)?;
         self.mask.decrypt(1 + ID_BYTES, &mut head);
         let low = &head[1 + ID_BYTES..][..=usize::from(head[0] & 3)];
         let (next, unsent_bits) = (self.next(), 64 - 8 * low.len());
