@@ -1,12 +1,13 @@
 //! When batches expire. Time is kept on the log's clock, which each writer runs on from where the
-//! keepers last heard it. It stands still between writers, and so never gains on real time.
+//! keepers last heard it. It stands still between writers and while most keepers are out of reach, and so
+//! never gains on real time.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use rankcast_wire::{Seq, Time};
+use rankcast_wire::{Seq, Time, earliest};
 
 use crate::{
     group::{BEAT, SILENCE},
@@ -46,6 +47,8 @@ pub struct Expiry {
     set: (Time, Time),
     /// When it stops, unless the epoch has opened. Until then no retry can be answered.
     stops: Option<Time>,
+    /// When it stops, unless a majority of the keepers is heard again. Without one, a batch may be out of reach.
+    lapses: Option<Time>,
     own: Stamps,
     handed: Stamps,
 }
@@ -57,7 +60,12 @@ impl Expiry {
     }
 
     fn clock(&self, now: Time) -> Time {
-        self.set.0 + self.stops.map_or(now, |stops| stops.min(now)).since(self.set.1)
+        self.set.0 + earliest([self.stops, self.lapses]).map_or(now, |stops| stops.min(now)).since(self.set.1)
+    }
+
+    /// Notes that a majority of the keepers has been heard since `at`.
+    pub fn heard(&mut self, at: Time, now: Time) {
+        (self.set, self.lapses) = ((self.clock(now), now), Some(at + SILENCE));
     }
 
     /// Takes an earlier writer's mark.

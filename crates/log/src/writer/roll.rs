@@ -27,6 +27,13 @@ pub fn counts<'a>(
     state.counts && group.agrees(state) && !others.into_iter().any(supersedes)
 }
 
+/// The highest value that a majority has reached, given each keeper's.
+fn of_majority<T: Ord>(values: impl Iterator<Item = T>, group: &Group) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(group.quorum() - 1)
+}
+
 /// Each keeper's last report.
 #[derive(Default)]
 pub struct Roll {
@@ -60,6 +67,12 @@ impl Roll {
         self.recent(now).any(|(heard, _)| heard == keeper)
     }
 
+    /// Since when a majority has reported, whether or not it counts.
+    pub fn majority_heard(&self, group: &Group) -> Option<Time> {
+        let heard = |keeper| self.reports.get(keeper).map(|&(_, heard)| heard);
+        of_majority(group.stream.keepers.iter().filter_map(heard), group)
+    }
+
     fn recent(&self, now: Time) -> impl Iterator<Item = (NodeId, &Report)> {
         let recent = self.reports.iter().filter(move |(_, (_, heard))| now.since(*heard) < SILENCE);
         recent.map(|(&keeper, (report, _))| (keeper, report))
@@ -78,10 +91,7 @@ impl Roll {
         now: Time,
         value: impl Fn(NodeId, &Report) -> Option<T>,
     ) -> Option<T> {
-        let mut values: Vec<_> =
-            self.counting(group, now).filter_map(|(keeper, report)| value(keeper, report)).collect();
-        values.sort_unstable();
-        values.into_iter().nth_back(group.quorum() - 1)
+        of_majority(self.counting(group, now).filter_map(|(keeper, report)| value(keeper, report)), group)
     }
 
     /// Whether a majority counts and passes `test`.

@@ -1,0 +1,17 @@
+# Batches expired while no keeper could be reached
+
+Found by a tester, on real processes.
+
+**How it showed.** A subscriber resumed within 10 s of 1,000 acknowledgements. All three keepers were then off, or cut off, for 40 s, with sound disks and a running source. It got 0, 1 and 40 batches in three runs, and
+`expired` for the rest. With the source off too it got all.
+
+**Cause.** The log's clock ran whenever a source that had once written was running. The source holds only its newest batches, so the time passed while nobody could serve the others.
+
+**Fix.** The clock stops 1 s after the source last heard a majority of its keepers, and runs on when it hears one again. They need not count: full disks need the clock to run.
+That also stops it through a pause of the source.
+
+**Not chosen.** Stopping it when no majority confirms the writer. Full keepers confirm nothing, so they would have run their own count ahead of the writer's.
+
+**Cost.** Batches are kept longer by such an outage. Nothing is committed in it, so no disk grows.
+
+**Test.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`.
