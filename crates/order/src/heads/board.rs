@@ -4,10 +4,10 @@
 //! Most copies go to receivers, and each wakes both ends. So a relay lets those wait for a beat of its own where
 //! they can, and then all streams' go together.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use rankcast_topology::{LinkId, NodeId, Rejected, Role, Signed, Verified};
-use rankcast_wire::{Outbox, Seq, Time, Topic, encode};
+use rankcast_wire::{Outbox, Seq, Time, Topic, encode, era_of};
 
 use super::HEARTBEAT;
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
@@ -167,8 +167,10 @@ impl Board {
         self.earlier_oldest.clamp(oldest.saturating_sub(routes.batches_in(2 * HEARTBEAT)), oldest)..oldest
     }
 
+    /// By the heartbeat that reaches furthest. A later restart may bring back numbers that an earlier one gave up.
     pub fn is_void(&self, seq: Seq) -> bool {
-        self.latest.values().flat_map(|head| &head.extent.voids).any(|void| void.contains(&seq))
+        let furthest = self.latest.values().map(|head| &head.extent).max_by_key(|extent| extent.next);
+        furthest.is_some_and(|extent| extent.voids.iter().any(|void| void.contains(&seq)))
     }
 
     fn oldest(&self) -> Seq {
@@ -193,7 +195,10 @@ impl Board {
                 _ => !self.latest.contains_key(&head.signer),
             };
             let furthest = self.furthest.iter().filter(is_due);
-            self.latest.values().chain(furthest).for_each(|head| send(head, [link], routes, out));
+            // A receiver acts on each as it comes, so none of an earlier era may come first.
+            let mut latest = Vec::from_iter(self.latest.values());
+            latest.sort_by_key(|head| Reverse(era_of(head.extent.next)));
+            latest.into_iter().chain(furthest).for_each(|head| send(head, [link], routes, out));
         }
     }
 

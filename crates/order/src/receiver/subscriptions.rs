@@ -136,6 +136,11 @@ impl Subscriptions {
         self.cursors.iter_mut().for_each(|cursor| cursor.forked |= cursor.position > next);
     }
 
+    /// Looks again for what is missing, since numbers that were passed over as void may no longer be.
+    pub fn look_again(&mut self) {
+        self.cursors.iter_mut().for_each(|cursor| cursor.fetched_to = cursor.position);
+    }
+
     /// The log has this history up to `next`. An idle stream has no next batch to show a subscription that.
     pub fn compare(&mut self, next: Seq, history: History) {
         let there = self.cursors.iter_mut().filter(|cursor| cursor.position == next);

@@ -371,6 +371,50 @@ fn a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock
 }
 
 #[test]
+fn batches_that_one_restart_gave_up_are_delivered_once_the_next_has_brought_them_back() {
+    for reader in ["resumes", "has a restarted receiver", "had no credit"] {
+        let mut grid = Grid::put_back_from(&[]);
+        grid.world.request(grid.id("x"), STREAM, Request::Unsubscribe { ticket: 0 });
+        grid.restart(&LOG);
+        grid.wait(2000);
+        grid.publish("unread");
+        assert_eq!(grid.committed, [1, 2]);
+        let disks = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone()));
+        for name in LOG {
+            grid.world.kill(grid.id(name));
+            *grid.world.disk(grid.id(name)) = Default::default();
+        }
+        grid.restart(&["r", "s", "s-k1", "s-k2", "s-k3"]);
+        grid.restart_log();
+        if reader == "had no credit" {
+            let subscribe = Request::Subscribe { ticket: 0, from: grid.position, credit: 0 };
+            grid.world.request(grid.id("x"), STREAM, subscribe);
+        }
+        // The keepers' heartbeats stay on the relay, as those of a standby that had taken over would.
+        grid.world.kill(grid.id("s"));
+        grid.wait(5000);
+        grid.restart(&["s"]);
+        grid.wait(2000);
+        for (node, disk) in disks.into_iter().skip(1) {
+            grid.world.kill(node);
+            *grid.world.disk(node) = disk;
+            grid.world.start(node);
+        }
+        grid.restart_log();
+        grid.publish("later");
+        match reader {
+            "resumes" => grid.subscribe(),
+            "had no credit" => {
+                grid.world.request(grid.id("x"), STREAM, Request::Credit { ticket: 0, credit: 99 });
+            }
+            _ => grid.resubscribe(),
+        }
+        grid.wait(3000);
+        assert_eq!((grid.ended, grid.got.join(" ")), (None, "first unread later".into()), "{reader}");
+    }
+}
+
+#[test]
 fn nor_does_one_fail_that_is_given_a_lost_batch_which_its_receiver_still_holds() {
     let mut grid = Grid::put_back_from(&[]);
     let disks = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone()));
