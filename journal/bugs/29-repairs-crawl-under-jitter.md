@@ -21,6 +21,16 @@ We first took the measured round trip alone, but an end that only acknowledges n
 So the link sent 11 MB, stopped, and then took its window for unused. That limit now allows for both ends' sorting. Four seeds of four broke the rule before, and one of twelve does now.
 Bursts can then overflow the sorter's 8,192 packets, so that run sends 2.3 bytes for each that it delivers, where it sent 1.7.
 
+**A fifth cause.** The room that the feed had left was reckoned over the least round trip, 76 ms, so a link that had carried 3,100 frames a second got a window of 239.
+It now adds the shorter of the two ends' holds.
+
+| on `outage-under-seconds-of-jitter.toml`, seeds 1 to 16 | lose batches | mean of the slowest batch, s |
+| --- | --- | --- |
+| before | 3 | 49 |
+| with the hold, as built | 0 | 44 |
+| and the window kept within the sorter | 0 | 44 |
+| and the feed's rate remembered across sessions | 0 | 43 |
+
 **What is left.** In the seed that we traced, the session starts with 40 packets and no room left by frames, and doubling takes 25 s to reach the stream's rate. It lost 243:
 `scenarios/failing/slow-start-under-seconds-of-jitter.toml`. Keeping the window within the sorter saved a tenth of the bytes, but failed two seeds of twelve, and was dropped.
 

@@ -32,8 +32,28 @@ pause took away a feed that was decoding. On a trunk of 300 ms the p99 went from
 A report stands until 200 more frames have come, so one bad sample can still pause a feed that comes in clumps. With 500 frames once a
 second, on a link that declares and loses 10 to 30% in runs of 30 to 200, that took 2 to 6% of the clumps before this change.
 
+**A trickle.** At 120 kbit/s there were three more causes.
+
+| cause | fix |
+| --- | --- |
+| After bursts of loss QUIC falls back to packets of 1,200 B, for good. None then counted as full, so the fade's end never showed, and the window grew by 4% a round from 11. | Full goes by what QUIC sends. |
+| The end showed only after 100 packets since the last pause, which is 14 s there. | A spell of samples also ends after 1 s. |
+| Padded pulses took a fifth of the link. | They keep to a fortieth of what the window has found. Messages get 1,270 kB in 120 s, where they got 1,000. |
+
+| on `fade-to-a-trickle.toml` | seeds of 16 that lose owed batches |
+| --- | --- |
+| only the first fix | 13 |
+| only the second | 8 |
+| the second and third | 5 |
+| the first two | 4 |
+| all three | 2 |
+| all three, beside an early form of [those for queues of seconds](39-queues-of-seconds-and-starved-hosts.md) | 3 |
+
+Before, 6 of the first 8 lost 9 to 49. Now those that fail lose 4 to 19. A window's worth of answers that are no longer wanted is still queued when the fade ends, and goes first.
+`path_mtu` takes longer to be raised on such a path, as on one that is declared slow.
+
 **What is left.** The end of a fade shows only if a full packet took 1 ms to cross, so at 12 Mbit/s or less, and not through a policer. Otherwise the window still needs about six round trips more.
-At 120 kbit/s, pulses at the pace of the declared capacity take a third of the link. `scenarios/failing/fade-to-a-trickle.toml` shows that.
+At 120 kbit/s a few seeds still lose some: `scenarios/failing/fade-to-a-trickle.toml`.
 
 **Cost.** Nothing changes on the wire, and only the sender needs the new build. A link that loses 60% of its frames for any reason is without its feed for 3 s and four round trips, even if it mends sooner, and repair stands in.
 On a slow path that has been found full, a message may wait for one packet's gap.

@@ -3,7 +3,8 @@
 //! Frames never back off, so messages must: on a bottleneck that the topology does not declare, a
 //! burst of repair would cost frames, and so cause more repair. The window therefore shrinks when it
 //! builds a queue on the path, or [causes loss](super::loss). Jitter, random loss and waiting inside the two
-//! nodes change nothing. Delay that lasts at the smallest window becomes the new normal.
+//! nodes change nothing. Delay that [cuts do not shorten](super::standing), or that lasts at the smallest window,
+//! becomes the new normal.
 
 use std::{
     any::Any,
@@ -23,6 +24,7 @@ use super::{
     reports::{MOST_LAG, Report},
     share::Share,
     slow::{SLOW, Widening},
+    standing::{LASTING, Standing},
 };
 use crate::{Gate, Terms};
 
@@ -54,14 +56,14 @@ const LEAST_STEP: f64 = 0.04;
 const UNQUEUED: f64 = 2.0;
 /// A packet with this share of the most bytes takes as long as a full one to cross a bottleneck.
 const FULL_SIZE: f64 = 0.9;
-/// A queue that outlasts the smallest window by this long is part of the path.
-const LASTING: Duration = Duration::from_millis(500);
 
 /// Sizes are in packets.
 #[derive(Clone)]
 pub(super) struct Yielding {
     gate: Arc<Gate>,
     packet: f64,
+    /// The largest packet that QUIC still sends. It falls back to 1,200 B for good after bursts of loss, as a fade brings.
+    mtu: u16,
     rate: f64,
     queue: Duration,
     first: f64,
@@ -97,6 +99,7 @@ pub(super) struct Yielding {
     filled_at: Option<Instant>,
     /// Since when a queue has stood at the smallest window, and the least round trip since.
     stuck: Option<(Instant, Duration)>,
+    standing: Option<Standing>,
 }
 
 /// One round trip's acknowledgements.
@@ -116,6 +119,7 @@ impl Yielding {
             share: Share::new(gate.clone()),
             gate,
             packet: terms.max_datagram as f64,
+            mtu: terms.max_datagram as u16,
             rate: terms.rate().unwrap_or(UNCAPPED_RATE),
             queue: if terms.carries_log { LOG_QUEUE } else { QUEUE },
             first: if provisioned { f64::INFINITY } else { FIRST },
@@ -140,6 +144,7 @@ impl Yielding {
             limit: None,
             filled_at: None,
             stuck: None,
+            standing: None,
         };
         this.resize(this.first);
         this
@@ -180,7 +185,8 @@ impl Yielding {
         }
     }
 
-    fn end_round(&mut self, now: Instant, round_trip: Duration) {
+    /// Takes the round's least sample, and its `last`.
+    fn end_round(&mut self, now: Instant, round_trip: Duration, last: Duration) {
         self.read_reports(now);
         let ended = std::mem::replace(&mut self.round, Round { began: Some(now), ..Round::default() });
         if ended.fate.flight <= 2.0 * LEAST {
@@ -196,7 +202,18 @@ impl Yielding {
         let queue = self.allowed_queue(now, round_trip.saturating_sub(empty));
         let allowed = empty + queue;
         let stuck = self.stuck.take();
-        if round_trip > allowed && self.window.min(self.flight()) <= LEAST {
+        // A queue that overflows stays level too, whoever fills it.
+        let overflows = self.shallow.is_some() || self.loss.is_suspect() || self.loss.is_on_trial();
+        let (flight, framed) = (self.last_round.fate.flight, self.share.rate() / self.packet);
+        self.standing = (round_trip > allowed && !overflows)
+            .then(|| Standing::after(self.standing, now, [round_trip, last], empty, flight))
+            .flatten();
+        if let Some(foreign) = self.standing.take_if(|standing| standing.is_foreign(now, self.window, framed))
+        {
+            self.base = Some(round_trip.min(foreign.round_trip));
+            self.forget_cuts();
+            self.resize(foreign.flight);
+        } else if round_trip > allowed && self.window.min(self.flight()) <= LEAST {
             let (since, least) =
                 stuck.map_or((now, round_trip), |(since, least)| (since, least.min(round_trip)));
             self.stuck = Some((since, least));
@@ -308,12 +325,16 @@ impl Controller for Yielding {
         self.share.measure(now);
         let round_trip = self.path();
         let sorted = round_trip + self.far.hold + self.near.hold;
-        if self.filled_at.take_if(|at| now - *at > UNUSED + 2 * sorted).is_some() {
+        // Only a round's end shows that it was filled, and a queue makes that late.
+        let round = sorted.max(self.last_round.round_trip.unwrap_or_default());
+        if self.filled_at.take_if(|at| now - *at > UNUSED + 2 * round).is_some() {
             self.resize(self.first);
             self.forget_cuts();
         }
         // What the feed has ceased to send is known to fit. On a long path, doubling up to that would take many seconds.
-        let vacated = self.share.vacated() * round_trip.as_secs_f64() / self.packet;
+        // Under jitter the least round trip is far below the usual one, and the shorter hold makes up for that.
+        let usual = round_trip + self.far.hold.min(self.near.hold);
+        let vacated = self.share.vacated() * usual.as_secs_f64() / self.packet;
         if !self.was_full() && vacated > self.window {
             self.resize(vacated);
         }
@@ -327,15 +348,15 @@ impl Controller for Yielding {
         (self.base, self.queued) = (Some(base), (now - sent).saturating_sub(base + self.far.wait()));
         self.busy = rtt.get().saturating_sub(base).min(MOST_LAG);
         let crossing = base.mul_f64(UNQUEUED / self.delivered.max(1.0));
-        let is_full_size = bytes as f64 > FULL_SIZE * self.packet;
-        if self.was_full() && is_full_size && self.widening.sample(now - sent, base, crossing) {
+        let is_full_size = bytes as f64 > FULL_SIZE * f64::from(self.mtu);
+        if self.was_full() && is_full_size && self.widening.sample(now, now - sent, base, crossing) {
             self.loss.dismiss(now);
             self.forget_cuts();
         }
         self.round.round_trip = Some(round_trip);
         self.round.filled |= !app_limited;
         if self.round.began.is_none_or(|began| sent >= began) {
-            self.end_round(now, round_trip);
+            self.end_round(now, round_trip, now - sent);
         }
         self.count(now, sent, bytes, 0);
     }
@@ -353,7 +374,11 @@ impl Controller for Yielding {
         self.count(now, sent, 0, lost);
     }
 
-    fn on_mtu_update(&mut self, _: u16) {}
+    fn on_mtu_update(&mut self, mtu: u16) {
+        if std::mem::replace(&mut self.mtu, mtu) != mtu {
+            self.widening = Widening::default();
+        }
+    }
 
     fn window(&self) -> u64 {
         let packets = self.limit.map_or(self.window, |limit| limit.clamp(LEAST, self.window));

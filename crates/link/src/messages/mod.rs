@@ -15,6 +15,7 @@ mod reports;
 mod share;
 mod slow;
 mod sorter;
+mod standing;
 mod tls;
 mod transport;
 

@@ -39,6 +39,11 @@ impl Share {
         }
     }
 
+    /// The bytes a second that frames take.
+    pub(super) fn rate(&self) -> f64 {
+        self.rate
+    }
+
     /// The bytes a second that frames have taken, and no longer take.
     pub(super) fn vacated(&self) -> f64 {
         self.peak - self.rate

@@ -1,6 +1,6 @@
 //! What a slow bottleneck asks of messages: even spacing while it lasts, and speed as soon as it ends.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rankcast_wire::Time;
 
@@ -8,6 +8,8 @@ use rankcast_wire::Time;
 pub(super) const SLOW: Duration = Duration::from_millis(1);
 /// Among so many packets, one meets an empty queue and next to no jitter.
 const SPELL: u32 = 50;
+/// A path that carries fewer in this time takes 20 ms for each, which jitter does not hide. Its fade may be over before 50 have crossed.
+const LONGEST_SPELL: Duration = Duration::from_secs(1);
 
 /// Spaces packets evenly. QUIC's own pacer sends at least ten at once, which is more than a slow path may queue. The
 /// loss would keep the window well below what the path holds.
@@ -52,19 +54,28 @@ pub(super) struct Widening {
     /// The least round trip that they took before the last spell, in it, and in this one. Under jitter, the first few
     /// after the end may be only a little quicker, and must not lower the mark that the others are held against.
     least: [Option<Duration>; 3],
-    samples: u32,
+    /// When this spell began, and its samples so far.
+    spell: Option<(Instant, u32)>,
 }
 
 impl Widening {
     /// Takes a full packet's round trip, the path's least, and the `most` that crossing the bottleneck can add, which
     /// tells it from a queue. Returns whether the path has become four times as wide.
-    pub(super) fn sample(&mut self, round_trip: Duration, base: Duration, most: Duration) -> bool {
+    pub(super) fn sample(
+        &mut self,
+        now: Instant,
+        round_trip: Duration,
+        base: Duration,
+        most: Duration,
+    ) -> bool {
         let least = |both: [Option<Duration>; 2]| both.into_iter().flatten().min();
         let [before, last, this] = self.least;
         let this = least([this, Some(round_trip)]);
-        self.samples = (self.samples + 1) % SPELL;
+        let (began, samples) = self.spell.unwrap_or((now, 0));
+        self.spell =
+            Some((began, samples + 1)).filter(|_| samples + 1 < SPELL && now - began < LONGEST_SPELL);
         self.least =
-            if self.samples == 0 { [least([before, last]), this, None] } else { [before, last, this] };
+            if self.spell.is_none() { [least([before, last]), this, None] } else { [before, last, this] };
         let crossing = before.unwrap_or_default().saturating_sub(base);
         (SLOW..=most).contains(&crossing) && 4 * round_trip.saturating_sub(base) < crossing
     }

@@ -5,7 +5,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rankcast_wire::Topic;
 
-use crate::pair::{LANE, Pair, ms};
+use crate::{
+    congestion::trickle,
+    pair::{LANE, Pair, ms},
+};
 
 /// A settled link, whose path then has this delay and jitter in milliseconds, and this loss.
 fn path(delay: u64, jitter: u64, loss: f64) -> Pair {
@@ -76,6 +79,22 @@ fn jitter_of_any_length_does_not_slow_repairs_to_a_crawl() {
         let arrived = run(300);
         assert!(arrived > 2_000, "{jitter} ms, declared: {declared}. {arrived} of 3,000");
     }
+}
+
+#[test]
+fn repairs_take_the_feeds_room_at_once_under_seconds_of_jitter() {
+    let mut pair = Pair::new(|terms| terms.round_trip = ms(4_000));
+    pair.jitter = ms(2_000);
+    pair.run(ms(20_000));
+    // 1,400 kB a second, beside enough small messages to show both ends the jitter.
+    for _ in 0..600 {
+        pair.offer(0, LANE, vec![Bytes::from(vec![0; 1_400]); 100]);
+        (0..2).for_each(|from| _ = pair.send(from, LANE, Topic::Head, "head"));
+        pair.run(ms(100));
+    }
+    pair.ends[1].messages.clear();
+    let (arrived, _) = trickle(&mut pair, 120);
+    assert!(arrived > 12 * 500, "{arrived} kB");
 }
 
 #[test]

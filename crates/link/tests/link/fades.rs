@@ -79,6 +79,35 @@ fn messages_take_the_feeds_room_within_three_round_trips_of_a_fades_end() {
     }
 }
 
+/// A link whose feed has drowned it at 120 kbit/s, where a full packet takes 100 ms.
+fn faded_to_a_trickle() -> Pair {
+    let mut pair = far();
+    feed(&mut pair, 20);
+    (pair.line[0], pair.queue) = (Some(120_000), ms(50));
+    feed(&mut pair, 60);
+    pair
+}
+
+#[test]
+fn padded_pulses_leave_a_trickle_to_messages() {
+    let mut pair = faded_to_a_trickle();
+    trickle(&mut pair, 100);
+    let (arrived, _) = trickle(&mut pair, 1_200);
+    assert!(arrived > 120 * 9, "{arrived} kB");
+}
+
+#[test]
+fn messages_take_the_feeds_room_within_three_round_trips_of_a_trickles_end() {
+    for tenths in [60, 600] {
+        let mut pair = faded_to_a_trickle();
+        trickle(&mut pair, tenths);
+        pair.line[0] = None;
+        trickle(&mut pair, 21);
+        let (arrived, _) = trickle(&mut pair, 10);
+        assert!(arrived > 1_000, "after {tenths}: {arrived} kB");
+    }
+}
+
 #[test]
 fn a_sender_that_seldom_gets_a_processor_makes_up_for_the_gaps_that_it_missed() {
     // A packet takes 4 ms. Two in each turn would be 130 kB a second.
