@@ -1,6 +1,6 @@
 # Losses and late namings under queues of seconds and on starved hosts
 
-**Open.** The shared queue has three causes, of which one is fixed. Those on starved hosts are not traced.
+The shared queue's causes are fixed. **Those on starved hosts are open,** and not traced.
 
 **How it shows.** The second checker's runs F and G on overloaded hosts, and J on shared cores, lost batches and named a liar late: see [starved nodes](../starved-nodes.md). Those runs have not been repeated.
 In the simulator a shared queue of seconds loses hundreds of owed batches, and receivers with 0.07% of a core name a liar after about 25 s. About 100 runs with starved nodes lost no owed batch, so F's and G's losses have no test.
@@ -10,10 +10,36 @@ In the simulator a shared queue of seconds loses hundreds of owed batches, and r
 | cause | state |
 | --- | --- |
 | No handshake could finish over a round trip of more than 3 s. | [Fixed](27-pause-in-handshake.md). That mends one such link, but took this scenario only from 793 owed batches to 769. |
-| Windows of requests go by the declared 2 ms, so about 8 are in flight for a stream of 60 a second. Nonces would time the real round trip, but only in the last quarter of a batch's life, and only up to 3 s. | Open. With 400 ms declared, 88 are lost where 622 were. |
-| A link takes delay that others cause for a queue of its own. It halved its window in each round, from 1,562 packets to 52. | Open. Messages must yield to a queue, and it learns that one is not its own only at 8 packets. |
+| Windows of requests went by the declared 2 ms, so about 8 were in flight for a stream of 60 a second. Nonces timed the real round trip only in the last quarter of a batch's life, and never before the stream's first expiry. | Windows of messages follow it once the node lags by 3 s. So does what a receiver may lack and still keep its feed. |
+| A nonce lives for 3 s, so a longer round trip was never timed. | One that lapses counts for as long as it waited. |
+| A link took delay that others cause for a queue of its own. It halved its window in each round, from 1,562 packets to 52. | A queue that stays level while what is in flight falls by 30% is the path's, and the cuts are undone. |
+| A full window passed for unused, as a round took longer than 2 s and two least round trips. It started afresh in each round. | That wait goes by the last round. |
 
-The live feed would cross any such delay, but goes off as soon as the first jump has taken the links down. The [fixes for deep fades](38-deep-fades.md) changed nothing that stands out of the
-noise: builds with and without them lost 601 to 864. Not tried: keeping the feed on while repair is slower than the stream and no link loses frames.
+| build | seeds that lose owed batches | lost in those |
+| --- | --- | --- |
+| before | 4 of 4 | 190 to 544 |
+| only the level queue | 4 of 4 | 230 to 513 |
+| the level queue, and windows that follow from a lag of 11 s | 4 of 8 | 35 to 262 |
+| and lapsed nonces | 5 of 16 | 12 to 415 |
+| that, but the feed goes by the declared round trip | 4 of 8 | 4 to 458 |
+| that, with patience by the real round trip | 3 of 8 | 22 to 127 |
+| and a longer window earned only by answers | 4 of 8 | 16 to 102 |
+| all four fixes, as built | 0 of 16, of which 12 before the last two holes below were mended | |
 
-**Tests.** `scenarios/failing/shared-queue-of-seconds.toml` and `starved-receivers-name-a-liar.toml`.
+Following from 11 s was too late: the first seconds of short delay went unused, and the oldest requests then spilled to keepers' links, whose windows
+were still 40 packets. Moving them at each probe that won changed nothing. Patience by the real round trip would also let a relay that delays nonces teach a node to wait.
+
+**Holes in the first forms.**
+
+- Lapsed nonces brought the feed back to a link that had faded, where they lapse too. One fade's slowest batch went from 31 to 49 s. A way that has brought no batch for 3 s and its round trip no longer counts as merely long.
+- A round's least sample can be of a far smaller flight than its most, so a link's own queue passed for level. The round's last sample must now agree.
+- Where the link's own frames take 80% of a deep bottleneck, a cut hardly shows. Their wait went from 0.3 to 2.3 s. They now count as in flight.
+
+**Cost.** On a way that is longer than declared, a node that lags asks for up to 12 s of the stream at once, within 48 MB. So it does while no nonce is answered for any other reason.
+Messages yield less to a level queue that others cause. Nothing changes on the wire.
+
+**What is left.** Streams of 20 MB/s or more are repaired by frames, whose windows still follow only near expiry. A link that has just overflowed, or whose frames are most of its traffic, learns of others' delay
+only at 8 packets. A link that never carried the feed starts at 40 packets, however long it is.
+
+**Tests.** `scenarios/shared-queue-of-seconds.toml`, the two of `a_queue_of_seconds_` in `crates/link`, and `crates/order/tests/delivery/expiry_edge.rs`.
+`scenarios/failing/starved-receivers-name-a-liar.toml` shows what is open.

@@ -2,7 +2,8 @@
 //!
 //! On a way that is much longer than declared, a window brings less than the stream. At the edge of expiry it brings
 //! nothing, since each request arrives too late, and so it never grows. Queues lengthen a round trip too, and a window
-//! that always followed it would feed them. So the declared one is used for as long as nothing is at stake.
+//! of frames that always followed it would feed them. So those go by the declared one for as long as nothing is at stake.
+//! Messages yield to a queue, and follow as soon as the node lags.
 
 use rankcast_wire::{Seq, Time};
 
@@ -14,20 +15,29 @@ const PARTS: u32 = 4;
 
 /// Until when windows follow the real round trip.
 #[derive(Default)]
-pub(crate) struct Stretch(Time);
+pub(crate) struct Stretch {
+    all: Time,
+    messages: Time,
+}
 
 impl Stretch {
-    /// Sets [`Routes::stretch`], from when a wanted batch nears its expiry until nothing is wanted.
+    /// Sets [`Routes::stretch`] from when a wanted batch nears its expiry, and [`Routes::message_stretch`] from when one is
+    /// as old as a request's life. Both last until nothing is wanted.
     pub fn update(&mut self, fetcher: &Fetcher<Seq>, heads: &Heads, routes: &mut Routes, now: Time) {
         if let Some(first) = fetcher.first_wanted(..) {
-            let oldest = heads.known(routes).held.start;
-            let at_stake = oldest > 1
-                && first.saturating_sub(oldest) <= routes.batches_in(routes.mesh.retention / PARTS);
-            if at_stake || now < self.0 {
-                self.0 = now + ASK_LIFE;
+            let held = heads.known(routes).held;
+            let at_stake = held.start > 1
+                && first.saturating_sub(held.start) <= routes.batches_in(routes.mesh.retention / PARTS);
+            let lags = held.end.saturating_sub(first) > routes.batches_in(ASK_LIFE);
+            for (until, begins) in [(&mut self.all, at_stake), (&mut self.messages, at_stake || lags)] {
+                if begins || now < *until {
+                    *until = now + ASK_LIFE;
+                }
             }
         }
-        let real = heads.round_trip().filter(|_| now < self.0);
-        routes.stretch = real.map(|real| real.saturating_sub(2 * routes.distance())).unwrap_or_default();
+        [routes.stretch, routes.message_stretch] = [self.all, self.messages].map(|until| {
+            let real = heads.round_trip().filter(|_| now < until);
+            real.map(|real| real.saturating_sub(2 * routes.distance())).unwrap_or_default()
+        });
     }
 }

@@ -29,6 +29,8 @@ pub(super) struct Merge {
     fruitless_since: Option<Time>,
     /// While the feed stands in for such repair: when that began, or the feed last brought a batch.
     standing_in: Option<Time>,
+    /// When a batch last came, by either way.
+    pub arrived: Time,
 }
 
 impl Merge {
@@ -73,7 +75,7 @@ impl Merge {
         now: Time,
     ) {
         // So much is on its way even to a receiver that keeps up by repair.
-        let in_flight = routes.in_flight();
+        let in_flight = routes.in_flight(now.since(self.arrived));
         let unseen = routes.batches_in(UNSEEN);
         let in_seam =
             |run: &Range<Seq>| run.end.min(self.seam.end).saturating_sub(run.start.max(self.seam.start));
@@ -81,7 +83,7 @@ impl Merge {
         if !self.behind {
             self.short_since = self.short_since.or(Some(now)).filter(|_| lacks > in_flight + unseen);
             if overloaded || self.short_since.is_some_and(|since| now >= since + UNSEEN) {
-                *self = Self { behind: true, ..Self::default() };
+                *self = Self { behind: true, arrived: self.arrived, ..Self::default() };
             }
         } else if lacks <= in_flight && newest.end <= newest.start + in_flight + unseen && !overloaded {
             self.behind = false;

@@ -49,6 +49,13 @@ fn a_way_on_which_repair_is_slower_than_the_stream_loses_nothing_of_a_short_outa
     assert_eq!(lost_on_a_longer_way("b--x", ms(1300), secs(20)), 0);
 }
 
+#[test]
+fn a_way_that_takes_longer_than_a_nonce_lives_loses_nothing_of_a_short_outage() {
+    for link in ["b--x", "a--b"] {
+        assert_eq!(lost_on_a_longer_way(link, ms(2000), secs(10)), 0, "{link}");
+    }
+}
+
 /// The only uplink brings heartbeats and the live feed, and no repair.
 #[test]
 fn repair_that_brings_nothing_does_not_keep_the_feed_off() {
