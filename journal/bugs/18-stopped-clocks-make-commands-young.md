@@ -62,7 +62,12 @@ and by one more for a while after each rolling restart. A fresh head is about 15
 its keepers, across a stop of 20 s, was 20 s too young and passed for fresh. A source now lists its stops for good, and a receiver keeps the loosest tie that it has let go.
 The cost is that after five stops in one run, the oldest of the four that are listed holds all earlier ones, however old.
 
-**Left.** An offer that waits on its way while its publisher has had no reading for over 2 s can still look younger by one short stop. That is by reading, and has no test. Short stops of the source together with most of its keepers go unseen, like long ones.
+**A keeper that stopped as well,** found by reading. If the only keeper that ran on stopped for 3 s and the source for 2, between two polls, the source's stop went unseen. A keeper that has provably lost 0.1 s now counts as restarted.
+
+**Left.** Stops of the source and of a keeper between the same two polls cancel each other if they are about as long, and the two cannot tell that from no stop. It takes a second keeper in the head's majority, one that watched, to show it.
+That is the expected failure `nor_does_one_that_stopped_for_just_as_long_as_the_source`. In 800 runs of 25 random stops, restarts and cuts, most stops under 150 ms, three had an age too low, by 35 ms at most. The two that we traced were of this kind.
+
+An offer that waits on its way while its publisher has had no reading for over 2 s can still look younger by one short stop. That is by reading, and has no test.
 Sources and receivers of earlier releases lack these fixes, and below format 3 only the earlier ties count.
 
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.

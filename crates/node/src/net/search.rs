@@ -76,3 +76,32 @@ impl Search {
         self.trial.as_ref().filter(|trial| now < trial.ends).map(|trial| (&trial.terms, trial.ends))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+
+    use super::*;
+
+    /// The seconds of a minute at which a try begins, with a stray from `far` in each.
+    fn tries(far: impl Fn(&Terms) -> SocketAddr, each_second: impl Fn(&mut Search)) -> Vec<u64> {
+        let mesh = Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh();
+        let (node, mut search) = (mesh.node_named("x").unwrap(), Search::default());
+        let link = &Terms::all(&mesh, node)[0];
+        let begins = |&second: &u64| {
+            each_second(&mut search);
+            search.note_stray(&mesh, node, [link.near, far(link)], Time(second * 1_000_000))
+        };
+        (0..60).filter(begins).collect()
+    }
+
+    #[test]
+    fn only_a_node_that_is_cut_off_tries_an_unlisted_address_and_not_again_where_nothing_was_newer() {
+        let unlisted = |link: &Terms| SocketAddr::new(link.far.ip(), 9);
+        assert!((5..=10).contains(&tries(unlisted, |_| {}).len()));
+        assert_eq!(tries(unlisted, Search::note_up), [0; 0]);
+        assert_eq!(tries(|link| link.far, |_| {}), [0; 0]);
+        assert_eq!(tries(unlisted, |search| search.hear(false)), [3]);
+        assert_eq!(tries(unlisted, |search| search.hear(true)), [3]);
+    }
+}

@@ -39,6 +39,11 @@ impl Offset {
         Self { least, most, floor: least, ceiling: most, mark: None, reaches_back: false }
     }
 
+    /// The least that the keeper's own clock has lost, by a poll that started `elapsed` after the last.
+    pub fn lost_by_keeper(&self, next: Self, elapsed: Duration) -> Duration {
+        span(self.least - next.most).saturating_sub(elapsed / DRIFT)
+    }
+
     /// Takes the bounds of a poll that started `elapsed` after the last.
     pub fn follow(&mut self, next: Self, elapsed: Duration) {
         let drift = (elapsed / DRIFT).as_micros() as Micros;
@@ -46,7 +51,7 @@ impl Offset {
         self.floor = least.min(self.floor + drift);
         self.ceiling = most.min(self.ceiling + drift);
         (self.least, self.most) = (next.least.max(least), next.most);
-        // The keeper's own clock has stopped, which must not cancel an earlier stop of the source's.
+        // A short stop of the keeper's own clock must not cancel an earlier stop of the source's.
         if next.most < least {
             self.floor -= most - next.least;
             (self.least, self.mark) = (next.least, None);

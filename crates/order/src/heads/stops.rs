@@ -18,7 +18,7 @@ pub(crate) const MAX_STOPS: usize = 4;
 /// From then on it goes by its own clock, since another may stop together with the source.
 const YOUTH: Duration = Duration::from_secs(2);
 
-/// One run of a keeper.
+/// One run of a keeper, or a part of one between stops of its clock.
 #[derive(Clone, Copy)]
 struct Run {
     keeper: NodeId,
@@ -60,7 +60,10 @@ impl Stops {
     /// poll must follow at once, for the other keepers to watch the time up to a new run's first answer.
     pub fn stamp(&mut self, keeper: NodeId, stamp: Stamp, started: Time, patience: Duration) -> bool {
         let (offset, now) = (Offset::new(stamp, started), started + stamp.within());
-        let known = self.runs.iter().position(|run| run.id == stamp.run);
+        // A keeper whose own clock has stopped was not watching, and may have missed a stop of the source's.
+        let watched_on = |run: &Run| run.offset.lost_by_keeper(offset, started.since(run.last)) <= LEAST_STOP;
+        let known = self.runs.iter().rposition(|run| run.id == stamp.run);
+        let known = known.filter(|&place| watched_on(&self.runs[place]));
         let place = known.unwrap_or(self.runs.len());
         if known.is_none() {
             self.runs.iter_mut().filter(|run| run.keeper == keeper).for_each(|run| run.ended = true);
@@ -94,12 +97,13 @@ impl Stops {
     /// Tells young runs what the others make of the time before their answers.
     fn hand_on(&mut self) {
         for place in 0..self.runs.len() {
-            let Run { id, since, offset, .. } = self.runs[place];
+            let Run { since, offset, .. } = self.runs[place];
             let Some(marked) = offset.marked() else { continue };
-            let others = self.runs.iter().filter(|it| it.id != id && it.offset.reaches_back);
-            let unseen = others.filter(|it| it.last >= marked).map(|it| it.offset.unseen()).min();
+            let others = self.runs[..place].iter().chain(&self.runs[place + 1..]);
+            let vouchers = others.clone().filter(|it| it.offset.reaches_back && it.last >= marked);
+            let unseen = vouchers.map(|it| it.offset.unseen()).min();
             // The tightest may have stopped together with the source.
-            let proofs = self.runs.iter().filter(|it| it.id != id && it.offset.proven() > Duration::ZERO);
+            let proofs = others.filter(|it| it.offset.proven() > Duration::ZERO);
             let unseen = unseen.map(|unseen| proofs.map(|it| it.offset.unseen()).fold(unseen, Duration::max));
             let offset = &mut self.runs[place].offset;
             unseen.into_iter().for_each(|unseen| offset.inherit(unseen));
@@ -110,7 +114,7 @@ impl Stops {
 
     /// By a run that has just answered, the most that the source's clock can have lost beyond the listed stops.
     pub fn unseen(&self, run: u64) -> Duration {
-        self.runs.iter().find(|it| it.id == run).map_or(Duration::ZERO, |run| run.offset.unseen())
+        self.runs.iter().rfind(|it| it.id == run).map_or(Duration::ZERO, |run| run.offset.unseen())
     }
 
     /// Follows the runs on from what is watched, and lists the gaps between them. It ends at one that it may not `pass`.

@@ -394,9 +394,9 @@ fn what_was_dated_by_a_reading_from_before_a_short_stop_keeps_its_age() {
 fn two_keepers_that_keep_restarting_are_no_stop_while_a_far_one_runs_on() {
     let mut world = with_far(&["s-k3"], 200.0);
     world.load(50, 100, secs(3));
-    for keeper in KEEPERS[..2].iter().cycle().take(60) {
-        world.start(keeper);
-        world.run(ms(20));
+    for _ in 0..30 {
+        KEEPERS[..2].iter().for_each(|keeper| world.start(keeper));
+        world.run(ms(40));
     }
     world.run(secs(2));
     world.start("x");
@@ -425,4 +425,36 @@ fn a_long_run_of_restarts_leaves_later_ages_no_looser_for_good() {
     assert!(
         world.clients[x].batches.iter().all(|got| got.age.is_some_and(|age| age < got.latency + ms(300)))
     );
+}
+
+/// The only keeper that is up stops, and then the source does, with no poll between. Returns whether every age holds.
+fn ages_hold_after_stops_in_turn(keepers: Duration, sources: Duration) -> bool {
+    let mut world = World::new(&chain(), 1);
+    ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
+    world.load(50, 100, secs(3));
+    KEEPERS[1..].iter().for_each(|keeper| world.kill(keeper));
+    for (node, span) in [("s-k1", keepers), ("s", sources)] {
+        world.stop(node, span);
+        world.run(span);
+    }
+    KEEPERS[1..].iter().for_each(|keeper| world.start(keeper));
+    world.run(secs(3));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.clients[x].excused_until = Duration::MAX;
+    world.run(secs(4));
+    world.assert_complete(x);
+    world.clients[x].batches.iter().all(|got| got.age.is_none_or(|age| age >= got.latency))
+}
+
+#[test]
+fn a_keeper_whose_own_clock_stopped_does_not_vouch_for_that_time() {
+    assert!(ages_hold_after_stops_in_turn(secs(3), secs(2)));
+}
+
+/// To the two, that is the same as no stop at all.
+#[test]
+#[should_panic(expected = "known bug: two stops hide each other")]
+fn nor_does_one_that_stopped_for_just_as_long_as_the_source() {
+    assert!(ages_hold_after_stops_in_turn(secs(2), secs(2)), "known bug: two stops hide each other");
 }
