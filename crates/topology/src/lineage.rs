@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Format, Hash, Past, PublicKey, Topology, era, handover};
+use crate::{Format, Hash, NodeId, Past, PublicKey, StreamId, Topology, era, handover};
 
 /// Far more versions than anybody signs without applying one, in about a kilobyte.
 const MAX_ANCESTORS: usize = 32;
@@ -14,7 +14,19 @@ pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[P
         // With no room for revocations, giving up a key uses up a link's id. A version that is made from an earlier one
         // then does not descend from this, though one that is made from this may still take the key back.
         let gives_up_a_key = previous.is_some_and(|previous| !keys(previous).is_subset(&keys(topology)));
-        topology.unused.1.0 += u32::from(gives_up_a_key);
+        // So does a source's new key, which that version would not know.
+        let adds_a_signer = previous.is_some_and(|previous| {
+            let is_new =
+                |id, signer| previous.streams.contains_key(&id) && !previous.signers(id).contains(&signer);
+            let mut streams = topology.streams.keys();
+            streams.any(|&id| {
+                topology
+                    .signers(id)
+                    .into_iter()
+                    .any(|signer| signer.0 < previous.unused.0 && is_new(id, signer))
+            })
+        });
+        topology.unused.1.0 += u32::from(gives_up_a_key || adds_a_signer);
         return;
     }
     let mut past = Past { revoked: revoked.iter().copied().collect(), ..Past::default() };
@@ -40,7 +52,7 @@ fn keys(topology: &Topology) -> BTreeSet<PublicKey> {
 }
 
 impl Topology {
-    /// Checks that this version keeps the revocations, ids and eras of an `earlier` one, over any number of
+    /// Checks that this version keeps the revocations, ids, eras and sources' keys of an `earlier` one, over any number of
     /// versions between.
     pub fn descends_from(&self, earlier: &Self) -> Result<(), String> {
         if let Some(key) = earlier.additions.past.revoked.iter().find(|&&key| !self.is_revoked(key)) {
@@ -54,6 +66,13 @@ impl Topology {
             let Some(namesake) = earlier.stream_named(&stream.name) else { continue };
             if u32::from(stream.era) < u32::from(earlier.streams[&namesake].era) + u32::from(namesake != id) {
                 return Err(format!("stream {} would use its numbers again", stream.name));
+            }
+        }
+        // Earlier formats do not show whether a missing key was revoked.
+        for (&id, stream) in self.streams.iter().filter(|_| self.format.min(earlier.format) >= Format::Four) {
+            let (now, before) = (self.signers(id), earlier.signers(id));
+            if let Some((_, key)) = before.difference(&now).find(|&&(_, key)| !self.is_revoked(key)) {
+                return Err(format!("stream {} would lose the batches that key {key} signed", stream.name));
             }
         }
         let forgets = self.unused.0 < unused.0 || self.unused.1 < unused.1 || self.unused.2 < unused.2;
@@ -84,18 +103,16 @@ impl Topology {
         base.links.retain(|id, link| *id >= unused.1 || has(&other.links, id, &link.name, |it| &it.name));
         base.streams.retain(|id, own| *id >= unused.2 || has(&other.streams, id, &own.name, |it| &it.name));
         for (id, stream) in &mut base.streams {
+            // Whatever either side's sources signed stays valid, also under an id that is another node's by now.
+            let held = |&(node, key): &_| {
+                stream.sources.contains(&node) && base.nodes.get(&node).is_some_and(|node| node.key == key)
+            };
+            let signers = &self.signers(*id) | &other.signers(*id);
+            let is_new = |signer: &_| !held(signer) && !stream.former_keys.contains(signer);
+            stream.former_keys.extend(Vec::from_iter(signers.into_iter().filter(is_new)));
             let Some(namesake) = other.stream_named(&stream.name) else { continue };
             stream.era =
                 stream.era.max(other.streams[&namesake].era.saturating_add((namesake != *id).into()));
-            if namesake == *id {
-                let theirs = &other.streams[id];
-                let held = theirs.sources.iter().filter_map(|&node| Some((node, other.key(node)?)));
-                let keys = BTreeSet::from_iter(held.chain(theirs.former_keys.iter().copied()));
-                let is_new = |&(node, key): &_| {
-                    self.key(node) != Some(key) && !stream.former_keys.contains(&(node, key))
-                };
-                stream.former_keys.extend(Vec::from_iter(keys.into_iter().filter(is_new)));
-            }
         }
         let gone = self.streams.iter().chain(&other.streams).filter(|(id, _)| !base.streams.contains_key(id));
         let fresh = era::fresh(self).max(era::fresh(other));
@@ -114,6 +131,13 @@ impl Topology {
         let mut this = Self { version: other.version, ..self.clone() };
         this.additions.past.ancestors.clone_from(&other.additions.past.ancestors);
         this == *other
+    }
+
+    /// Every key that vouches for a stream's stored batches, with the id that it signed as.
+    fn signers(&self, id: StreamId) -> BTreeSet<(NodeId, PublicKey)> {
+        let Some(stream) = self.streams.get(&id) else { return BTreeSet::new() };
+        let held = stream.sources.iter().filter_map(|&node| Some((node, self.key(node)?)));
+        held.chain(stream.former_keys.iter().copied()).collect()
     }
 
     fn as_ancestor(&self) -> (u64, Hash) {

@@ -1,6 +1,6 @@
 //! What a version remembers of those before it.
 
-use rankcast_topology::{Format, Mesh, PublicKey, Sample};
+use rankcast_topology::{Format, Mesh, PublicKey, Role, Sample};
 
 fn sample() -> Sample {
     Sample::new().stream("north", &["r1"]).link("r1", "r2").receiver("sub", &["r2"])
@@ -97,6 +97,47 @@ fn a_merge_descends_from_both_sides_of_any_fork() {
             }
             assert_eq!(merged.node_named("sub"), first.node_named("sub"));
         }
+    }
+}
+
+/// The sample with a new key for its source.
+fn rotating() -> Sample {
+    let mut sample = sample();
+    sample.draft.nodes.iter_mut().find(|node| node.name == "north").unwrap().key = key("new").to_string();
+    sample
+}
+
+#[test]
+fn a_version_that_does_not_know_a_sources_new_key_is_a_fork() {
+    for format in [Format::Two, Format::Three, Format::Four] {
+        let mut first = sample();
+        first.draft.format = Some(format);
+        let first = first.mesh();
+        let rotated = read(&rotating().after(&first));
+        assert_eq!(rotated.descends_from(&first), Ok(()));
+        let stale = sample().after(&sample().after(&first));
+        assert!(stale.descends_from(&rotated).is_err(), "{format:?}");
+
+        // Knowingly, it can be undone, and revoked.
+        let mut undoing = sample();
+        assert_eq!(undoing.after(&rotated).descends_from(&rotated), Ok(()));
+        undoing.draft.revoked.push(key("new").to_string());
+        assert_eq!(undoing.after(&rotated).descends_from(&rotated), Ok(()));
+    }
+}
+
+#[test]
+fn a_merge_keeps_the_key_of_a_source_that_it_adds_anew() {
+    let first = sample().mesh();
+    let mut standby = sample().attach("spare", Role::Source, &["r1", "north-k1", "north-k2", "north-k3"]);
+    standby.draft.streams[0].sources.push("spare".into());
+    let (ours, theirs) = (standby.after(&first), sample().receiver("y", &["r2"]).after(&first));
+    let signer = (ours.node_named("spare").unwrap(), key("spare"));
+    for base in [ours.merged_with(&theirs), theirs.merged_with(&ours)] {
+        let merged = standby.draft.sign(Some(&base), &Sample::key("operator")).unwrap();
+        assert_ne!(merged.node_named("spare"), Some(signer.0));
+        assert_eq!(merged.streams.values().next().unwrap().former_keys, [signer]);
+        assert_eq!([&ours, &theirs].map(|side| merged.descends_from(side)), [Ok(()), Ok(())]);
     }
 }
 
