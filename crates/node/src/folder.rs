@@ -9,7 +9,7 @@ use std::{
 
 use rankcast_topology::{Mesh, NodeId, SecretKey, Signed, Topology, text};
 use rankcast_wire::{decode, encode};
-use rustix::fs::OFlags;
+use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
 use zeroize::Zeroizing;
 
 use crate::{Config, Error};
@@ -97,11 +97,13 @@ fn node_in(mesh: &Mesh, config: &Config) -> Result<NodeId, Error> {
     mesh.node_named(&config.name).ok_or_else(unknown)
 }
 
-/// The folder's current or next key, whichever `mesh` lists for `node`.
+/// The folder's next, previous or current key, whichever `mesh` lists for `node`.
 pub(crate) fn listed_key(folder: &Path, mesh: &Mesh, node: NodeId) -> Result<SecretKey, Error> {
     let listed = |key: &SecretKey| mesh.key(node) == Some(key.public());
-    if let Some(next) = read_key(&folder.join(NEXT_KEY)).ok().filter(listed) {
-        return Ok(next);
+    let mut others =
+        [NEXT_KEY, PREVIOUS_KEY].into_iter().filter_map(|name| read_key(&folder.join(name)).ok());
+    if let Some(other) = others.find(listed) {
+        return Ok(other);
     }
     let key = read_key(&folder.join(KEY))?;
     if !listed(&key) {
@@ -111,43 +113,41 @@ pub(crate) fn listed_key(folder: &Path, mesh: &Mesh, node: NodeId) -> Result<Sec
     Ok(key)
 }
 
-/// Makes the next key the current one, if it is `key`. A crash between the steps is harmless, as
-/// [`listed_key`] tries the next key first.
+/// Makes the next or the previous key the current one, if it is `key`. A crash between the steps is harmless, as
+/// [`listed_key`] tries those first.
 pub(crate) fn promote(folder: &Path, key: &SecretKey) -> Result<(), Error> {
-    let (current, next) = (folder.join(KEY), folder.join(NEXT_KEY));
+    let [current, next, previous] = [KEY, NEXT_KEY, PREVIOUS_KEY].map(|name| folder.join(name));
+    let holds = |file: &&PathBuf| read_key(file).is_ok_and(|found| found.public() == key.public());
+    let Some(listed) = [&next, &current, &previous].into_iter().find(holds).filter(|&file| *file != current)
+    else {
+        return Ok(());
+    };
     let promote = || {
-        if fs::exists(&current)? {
-            fs::rename(&current, folder.join(PREVIOUS_KEY))?;
+        if !fs::exists(&current)? {
+            fs::rename(listed, &current)?;
+        } else if *listed == previous {
+            renameat_with(CWD, &previous, CWD, &current, RenameFlags::EXCHANGE)?;
+        } else {
+            fs::rename(&current, &previous)?;
+            fs::rename(&next, &current)?;
         }
-        fs::rename(&next, &current)?;
         sync_parent(&current)
     };
-    match read_key(&next) {
-        Ok(found) if found.public() == key.public() => promote().map_err(Error::file(&next)),
-        _ => Ok(()),
-    }
+    promote().map_err(Error::file(listed))
 }
 
-/// The keys in a folder. A neighbour with a newer or an older topology may expect any of them.
-pub(crate) struct Keys {
-    /// The next key and the current one, in that order, so that a promotion between the reads hides neither.
-    usable: [Option<SecretKey>; 2],
-    previous: Option<SecretKey>,
-}
+/// The keys in a folder. A neighbour with a newer or an older topology may expect any of them. So a topology may make
+/// any of them the node's too, or its links would work while all that it signed was refused.
+pub(crate) struct Keys([Option<SecretKey>; 3]);
 
 impl Keys {
     pub(crate) fn read(folder: &Path) -> Self {
-        let read = |name| read_key(&folder.join(name)).ok();
-        Self { usable: [NEXT_KEY, KEY].map(read), previous: read(PREVIOUS_KEY) }
+        // In this order, a promotion of the next key between the reads hides none.
+        Self([NEXT_KEY, KEY, PREVIOUS_KEY].map(|name| read_key(&folder.join(name)).ok()))
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &SecretKey> {
-        self.usable().chain(&self.previous)
-    }
-
-    /// Those that a topology may make the node's.
-    pub(crate) fn usable(&self) -> impl Iterator<Item = &SecretKey> {
-        self.usable.iter().flatten()
+        self.0.iter().flatten()
     }
 }
 

@@ -245,7 +245,8 @@ impl World {
     fn adopt(&mut self, node: NodeId, mesh: Mesh) {
         self.lay_links(node, &mesh);
         let host = self.host(node);
-        if let Some(key) = host.next_key.take_if(|key| mesh.key(node) == Some(key.public())) {
+        let listed = |key: &mut SecretKey| mesh.key(node) == Some(key.public());
+        if let Some(key) = host.next_key.take_if(listed).or_else(|| host.previous_key.take_if(listed)) {
             host.previous_key = Some(std::mem::replace(&mut host.key, key));
             host.load_keys();
         }

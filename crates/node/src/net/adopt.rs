@@ -88,7 +88,7 @@ impl Net {
     /// The key that `mesh` lists in place of the node's present one, if that is in its folder or the `saved` one.
     fn new_key(&self, mesh: &Mesh, saved: Option<&SecretKey>) -> Option<SecretKey> {
         let listed = mesh.key(self.shared.node).filter(|&listed| listed != self.key.public())?;
-        saved.into_iter().chain(self.keys.usable()).find(|key| key.public() == listed).cloned()
+        saved.into_iter().chain(self.keys.iter()).find(|key| key.public() == listed).cloned()
     }
 
     fn adopt(&mut self, mesh: Mesh, saved: Option<SecretKey>, local: &mut Worker) {

@@ -83,6 +83,26 @@ fn a_key_rotates_whichever_end_learns_first() {
 }
 
 #[test]
+fn a_node_signs_with_its_previous_key_when_that_is_listed_again() {
+    let mut site = Site::new();
+    let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 1)), site.link("r--x"));
+    let [old, new] = ["x", "new"].map(|name| Sample::key(name).public());
+    folder::write_key(&site.path("x").join(NEXT_KEY), &Sample::key("new")).unwrap();
+    rotate(&mut site, "x");
+    [&r, &x].into_iter().for_each(|node| node.adopt(&site.mesh));
+    x.wait(STREAM, "a start under each key", |seen| seen.keys == [old, new]);
+    site.next_version(|sample| {
+        sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().key = old.to_string();
+        sample.draft.revoked.push(new.to_string());
+    });
+    [&r, &x].into_iter().for_each(|node| node.adopt(&site.mesh));
+    x.wait(STREAM, "a start under the old key", |seen| seen.keys == [old, new, old]);
+    x.reaches(&r, STREAM, link);
+    let read = |name| folder::read_key(&site.path("x").join(name)).ok().map(|key| key.public());
+    eventually("the swap", || [PREVIOUS_KEY, KEY].map(read) == [Some(new), Some(old)]);
+}
+
+#[test]
 fn a_node_whose_key_was_replaced_is_shut_out() {
     let mut site = Site::new();
     let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 1)), site.link("r--x"));
