@@ -14,6 +14,7 @@ every node behind it, though a longer way existed. A sole uplink could show a no
 - An alarm's 10 minutes begin when a monitor's next call reaches the node. Counted from the alarm, they ran out in any longer outage.
 - An alarm is kept in `data/alarm-KIND` until a word with it has left between two calls (`mesh/alarms.rs`), and the next run tells it again. Keeping it for all of its 10 minutes
   would have it logged again at each restart, just as an operator has mended the cause. A failure to save it raises no alarm, which would need saving in turn.
+  Below format 4 it is kept for all 10 even so. A tester found that the file went as soon as any link was up, though the monitor was dead.
 - A call lists the nodes that its monitor does not hear. After two such calls the first relay sends that node's copies by one detour alone, and after two more by the next.
   Moving a pair of detours along failed: a receiver with two uplinks took the good one only every 8 s, and stayed `unheard`.
 - Monitors' calls date each word: see [the fast clock](66-unheard-after-a-fast-clock.md).
@@ -21,7 +22,7 @@ every node behind it, though a longer way existed. A sole uplink could show a no
 **Not chosen.** Flooding the words of nodes that a monitor misses: an overloaded mesh would feed on it. Sending every other word by the detour: a relay that drops words there would
 hide half of them, where it hid none before.
 
-**Left.** Below format 4 nobody calls. There an alarm is only in its node's own log if no monitor is reached within 10 minutes or before a restart, and three relays can hide a node.
+**Left.** Below format 4 nobody calls. There an alarm is only in its node's own log if no monitor is reached within 10 minutes, and three relays can hide a node.
 One monitor's call counts for all. Relays on three ways or more hide a node for about 8 s for each, until the search has passed them.
 A relay on the shortest way that gets its own copy to the detour first, with false links, may hide it for good: that is by reading, and has no test.
 

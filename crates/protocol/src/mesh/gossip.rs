@@ -219,7 +219,7 @@ impl MeshLane {
             let calls = self.me.mesh.format >= Format::Four && !monitors.is_empty();
             let called = if calls { self.calls.renewed } else { out.now };
             self.teller.sent(out.now, called);
-            self.alarms.sent(called, out);
+            self.alarms.sent((calls || monitors.is_empty()).then_some(called), out);
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
 
 use rankcast_protocol::{Input, MeshMessage};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Role, Sample, draft::Capacity};
+use rankcast_topology::{Format, Role, Sample, draft::Capacity};
 use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Time, decode};
 
 use crate::{
@@ -288,6 +288,22 @@ fn an_alarm_reaches_a_monitor_that_was_away_until_its_node_had_restarted() {
 fn restart(rig: &mut Rig, name: &str) {
     rig.world.kill(rig.id(name));
     rig.world.start(rig.id(name));
+}
+
+#[test]
+fn below_format_four_an_alarm_outlasts_its_nodes_restart_for_ten_minutes() {
+    let mut sample = one_relay();
+    sample.draft.format = Some(Format::Three);
+    let mut rig = Rig::new(&sample);
+    ["m", "a"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    rig.wait(30_000);
+    rig.world.start(rig.id("a"));
+    for (wait, shown) in [(30_000, &["not_connected"][..]), (610_000, &[])] {
+        rig.wait(wait);
+        ["x", "m"].into_iter().for_each(|name| restart(&mut rig, name));
+        rig.wait(15_000);
+        assert_eq!(alarms(&mut rig, "x"), shown);
+    }
 }
 
 #[test]
