@@ -127,11 +127,10 @@ impl Group {
     /// A message's sender, the message, and the bytes after it.
     pub fn receive(&self, link: LinkId, bytes: &Bytes, out: &mut Outbox) -> Option<(NodeId, Message, Bytes)> {
         let parsed = self.mesh.neighbour(self.me, link).zip(Message::parse(bytes));
+        let is_source = parsed.as_ref().is_some_and(|(from, _)| self.stream.sources.contains(&from.node));
         let entitled = parsed.filter(|(from, (message, _))| match message {
-            Message::Claim { .. } | Message::Append | Message::Mark(..) | Message::Account(_) => {
-                self.stream.sources.contains(&from.node)
-            }
-            _ => self.stream.keepers.contains(&from.node),
+            Message::Claim { .. } | Message::Append | Message::Mark(..) | Message::Account(_) => is_source,
+            _ => self.stream.keepers.contains(&from.node) || (is_source && message.is_copying()),
         });
         if entitled.is_none() {
             out.count(Counter::Malformed, 1);

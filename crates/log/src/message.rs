@@ -208,6 +208,11 @@ pub struct Shape {
 }
 
 impl Message {
+    /// Whether it is a fetch or answers one. From topology format 4, a source passes those on between keepers.
+    pub fn is_copying(&self) -> bool {
+        matches!(self, Self::Fetch { .. } | Self::Part { .. } | Self::Entries { .. } | Self::Base { .. })
+    }
+
     /// The message's bytes, which frames may be added to.
     pub fn to_vec(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("messages always encode")

@@ -20,6 +20,9 @@ use crate::{
 /// How long a merge may take before operators hear of it, and a peer that has more may be silent before it is given up.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// More incarnations than any keeper has under one version of the topology.
+const RUNS_PER_VERSION: u64 = 1 << 24;
+
 /// A merge under way.
 pub struct Merge {
     began: Time,
@@ -71,7 +74,10 @@ impl Replica {
             self.joined = new.map(|&keeper| (keeper, (group.stream.era, Incarnation::default()))).collect();
         }
         self.joined.retain(|keeper, (era, _)| keepers.contains(keeper) && *era == group.stream.era);
-        let known = |keeper: &NodeId| (*keeper, self.incarnations.get(keeper).copied().unwrap_or_default());
+        // One that replaces another may have been a keeper before, and have missed that it left. It must merge all the same.
+        let count = if replaces { group.mesh.version.saturating_mul(RUNS_PER_VERSION) } else { 0 };
+        let least = Incarnation { count, nonce: 0 };
+        let known = |keeper: &NodeId| (*keeper, self.incarnations.get(keeper).copied().unwrap_or(least));
         self.incarnations = keepers.iter().map(known).collect();
         self.peers.retain(|peer, _| keepers.contains(peer));
         if grows || self.merge.as_ref().is_some_and(|merge| !merge.incarnated) {

@@ -68,7 +68,7 @@ pub struct Replica {
     pub next_beat: Time,
     arrivals: Arrivals,
     /// What the last mark said is committed. It may have overtaken that entry's pieces.
-    marked: (Position, History),
+    pub marked: (Position, History),
     /// Its entries after `commit` are of a history that has lost to another.
     pub forked: bool,
     grant: Option<Grant>,

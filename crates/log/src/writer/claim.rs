@@ -116,6 +116,13 @@ impl Writer {
         self.lacks_witnessed() && self.lead().is_some_and(unfenced)
     }
 
+    /// Whether a majority counts, and yet lacks what this epoch has committed.
+    fn has_outrun_keepers(&self, now: Time) -> bool {
+        self.lead().is_some_and(|lead| {
+            self.roll.present(&self.group, now, |report| lead.pipeline.has_left_behind(report))
+        })
+    }
+
     /// Why it cannot write, if its topology has an earlier era than the log has reached.
     pub(super) fn outdated(&self) -> Option<String> {
         let (ours, reached) =
@@ -159,6 +166,9 @@ impl Writer {
                 self.step_down("another writer has taken the stream", out);
             } else if self.is_forgetful() {
                 self.lose_log(out);
+            } else if self.has_outrun_keepers(out.now) {
+                // Their promises will show whether they have lost those.
+                self.resign("most keepers lack batches that were committed", out);
             } else if !self.is_answered(out.now) {
                 // Keepers' reports wait behind their promises. Another claim would only add to that queue.
                 self.candidacy.until = out.now + span;

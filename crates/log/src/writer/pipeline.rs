@@ -48,6 +48,8 @@ pub struct Pipeline {
     pub next: Option<Seq>,
     /// When the latest mark that a majority has echoed was sent.
     pub confirmed: Option<Time>,
+    /// When it last committed an entry, or had none to commit.
+    pub progressed: Time,
 }
 
 /// The most unsynced bytes that one keeper is sent: enough for a slow sync, and for two round trips, since a loss
@@ -74,6 +76,7 @@ impl Pipeline {
             committed: adopted.index,
             next: None,
             confirmed: None,
+            progressed: Time(0),
         };
         pipeline.push(Body::Open(next), Lineage { before: history, after: history }, next, None);
         pipeline
@@ -224,6 +227,11 @@ impl Pipeline {
             || report.echo.is_some_and(|echo| echo.epoch == self.epoch && echo.beat > now)
     }
 
+    /// Whether a keeper lacks committed entries of this epoch that it can no longer be sent.
+    pub fn has_left_behind(&self, report: &Report) -> bool {
+        self.dropped > self.adopted.index && report.state.tip < self.position(self.dropped)
+    }
+
     /// Takes a keeper's echo, which may show that entries were lost on the way.
     pub fn echoed(&mut self, keeper: NodeId, echo: Echo, out: &mut Outbox) {
         let Some(tip) = echo.short.filter(|_| echo.epoch == self.epoch).map(|tip| self.reach(tip)) else {
@@ -275,7 +283,10 @@ impl Pipeline {
             let held = &mut self.held[(self.committed - self.dropped) as usize];
             self.next = Some(held.next);
             flights.extend(held.commit(out.now));
-            self.committed += 1;
+            (self.committed, self.progressed) = (self.committed + 1, out.now);
+        }
+        if !self.is_committing() {
+            self.progressed = out.now;
         }
         let linked = group.stream.keepers.iter().filter(|&&keeper| group.link_to(keeper).is_some());
         let everywhere = linked.map(|&keeper| self.synced(keeper, roll)).min().unwrap_or(0);

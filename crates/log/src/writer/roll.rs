@@ -112,6 +112,12 @@ impl Roll {
         self.recent(now).map(|(_, report)| report.state.commit).max().unwrap_or_default()
     }
 
+    /// Of the other keepers that are heard, the one with the best log.
+    pub fn best_but(&self, keeper: NodeId, now: Time) -> Option<NodeId> {
+        let others = self.recent(now).filter(|&(other, _)| other != keeper);
+        others.max_by_key(|(_, report)| report.state.tip).map(|(best, _)| best)
+    }
+
     /// Whether a majority counts without these.
     pub fn present_without(&self, keepers: &BTreeSet<NodeId>, group: &Group, now: Time) -> bool {
         self.counting(group, now).filter(|(keeper, _)| !keepers.contains(keeper)).count() >= group.quorum()

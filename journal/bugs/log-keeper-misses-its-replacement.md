@@ -1,0 +1,14 @@
+# A keeper that missed being replaced and brought back counted without merging
+
+A tester suspected it, and a test in virtual time showed it.
+
+**How it showed.** A keeper was cut off while another replaced it, and while that was undone. Its replacement had committed a batch with one of the other two. It and the third then gave that number to another batch.
+
+**Cause.** A keeper merges when its lane starts, and this one's never ended. The others had forgotten its incarnation, and took the old one for new.
+
+**Fix.** When a keeper replaces another, the rest enter it with an incarnation above any from earlier versions of the topology. Sources disregard it, and it merges, until it has a higher one.
+Remembering those that left would not outlast a restart. Having the rest merge would pause commits at every replacement.
+
+**Cost.** A replacement registers twice, and its incarnation takes 3 more bytes in each state.
+
+**Test.** `a_keeper_that_missed_being_replaced_and_brought_back_merges_before_it_counts` in `log/tests/sim/keeping.rs`.
