@@ -22,8 +22,9 @@ Its replacement and the two new keepers were a majority, so one number got two a
 **What is left.** Going from five to three of which one died among the five still halts until that one is back. It and the two that leave are a majority of the five, and may have committed what the others lack. To do without it, a
 keeper that leaves would have to stay and be merged from, and its lane ends with the version that drops it. Going to three that all run works, and `log restart` ends the halt.
 
-The two that remain cannot tell this from a cut behind which the other three go on, so nothing that they do alone is safe. `apply` therefore refuses the step if the monitor shows one of the three as away or behind,
-and as having held a version with five. That leaves a keeper that died in the last 8 s, one that the monitor has never heard, and a version that enters at another node.
+The two that remain cannot tell this from a cut behind which the other three go on, so nothing that they do alone is safe. `apply` therefore refuses the step if the monitor shows one of the three as away,
+and as having held a version with five. If the monitor has never heard it, the step is refused while the five work. That leaves a keeper that died in the last 8 s, a version that enters at another node,
+and one that died among three where another has restarted since. A tester showed that the first form, 81af41c, missed a restarted monitor, and refused the step where it was the cure, as it took a keeper that did not count for one that was away.
 
 | option | why not |
 | --- | --- |

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
 use rankcast_protocol::status::{NodeStatus, State, Status};
-use rankcast_topology::{Mesh, Wiring};
+use rankcast_topology::{Mesh, NodeId, Wiring};
 use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
@@ -187,21 +187,31 @@ impl<'a> Session<'a> {
                     .get(id)
                     .is_some_and(|from| from.era == stream.era && from.keepers.len() > stream.keepers.len())
             };
-            let remains = |node: &&NodeStatus| {
-                shrinks(&self.in_force)
-                    && next.node_named(&node.name).is_some_and(|id| stream.keepers.contains(&id))
+            if !shrinks(&self.in_force) {
+                continue;
+            }
+            let (name, five) = (self.in_force.stream_name(*id), &self.in_force.streams[id].keepers);
+            let among = |keepers: &[NodeId], node: &NodeStatus| {
+                self.in_force.node_named(&node.name).is_some_and(|id| keepers.contains(&id))
             };
-            for node in nodes.iter().filter(remains) {
-                let Some(version) = node.version else { continue };
-                let name = self.in_force.stream_name(*id);
-                let counts =
-                    !node.unheard && node.streams.get(&name).is_some_and(|it| it.state == State::Live);
-                let joined = version == self.in_force.version
-                    || self.desk.history.get(version)?.is_some_and(|theirs| shrinks(&theirs));
+            let counts = |node: &NodeStatus| {
+                !node.unheard && node.streams.get(&name).is_some_and(|it| it.state == State::Live)
+            };
+            let works =
+                nodes.iter().filter(|node| among(five, node) && counts(node)).count() > five.len() / 2;
+            for node in nodes.iter().filter(|node| node.unheard && among(&stream.keepers, node)) {
+                let joined = match node.version {
+                    // In doubt, only a stream that has halted already has anything to gain.
+                    None => works,
+                    Some(version) => {
+                        version == self.in_force.version
+                            || self.desk.history.get(version)?.is_some_and(|theirs| shrinks(&theirs))
+                    }
+                };
                 ensure!(
-                    counts || !joined,
+                    !joined,
                     "nothing was applied: stream {name} would halt, as going to three keepers needs all three, and {} \
-                     is away or does not count. Keep three that are live",
+                     is away. Keep three that run",
                     node.name
                 );
             }

@@ -126,8 +126,24 @@ fn a_stream_is_not_taken_to_three_keepers_of_which_one_died_among_the_five() {
     mesh.grid.write("topology.toml", three);
     let refused = |grid: &Grid| grid.run("topology apply", b"").err.contains("keeper-3 is away");
     eventually("the monitor to miss it", || refused(&mesh.grid));
+    mesh.grid.kill("monitor");
+    mesh.grid.start("monitor");
+    eventually("a monitor that has never heard it to miss it", || refused(&mesh.grid));
     mesh.grid.start("keeper-3");
-    eventually("it to be let through", || mesh.grid.run("topology apply", b"").err.contains("add --yes"));
+    let let_through = |grid: &Grid| grid.run("topology apply", b"").err.contains("add --yes");
+    eventually("it to be let through", || let_through(&mesh.grid));
+
+    // With two lost, one that restarts cannot count, and going to three is the cure.
+    ["keeper-4", "keeper-5", "keeper-1"].into_iter().for_each(|name| mesh.grid.kill(name));
+    mesh.grid.start("keeper-1");
+    eventually("the monitor to show that", || {
+        let status: serde_json::Value = serde_json::from_str(&mesh.grid.ok("status monitor --json")).unwrap();
+        let nodes = status["nodes"].as_array().unwrap();
+        let keeper = nodes.iter().find(|node| node["name"] == "keeper-1").unwrap();
+        keeper["unheard"] == false
+            && keeper["streams"].as_object().unwrap().values().all(|it| it["state"] != "live")
+    });
+    assert!(let_through(&mesh.grid));
 }
 
 #[test]
