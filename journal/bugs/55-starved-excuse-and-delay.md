@@ -33,6 +33,8 @@ named the slow link in 9 of 12 runs, but the sound one too in all 12: the relay 
 was not built. The relay's copies from upstream would then be old, and it would drop its only route for repairs.
 
 **Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. So can the links out of a relay that is short of processor time, or those that are overfilled:
-7 of 38 runs with slow nodes or links and no liar showed some, against 2 on df1fb0e. In 63 drawn scenarios with no liar it was 2 on each. No format changes. 4 KB for each stream at each node. A relay of an older release does not name what starves it until it would have anyway, so its link can be reported for a moment.
+7 of 38 runs with slow nodes or links and no liar showed some, against 2 on df1fb0e. In 63 drawn scenarios with no liar it was 2 on each. No format changes. 4 KB for each stream at each node.
+A relay of an older release does not name what starves it, and a tester saw 2 to 8 of its sound links reported in each of 5 runs with cuts of 2 to 5 s. So below format 4 the word alone holds a charge off for 15 s,
+and a withholder that says it is starved keeps its place that much longer there.
 
 **Tests.** `crates/sim/tests/mesh/withholding.rs`, `only_a_withholders_own_links_are_reported_in_a_generated_mesh`, `scenarios/relay-delays-everything.toml`, and `a_charge_is_withdrawn_at_once_or_it_would_outlast_the_senders_excuse`.

@@ -15,7 +15,7 @@ use rankcast_lab::{
 };
 use rankcast_protocol::{Finding, Findings, Input, MeshMessage, Note, Output, Report};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Role, Sample, StreamId, Verified};
+use rankcast_topology::{Format, Role, Sample, StreamId, Verified};
 use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Topic};
 
 use crate::{
@@ -75,6 +75,17 @@ fn with_excuse(sample: &Sample, cause: Option<(&'static str, Finding)>) -> Rig {
 fn a_relay_that_sends_nothing_and_says_it_is_starved_is_planned_around() {
     let mut rig = with_excuse(&two_paths(), None);
     assert_planned_around(&mut rig);
+    assert_eq!(charged(&rig), ["a>c"]);
+}
+
+#[test]
+fn where_older_releases_may_run_that_word_alone_is_believed_for_a_while() {
+    let mut sample = two_paths();
+    sample.draft.format = Some(Format::Three);
+    let mut rig = with_excuse(&sample, None);
+    rig.load(12_000);
+    assert_eq!(charged(&rig), [""; 0]);
+    rig.load(8000);
     assert_eq!(charged(&rig), ["a>c"]);
 }
 
