@@ -10,8 +10,11 @@ Found by a tester, on real processes.
 **Fix.** The clock stops 1 s after the source last heard a majority of its keepers, and runs on when it hears one again. They need not count: full disks need the clock to run.
 That also stops it through a pause of the source.
 
+**A hole in that,** found by another tester. Keepers whose disks all hang for 40 s go on reporting, and a reader lost 238 to 404 of 1,000. A report now says when its disk hangs, which is known after 5 s, and that keeper is left out.
+Disks that all fail every read, and take every write, still let the clock run: they look like damaged ones, which must not stop expiry for good.
+
 **Not chosen.** Stopping it when no majority confirms the writer. Full keepers confirm nothing, so they would have run their own count ahead of the writer's.
 
 **Cost.** Batches are kept longer by such an outage. Nothing is committed in it, so no disk grows.
 
-**Test.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`.
+**Tests.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`, and the one after it.

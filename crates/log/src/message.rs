@@ -50,6 +50,8 @@ pub struct Trailer {
     /// The history up to a report's tip, or up to what a mark or gossip says is committed.
     pub history: History,
     pub sightings: Vec<(NodeId, Sighting)>,
+    /// In a report, that the keeper's disk hangs, so that it serves nothing.
+    pub hung: bool,
     /// In gossip to a keeper that has joined three, the first incarnation of it that the sender has known since.
     pub first_known: Option<Incarnation>,
     /// In gossip, the sender's peers among three that have not come to count among five through it.

@@ -459,7 +459,11 @@ impl Replica {
         let quiet = out.now.since(self.holder_heard) >= SILENCE;
         self.serial.count += 1;
         let sighted = if hurry { &[][..] } else { &group.stream.keepers };
-        let trailer = Trailer { doubts: self.doubts(), ..group.trailer(state.tip_history, sighted, out.now) };
+        let trailer = Trailer {
+            doubts: self.doubts(),
+            hung: self.store.is_hung(),
+            ..group.trailer(state.tip_history, sighted, out.now)
+        };
         let report =
             (Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial }), trailer);
         if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }

@@ -38,6 +38,8 @@ fn of_majority<T: Ord>(values: impl Iterator<Item = T>, group: &Group) -> Option
 #[derive(Default)]
 pub struct Roll {
     reports: BTreeMap<NodeId, (Report, Time)>,
+    /// When each last reported a disk that does not hang.
+    served: BTreeMap<NodeId, Time>,
     /// The highest fence in recent reports. Sources that went by older ones could each defer to the other.
     pub highest: Fence,
     /// The highest epoch in any report.
@@ -51,7 +53,8 @@ impl Roll {
             .is_some_and(|last| serial.run == last.serial.run && serial.count <= last.serial.count)
     }
 
-    pub fn hear(&mut self, keeper: NodeId, report: Report, now: Time) {
+    pub fn hear(&mut self, keeper: NodeId, report: Report, hung: bool, now: Time) {
+        self.served.extend((!hung).then_some((keeper, now)));
         self.highest_ever = self.highest_ever.max(report.state.fence.epoch);
         self.reports.insert(keeper, (report, now));
         self.highest = self.recent(now).map(|(_, report)| report.state.fence).max().unwrap_or_default();
@@ -67,10 +70,9 @@ impl Roll {
         self.recent(now).any(|(heard, _)| heard == keeper)
     }
 
-    /// Since when a majority has reported, whether or not it counts.
-    pub fn majority_heard(&self, group: &Group) -> Option<Time> {
-        let heard = |keeper| self.reports.get(keeper).map(|&(_, heard)| heard);
-        of_majority(group.stream.keepers.iter().filter_map(heard), group)
+    /// Since when a majority has been heard that can serve batches, whether or not it counts.
+    pub fn majority_served(&self, group: &Group) -> Option<Time> {
+        of_majority(group.stream.keepers.iter().filter_map(|keeper| self.served.get(keeper).copied()), group)
     }
 
     fn recent(&self, now: Time) -> impl Iterator<Item = (NodeId, &Report)> {
