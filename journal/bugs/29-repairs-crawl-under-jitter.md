@@ -31,7 +31,10 @@ It now adds the shorter of the two ends' holds.
 | and the window kept within the sorter | 0 | 44 |
 | and the feed's rate remembered across sessions | 0 | 43 |
 
-**What is left.** In the seed that we traced, the session starts with 40 packets and no room left by frames, and doubling takes 25 s to reach the stream's rate. It lost 243:
+Over seeds 6 to 101, 3 of 96 still lose 389 to 2,345. In the worst, the neighbour's hold settled at 1.5 s, short of the jitter, so the rest passed for a queue. The window stayed near 10,
+which is too few late packets for the hold to grow.
+
+**What is left.** Those seeds. In one that we traced earlier, the session starts with 40 packets and no room left by frames, and doubling takes 25 s to reach the stream's rate. It lost 243:
 `scenarios/failing/slow-start-under-seconds-of-jitter.toml`. Keeping the window within the sorter saved a tenth of the bytes, but failed two seeds of twelve, and was dropped.
 
 **Cost.** On such a path a real loss waits longer. The pulse's format is the same. An older neighbour still sorts for 100 ms, and believes no longer wait, so both ends need the new build to gain.
