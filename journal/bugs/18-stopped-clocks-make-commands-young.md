@@ -64,6 +64,11 @@ The cost is that after five stops in one run, the oldest of the four that are li
 
 **A keeper that stopped as well,** found by reading. If the only keeper that ran on stopped for 3 s and the source for 2, between two polls, the source's stop went unseen. A keeper that has provably lost 0.1 s now counts as restarted.
 
+**A receiver's stop while the whole log restarted,** found by a tester on real processes. A receiver finds its own stop by holding a head against the last tie, through the writer's clock or a keeper's. With a new epoch and new runs
+there was nothing to compare, and batches that waited for a slow reader stayed too young by the stop's 1.5 s. Such a head now counts as a stop of unknown length: earlier ties lapse, waiting batches lose their ages, and lent ones are recalled.
+That costs a slow reader its waiting commands whenever a source and most of its keepers restart together, and below format 3 at every change of writer.
+While no fresh head comes at all, waiting batches keep their ages, since every outage would otherwise make them stale. A stop in that time is found when heads return.
+
 **Left.** Stops of the source and of a keeper between the same two polls cancel each other if they are about as long, and the two cannot tell that from no stop. It takes a second keeper in the head's majority, one that watched, to show it.
 That is the expected failure `nor_does_one_that_stopped_for_just_as_long_as_the_source`. In 800 runs of 25 random stops, restarts and cuts, most stops under 150 ms, three had an age too low, by 35 ms at most. The two that we traced were of this kind.
 

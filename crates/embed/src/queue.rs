@@ -207,8 +207,9 @@ impl Shared {
     /// reach, so their reader has to subscribe again.
     fn lose(&mut self, stream: usize, lost: Duration) {
         for (_, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.stream == stream) {
-            if let Delivery::Batch { age: Some(age), .. } = &mut entry.delivery {
-                *age += lost;
+            if let Delivery::Batch { batch, age, stale } = &mut entry.delivery {
+                *age = age.filter(|_| lost < Duration::MAX).map(|age| age + lost);
+                *stale |= age.is_none() && batch.info().valid_for_ms.is_some();
             }
         }
         if !self.lent.is_empty() {
@@ -446,6 +447,17 @@ mod tests {
         assert!(pop(Take::Lend).is_pending());
         inlet.push(Answer::ClockLost(lost), Time(0));
         assert!(matches!(pop(Take::Lend), Poll::Ready(Err(Error::Interrupted))));
+    }
+
+    #[test]
+    fn a_stop_that_cannot_be_ruled_out_leaves_what_waits_without_an_age() {
+        let queue = Queue::default();
+        let inlet = add(&queue);
+        let waiting = Delivery::Batch { batch: batch(), age: Some(BEHIND), stale: false };
+        inlet.push(Answer::Delivery(waiting), Time(0));
+        inlet.push(Answer::ClockLost(Duration::MAX), Time(0));
+        let popped = queue.poll_pop(Take::Read, Time(0), &mut Context::from_waker(Waker::noop()));
+        assert!(matches!(popped, Poll::Ready(Ok(Entry { delivery: Delivery::Batch { age: None, .. }, .. }))));
     }
 
     #[test]

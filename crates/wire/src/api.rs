@@ -136,7 +136,7 @@ pub enum Answer {
     /// whether or not the lane runs to say so. It comes before any state that rests on it.
     Lease(Time),
     /// To a subscription: the receiver's clock has stood still unnoticed. Add this to the age of any batch
-    /// that has been delivered, and has waited since.
+    /// that has been delivered, and has waited since. [`Duration::MAX`] says that it may have, and makes those ages unknown.
     ClockLost(Duration),
     /// Answers [`Request::Status`], as JSON.
     Status(String),

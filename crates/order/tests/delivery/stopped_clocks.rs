@@ -458,3 +458,30 @@ fn a_keeper_whose_own_clock_stopped_does_not_vouch_for_that_time() {
 fn nor_does_one_that_stopped_for_just_as_long_as_the_source() {
     assert!(ages_hold_after_stops_in_turn(secs(2), secs(2)), "known bug: two stops hide each other");
 }
+
+/// No clock then spans the stop, so nothing can show it, or its length.
+#[test]
+fn a_stop_of_the_receiver_counts_although_the_source_and_all_keepers_restart_meanwhile() {
+    let log = [&KEEPERS[..], &["s"]].concat();
+    for restarted in [&log[..], &log[..3], &log[3..]] {
+        let mut world = World::new(&chain(), 1);
+        let x = world.subscribe("x", Start::At(1));
+        world.load(50, 100, secs(3));
+        world.clients[x].excused_until = Duration::MAX;
+        world.stop("x", ms(1500));
+        world.publish(1, 100);
+        world.run(ms(200));
+        restarted.iter().for_each(|node| world.start(node));
+        world.run(ms(1300));
+        let limit = world.now + secs(2);
+        while world.clients[x].lost.is_empty() {
+            assert!(world.now < limit, "batches that wait are not told of the stop");
+            world.run(ms(10));
+        }
+        // A reader whose batches are recalled reads them again at once.
+        let again = world.subscribe("x", Start::At(1));
+        world.load(50, 100, secs(3));
+        world.assert_complete(again);
+        assert!(matches!(world.clients[x].lost[..], [lost] if lost >= ms(1400)), "{restarted:?}");
+    }
+}
