@@ -55,8 +55,12 @@ We had taken that to mean that no fix was possible. But an age needs only a boun
 
 At first a new run took the tightest of the others' bounds. That was the one of a keeper that had stopped with the source, and after a rolling restart an age was 51 ms too low.
 
-**Cost of that.** Every age is about 2 ms higher, and a slow spell of nonces shows in ages for 2 s longer. Batches from before a receiver's or a source's first 2 s are over look older by the round trip to a majority of the keepers,
-and by one more for a while after each rolling restart. A fresh head is about 15 bytes longer.
+**It made new commands stale,** which a tester found on real processes. A new run took over the others' whole bound and added its own round trip, so nine restarts of keepers 40 ms away left ages 0.4 to 0.7 s too high.
+And a keeper that had been away brought 0.1% of its absence back as doubt: 0.9 s after 900 s, and a false stop after an hour. A new run now takes the bound over without the others' round trip. That is less strict:
+a short stop is missed by as much as answers have since slowed on their way back, beyond the new run's round trip. Drift over a time that others watched is no doubt, and a keeper that returns takes their word as a new run does.
+
+**Cost of that.** Every age is about 2 ms higher, and a slow spell of nonces shows in ages for 2 s longer. Batches from before a receiver's or a source's first 2 s are over look older by the round trip to a majority of the keepers.
+A fresh head is about 15 bytes longer.
 
 **A long halt,** found by a tester on real processes. A source listed a stop for twice the retention time, and a receiver kept its ties for as long. But a batch's retention starts at its commit. One that waited 95 s for
 its keepers, across a stop of 20 s, was 20 s too young and passed for fresh. A source now lists its stops for good, and a receiver keeps the loosest tie that it has let go.

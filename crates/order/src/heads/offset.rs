@@ -44,11 +44,12 @@ impl Offset {
         span(self.least - next.most).saturating_sub(elapsed / DRIFT)
     }
 
-    /// Takes the bounds of a poll that started `elapsed` after the last.
-    pub fn follow(&mut self, next: Self, elapsed: Duration) {
+    /// Takes the bounds of a poll that started `elapsed` after the last. Other keepers have `watched` that much of the time.
+    pub fn follow(&mut self, next: Self, elapsed: Duration, watched: Duration) {
         let drift = (elapsed / DRIFT).as_micros() as Micros;
         let (least, most) = (self.least - drift, self.most + drift);
-        self.floor = least.min(self.floor + drift);
+        // Drift while this keeper was away is no stop, or the others would have found it.
+        self.floor = (self.least + (watched / DRIFT).as_micros() as Micros).min(self.floor + drift);
         self.ceiling = most.min(self.ceiling + drift);
         (self.least, self.most) = (next.least.max(least), next.most);
         // A short stop of the keeper's own clock must not cancel an earlier stop of the source's.
@@ -80,10 +81,10 @@ impl Offset {
         self.mark.map(|(time, _)| time)
     }
 
-    /// By another keeper, the source's clock had lost at most `unseen` by then.
-    pub fn inherit(&mut self, unseen: Duration) {
+    /// By another keeper, the source's clock had lost this much by then.
+    pub fn inherit(&mut self, lost: Duration) {
         let Some((_, least)) = self.mark.take() else { return };
-        let floor = least - unseen.as_micros() as Micros;
+        let floor = least - lost.as_micros() as Micros;
         self.floor = if self.reaches_back { floor.max(self.floor) } else { floor };
         self.reaches_back = true;
     }
@@ -98,7 +99,7 @@ impl Offset {
         span(self.most - self.floor)
     }
 
-    /// The part of that which no quicker answer would take away.
+    /// That, without a poll's round trip. Each keeper adds its own, so this is what a new run takes over.
     pub fn lasting(&self) -> Duration {
         span(self.least - self.floor)
     }

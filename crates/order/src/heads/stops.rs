@@ -10,11 +10,12 @@ use rankcast_wire::Time;
 use super::{
     head::{LEAST_STOP, Stamp, Stop},
     offset::Offset,
+    witness::WATCH,
 };
 
 /// The stops that a head lists. Earlier ones are added to the first.
 pub(crate) const MAX_STOPS: usize = 4;
-/// A keeper's first answers may be slow. For this long, which spans a few polls, it takes the others' word where theirs is tighter.
+/// A keeper's first answers may be slow, also after an absence. For this long, which spans a few polls, it takes the others' word where theirs is tighter.
 /// From then on it goes by its own clock, since another may stop together with the source.
 const YOUTH: Duration = Duration::from_secs(2);
 
@@ -30,6 +31,8 @@ struct Run {
     since: Time,
     /// When the latest poll that it answered started.
     last: Time,
+    /// When its [`YOUTH`] ends.
+    settled: Time,
     offset: Offset,
 }
 
@@ -68,18 +71,31 @@ impl Stops {
         if known.is_none() {
             self.runs.iter_mut().filter(|run| run.keeper == keeper).for_each(|run| run.ended = true);
             let (id, first, since, last) = (stamp.run, started, now, started);
-            self.runs.push(Run { keeper, id, ended: false, first, since, last, offset });
+            self.runs.push(Run {
+                keeper,
+                id,
+                ended: false,
+                first,
+                since,
+                last,
+                settled: now + YOUTH,
+                offset,
+            });
         }
         let run = &mut self.runs[place];
-        run.offset.follow(offset, started.since(run.last));
+        let watched = self.watched.map_or(Duration::ZERO, |watched| watched.min(started).since(run.last));
+        run.offset.follow(offset, started.since(run.last), watched);
+        if started > run.last + WATCH + YOUTH {
+            run.settled = now + YOUTH;
+        }
         let between = self.found.iter().filter(|stop| run.last < stop.before && stop.before <= started);
         run.offset.explain(between.map(|stop| stop.lost).filter(|&lost| lost < Duration::MAX).sum());
         (run.last, run.ended) = (started, false);
-        let is_young = started < run.since + YOUTH;
+        let is_young = started < run.settled;
         if is_young {
             run.offset.mark(now);
         }
-        // Each new run adds a round trip to what may have been lost. Once that is listed, later batches are free of it.
+        // Jitter adds a little, with each new run, to what may have been lost. Once that is listed, later batches are free of it.
         if run.offset.proven() > LEAST_STOP || !is_young && run.offset.lasting() > 2 * patience {
             let lost = run.offset.unseen();
             run.offset.explain(lost);
@@ -101,12 +117,12 @@ impl Stops {
             let Some(marked) = offset.marked() else { continue };
             let others = self.runs[..place].iter().chain(&self.runs[place + 1..]);
             let vouchers = others.clone().filter(|it| it.offset.reaches_back && it.last >= marked);
-            let unseen = vouchers.map(|it| it.offset.unseen()).min();
+            let lost = vouchers.map(|it| it.offset.lasting()).min();
             // The tightest may have stopped together with the source.
             let proofs = others.filter(|it| it.offset.proven() > Duration::ZERO);
-            let unseen = unseen.map(|unseen| proofs.map(|it| it.offset.unseen()).fold(unseen, Duration::max));
+            let lost = lost.map(|lost| proofs.map(|it| it.offset.lasting()).fold(lost, Duration::max));
             let offset = &mut self.runs[place].offset;
-            unseen.into_iter().for_each(|unseen| offset.inherit(unseen));
+            lost.into_iter().for_each(|lost| offset.inherit(lost));
             // What no other has watched is listed as a gap.
             offset.reaches_back |= Some(since) <= self.watched;
         }
@@ -171,5 +187,22 @@ mod tests {
         }
         let [stop] = stops.until(secs(1000))[..] else { panic!("the stop is forgotten") };
         assert_eq!((stop.before, stop.lost.as_secs()), (secs(2), 20));
+    }
+
+    #[test]
+    fn a_keeper_that_was_away_for_hours_brings_no_doubt_back() {
+        let mut stops = Stops::default();
+        for second in 1..20_000 {
+            let started = Time(second * 1_000_000);
+            for keeper in (0..2).filter(|&keeper| keeper == 0 || !(10..19_990).contains(&second)) {
+                // Its clock is fast by 0.01%, and its first answer on returning is slow.
+                let time = Time(started.0 + keeper * second * 100 + 500);
+                let within_us = if (keeper, second) == (1, 19_990) { 300_000 } else { 1000 };
+                let stamp = Stamp { run: keeper, time, within_us };
+                stops.stamp(NodeId(keeper as _), stamp, started, Duration::from_millis(500));
+            }
+            stops.begin(started + Duration::from_millis(1));
+        }
+        assert!(!stops.news && stops.unseen(1) < Duration::from_millis(5), "{:?}", stops.unseen(1));
     }
 }

@@ -485,3 +485,21 @@ fn a_stop_of_the_receiver_counts_although_the_source_and_all_keepers_restart_mea
         assert!(matches!(world.clients[x].lost[..], [lost] if lost >= ms(1400)), "{restarted:?}");
     }
 }
+
+#[test]
+fn restarts_of_keepers_in_turn_add_no_more_than_one_round_trip_to_a_late_receivers_ages() {
+    let mut world = with_far(&KEEPERS, 40.0);
+    world.run(secs(3));
+    for keeper in KEEPERS.iter().cycle().take(9) {
+        world.start(keeper);
+        world.run(secs(4));
+    }
+    world.load(50, 100, secs(1));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.load(50, 100, secs(3));
+    world.run(secs(1));
+    world.assert_complete(x);
+    let excess = world.clients[x].batches.iter().map(|got| got.age.unwrap() - got.latency).max();
+    assert!(excess < Some(ms(130)), "{excess:?}");
+}
