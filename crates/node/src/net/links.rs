@@ -179,7 +179,7 @@ impl Links {
     /// Notes that one of the topology's links is up. Nothing else ends a former one, since a version whose links do
     /// not work can be corrected only by the old ones.
     pub fn note_up(&mut self, link: LinkId, now: Time) {
-        self.search.note_up();
+        self.search.note_up(&self.mesh, self.node, link);
         for former in self.former.iter_mut().filter(|it| now + it.grace() < it.closes) {
             let leads_there =
                 self.mesh.neighbour(self.node, link).is_some_and(|it| it.node == former.far.node);

@@ -1,16 +1,16 @@
 //! Looks for a neighbour at an address that this node's topology does not list.
 //!
 //! A node with an old version may know only addresses that its neighbours have left. They still call it, from their new
-//! ones. So a node that has no link up tries one of its links at the address that calls. The neighbour's key must answer,
+//! ones. So a node that is cut off tries one of its links at the address that calls. The neighbour's key must answer,
 //! and the link then carries only `Hello` and topologies.
 
 use std::{net::SocketAddr, time::Duration};
 
 use rankcast_link::Terms;
-use rankcast_topology::{Mesh, NodeId};
+use rankcast_topology::{LinkId, Mesh, NodeId, Role};
 use rankcast_wire::Time;
 
-/// How long strays must have come with no link up, before each try. Links that work are up well within that, and
+/// How long strays must have come to a node that is cut off, before each try. Links that work are up well within that, and
 /// whoever forges a sender's address gets a few handshakes sent there in that time at most.
 const CUT_OFF: Duration = Duration::from_secs(3);
 /// A try waits this long, and four round trips more, for the neighbour's `Hello`.
@@ -21,7 +21,7 @@ const TRANSFER: Duration = Duration::from_secs(60);
 /// One node's search, under one version.
 #[derive(Default)]
 pub(super) struct Search {
-    /// The first stray since a link was last up, or the last try ended.
+    /// The first stray since a link that leads on was last up, or the last try ended.
     since: Option<Time>,
     trial: Option<Trial>,
     /// How many there have been. Each takes the next link.
@@ -36,10 +36,15 @@ struct Trial {
     answered: bool,
 }
 
+/// Whether a link leads to the rest of the mesh. A receiver or a monitor may be cut off together with its relay.
+fn leads_on(mesh: &Mesh, node: NodeId, link: LinkId) -> bool {
+    mesh.neighbour(node, link).is_some_and(|far| !matches!(far.role, Role::Receiver | Role::Monitor))
+}
+
 impl Search {
     /// One of the topology's links is up.
-    pub fn note_up(&mut self) {
-        self.since = None;
+    pub fn note_up(&mut self, mesh: &Mesh, node: NodeId, link: LinkId) {
+        self.since.take_if(|_| leads_on(mesh, node, link));
     }
 
     /// Notes a datagram that came by no open link. Returns whether a try begins.
@@ -52,7 +57,11 @@ impl Search {
             return false;
         }
         self.since = None;
-        let links = Vec::from_iter(Terms::all(mesh, node).into_iter().filter(|terms| terms.near == near));
+        let links = Vec::from_iter(
+            Terms::all(mesh, node)
+                .into_iter()
+                .filter(|terms| terms.near == near && leads_on(mesh, node, terms.link)),
+        );
         if links.is_empty() || mesh.links.values().flat_map(|link| &link.ends).any(|end| end.address == far) {
             return false;
         }
@@ -84,12 +93,15 @@ mod tests {
     use super::*;
 
     /// The seconds of a minute at which a try begins, with a stray from `far` in each.
-    fn tries(far: impl Fn(&Terms) -> SocketAddr, each_second: impl Fn(&mut Search)) -> Vec<u64> {
+    fn tries(
+        far: impl Fn(&Terms) -> SocketAddr,
+        each_second: impl Fn(&mut Search, &Mesh, &Terms),
+    ) -> Vec<u64> {
         let mesh = Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh();
         let (node, mut search) = (mesh.node_named("x").unwrap(), Search::default());
         let link = &Terms::all(&mesh, node)[0];
         let begins = |&second: &u64| {
-            each_second(&mut search);
+            each_second(&mut search, &mesh, link);
             search.note_stray(&mesh, node, [link.near, far(link)], Time(second * 1_000_000))
         };
         (0..60).filter(begins).collect()
@@ -98,10 +110,10 @@ mod tests {
     #[test]
     fn only_a_node_that_is_cut_off_tries_an_unlisted_address_and_not_again_where_nothing_was_newer() {
         let unlisted = |link: &Terms| SocketAddr::new(link.far.ip(), 9);
-        assert!((5..=10).contains(&tries(unlisted, |_| {}).len()));
-        assert_eq!(tries(unlisted, Search::note_up), [0; 0]);
-        assert_eq!(tries(|link| link.far, |_| {}), [0; 0]);
-        assert_eq!(tries(unlisted, |search| search.hear(false)), [3]);
-        assert_eq!(tries(unlisted, |search| search.hear(true)), [3]);
+        assert!((5..=10).contains(&tries(unlisted, |_, _, _| {}).len()));
+        assert_eq!(tries(unlisted, |search, mesh, it| search.note_up(mesh, it.node, it.link)), [0; 0]);
+        assert_eq!(tries(|link| link.far, |_, _, _| {}), [0; 0]);
+        assert_eq!(tries(unlisted, |search, _, _| search.hear(false)), [3]);
+        assert_eq!(tries(unlisted, |search, _, _| search.hear(true)), [3]);
     }
 }

@@ -259,3 +259,18 @@ fn so_it_does_if_its_link_was_renamed_too() {
     rig.wait(15_000);
     assert_served(&mut rig, "known bug: an old disk knows neither its relay's address nor its link");
 }
+
+#[test]
+fn a_relay_that_was_off_while_its_only_upstream_moved_comes_back_though_its_receiver_is_up() {
+    let mut sample = Sample::new().stream("s", &["a"]).attach("m", Role::Monitor, &["a"]);
+    sample = sample.link("a", "edge").receiver("x", &["edge"]);
+    let mut rig = Rig::new(&sample);
+    rig.world.kill(rig.id("edge"));
+    move_node(&mut sample, "a");
+    rig.change(&sample, "operator");
+    rig.wait(10_000);
+    rig.world.kill(rig.id("a"));
+    rig.world.forget_links(rig.id("a"));
+    ["a", "edge"].iter().for_each(|name| rig.world.start(rig.id(name)));
+    assert_served(&mut rig, "its relay's relay is on another machine");
+}
