@@ -160,8 +160,11 @@ fn no_change_to_what_format_4_adds_passes_or_panics() {
 fn below_format_four_only_a_version_that_knew_of_a_keys_end_takes_it_back() {
     let mut without_operator = sample();
     without_operator.draft.operators = vec![key("next").to_string()];
+    let mut new_source_key = sample();
+    new_source_key.draft.nodes.iter_mut().find(|node| node.name == "north").unwrap().key =
+        key("new").to_string();
     for format in [Format::One, Format::Two, Format::Three] {
-        for mut edited in [revoking(), without_operator.clone()] {
+        for mut edited in [revoking(), without_operator.clone(), new_source_key.clone()] {
             let mut unchanged = sample();
             (unchanged.draft.format, edited.draft.format) = (Some(format), None);
             let first = unchanged.mesh();
