@@ -23,17 +23,25 @@ Counting lateness only at a receiver that lives on repair missed the delayer of 
 **Not chosen.** Believing any excuse for some seconds only: behind a liar with no way round it, every honest link would be reported in turn. Having every relay report a late input:
 a slow mesh would bring plan after plan, though no receiver gained by it. Dating flights by wall clocks, which may be wrong.
 
-**Left.** A delay that stays within the allowance is not reported. This has expected failures:
+**A hole in that fix.** A relay that heard heartbeats only through the delayer had its own link reported and avoided. That needed no liar: a link before it that turned 500 ms slower than declared did the same.
+df1fb0e reported nothing there, and stayed on the slow way, with a p50 of 216 ms where it is now 11. It had two causes, and both cures need format 4.
 
-- A relay that hears heartbeats only through the delayer has its own link reported and avoided. That needs no liar: a link before it that turns 500 ms slower than declared does the same.
-  df1fb0e reported nothing there, and stayed on the slow way, with a p50 of 216 ms where it is now 11.
+- The relay could not tell that its feed was late. A receiver now sends its newest heartbeat to an uplink that is 100 ms behind with them, and relays pass that on while it is news (`order/src/heads/laggards.rs`).
+  It only dates the feed, and stays off the board. It is signed, so a lying receiver cannot make a sound link look late.
+- With that alone the relay named the right link within 25 ms, and the sound one was still reported: the excuse had to leave by the slow link, and a charge waits 400 ms. Now one receiver that charges
+  the relay takes excuses to its other uplinks, 20 a second at most (`Board::courier`). It keeps none, or a stale `down` would misroute its words for good.
 
-**Tried for the first.** Dating a relay's news by how much longer than usual heartbeats take changed nothing, as a flight comes before its heartbeat. Counting every flight as late while they do
+Behind three relays in a row, a link was slowed by 150 to 900 ms at three rates. Of 24 runs, 6 reported a sound link with the first cure alone, and 1 with both.
+
+**Left.** A delay that stays within the allowance is not reported. Below format 4 the hole stays, which an expected failure shows. In that one run, a plan went back to the slow link, the feed stopped for one sample,
+which is too short to name a cause, and the next link was reported for a moment.
+
+**What failed for that hole.** Dating a relay's news by how much longer than usual heartbeats take changed nothing, as a flight comes before its heartbeat. Counting every flight as late while they do
 named the slow link in 9 of 12 runs, but the sound one too in all 12: the relay learns of the delay only after it, and by then its receiver's charge stands. Having receivers pass heartbeats up
-was not built. The relay's copies from upstream would then be old, and it would drop its only route for repairs.
+as ordinary ones was not built. The relay's copies from upstream would then be old, and it would drop its only route for repairs.
 
 **Cost.** A link that is both very lossy and disordered can now show as `withholding` too: one of 69 drawn scenarios did. So can the links out of a relay that is short of processor time, or those that are overfilled:
-7 of 38 runs with slow nodes or links and no liar showed some, against 2 on df1fb0e. In 63 drawn scenarios with no liar it was 2 on each. No format changes. 4 KB for each stream at each node.
+7 of 38 runs with slow nodes or links and no liar showed some, against 2 on df1fb0e. In 63 drawn scenarios with no liar it was 2 on each. Format 4 has two more messages. A receiver whose uplinks differ by over 100 ms sends up to 10 heartbeats a second up the slower, for each stream, and each relay on that side checks them. 4 KB for each stream at each node.
 A relay of an older release does not name what starves it, and a tester saw 2 to 8 of its sound links reported in each of 5 runs with cuts of 2 to 5 s. So below format 4 the word alone holds a charge off for 15 s,
 and a withholder that says it is starved keeps its place that much longer there.
 

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{Format, LinkId, Mesh, NodeId, Rejected, Role, Signed, StreamId, Verified};
+use rankcast_topology::{
+    Format, LinkId, Mesh, Neighbour, NodeId, Rejected, Role, Signed, StreamId, Verified,
+};
 use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
 
 use super::{
@@ -129,14 +131,7 @@ impl Board {
                 return Ok(());
             }
         }
-        let own_links = mesh.neighbours(claimed.node).len();
-        let Findings { links, starved } = &claimed.findings;
-        let modest = links.len() <= 2 * own_links + 8
-            && starved.len() <= 255
-            && links.iter().all(|(_, f)| f.withheld.len() <= 255);
-        let report = signed.verify(|report| {
-            mesh.key(report.node).filter(|_| modest && report.deployment == mesh.deployment)
-        })?;
+        let report = Report::verify(signed, mesh)?;
         self.keep(mesh, report, Some(link), out.now);
         Ok(())
     }
@@ -156,7 +151,10 @@ impl Board {
 
     /// Passes on what is due.
     pub fn flush(&mut self, me: &Identity, out: &mut Outbox) {
-        let held = &mut self.held;
+        let is_excuse =
+            |held: &Held| !held.findings.starved.is_empty() && held.findings == held.report.findings;
+        let excuses = self.unsent.keys().filter_map(|origin| self.held.get(origin)).any(is_excuse);
+        let (courier, held) = (excuses.then(|| self.courier(me)).flatten(), &mut self.held);
         self.unsent.retain(|origin, &mut from| {
             let Some(held) = held.get_mut(origin) else { return false };
             if out.now < held.quiet_until {
@@ -172,8 +170,24 @@ impl Board {
                     out.send_bytes(neighbour.link, Topic::Gossip, message.clone());
                 }
             }
+            if let Some(link) = courier.filter(|_| is_excuse(held)) {
+                out.send(link, Topic::Gossip, &Message::Excuse(held.report.signed().clone()));
+            }
             false
         });
+    }
+
+    /// The link to a receiver that charges this relay, and has another uplink. Whatever delays the relay's feed may
+    /// delay its reports too, so excuses also take the way that the charge took.
+    fn courier(&self, me: &Identity) -> Option<LinkId> {
+        let charges = |far: &&Neighbour| {
+            let mut findings = self.findings_of(&me.mesh, far.node..=far.node);
+            findings.any(|((link, _), finding)| link == far.link && !finding.withheld.is_empty())
+        };
+        let neighbours = me.mesh.neighbours(me.node).iter().filter(|_| me.mesh.format >= Format::Four);
+        let mut able =
+            neighbours.filter(|far| far.role == Role::Receiver && me.mesh.neighbours(far.node).len() > 1);
+        able.find(charges).map(|far| far.link)
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -6,7 +6,8 @@ use rankcast_topology::{Format, Hash, LinkId, NodeId, PublicKey, Role, Signed, V
 use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode, encode};
 
 use super::{
-    MeshLane, forward::Verdict, message::Message, progress::Progress, routes::Routes, versions::Offer,
+    MeshLane, forward::Verdict, message::Message, progress::Progress, report::Report, routes::Routes,
+    versions::Offer,
 };
 use crate::Output;
 
@@ -14,7 +15,7 @@ use crate::Output;
 /// that comes by another.
 const WORK_PER_SECOND: f64 = 4_000.0;
 const WORK_BURST: u64 = 20_000;
-/// What it costs to check or send a proof or a topology.
+/// What it costs to check or send a proof or a topology, or to carry an excuse.
 const HEAVY: u64 = 200;
 /// A lasting fork is reported again this often, which is twice in the time that a monitor shows an alarm.
 const REMIND: Duration = Duration::from_secs(300);
@@ -88,6 +89,7 @@ impl MeshLane {
                 self.board.offer(&self.me.mesh, link, signed, &mut out.io).ok()?;
                 self.review_soon(out.io.now);
             }
+            Message::Excuse(signed) => self.carry_excuse(link, signed, &mut out.io)?,
             Message::Call(signed) => self.calls.offer(&self.me, link, signed, &mut out.io).ok()?,
             Message::WantProof { relay, topology } if self.afford(link, HEAVY, &out.io) => {
                 self.docket.send(relay, topology, link, &mut out.io);
@@ -104,6 +106,21 @@ impl MeshLane {
                 Role::Relay => self.forward(link, monitor, progress, rest, &mut out.io)?,
                 _ => return None,
             },
+        }
+        Some(())
+    }
+
+    /// A receiver keeps no such report, since it would never hear of the next.
+    fn carry_excuse(&mut self, link: LinkId, signed: Signed<Report>, out: &mut Outbox) -> Option<()> {
+        self.role.filter(|&role| role == Role::Receiver)?;
+        if !self.afford(link, HEAVY * work(signed.size()), out) {
+            out.count(Counter::Throttled, 1);
+            return Some(());
+        }
+        let mesh = &self.me.mesh;
+        let report = Report::verify(signed, mesh).ok()?;
+        for far in mesh.neighbours(self.me.node).iter().filter(|far| far.link != link) {
+            out.send(far.link, Topic::Gossip, &Message::Report(report.signed().clone()));
         }
         Some(())
     }

@@ -35,4 +35,6 @@ pub enum Message {
     },
     /// It needs topology format 4.
     Call(Signed<Call>),
+    /// A starved relay's report, for a receiver to take to its other uplinks. It needs topology format 4.
+    Excuse(Signed<Report>),
 }

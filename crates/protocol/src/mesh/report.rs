@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rankcast_plan::Loss;
-use rankcast_topology::{DeploymentId, LinkId, NodeId, Signable, StreamId};
+use rankcast_topology::{DeploymentId, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Verified};
 use rankcast_wire::LinkFault;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,17 @@ pub struct Report {
 }
 
 impl Report {
+    /// Accepts a report that its node signed, and that holds no more than an honest one can.
+    pub(super) fn verify(signed: Signed<Self>, mesh: &Mesh) -> Result<Verified<Self>, Rejected> {
+        signed.verify(|report| {
+            let Findings { links, starved } = &report.findings;
+            let modest = links.len() <= 2 * mesh.neighbours(report.node).len() + 8
+                && starved.len() <= 255
+                && links.iter().all(|(_, f)| f.withheld.len() <= 255);
+            mesh.key(report.node).filter(|_| modest && report.deployment == mesh.deployment)
+        })
+    }
+
     /// The number that follows `last` under a version of the topology.
     pub fn next_number(last: Option<&Self>, version: u64) -> u64 {
         last.map_or(0, |last| last.number).max(version << u32::BITS).saturating_add(1)

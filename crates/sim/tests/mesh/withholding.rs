@@ -229,19 +229,49 @@ fn with_one_way_to_a_relay() -> Sample {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an honest relay's link is reported")]
 fn a_relay_that_hears_only_a_delayer_is_not_reported() {
     let (mut rig, _) = with_liar(&with_one_way_to_a_relay(), delaying(0.8));
     assert_planned_around(&mut rig);
-    assert_eq!(charged(&rig), ["h>r"], "known bug: an honest relay's link is reported");
+    assert_eq!(charged(&rig), ["h>r"], "an honest relay's link is reported");
 }
 
 #[test]
-#[should_panic(expected = "known bug: an honest relay's link is reported")]
 fn a_relay_that_hears_only_by_a_link_that_has_turned_slow_is_not_reported() {
     let mut rig = Rig::new(&with_one_way_to_a_relay());
     rig.load(2000);
     slow_down(&mut rig, ["h", "r"], 500);
+    assert_planned_around(&mut rig);
+    assert_eq!(charged(&rig), ["h>r"], "an honest relay's link is reported");
+}
+
+/// Three relays hear heartbeats only from `h`, and `y` has no other way either.
+fn with_one_way_to_three_relays() -> Sample {
+    let relays = Sample::new().stream("s", &["h", "b"]).link("h", "r1").link("r1", "r2").link("r2", "r3");
+    let relays = relays.link("b", "c").link("c", "d").link("d", "e").link("e", "f");
+    relays.receiver("x", &["r3", "f"]).receiver("y", &["r2"]).attach("m", Role::Monitor, &["b", "f"])
+}
+
+#[test]
+fn relays_in_a_row_that_hear_only_a_delayer_are_not_reported() {
+    let mut shown = Vec::new();
+    for (delay, pause) in [(0.6, 0), (1.5, 0), (0.8, 180), (0.8, 980)] {
+        let (mut rig, _) = with_liar(&with_one_way_to_three_relays(), delaying(delay));
+        rig.wait(5000);
+        for _ in 0..15_000 / (20 + pause) {
+            rig.load(20);
+            rig.wait(pause);
+        }
+        shown.push(charged(&rig));
+    }
+    assert_eq!(shown, [["h>r1"]; 4]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: an honest relay's link is reported")]
+fn a_relay_that_hears_only_a_delayer_is_not_reported_under_format_three() {
+    let mut sample = with_one_way_to_a_relay();
+    sample.draft.format = Some(Format::Three);
+    let (mut rig, _) = with_liar(&sample, delaying(0.8));
     assert_planned_around(&mut rig);
     assert_eq!(charged(&rig), ["h>r"], "known bug: an honest relay's link is reported");
 }
