@@ -17,7 +17,7 @@ pub struct ApiConfig {
     /// The TCP listener, if there is one.
     // On, clients on other machines can connect. Off by default, as it opens a port and needs certificates.
     // Turn it on for such clients, and for those that fail over to another machine. The gain was not
-    // measured. See journal/operations.md.
+    // measured: journal/operations.md has what setting it up showed.
     pub tls: Option<TlsConfig>,
 }
 

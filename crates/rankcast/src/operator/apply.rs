@@ -42,7 +42,7 @@ pub struct ApplyArgs {
     /// Fail unless every node reports it in that time
     // On, success means that every node has the version. Off by default, as a node that is away takes it when
     // it returns. Turn it on before a step that needs it everywhere, such as revoking a key. The gain was not
-    // measured. See journal/bugs/68-apply-reports-a-forked-version.md.
+    // measured: journal/bugs/68-apply-reports-a-forked-version.md has how nodes are counted.
     #[arg(long)]
     all: bool,
     #[command(flatten)]
