@@ -1,7 +1,7 @@
 # Tests that changed after df1fb0e
 
 A second reader compared each changed test, scenario, harness and checker with its earlier form. Changes that only follow a new
-field, argument or name are left out. `checker/` did not change.
+field, argument or name are left out. `checker/` changed only in comments.
 
 ## Weaker, and restored
 
@@ -15,6 +15,13 @@ field, argument or name are left out. `checker/` did not change.
 | `a_second_liar_is_named_while_the_shortest_way_round_it_is_down` | It ran only with quarantine off, where it still needs an inquiry | It runs both ways |
 
 Which seeds fail moves from build to build, so those two expected failures try up to 512, and stop at the first.
+
+## Weaker, as the price of a right answer
+
+| test | what changed | why it stands |
+| --- | --- | --- |
+| `with_a_minority_dead_a_keeper_whose_clock_stood_still…` (ff3e516) | Its freezes of 1.5 and 7 s no longer have to go on. Five keepers now freeze for 0.7 s | Such a freeze cannot be told from a restore that would give a number two contents ([bug 16](bugs/16-restored-memory.md)). A new test demands an alarm and no loss there. df1fb0e went on, so the halt is a cost, and a known issue |
+| `a_client_that_names_no_instance_may_check_what_it_sent…` (b473664) | Its offer is dated, and is made after the check | The undated form sends the same bytes as the proxy's stalled offer, which must not be committed ([bug 2](bugs/02-outcome-not-sent-then-delivered.md)). It is now an expected failure |
 
 ## As strict
 
@@ -38,6 +45,13 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `second-liars-brief.toml` | More errors from the first liar | The earlier form holds too |
 | `outage-131-hops-away.toml`, `proof-too-large-to-send.toml` | Deleted, as such topologies are refused | Each allowed that, and `topology/tests/files.rs` checks the refusals |
 | the seeded `lane` fuzzer | It also starts from spoiled parts | The old inputs stay, with the same checks |
+| `cancelling.rs` (c315d99) | A helper is split, so that an expected failure can judge the wait alone | Its old callers still demand no expiry and under 10 s, on the same seeds. An expiry fails the new test too |
+| `test_interrupts.py` | It also raises inside gRPC, `threading` and futures, and passes over `__del__` | More places, and a swallowed exception no longer ends the search. Our modules had no `__del__`. All threads now share the 30 s to end that each had |
+| `an_order_restarts_the_log_once_though_no_witness_is_left` | It lost its mark, and goes on to a second order | The same steps. Putting the topology back too is a new expected failure |
+| other expected failures that lost their marks after 930b11e | The mark, and `known bug: ` in the message | The same steps and assertions |
+| `put_back.rs` | Nodes' wall clocks can go back, and two tests run both ways | The old cases stay, with an offset of 0 |
+| the simulator's network and keys | A datagram for another link's address arrives there, or is lost, where the simulator panicked. A node takes up its previous key | The runtime does both |
+| `fade-to-a-trickle.toml`, `slow-start-under-seconds-of-jitter.toml` | 48 seeds for 8, and 256 for 96 | They fail less often: 2 or 3 seeds of 16, and 3 of 96. The old seeds still come first, with the same load and words |
 | other scenarios that left `failing/` | Comments | Seeds, loads and limits are the same |
 
 ## Eased, because the test was wrong
