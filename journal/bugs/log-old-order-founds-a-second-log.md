@@ -6,8 +6,8 @@ Found by a tester, on real processes. It is in df1fb0e too.
 
 **Cause.** Any majority with its disks could begin an era of which it knew no epoch. But a majority of three need not overlap that of the five which had begun it.
 
-**Fix.** A bare majority takes only an order that it saw arrive for its present keepers.
+**Fix.** A bare majority takes only an order that it saw arrive for its present keepers. That was [not enough](log-changes-on-one-side-of-a-split.md).
 
-**Cost.** A version that both restarts the log and changes the keepers needs all of them running, or a second order.
+**Cost.** A second order, if the keepers change before the first is carried out.
 
 **Test.** `an_order_that_five_keepers_have_carried_out_is_not_one_for_three_of_them` in `log/tests/sim/keeping.rs`.

@@ -1,9 +1,6 @@
 //! A stream's sources and keepers, as one of them sees them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::{Link, LinkId, Mesh, NodeId, Role, Stream, StreamId};
@@ -12,6 +9,7 @@ use serde::Serialize;
 
 use crate::{
     message::{Message, State, Trailer},
+    roster::Roster,
     sighting::Sightings,
 };
 
@@ -46,8 +44,8 @@ pub struct Group {
     pub id: StreamId,
     pub stream: Stream,
     pub mesh: Mesh,
-    /// This run has seen operators restart the log of these very keepers. Any other order may have been carried out
-    /// before a disk was put back, or by a majority of other keepers.
+    /// This run has seen operators restart the log for these very keepers, and has missed no version since. Any other
+    /// order may have been carried out before a disk was put back, or by other keepers.
     pub ordered: bool,
     pub sightings: Sightings,
     /// When each came up.
@@ -73,8 +71,9 @@ impl Group {
 
     pub fn set_mesh(&mut self, mesh: Mesh) {
         if let Some(stream) = mesh.streams.get(&self.id) {
-            let same = BTreeSet::from_iter(&stream.keepers) == BTreeSet::from_iter(&self.stream.keepers);
-            self.ordered = same && (self.ordered || stream.era > self.stream.era);
+            let stands = self.ordered && self.roster().keepers == stream.keepers.iter().copied().collect();
+            self.ordered =
+                mesh.version.abs_diff(self.mesh.version) <= 1 && (stands || stream.era > self.stream.era);
             self.stream = stream.clone();
             self.mesh = mesh;
             self.sightings.keep_only(&self.stream.keepers);
@@ -87,6 +86,11 @@ impl Group {
         } else {
             self.up.remove(&link);
         }
+    }
+
+    pub fn roster(&self) -> Roster {
+        let keepers = self.stream.keepers.iter().copied().collect();
+        Roster { version: self.mesh.version, era: self.stream.era, keepers, ..Roster::default() }
     }
 
     /// How many keepers are a majority.

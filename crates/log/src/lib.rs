@@ -15,6 +15,10 @@
 //! 5. A writer may then give one position to two entries. So each entry names the history that it follows, and
 //!    whoever speaks of a position says in which history.
 //! 6. A keeper whose clock is behind what others know of it starts again at rule 4.
+//!
+//! And one covers changes of keepers:
+//!
+//! 7. A merge among other keepers than last held the log needs most of those too.
 
 mod bloom;
 mod entry;
@@ -24,6 +28,7 @@ mod keeper;
 mod ledger;
 mod message;
 mod pieces;
+mod roster;
 mod sighting;
 mod store;
 mod writer;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     epoch::{Fence, Position},
     ledger::{Ledger, Receipt},
+    roster::Roster,
     sighting::Sighting,
 };
 
@@ -42,6 +43,10 @@ pub struct State {
     pub tip_history: History,
     #[serde(skip)]
     pub commit_history: History,
+    /// The latest keepers among which any is known to have merged, or that an order gave the log to. It comes last in
+    /// gossip and on disk, where releases before 0.4.0 neither look nor write.
+    #[serde(skip)]
+    pub holders: Roster,
 }
 
 /// What ends a claim, a mark, a report or gossip, where releases before 0.4.0 neither look nor write.
@@ -141,7 +146,7 @@ pub enum Message {
     Mark(Mark, Bequest),
     /// Keeper to source, after each sync and at each beat.
     Report(Report),
-    /// Keeper to keeper, at each beat. A [`Bequest`] may follow, and only then a [`Trailer`].
+    /// Keeper to keeper, at each beat. A [`Bequest`] may follow, and only then a [`Trailer`] and the holders.
     Gossip(State),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
     /// If the answer's parts may come as frames, `label` is the epoch to label them with. Their indices count from 1.

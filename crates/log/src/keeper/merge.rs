@@ -15,6 +15,7 @@ use crate::{
     epoch::{self, Position},
     group::{Group, SILENCE},
     message::{Account, Incarnation, State, Trailer},
+    roster::Roster,
 };
 
 /// How long a merge may take before operators hear of it, and a peer that has more may be silent before it is given up.
@@ -56,6 +57,10 @@ impl Replica {
     pub fn regroup(&mut self, group: &Group, out: &mut Outbox) {
         let keepers = &group.stream.keepers;
         self.sources.extend(&group.stream.sources);
+        if group.ordered && !self.fence.reached(group.stream.era) {
+            self.holders = group.roster();
+        }
+        self.holders.follow(&group.roster());
         // A majority of three need not overlap a majority of the five before.
         if keepers.len() < self.incarnations.len() {
             self.merge = Some(Merge::new(out.now));
@@ -63,7 +68,9 @@ impl Replica {
         let grows = keepers.len() > self.incarnations.len();
         let stayed = keepers.iter().filter(|keeper| self.incarnations.contains_key(keeper)).count();
         let replaces = stayed < keepers.len().min(self.incarnations.len());
-        let among_three = if grows && self.merge.is_none() {
+        // A bare majority may have carried out an order that this keeper missed, and among other keepers.
+        let missed_order = self.has_missed_order(group);
+        let among_three = if grows && self.merge.is_none() && !missed_order {
             self.incarnations.keys().copied().collect()
         } else {
             Vec::new()
@@ -80,7 +87,7 @@ impl Replica {
         let known = |keeper: &NodeId| (*keeper, self.incarnations.get(keeper).copied().unwrap_or(least));
         self.incarnations = keepers.iter().map(known).collect();
         self.peers.retain(|peer, _| keepers.contains(peer));
-        if grows || self.merge.as_ref().is_some_and(|merge| !merge.incarnated) {
+        if grows || missed_order || self.merge.as_ref().is_some_and(|merge| !merge.incarnated) {
             self.reincarnate(Incarnation::default(), group, out);
             self.merge = self.merge.take().map(|merge| Merge { among_three, ..merge });
         }
@@ -174,6 +181,8 @@ impl Replica {
             }
         }
         self.oldest = self.oldest.max(state.oldest);
+        self.holders.join(&state.holders);
+        self.holders.follow(&group.roster());
         let commit = (state.commit, state.commit_history);
         self.learn_commit(commit);
         let registered = self.has_registered(from, state, group);
@@ -202,6 +211,16 @@ impl Replica {
         targets
             .filter_map(|(&peer, target)| Some((peer, &self.peers.get(&peer)?.state, target)))
             .filter(|&(peer, state, _)| self.has_registered(peer, state, group))
+    }
+
+    /// Whether a peer that runs knows more than `tip` to be committed.
+    pub fn lags(&self, tip: Position, now: Time) -> bool {
+        self.peers.values().any(|peer| peer.state.commit > tip && now.since(peer.heard) < PATIENCE)
+    }
+
+    /// Whether the log has yet to be restarted by an order that no keeper is known to have seen come.
+    fn has_missed_order(&self, group: &Group) -> bool {
+        self.fence.epoch > 0 && epoch::era(self.fence.epoch).max(self.holders.era) < group.stream.era
     }
 
     /// Ends the merge, if enough is merged.
@@ -234,11 +253,10 @@ impl Replica {
         // Until a source has claimed an epoch in this era, there is nothing of it to have lost. All
         // keepers together can tell that. So can a majority that kept its disks, if an operator
         // has given up on the rest, and none of those turns out to run and have more.
-        let is_ahead = |peer: &Peer| peer.state.commit > tip && out.now.since(peer.heard) < PATIENCE;
         let by_order = group.ordered
             && whole + usize::from(self.whole) >= quorum
             && out.now.since(began) >= SILENCE
-            && !self.peers.values().any(is_ahead);
+            && !self.lags(tip, out.now);
         let founding = !self.fence.reached(era) && (everyone || by_order);
         let cover = self.merge.as_ref().and_then(|merge| merge.doubt.as_ref()?.cover(&self.sources, began));
         let vouched = cover.filter(|writer| {
@@ -253,7 +271,12 @@ impl Replica {
             && merged.iter().any(|(peer, ..)| {
                 self.peers[peer].unmoved.iter().any(|third| self.unmoved.contains_key(third))
             });
-        if !covered && !joining && !grown && !undone && !founding && vouched.is_none() {
+        let enough = covered || joining || grown || founding || vouched.is_some();
+        // All of that takes these keepers to hold the log. If others did last, a majority of those may be going on.
+        let disks = merged.iter().filter(|(_, _, target)| target.whole).map(|&(peer, ..)| peer);
+        let disks = disks.chain(self.whole.then_some(group.me));
+        let handed_on = self.holders.keepers == group.roster().keepers || self.holders.is_covered_by(disks);
+        if !(undone || enough && handed_on) || self.has_missed_order(group) {
             return;
         }
         let latest = self.peers.values().map(|peer| (peer.state.commit, peer.state.commit_history));
@@ -265,6 +288,7 @@ impl Replica {
             group.alarm("disk_refilled", detail, out);
         }
         (self.merge, self.whole) = (None, true);
+        self.holders.join(&group.roster());
         // What had expired has lingered at its peers. Keepers refilled in turn would pass it round for ever.
         self.lingering.push_front((out.now, self.oldest));
     }
@@ -286,7 +310,14 @@ impl Replica {
         };
         let obstacles: Vec<_> = group.peers().filter_map(obstacle).collect();
         let counting = self.answers(group).filter(|(_, _, target)| target.counts).count();
-        let why = if obstacles.is_empty() || counting >= group.quorum() {
+        let Roster { keepers, .. } = group.roster();
+        let why = if self.holders.keepers != keepers && !self.holders.is_covered_by(keepers) {
+            "too many of the keepers that last held the log have been dropped. List them again, or else run \
+             `rankcast log restart`"
+                .into()
+        } else if obstacles.is_empty() && self.has_missed_order(group) {
+            "no keeper saw the last order come, so it may have been carried out. Run `rankcast log restart` again".into()
+        } else if obstacles.is_empty() || counting >= group.quorum() {
             "it is still copying the log from the others".into()
         } else {
             format!("{}. If that cannot be mended, run `rankcast log restart`", obstacles.join(", and "))

@@ -18,6 +18,7 @@ use crate::{
     group::{BEAT, Group, SILENCE},
     message::{Bequest, Echo, Incarnation, Mark, Message, Promise, Report, Serial, State, Trailer},
     pieces::Arrivals,
+    roster::Roster,
     store::{Label, Loaded, Sizing, Store, token},
 };
 
@@ -50,6 +51,8 @@ pub struct Replica {
     pub fence: Fence,
     pub incarnations: BTreeMap<NodeId, Incarnation>,
     pub whole: bool,
+    /// See [`State::holders`].
+    pub holders: Roster,
     /// The index up to which the log is known to be committed.
     pub commit: u64,
     pub oldest: Seq,
@@ -94,7 +97,11 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(label: Label, loaded: Loaded, mut rng: ChaCha8Rng, now: Time) -> Self {
-        let State { incarnations, fence, whole, commit, oldest, .. } = loaded.state.clone();
+        let State { incarnations, fence, whole, commit, oldest, mut holders, .. } = loaded.state.clone();
+        // Releases before 0.4.0 stored only the keepers that they last saw.
+        if holders.keepers.is_empty() && whole {
+            (holders.era, holders.keepers) = (loaded.state.era, incarnations.keys().copied().collect());
+        }
         let commit = if loaded.index.holds(commit) { commit.index } else { 0 };
         let mut catch_up = CatchUp::default();
         loaded.missing.iter().for_each(|&at| catch_up.note_damage(at, now));
@@ -105,6 +112,7 @@ impl Replica {
             fence,
             incarnations,
             whole,
+            holders,
             commit,
             oldest: oldest.max(1),
             peers: BTreeMap::new(),
@@ -173,6 +181,12 @@ impl Replica {
             }
             Message::Gossip(mut state) => {
                 let trailer = decode::<(Bequest, Trailer)>(&rest).map(|(_, trailer)| trailer);
+                state.holders = match decode::<(Bequest, Trailer, Roster)>(&rest) {
+                    Some((.., holders)) => holders,
+                    // An earlier release may have merged among these.
+                    None if state.counts && group.agrees(&state) => group.roster(),
+                    None => Roster::default(),
+                };
                 let first_known = trailer.as_ref().and_then(|trailer| trailer.first_known);
                 let unmoved = trailer.as_ref().map(|trailer| trailer.unmoved.clone()).unwrap_or_default();
                 state.commit_history = self.take_trailer(trailer, group, out);
@@ -384,6 +398,7 @@ impl Replica {
             incarnations: self.incarnations.clone(),
             fence: self.fence,
             whole: self.whole,
+            holders: self.holders.clone(),
             counts: self.merge.is_none(),
             tip: self.store.index().tip(),
             commit: self.committed(),
@@ -419,7 +434,11 @@ impl Replica {
         // An order may have set aside the disks that overruled this one's last entries, so a new era
         // keeps only what is known to be committed.
         let index = self.store.index();
-        let upto = if era(index.tip().epoch) == era(fence.epoch) { index.tip().index } else { self.commit };
+        let restarts = era(index.tip().epoch) != era(fence.epoch);
+        if restarts && self.lags(index.tip(), out.now) {
+            return;
+        }
+        let upto = if restarts { self.commit } else { index.tip().index };
         let receipts =
             index.receipts(upto).take(PROMISED_RECEIPTS).map(|(seq, receipt)| (seq, receipt.clone()));
         let promise =
@@ -439,8 +458,9 @@ impl Replica {
         let unmoved = self.unmoved.keys().copied().collect();
         let trailer =
             Trailer { first_known, unmoved, ..group.trailer(state.commit_history, &[group.me, to], out.now) };
+        let holders = state.holders.clone();
         match self.store.bequest() {
-            Some(bequest) => group.send(to, &(Message::Gossip(state), bequest, trailer), out),
+            Some(bequest) => group.send(to, &(Message::Gossip(state), bequest, trailer, holders), out),
             None => group.send(to, &Message::Gossip(state), out),
         }
     }

@@ -371,7 +371,9 @@ impl Store {
         let bequest = self.bequest.clone().filter(|_| due);
         active.bequeathed = bequest.as_ref().map(|left| (active.len, left.rank())).or(active.bequeathed);
         let start = active.len - self.waiting_bytes;
-        let record = (Record::State(state), Some(Seal { bequest, start, ..active.sealer.seal(active.len) }));
+        let (seal, holders) =
+            (Seal { bequest, start, ..active.sealer.seal(active.len) }, state.holders.clone());
+        let record = (Record::State(state), Some(seal), holders);
         let end = active.len as usize + frame(&record).len();
         let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
         let padding = Bytes::from_static(&PADDING[..padding]);

@@ -467,7 +467,7 @@ fn run_with_five_and_back(seed: u64) {
     chaos.converge();
 }
 
-fn run_seeds(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
+pub fn run_seeds(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {

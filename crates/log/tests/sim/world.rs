@@ -274,14 +274,20 @@ impl World {
 
     /// The same, for a change to anything.
     pub fn amend(&mut self, change: impl FnOnce(&mut Topology)) {
+        self.sign(change);
+        (0..self.hosts.len()).for_each(|host| self.spread_mesh(host));
+    }
+
+    /// Signs a new topology, and gives it to nobody.
+    pub fn sign(&mut self, change: impl FnOnce(&mut Topology)) {
         let mut topology = Topology::clone(&self.mesh);
         topology.version += 1;
         change(&mut topology);
         self.mesh = Mesh::new(Verified::sign(topology, &Sample::key("operator")));
-        (0..self.hosts.len()).for_each(|host| self.spread_mesh(host));
     }
 
-    fn spread_mesh(&mut self, host: usize) {
+    /// Gives a host the newest topology, soon.
+    pub fn spread_mesh(&mut self, host: usize) {
         let at = self.now + ms(self.rng.random_range(0..200));
         self.schedule(at, host, Input::Mesh(self.mesh.clone()));
     }

@@ -1,0 +1,213 @@
+//! Keepers that are changed on one side of a split.
+
+use rand::{RngExt, seq::IndexedRandom};
+use rankcast_topology::Stream;
+use rankcast_wire::api::Request as Ask;
+
+use crate::{
+    chaos::run_seeds,
+    keeping::{busy, flows},
+    publisher::{Load, publish},
+    restoring::{offer, split, take_over},
+    world::{KEEPER, SOURCE, STANDBY, STREAM, World, ms},
+};
+
+/// Gives these hosts the newest topology. A keeper's lane runs only while that lists it.
+fn hand_over(world: &mut World, hosts: &[usize]) {
+    for &host in hosts {
+        let runs = host < KEEPER || world.keepers().contains(&host);
+        if !runs {
+            world.kill(host);
+        } else if world.hosts[host].process.is_some() {
+            world.spread_mesh(host);
+        } else {
+            world.hosts[host].mesh = world.mesh.clone();
+            world.start(host);
+        }
+    }
+    world.run(ms(200));
+}
+
+/// Signs a version that reaches only one side.
+fn order_on(world: &mut World, side: &[usize], change: impl FnOnce(&mut Stream)) {
+    world.sign(|topology| change(topology.streams.get_mut(&STREAM).unwrap()));
+    hand_over(world, side);
+}
+
+/// The same, for one that lists these keepers.
+fn regroup_on(world: &mut World, side: &[usize], keepers: &[usize]) {
+    let keepers = keepers.iter().map(|&host| world.hosts[host].node).collect();
+    order_on(world, side, |stream| stream.keepers = keepers);
+    world.run(ms(1500));
+}
+
+fn keepers<const N: usize>() -> [usize; N] {
+    std::array::from_fn(|keeper| KEEPER + keeper)
+}
+
+fn everyone(world: &World) -> Vec<usize> {
+    [SOURCE, STANDBY].into_iter().chain(KEEPER..world.hosts.len()).collect()
+}
+
+#[test]
+fn two_of_five_are_no_majority_for_going_to_three_and_then_replacing_or_refilling_the_third() {
+    let [_, _, c, d, e, f] = keepers();
+    for (third, restart) in [(f, false), (f, true), (c, false)] {
+        let (world, load) = &mut busy(5);
+        load.finish(world);
+        let side = [STANDBY, d, e, f];
+        split(world, &side);
+        let seq = offer(world, SOURCE, "p", 1).unwrap();
+        regroup_on(world, &side, &[c, d, e]);
+        for host in [d, e].into_iter().filter(|_| restart) {
+            world.cut_power(host);
+            world.start(host);
+        }
+        let side = [STANDBY, d, e, third];
+        world.wipe(third);
+        split(world, &side);
+        regroup_on(world, &side, &[third, d, e]);
+        take_over(world);
+        assert_eq!(offer(world, STANDBY, "q", 1), None);
+
+        world.cut.clear();
+        regroup_on(world, &everyone(world), &keepers::<5>());
+        take_over(world);
+        assert_eq!(offer(world, STANDBY, "q", 1), Some(seq + 1));
+    }
+}
+
+/// A stream with three keepers, and three spares that have empty disks.
+fn with_three_spares() -> (World, Load) {
+    let (mut world, mut load) = busy(5);
+    load.finish(&mut world);
+    let all = everyone(&world);
+    regroup_on(&mut world, &all, &keepers::<3>());
+    (KEEPER + 3..KEEPER + 5).for_each(|host| world.wipe(host));
+    (world, load)
+}
+
+#[test]
+fn a_keeper_that_missed_an_order_does_not_carry_it_out_again_with_new_peers() {
+    let [a, b, c, d, e] = keepers();
+    let (world, load) = &mut with_three_spares();
+    let side = [STANDBY, c, d, e];
+    split(world, &side);
+    order_on(world, &[SOURCE, a, b], |stream| stream.era += 1);
+    assert!(offer(world, SOURCE, "p", 1).is_some());
+    regroup_on(world, &side, &[d, b, c]);
+    regroup_on(world, &side, &[d, e, c]);
+    take_over(world);
+    assert_eq!(offer(world, STANDBY, "q", 1), None);
+    world.kill(SOURCE);
+    order_on(world, &side, |stream| stream.era += 1);
+    take_over(world);
+    assert!(flows(world, load));
+}
+
+#[test]
+fn nor_do_keepers_that_all_missed_it_and_are_listed_again() {
+    let [a, b, c, d, e] = keepers();
+    let (world, _) = &mut busy(5);
+    let side = [STANDBY, d, e];
+    split(world, &side);
+    regroup_on(world, &side, &[c, d, e]);
+    order_on(world, &side, |stream| stream.era += 1);
+    world.run(ms(1500));
+    take_over(world);
+    assert!(offer(world, STANDBY, "q", 1).is_some());
+    regroup_on(world, &[SOURCE, a, b, c], &[a, b, c, d, e]);
+    world.run(ms(5000));
+    assert_eq!(offer(world, SOURCE, "p", 1), None);
+    regroup_on(world, &[SOURCE, a, b, c], &[a, b, c]);
+    assert_eq!(offer(world, SOURCE, "p", 1), None);
+}
+
+#[test]
+fn an_order_may_replace_all_keepers_but_one() {
+    let (world, load) = &mut with_three_spares();
+    let three = Vec::from_iter((KEEPER + 2..KEEPER + 5).map(|host| world.hosts[host].node));
+    order_on(world, &everyone(world), |stream| (stream.keepers, stream.era) = (three, 1));
+    assert!(flows(world, load));
+}
+
+/// A step that a version may take: to three or five keepers, or to another in place of one.
+fn next_keepers(world: &mut World, side: &[usize]) -> Vec<usize> {
+    let mut keepers = world.keepers();
+    let mut spares = Vec::from_iter((KEEPER..world.hosts.len()).filter(|host| !keepers.contains(host)));
+    let (leave, join) = match (world.rng.random_bool(0.5), keepers.len()) {
+        (true, _) => (1, 1),
+        (false, 3) => (0, 2),
+        (false, _) => (2, 0),
+    };
+    // Operators mostly drop those that they cannot reach, and add those that they can.
+    let mut take = |from: &mut Vec<usize>, near: bool| {
+        let weight = |host: &usize| if side.contains(host) == near { 8 } else { 1 };
+        let host = *from.choose_weighted(&mut world.rng, weight).unwrap();
+        from.retain(|&other| other != host);
+        host
+    };
+    (0..leave).for_each(|_| _ = take(&mut keepers, false));
+    keepers.extend((0..join).map(|_| take(&mut spares, true)));
+    keepers
+}
+
+/// Both sources try to take over and to publish, while keepers are changed and orders given. No disk in use is lost.
+fn run_with_changes_on_one_side(seed: u64) {
+    let (world, all) =
+        (&mut World::new(seed, 5), Vec::from_iter([SOURCE, STANDBY].into_iter().chain(keepers::<6>())));
+    world.run(ms(500));
+    let mut sides = [all.clone(), Vec::new()];
+    for step in 0..14 {
+        if world.rng.random_bool(0.3) {
+            let is_near = |&host: &usize| host == STANDBY || (host != SOURCE && world.rng.random_bool(0.5));
+            sides = all.iter().copied().partition::<Vec<_>, _>(is_near).into();
+            split(world, &sides[0]);
+        }
+        let side = sides[usize::from(world.rng.random_bool(0.15))].clone();
+        match world.rng.random_range(0..10) {
+            0 => order_on(world, &side, |stream| stream.era += 1),
+            1 => hand_over(world, &side),
+            _ => {
+                let new = next_keepers(world, &side);
+                // Keepers that are all new cannot tell that the stream is not.
+                if new.iter().any(|&host| world.extent(host).is_some_and(|extent| extent.next > 1)) {
+                    regroup_on(world, &side, &new);
+                }
+            }
+        }
+        for source in [SOURCE, STANDBY] {
+            world.ask(source, |ticket| Ask::Takeover { ticket });
+            world.run(ms(700));
+            world.ask(source, |ticket| Ask::Publish {
+                ticket,
+                publish: publish(&format!("p{step}-{source}"), 1),
+            });
+            world.run(ms(700));
+        }
+    }
+}
+
+#[test]
+fn no_changes_of_keepers_or_orders_on_one_side_give_a_number_two_contents() {
+    run_seeds("0..64", run_with_changes_on_one_side);
+}
+
+#[test]
+fn nor_does_a_dropped_keeper_stand_in_for_one_that_may_have_replaced_it() {
+    let [a, b, c, d, e, f] = keepers();
+    let (world, load) = &mut busy(5);
+    load.finish(world);
+    // The new keeper ends its merge just after it has lost touch with the first two, so they never hear of that.
+    split(world, &[f, STANDBY]);
+    regroup_on(world, &everyone(world), &[a, b, c, d, f]);
+    split(world, &[a, b, f]);
+    world.run(ms(500));
+    split(world, &[STANDBY, a, b, e]);
+    world.run(ms(500));
+    assert!(offer(world, SOURCE, "p", 1).is_some());
+    regroup_on(world, &[STANDBY, a, b, e], &[a, b, c, d, e]);
+    regroup_on(world, &[STANDBY, a, b, e], &[a, b, e]);
+    take_over(world);
+    assert_eq!(offer(world, STANDBY, "q", 1), None);
+}
