@@ -32,12 +32,14 @@ Now every head has the history, a keeper's too, since `now` may be asked while t
 so such a position takes only the time of a head's: a history with a hash of 0, which the log's may not be later than. Void numbers leave the same of the subscriber's own.
 Learning it from the next heartbeat would have changed no message, but a position is saved at its `begin`, and may be the last thing saved for days.
 
-**A third,** found by reading. A wall clock that went back with the disks, or had once been far ahead, hid both. So a history also has a branch of 8 bits, which a writer draws anew unless every keeper
-in its majority has been sent a flight since it started. Only there can a log have been put back. It holds a tag of its own and that of the branch before, and the log's end must be on one of those two of a position in a void. With one tag, a log that merely went back to before a power cut failed its subscribers. A branch for each epoch would need no word from keepers, but would fail
-subscribers whenever the lost batches spanned a takeover. A position after expired numbers now has the whole history if nothing follows them.
+**A third,** found by reading. A wall clock that went back with the disks, or had once been far ahead, hid both. So a history also counts branches, in 8 bits. A writer begins one unless every keeper
+in its majority has been sent a flight since it started, as only there can a log have been put back. A log that ends on a later branch cannot lead up to a position in its void.
+A position after expired numbers now has the whole history if nothing follows them. The time has 34 bits and the hash 22, where it had 28.
 
-The time has 34 bits and the hash 22, where it had 28. A subscription now fails needlessly if a restarted log merely went back by two branches. A fork of one branch is always told. If the two sides began more between them, tags agree about once in 13, and only the time tells.
-What is left is a position at an expiry mark with later batches, saved before it took any. The branch there may rightly differ from the head's, and the mark may lie inside a flight, which has no history of its own.
+At first a branch was a random tag (3c653f9), and the log had to end on the subscriber's or the one before. That told nearly every fork. But a tester restored a backup from before two power cuts, and sound subscriptions failed.
+A position cannot list all its ancestors, so either that or a missed fork remains. The count misses one only if the wall clock went back and the lost batches began as many branches as the fork did:
+the expected failure `nor_does_it_though_the_wall_clock_went_back_and_the_lost_batches_followed_a_power_cut`.
+Also left is a position at an expiry mark with later batches, saved before it took any. The branch there may rightly differ from the head's, and the mark may lie inside a flight, which has no history of its own.
 That is the expected failure `a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back`.
 
 **Cost.** A byte in each promise. 17 bytes in each header, 12 in each head, and 9 in a keeper's answer to a poll. A gap has a new field. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.

@@ -10,11 +10,10 @@ use crate::{Epoch, Hashed, Seq, encode};
 /// fall from one flight to the next.
 pub type History = u64;
 
-/// Changes wherever a log may have been put back, and is never 0. It tells a fork from a loss with no clock.
-///
-/// Its high half is the tag of the branch before, and its low half its own.
+/// Counts the places where a log may have been put back, and goes from 255 to 1. It tells a fork from a loss with no clock.
 pub type Branch = u8;
-const TAGS: Branch = 1 << (Branch::BITS / 2);
+/// Counts wrap, so a larger lead is taken for a log that went a long way back.
+const MAX_LEAD: Branch = 8;
 
 /// Only accidents make two histories, and their times must be the same too for the hash to matter.
 const HASH_BITS: u32 = 22;
@@ -32,7 +31,7 @@ pub fn up_to(history: History) -> History {
     history >> TIME_SHIFT << TIME_SHIFT
 }
 
-/// The same, but only for those on its branch.
+/// The same, with its branch too.
 pub fn along(history: History) -> History {
     history >> HASH_BITS << HASH_BITS
 }
@@ -41,26 +40,22 @@ fn branch(history: History) -> Branch {
     (history >> HASH_BITS) as Branch
 }
 
-/// The branch of the flights that follow `history`. If the log may have been put back to there, it is a new one, by `draw`.
-pub fn branch_after(history: History, may_be_put_back: bool, draw: u64) -> Branch {
+/// The branch of the flights that follow `history`.
+pub fn branch_after(history: History, may_be_put_back: bool) -> Branch {
     let old = branch(history);
-    if old != 0 && !may_be_put_back {
-        return old;
-    }
-    let free = Vec::from_iter((1..TAGS).filter(|tag| ![old % TAGS, old / TAGS].contains(tag)));
-    old % TAGS * TAGS + free[(draw % free.len() as u64) as usize]
+    if old != 0 && !may_be_put_back { old } else { old % Branch::MAX + 1 }
 }
 
-/// Whether a log on this branch may lead up to the other.
-fn leads_to(log: Branch, other: Branch) -> bool {
-    log == 0 || other == 0 || log == other || log % TAGS == other / TAGS
+/// Whether a log has begun more branches than another, and so cannot lead up to it.
+fn is_later(log: Branch, other: Branch) -> bool {
+    log != 0 && other != 0 && (1..=MAX_LEAD).contains(&log.wrapping_sub(other))
 }
 
-/// Whether the log's history is not a subscriber's, which may come from [`up_to`] or [`along`]. A wrong clock can hide
-/// that from the first, but not feign it.
+/// Whether the log's history is not a subscriber's, which may come from [`up_to`] or [`along`]. There a wrong clock
+/// can hide that, but not feign it.
 pub fn contradicts(log: History, subscriber: History) -> bool {
     if subscriber == along(subscriber) {
-        (subscriber != 0 && up_to(log) > subscriber) || !leads_to(branch(log), branch(subscriber))
+        (subscriber != 0 && up_to(log) > subscriber) || is_later(branch(log), branch(subscriber))
     } else {
         conflict(log, subscriber)
     }
@@ -100,14 +95,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_new_branch_is_told_from_the_one_that_it_left_whatever_is_drawn() {
-        let on = |branch: Branch| History::from(branch) << HASH_BITS | 1;
-        for (old, draw) in (1..=Branch::MAX)
-            .filter(|old| old % TAGS != 0)
-            .flat_map(|old| (0..16).map(move |draw| (old, draw)))
-        {
-            let new = on(branch_after(on(old), true, draw));
-            assert!(contradicts(new, along(on(old))) && !contradicts(on(old), along(new)));
+    fn a_new_branch_is_told_from_the_one_that_it_left_and_no_earlier_one_is() {
+        let next = |history| History::from(branch_after(history, true)) << HASH_BITS | 1;
+        let histories =
+            Vec::from_iter(std::iter::successors(Some(next(0)), |&last| Some(next(last))).take(600));
+        for run in histories.windows(200) {
+            assert!(contradicts(run[1], along(run[0])));
+            assert!(run.iter().all(|&later| !contradicts(run[0], along(later))));
         }
     }
 }

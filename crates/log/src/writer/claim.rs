@@ -288,7 +288,7 @@ impl Writer {
         ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
         let (pipeline, register) =
             (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts));
-        let branch = branch_after(history, may_be_put_back, self.run);
+        let branch = branch_after(history, may_be_put_back);
         self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None, branch }));
         // A keeper is counted for the opening only once it has echoed a mark.
         self.confirm(out);

@@ -319,6 +319,35 @@ fn a_restart_of_the_log_hides_no_number_that_was_used_again() {
     }
 }
 
+/// The same as [`Grid::put_back`], with a power cut before each of the `later` batches.
+fn put_back_over_power_cuts(later: &[&'static str]) -> Grid {
+    Grid::put_back_after(&["old"], |grid| {
+        for text in later {
+            grid.restart(&LOG);
+            grid.wait(2000);
+            grid.publish(text);
+        }
+        assert_eq!(grid.got.len(), 2 + later.len());
+    })
+}
+
+#[test]
+#[should_panic(expected = "known bug: it is not told")]
+fn nor_does_it_though_the_wall_clock_went_back_and_the_lost_batches_followed_a_power_cut() {
+    let mut grid = put_back_over_power_cuts(&["older"]);
+    grid.put_clocks_back();
+    grid.world.kill(grid.id("x"));
+    grid.restart(&["r"]);
+    grid.restart(&LOG);
+    grid.wait(4000);
+    grid.publish("new");
+    assert_eq!(grid.committed, [1, 2, 3, 2]);
+    grid.restart_log();
+    grid.publish("later");
+    grid.resubscribe();
+    assert!(grid.ended.is_some(), "known bug: it is not told");
+}
+
 #[test]
 fn a_log_that_only_went_back_is_restarted_with_no_subscription_failing() {
     for lost in [&[][..], &["old", "older"]] {
@@ -333,12 +362,8 @@ fn a_log_that_only_went_back_is_restarted_with_no_subscription_failing() {
 }
 
 #[test]
-fn nor_if_its_source_had_restarted_among_the_batches_that_are_lost() {
-    let mut grid = Grid::put_back_after(&["old"], |grid| {
-        grid.restart(&["s"]);
-        grid.publish("older");
-        assert_eq!(grid.got.len(), 3);
-    });
+fn nor_if_there_were_power_cuts_among_the_batches_that_are_lost() {
+    let mut grid = put_back_over_power_cuts(&["older", "still older", "oldest"]);
     grid.restart(&LOG);
     grid.wait(4000);
     grid.restart_log();
