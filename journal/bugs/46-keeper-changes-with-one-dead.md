@@ -24,7 +24,7 @@ keeper that leaves would have to stay and be merged from, and its lane ends with
 
 The two that remain cannot tell this from a cut behind which the other three go on, so nothing that they do alone is safe. `apply` therefore refuses the step if the monitor shows one of the three as away,
 and as having held a version with five. If the monitor has never heard it, the step is refused while the five work. That leaves a keeper that died in the last 8 s, a version that enters at another node,
-and one that died among three where another has restarted since. A tester showed that the first form, 81af41c, missed a restarted monitor, and refused the step where it was the cure, as it took a keeper that did not count for one that was away.
+and one that died among three where another has restarted since. A tester showed that the first form, 81af41c, missed a restarted monitor, and refused the step where it was the cure, as it took a keeper that did not count for one that was away. Another showed that the second, a11168e, let one with a failed disk through. One that runs and does not count is now refused while the five work.
 
 | option | why not |
 | --- | --- |

@@ -199,8 +199,8 @@ impl<'a> Session<'a> {
             };
             let works =
                 nodes.iter().filter(|node| among(five, node) && counts(node)).count() > five.len() / 2;
-            for node in nodes.iter().filter(|node| node.unheard && among(&stream.keepers, node)) {
-                let joined = match node.version {
+            for node in nodes.iter().filter(|node| among(&stream.keepers, node) && !counts(node)) {
+                let halts = match node.version.filter(|_| node.unheard) {
                     // In doubt, only a stream that has halted already has anything to gain.
                     None => works,
                     Some(version) => {
@@ -209,9 +209,9 @@ impl<'a> Session<'a> {
                     }
                 };
                 ensure!(
-                    !joined,
+                    !halts,
                     "nothing was applied: stream {name} would halt, as going to three keepers needs all three, and {} \
-                     is away. Keep three that run",
+                     is away or does not count. Keep three that are live",
                     node.name
                 );
             }

@@ -97,6 +97,13 @@ fn every_keeper_is_replaced_in_turn() {
     mesh.delivered_all("receiver-2");
 }
 
+fn is_heard_and_out(grid: &Grid, keeper: &str) -> bool {
+    let status: serde_json::Value = serde_json::from_str(&grid.ok("status monitor --json")).unwrap();
+    let keeper = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == keeper).unwrap();
+    keeper["unheard"] == false
+        && keeper["streams"].as_object().unwrap().values().all(|it| it["state"] != "live")
+}
+
 #[test]
 fn a_stream_is_not_taken_to_three_keepers_of_which_one_died_among_the_five() {
     let mut mesh = Watched::new();
@@ -129,6 +136,20 @@ fn a_stream_is_not_taken_to_three_keepers_of_which_one_died_among_the_five() {
     mesh.grid.kill("monitor");
     mesh.grid.start("monitor");
     eventually("a monitor that has never heard it to miss it", || refused(&mesh.grid));
+    // It is back, and cannot read its log, where a folder stands for each segment.
+    let (data, aside) = (mesh.grid.path("keeper-3/data"), mesh.grid.path("aside"));
+    fs::rename(&data, &aside).unwrap();
+    for name in fs::read_dir(&aside).unwrap().map(|file| file.unwrap().file_name()) {
+        if name.to_str().unwrap().starts_with("log-") {
+            fs::create_dir_all(data.join(name)).unwrap();
+        }
+    }
+    mesh.grid.start("keeper-3");
+    eventually("the monitor to show that", || is_heard_and_out(&mesh.grid, "keeper-3"));
+    assert!(refused(&mesh.grid));
+    mesh.grid.kill("keeper-3");
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&aside, &data).unwrap();
     mesh.grid.start("keeper-3");
     let let_through = |grid: &Grid| grid.run("topology apply", b"").err.contains("add --yes");
     eventually("it to be let through", || let_through(&mesh.grid));
@@ -136,14 +157,8 @@ fn a_stream_is_not_taken_to_three_keepers_of_which_one_died_among_the_five() {
     // With two lost, one that restarts cannot count, and going to three is the cure.
     ["keeper-4", "keeper-5", "keeper-1"].into_iter().for_each(|name| mesh.grid.kill(name));
     mesh.grid.start("keeper-1");
-    eventually("the monitor to show that", || {
-        let status: serde_json::Value = serde_json::from_str(&mesh.grid.ok("status monitor --json")).unwrap();
-        let nodes = status["nodes"].as_array().unwrap();
-        let keeper = nodes.iter().find(|node| node["name"] == "keeper-1").unwrap();
-        keeper["unheard"] == false
-            && keeper["streams"].as_object().unwrap().values().all(|it| it["state"] != "live")
-    });
-    assert!(let_through(&mesh.grid));
+    eventually("the monitor to show that", || is_heard_and_out(&mesh.grid, "keeper-1"));
+    eventually("the monitor to miss the two", || let_through(&mesh.grid));
 }
 
 #[test]
