@@ -22,6 +22,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | --- | --- | --- |
 | `with_a_minority_dead_a_keeper_whose_clock_stood_still…` (ff3e516) | Its freezes of 1.5 and 7 s no longer have to go on. Five keepers now freeze for 0.7 s | Such a freeze cannot be told from a restore that would give a number two contents ([bug 16](bugs/16-restored-memory.md)). A new test demands an alarm and no loss there. df1fb0e went on, so the halt is a cost, and a known issue |
 | `a_client_that_names_no_instance_may_check_what_it_sent…` (b473664) | Its offer is dated, and is made after the check | The undated form sends the same bytes as the proxy's stalled offer, which must not be committed ([bug 2](bugs/02-outcome-not-sent-then-delivered.md)). It is now an expected failure |
+| `a_stream_is_not_taken_to_three_keepers_of_which_one_died…` (da4f4cf) | It waits for `apply` to allow the cure, which had to be at once | A keeper that does not count is now refused until the monitor misses the other two, in 8 s. Without that, one with a failed disk got through, which a new step checks |
 
 ## As strict
 
@@ -50,6 +51,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `an_order_restarts_the_log_once_though_no_witness_is_left` | It lost its mark, and goes on to a second order | The same steps. Putting the topology back too is a new expected failure |
 | other expected failures that lost their marks after 930b11e | The mark, and `known bug: ` in the message | The same steps and assertions |
 | `put_back.rs` | Nodes' wall clocks can go back, and two tests run both ways | The old cases stay, with an offset of 0 |
+| `nor_if_its_source_had_restarted…` (25b2dfe) | Three power cuts of the whole log replace one restart of its source | The same assertion. A cut restarts the source too, and begins a branch, which is the harder case |
 | the simulator's network and keys | A datagram for another link's address arrives there, or is lost, where the simulator panicked. A node takes up its previous key | The runtime does both |
 | `fade-to-a-trickle.toml`, `slow-start-under-seconds-of-jitter.toml` | 48 seeds for 8, and 256 for 96 | They fail less often: 2 or 3 seeds of 16, and 3 of 96. The old seeds still come first, with the same load and words |
 | other scenarios that left `failing/` | Comments | Seeds, loads and limits are the same |

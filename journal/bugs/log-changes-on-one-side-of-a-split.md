@@ -8,7 +8,7 @@ Likewise a keeper that had missed a `log restart` began that era again, once its
 **Cause.** Each change of keepers is safe only from keepers that have taken the one before, and nothing checked that. A disk was `whole`, but did not say among which keepers.
 
 **Fix.** Keepers store and gossip the latest list under which any of them has finished a merge. A merge under another list needs whole disks of a majority of that one, besides all else.
-Only an order gives the log to other keepers, and only at a keeper that held the version just before it. 
+Only an order gives the log to other keepers, and only at a keeper that held the version just before it.
 
 | option | why not |
 | --- | --- |

@@ -107,6 +107,9 @@ pub struct Link {
     pub capacity_mbit: Option<Capacity>,
     #[serde(default = "defaults::mtu")]
     pub mtu: u16,
+    // On, routers can put the link's datagrams first. Off by default, as a mark means what each network makes
+    // of it. Turn it on where a shared line has a class for control traffic. The gain was not measured, and
+    // has no journal entry.
     #[serde(default)]
     pub dscp: u8,
     // As a node's `drained`: off so that the link is used, and on before it is removed or while it is bad.
