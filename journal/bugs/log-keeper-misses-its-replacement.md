@@ -9,6 +9,9 @@ A tester suspected it, and a test in virtual time showed it.
 **Fix.** When a keeper replaces another, the rest enter it with an incarnation above any from earlier versions of the topology. Sources disregard it, and it merges, until it has a higher one.
 Remembering those that left would not outlast a restart. Having the rest merge would pause commits at every replacement.
 
+**What that broke,** found by a tester. A keeper that came back some versions later entered the replacement above the incarnation under which it counted. With two of five away, that halted the stream.
+A keeper now goes by the version that it held before. `a_keeper_that_returns_some_versions_after_a_replacement_halts_nothing` shows it.
+
 **Cost.** A replacement registers twice, and its incarnation takes 3 more bytes in each state.
 
 **Test.** `a_keeper_that_missed_being_replaced_and_brought_back_merges_before_it_counts` in `log/tests/sim/keeping.rs`.

@@ -82,7 +82,9 @@ impl Replica {
         }
         self.joined.retain(|keeper, (era, _)| keepers.contains(keeper) && *era == group.stream.era);
         // One that replaces another may have been a keeper before, and have missed that it left. It must merge all the same.
-        let count = if replaces { group.mesh.version.saturating_mul(RUNS_PER_VERSION) } else { 0 };
+        // The present version would outbid one that joined while this keeper was away, and that counts by now.
+        let earliest = std::mem::replace(&mut self.version, group.mesh.version).saturating_add(1);
+        let count = if replaces { earliest.saturating_mul(RUNS_PER_VERSION) } else { 0 };
         let least = Incarnation { count, nonce: 0 };
         let known = |keeper: &NodeId| (*keeper, self.incarnations.get(keeper).copied().unwrap_or(least));
         self.incarnations = keepers.iter().map(known).collect();

@@ -53,6 +53,8 @@ pub struct Replica {
     pub whole: bool,
     /// See [`State::holders`].
     pub holders: Roster,
+    /// The topology's version that `incarnations` follows, or at a start some earlier one.
+    pub version: u64,
     /// The index up to which the log is known to be committed.
     pub commit: u64,
     pub oldest: Seq,
@@ -112,6 +114,7 @@ impl Replica {
             fence,
             incarnations,
             whole,
+            version: holders.version,
             holders,
             commit,
             oldest: oldest.max(1),

@@ -189,6 +189,19 @@ fn after_a_freeze_that_a_takeover_could_fit_in_it_waits_for_the_dead_or_an_order
 }
 
 #[test]
+#[should_panic(expected = "known bug: it halts")]
+fn with_a_minority_dead_it_counts_again_after_such_a_freeze_too() {
+    for (keepers, frozen_ms) in [(3, 7000), (5, 1500)] {
+        let (world, load) = &mut busy(keepers);
+        (1..=keepers / 2).for_each(|dead| world.kill(KEEPER + dead));
+        for _ in 0..2 {
+            world.freeze(KEEPER, ms(frozen_ms));
+            assert!(flows(world, load), "known bug: it halts, with {keepers} keepers and {frozen_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn a_takeover_waits_for_a_lease_only_if_too_few_keepers_hear_of_it() {
     for (keepers, dead, most_ms) in [(3, 0, 30), (5, 1, 30), (3, 1, 1300), (5, 2, 1300)] {
         let (world, _) = &mut busy(keepers);
