@@ -30,6 +30,11 @@ Raising inside `threading` and `concurrent.futures` showed two twins. An interru
 the publisher could never settle it. An interrupted wait in `send` or `close` raised `RuntimeError`. Both now use a condition whose lock is taken
 in C. A handler that called `close` within `send` waited for its own thread, and now gets an error.
 
+A tester's generator with a `with Subscriber`, still open at exit, hung for ever on Python 3.11. Python closes it after it has stopped all
+other threads, and `close` waited for a new one to start. A publisher's `close` waited for stopped ones. By then `close` now touches no thread or lock,
+and whatever needs a thread raises: a publisher with unsettled batches raises `Unknown`. Python 3.12 starts no thread even for `atexit`, so there
+a `Client`'s calls and `close` are made on the main thread.
+
 `queue.SimpleQueue` was tried for the waits. On Python 3.11.7, with a signal every 3 ms, a `get` with a timeout never returned.
 
 ## Cost

@@ -67,6 +67,58 @@ def test_a_program_exits_with_its_subscriber_open(mesh: Mesh, read: str) -> None
     assert run(f"{loop}\n    raise ValueError(event)", mesh) == 1
 
 
+@pytest.mark.parametrize(
+    ("opening", "use"),
+    [
+        ('Subscriber(["receiver-1"], [rankcast.Oldest("north")])', "next(it)"),
+        ('Publisher("test", ["source-1"])', 'it.send(b"command").result()'),
+        ('Client("source-1")', "it.describe()"),
+    ],
+)
+def test_or_with_a_generator_that_closes_it_at_exit(mesh: Mesh, opening: str, use: str) -> None:
+    program = f"""
+def results(leave=os._exit):
+    try:
+        with rankcast.{opening} as it:
+            yield {use}
+    except GeneratorExit:
+        leave(7)
+kept = results()
+next(kept)
+"""
+    assert run(program, mesh) == 7
+
+
+def test_what_needs_a_thread_raises_once_python_has_stopped_them(mesh: Mesh) -> None:
+    program = f"""
+def cleanup(leave=os._exit):
+    publisher, client = rankcast.Publisher("test", ["source-1"]), rankcast.Client("receiver-1")
+    subscriber = rankcast.Subscriber(["receiver-1"], [rankcast.Oldest("north")])
+    os.kill({mesh.nodes["source-1"].pid}, signal.SIGSTOP)
+    receipt = publisher.send(b"in doubt")
+    try:
+        yield
+    finally:
+        for use, error in [
+            (receipt.result, rankcast.Unknown),
+            (publisher.close, rankcast.Unknown),
+            (lambda: publisher.send(b"late"), rankcast.NotSent),
+            (lambda: next(subscriber), rankcast.Refused),
+            (lambda: rankcast.Publisher("other", ["source-1"]), rankcast.Refused),
+        ]:
+            try:
+                use()
+                leave(1)
+            except error as raised:
+                assert "exiting" in str(raised)
+        assert client.describe().node == "receiver-1"
+        leave(7)
+kept = cleanup()
+next(kept)
+"""
+    assert run(program, mesh) == 7
+
+
 def test_a_subscriber_goes_on_after_an_exception(mesh: Mesh) -> None:
     def interrupt(*_: object) -> None:
         raise InterruptedError

@@ -15,7 +15,19 @@ from types import FrameType
 import pytest
 from conftest import Mesh
 
-from rankcast import Batch, Client, Oldest, Publisher, Refused, Subscriber
+from rankcast import (
+    Batch,
+    Client,
+    Event,
+    Oldest,
+    Publisher,
+    Refused,
+    State,
+    StateChange,
+    Subscriber,
+    Unavailable,
+)
+from rankcast._threads import Cue
 
 # More than the calls that it takes to hand out one batch.
 PLACES = 60
@@ -100,6 +112,55 @@ def test_a_subscriber_that_is_connecting_forgets_no_receiver_and_leaves_no_call_
         with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
             is_interrupted(partial(next, subscriber), place, skip=UNSAFE)
     assert_threads_end(before)
+
+
+@pytest.mark.parametrize("failure", [Unavailable, Refused, InterruptedError])
+def test_a_subscriber_that_is_losing_its_call_is_not_left_live(mesh: Mesh, failure: type[Exception]) -> None:
+    """Only the call's leases would end `live` if the receiver then stood still."""
+
+    def fail(*_: object) -> None:
+        raise failure
+
+    for place in count():
+        with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+            watchdog = threading.Timer(30, subscriber.close)
+            watchdog.start()
+            assert StateChange("north", State.LIVE) in subscriber
+            subscriber._readings[0]._intake.poll = fail  # type: ignore[union-attr, method-assign]
+            events: list[Event | None] = []
+
+            def read(subscriber: Subscriber = subscriber, events: list[Event | None] = events) -> None:
+                for _ in range(2):
+                    with contextlib.suppress(failure):
+                        events += [next(subscriber, None)]
+                        return
+
+            interrupted = is_interrupted(read, place, skip=UNSAFE)
+            if not events:
+                read()
+            watchdog.cancel()
+            assert events == [StateChange("north", State.SILENT)], place
+        if not interrupted:
+            break
+    assert place > 0
+
+
+def test_a_subscriber_connects_though_every_wait_is_interrupted(mesh: Mesh) -> None:
+    def strike(frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and frame.f_code is Cue.take.__code__:
+            raise InterruptedError
+
+    deadline, event = time.monotonic() + 30, None
+    with Subscriber([mesh / "nowhere", mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+        while event != StateChange("north", State.LIVE):
+            assert time.monotonic() < deadline
+            sys.setprofile(strike)
+            try:
+                event = next(subscriber)
+            except InterruptedError:
+                time.sleep(0.01)
+            finally:
+                sys.setprofile(None)
 
 
 def test_a_publisher_still_settles_every_batch(mesh: Mesh) -> None:

@@ -1,6 +1,7 @@
 """Where a node listens, and connections to it."""
 
 import os
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -72,6 +73,15 @@ class Owner:
         if self.is_parent():
             raise failure("this was made before the process forked; make another in the child")
 
+    def has_threads(self) -> bool:
+        """After `atexit`, Python stops them wherever they are, so their locks may stay held."""
+        return not self.is_parent() and not sys.is_finalizing()
+
+    def check_threads(self, failure: type[Error] = Refused) -> None:
+        self.check(failure)
+        if not self.has_threads():
+            raise failure("Python is exiting, and has stopped its threads; do this before the program ends")
+
 
 class Connection:
     """Calls to one node, which fail with this package's errors. Only `stream` is not for the main thread."""
@@ -135,7 +145,7 @@ class Connection:
         return kind(f"{self._endpoint}: {error.details()}")
 
     def close(self) -> None:
-        if not self._owner.is_parent():
+        if self._owner.has_threads():
             shielded(self._close)
 
     def _close(self) -> None:

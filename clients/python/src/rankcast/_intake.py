@@ -10,7 +10,7 @@ from ._clock import INTERVAL_US, clock_us
 from ._endpoint import Connection
 from ._errors import Unavailable
 from ._standings import Standings
-from ._threads import Cue, start_thread
+from ._threads import Cue, launch, start_thread
 
 _WINDOW_BYTES = 4 << 20
 _EVENT_BYTES = 256
@@ -26,12 +26,11 @@ _log = logging.getLogger("rankcast")
 class Intake:
     """Its caller holds the lock of `changed`, which is given when something has come."""
 
-    def __init__(self, connection: Connection, changed: Cue) -> None:
+    def __init__(self, changed: Cue) -> None:
         self.replied = 0
         """All that the node had to say until then has come. On a slow line that is long ago."""
         self.left: list[str] = []
         """The streams that are now read elsewhere. The node is told, but some of their events still come."""
-        self._connection = connection
         self._beginnings: deque[pb.Event] = deque()
         self._standings = Standings()
         self._unread: deque[pb.Event] = deque()
@@ -46,10 +45,14 @@ class Intake:
         self._failure: Exception | None = None
         self._changed = changed
         self._drained = Cue()
+        self._unwanted = Cue()
 
-    def start(self, first: pb.SubscribeRequest) -> None:
-        """Makes the call on another thread, where no signal's exception can leave it half made."""
-        start_thread("intake", lambda: self._receive(first))
+    def start(self, connect: Callable[[], Connection], first: pb.SubscribeRequest) -> None:
+        """Makes the call on another thread, where no signal's exception can leave it half made.
+
+        It does not wait, or a reader with a short alarm would be interrupted here every time.
+        """
+        launch("intake", lambda: self._receive(connect, first), self._fail)
 
     def poll(self, batches: bool, all_live: Callable[[], bool]) -> pb.Event | None:
         """The next beginning or state, or else if `batches`, the next batch or gap. It never waits."""
@@ -84,10 +87,9 @@ class Intake:
 
     def close(self) -> None:
         self._closed = True
+        self._unwanted.give()
         self._cue.give()
         self._drained.give()
-        # It may wait for the thread that receives, and that for the caller's lock.
-        start_thread("close", self._connection.close)
 
     def _is_fresh(self, now: int) -> bool:
         """Whether the states are recent. If not, it asks for newer ones."""
@@ -130,10 +132,12 @@ class Intake:
         self._untold_bytes = 0
         self._cue.give()
 
-    def _receive(self, first: pb.SubscribeRequest) -> None:
+    def _receive(self, connect: Callable[[], Connection], first: pb.SubscribeRequest) -> None:
         """gRPC cannot wait for a reply with a timeout, and a lease may end meanwhile."""
         try:
-            for reply in self._connection.stream("Subscribe", self._requests(first), pb.SubscribeReply):
+            connection = connect()
+            start_thread("close", lambda: self._disconnect(connection))
+            for reply in connection.stream("Subscribe", self._requests(first), pb.SubscribeReply):
                 with self._changed.lock:
                     self._sort(reply)
                     self._changed.give()
@@ -143,9 +147,17 @@ class Intake:
                 if full:
                     self._drained.take()
         except Exception as failure:
-            with self._changed.lock:
-                self._failure = failure
-                self._changed.give()
+            self._fail(failure)
+
+    def _fail(self, failure: Exception) -> None:
+        with self._changed.lock:
+            self._failure = failure
+            self._changed.give()
+
+    def _disconnect(self, connection: Connection) -> None:
+        """Not in `close`, as it may wait for the thread that receives, and that for the caller's lock."""
+        self._unwanted.take()
+        connection.close()
 
     def _sort(self, reply: pb.SubscribeReply) -> None:
         # A node that knows no windows does not say when its states held.

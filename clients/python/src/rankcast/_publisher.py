@@ -133,6 +133,7 @@ class Publisher:
         self._failing: tuple[float, Unavailable] | None = None
         self._warned = False
         self._owner = Owner()
+        self._owner.check_threads()
         self._lock = Condition()
         self._pending: deque[_Pending] = deque()
         self._ended: str | None = None
@@ -168,7 +169,7 @@ class Publisher:
 
         It raises `Refused` unless `batches` start with exactly those. Call it before any `send`.
         """
-        self._owner.check()
+        self._owner.check_threads()
         sent, publisher, instance = (
             batches[: self._last_request],
             self._opening.publisher,
@@ -191,7 +192,7 @@ class Publisher:
         Its age runs from now, and past `valid_for` subscribers see it as stale.
         """
         made_us = clock_us()
-        self._owner.check(NotSent)
+        self._owner.check_threads(NotSent)
         if not 1 <= len(payload) <= MAX_BATCH_BYTES:
             raise NotSent(f"the batch has {len(payload)} bytes, and one holds 1 to {MAX_BATCH_BYTES}")
         valid_for_ms = None if valid_for is None else int(min(valid_for * 1e3, 2**32 - 1))
@@ -217,7 +218,9 @@ class Publisher:
 
     def close(self) -> None:
         """Waits until every batch has its outcome, which its receipt holds, and its callbacks have run."""
-        if self._owner.is_parent():
+        if not self._owner.has_threads():
+            if self._pending and not self._owner.is_parent():
+                raise Unknown(f"Python is exiting with {len(self._pending)} batches in doubt; close sooner")
             return
         if self._lock.is_held():
             raise Refused("a signal's handler cannot close the publisher that it interrupted; raise instead")

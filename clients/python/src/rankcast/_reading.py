@@ -39,9 +39,14 @@ class Reading:
         self._intake: Intake | None = None
         self._open_at = 0.0
         self._notices: deque[Event] = deque()
+        # Whether the call is to be given up, since an exception may have come between an event's taking and
+        # the move past it.
+        self._interrupted = False
 
     def poll(self, batches: bool, adopt: Callable[["Reading"], None]) -> Event | None:
         """The next notice, or else if `batches`, the next batch or gap. It never waits."""
+        if self._interrupted:
+            self._lose("an exception interrupted the reading")
         if self._notices:
             return self._notice()
         try:
@@ -54,13 +59,14 @@ class Reading:
             self._lose(error)
         except Refused as error:
             if not self._detours or (self._intake and self._intake.replied):
+                self._silence([it for it in self._cursors.values() if it.state])
                 self.close()
                 raise
             _log.warning("%s; trying the next receiver", error)
             self._lose(error)
-        except BaseException as error:
-            # A signal's handler may have raised it between an event's taking and the move past it.
-            self._lose(error)
+        except BaseException:
+            # Any call here could be cut short by a second signal.
+            self._interrupted = True
             raise
         return self._notice() if self._notices else None
 
@@ -71,10 +77,10 @@ class Reading:
         return min([call, *(cursor.silent_from(now) for cursor in self._cursors.values())])
 
     def close(self) -> None:
-        intake, self._intake = self._intake, None
-        if intake:
+        if intake := self._intake:
             self._accepted |= intake.replied > 0
             intake.close()
+            self._intake = None
 
     def _notice(self) -> Event:
         # An exception could come between `popleft` and its caller.
@@ -91,8 +97,8 @@ class Reading:
                 headers=self._headers,
                 wait_for_missing=self._several and self._accepted,
             )
-            self._intake = Intake(self._receivers.connect(), self._changed)
-            self._intake.start(first)
+            self._intake = Intake(self._changed)
+            self._intake.start(self._receivers.connect, first)
         intake = self._intake
         while event := intake.poll(batches, self._all_live):
             self._receivers.served()
@@ -134,14 +140,17 @@ class Reading:
         self._go_to_next()
 
     def _go_to_next(self) -> None:
-        self.close()
         self._open_at = clock_us() + self._receivers.failed() * 1e6
+        self.close()
 
-    def _lose(self, error: BaseException) -> None:
+    def _lose(self, cause: Exception | str) -> None:
+        # First, as the leases go with the call, and nothing else would end `live`.
+        is_news = self._silence(list(self._cursors.values()))
         self._detours = max(0, self._detours - 1)
         self._go_to_next()
-        if self._silence(list(self._cursors.values())):
-            _log.warning("%s; trying again", error)
+        self._interrupted = False
+        if is_news:
+            _log.warning("%s; trying again", cause)
 
     def _silence(self, cursors: list[Cursor]) -> bool:
         before = len(self._notices)

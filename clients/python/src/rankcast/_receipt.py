@@ -72,4 +72,4 @@ class Receipt(Future[int | None]):
 
     def _check_owner(self) -> None:
         if not self.done():
-            self._owner.check(Unknown)
+            self._owner.check_threads(Unknown)

@@ -53,7 +53,7 @@ class Subscriber:
         return self
 
     def __next__(self) -> Event:
-        self._owner.check()
+        self._owner.check_threads()
         while True:
             with self._changed.lock:
                 if self._closed:
@@ -77,7 +77,7 @@ class Subscriber:
 
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
-        if self._owner.is_parent():
+        if not self._owner.has_threads():
             return
         with self._changed.lock:
             self._closed = True

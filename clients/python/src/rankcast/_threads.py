@@ -7,7 +7,6 @@ The handler runs on the main thread, as a Python function begins or a built-in o
 import _thread
 import contextlib
 import operator
-import sys
 import threading
 from collections.abc import Callable
 from typing import TypeVar
@@ -61,10 +60,31 @@ class Condition(_thread.RLock):  # type: ignore[misc]
             cue.give()
 
 
+def _on_main_thread() -> bool:
+    return threading.get_ident() == threading.main_thread().ident
+
+
+def _is_exiting() -> bool:
+    """Whether `atexit` or later cleanup is calling. Python 3.12 starts no thread for it."""
+    return _on_main_thread() and bool(threading._SHUTTING_DOWN)  # type: ignore[attr-defined]
+
+
+def launch(name: str, work: Callable[[], object], fail: Callable[[Exception], None]) -> None:
+    """Has a thread started, and does not wait for that. `fail` is told if none can be."""
+
+    def start() -> None:
+        try:
+            threading.Thread(target=work, name=f"rankcast-{name}", daemon=True).start()
+        except RuntimeError as failure:
+            fail(failure)
+
+    # A bare thread starts in one built-in call. But `threading` would list it for ever if it did the work.
+    _thread.start_new_thread(start, ())
+
+
 def shielded(work: Callable[[], _Result]) -> _Result:
     """Does `work` where no handler runs. An exception ends only the wait for it."""
-    # No new thread runs once the interpreter is ending.
-    if threading.get_ident() != threading.main_thread().ident or sys.is_finalizing():
+    if not _on_main_thread() or _is_exiting():
         return work()
     done, results, failures = Cue(), list[_Result](), list[BaseException]()
 
@@ -75,15 +95,11 @@ def shielded(work: Callable[[], _Result]) -> _Result:
             failures.append(failure)
         done.give()
 
-    def launch() -> None:
-        try:
-            threading.Thread(target=run, name="rankcast-shielded", daemon=True).start()
-        except RuntimeError as failure:
-            failures.append(failure)
-            done.give()
+    def fail(failure: Exception) -> None:
+        failures.append(failure)
+        done.give()
 
-    # A bare thread starts in one built-in call. But `threading` would list it for ever if it did the work.
-    _thread.start_new_thread(launch, ())
+    launch("shielded", run, fail)
     done.take()
     if failures:
         raise failures.pop()

@@ -85,6 +85,9 @@ impl Reading {
                     self.lost(&error.to_string());
                 }
                 Err(error) => {
+                    // The leases go with the call, and a caller may read on.
+                    let told = self.cursors.iter_mut().filter(|cursor| cursor.state.is_some());
+                    self.notices.extend(told.filter_map(silence));
                     self.call = Call::Due(Instant::now());
                     return Err(error);
                 }

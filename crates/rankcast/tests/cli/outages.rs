@@ -121,6 +121,21 @@ async fn a_fallback_that_refuses_does_not_end_a_subscriber_whose_source_is_away(
 }
 
 #[tokio::test]
+async fn a_subscriber_that_reads_on_after_a_refusal_is_not_left_live() {
+    let grid = two_streams();
+    let mut subscriber = live(&grid, ["receiver-1"], &["south"]).await;
+    grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
+    grid.ok(APPLY);
+    let mut last = None;
+    for _ in 0..2 {
+        while let Ok(event) = timeout(PATIENCE, subscriber.next()).await.unwrap() {
+            last = Some(event.kind);
+        }
+    }
+    assert_eq!(last, Some(SILENT));
+}
+
+#[tokio::test]
 async fn a_deleted_stream_is_silent_until_it_is_back_and_the_other_goes_on() {
     let mut grid = two_streams();
     let mut subscriber = live(&grid, ["receiver-1"], &["north", "south"]).await;
