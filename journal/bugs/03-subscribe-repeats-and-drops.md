@@ -24,22 +24,26 @@ goes, so the count is a lower bound, and is exact only when the socket is dry.
 
 A TCP socket allows no such bound. Its far end acknowledges bytes before they are read, and need send nothing when they are. So a
 reader that dies after one of ten short batches, and one that dies after nine, send the same packets, and no position is right for
-both. Ten batches that nobody read were saved as read. Now `--position` is refused, before anything is written, if batches would go
-to any socket but a Unix stream.
+both. Ten batches that nobody read were saved as read. That stays open, and two designs were built:
+
+- 6b18111 refused `--position` before anything was written, if batches would go to any socket but a Unix stream. It skipped nothing. But
+  df1fb0e's manual says that what was taken counts as written, so a program that followed it stopped working, and a substation whose command
+  no longer starts after an upgrade gets no commands at all. That is worse than the bug, so it was undone.
+- What the socket has taken counts as read, as in df1fb0e. Only a reader that dies with batches unread loses them. This one is kept.
 
 A tester's non-blocking pipe ended the command within a batch when it filled, so a cut command came before its repeat. Such a write now waits for room.
+Its twins wait too: the outputs of `publish` and `events`, and the input of `proof progress`. The input of `publish` was suspected, but is polled before each read.
 
 ## Cost
 
 A stop may wait 2 s for a pipe's reader. A crash may also repeat what lay in the pipe. What a reader has taken into its own buffer
-and not acted on is still beyond `subscribe`'s sight. A command that wrote to TCP with `--position` no longer starts: it must run beside
-its reader, or have that keep the position. A Unix socket's reader that leaves bytes unread gets about 0.1 s of its work again.
+and not acted on is still beyond `subscribe`'s sight. A Unix socket's reader that leaves bytes unread gets about 0.1 s of its work again.
 The `uapi` crate asks for that memory, which `rustix` cannot without `unsafe`.
 
 ## Tests
 
 `crates/rankcast/tests/cli/stops.rs`: the tests of a batch that is not text, a reader that goes from a pipe or a socket, a file that cannot grow, spelling,
-and `no_position_is_kept_for_the_reader_of_a_tcp_socket`.
+and pipes that do not block. For TCP, `the_reader_of_a_tcp_socket_resumes_after_what_it_was_sent` passes, and `and_is_given_what_it_had_not_read` is an expected failure.
 
 ## What was not enough
 

@@ -15,6 +15,8 @@ use rankcast_node::folder::{self, EVENTS, KEPT_EVENTS, KEPT_PROGRESS, PROGRESS};
 use rankcast_wire::Event;
 use serde::Deserialize;
 
+use crate::blocking::Blocking;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -57,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut logs = readers([EVENTS, PROGRESS]);
     let recent = logs.len();
     logs.extend(readers([KEPT_EVENTS, KEPT_PROGRESS]));
-    let mut out = BufWriter::new(io::stdout().lock());
+    let mut out = BufWriter::new(Blocking(io::stdout().lock()));
     loop {
         merge(&mut logs, wanted, &mut out)?;
         out.flush()?;

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Read},
+    io::{self, BufRead, BufReader, Read},
     path::{Path, PathBuf},
 };
 
@@ -14,7 +14,7 @@ use rankcast_protocol::{holder, reread_progress};
 use rankcast_topology::{Mesh, PublicKey, all_operators};
 use rankcast_wire::Event;
 
-use crate::operator;
+use crate::{blocking::Blocking, operator};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -46,7 +46,7 @@ pub fn run(args: Args) -> Result<()> {
 
 fn progress(history: &Path) -> Result<()> {
     let (mut held, mut verified): (Option<Mesh>, u64) = (None, 0);
-    for (number, line) in (1u64..).zip(io::stdin().lines()) {
+    for (number, line) in (1u64..).zip(BufReader::new(Blocking(io::stdin())).lines()) {
         let refusal = || format!("NOT VERIFIED: line {number}");
         let event = serde_json::from_str(&line.with_context(refusal)?).with_context(refusal)?;
         let Event::Progress { by, version, signed, .. } = &event else { continue };

@@ -24,6 +24,7 @@ use tokio::sync::{Notify, mpsc};
 
 use crate::{
     block_on,
+    blocking::Blocking,
     connect::TlsArgs,
     framing::{Batches, Framing},
     input::Input,
@@ -126,7 +127,8 @@ pub fn run(args: Args) -> Result<()> {
                 end = send(publisher, input, receipts, args.valid_for, &account, &stopped) => end,
             })
         };
-        let mut out = Printer { out: BufWriter::new(io::stdout()), printed: Ok(()), failed: &cannot_print };
+        let mut out =
+            Printer { out: BufWriter::new(Blocking(io::stdout())), printed: Ok(()), failed: &cannot_print };
         let (sent, ()) = tokio::try_join!(sending, report(sent, &id, args.quiet, &mut out, &account))?;
         sent.and(out.printed.context("cannot write to standard output"))
             .map_err(|cause| anyhow!("{account}: {cause:#}"))
@@ -282,13 +284,13 @@ async fn report(
 
 /// Standard output. A failure ends the sending, but not the counting.
 struct Printer<'a> {
-    out: BufWriter<Stdout>,
+    out: BufWriter<Blocking<Stdout>>,
     printed: io::Result<()>,
     failed: &'a Notify,
 }
 
 impl Printer<'_> {
-    fn attempt(&mut self, write: impl FnOnce(&mut BufWriter<Stdout>) -> io::Result<()>) {
+    fn attempt(&mut self, write: impl FnOnce(&mut BufWriter<Blocking<Stdout>>) -> io::Result<()>) {
         if self.printed.is_ok() {
             self.printed = write(&mut self.out).inspect_err(|_| self.failed.notify_one());
         }

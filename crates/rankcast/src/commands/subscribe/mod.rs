@@ -87,14 +87,7 @@ pub fn run(args: Args) -> Result<()> {
         let starts = streams.into_iter().map(|stream| start(stream, saved.as_ref(), args.from.as_ref()));
         let starts = starts.collect::<Result<Vec<_>>>()?;
         let subscriber = Subscriber::new(receivers, starts).headers(args.output.headers);
-        let output = Output::new(&args.output)?;
-        ensure!(
-            saved.is_none() || output.shows_progress(),
-            "standard output is a socket that does not show what its reader has taken, so --position could skip \
-             batches; run subscribe beside the reader, with tls://HOST:PORT, or let the reader keep the position \
-             and give it as --from"
-        );
-        follow(subscriber, output, saved, args.count.unwrap_or(u64::MAX), stop).await
+        follow(subscriber, Output::new(&args.output)?, saved, args.count.unwrap_or(u64::MAX), stop).await
     })
 }
 

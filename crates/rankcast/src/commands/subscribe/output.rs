@@ -71,11 +71,6 @@ impl<'a> Output<'a> {
         Ok(Self { args, stdout: Spout::new()? })
     }
 
-    /// Whether a position can be kept that neither skips batches nor repeats them all.
-    pub fn shows_progress(&self) -> bool {
-        self.args.out.is_some() || !self.stdout.hides_reader()
-    }
-
     /// A batch's age held at `as_of`. If it is the `only` one, it cannot be confused with another.
     /// It returns how many bytes standard output has been given by the event's end.
     pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<u64> {

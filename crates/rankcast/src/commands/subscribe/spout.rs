@@ -93,11 +93,6 @@ impl Spout {
         })
     }
 
-    /// Whether it is a socket, such as TCP's, that does not show what its reader has taken.
-    pub fn hides_reader(&self) -> bool {
-        self.end.kind.is_socket() && self.end.socket.is_none()
-    }
-
     /// Ends an event, and says how many bytes it has been given by then.
     pub fn end_event(&mut self) -> u64 {
         if self.buffer.len() > self.ends.last().copied().unwrap_or(0) {
