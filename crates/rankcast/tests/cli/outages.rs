@@ -2,7 +2,8 @@
 
 use std::{future::poll_fn, time::Duration};
 
-use rankcast_client::{Endpoint, Kind, Start, State, Subscriber, transport::ShortPath};
+use futures_util::FutureExt;
+use rankcast_client::{Endpoint, Kind, Publisher, Start, State, Subscriber, transport::ShortPath};
 use rankcast_embed::{Delivery, Feed, Receiver, StreamState};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -122,17 +123,43 @@ async fn a_fallback_that_refuses_does_not_end_a_subscriber_whose_source_is_away(
 
 #[tokio::test]
 async fn a_subscriber_that_reads_on_after_a_refusal_is_not_left_live() {
-    let grid = two_streams();
-    let mut subscriber = live(&grid, ["receiver-1"], &["south"]).await;
-    grid.edit("topology.toml", "name = \"south\"", "name = \"east\"");
-    grid.ok(APPLY);
-    let mut last = None;
-    for _ in 0..2 {
-        while let Ok(event) = timeout(PATIENCE, subscriber.next()).await.unwrap() {
-            last = Some(event.kind);
+    let grid = Grid::running();
+    // It leads to receiver-1, and gives the stream another name in each reply that has a batch.
+    let [near, far] =
+        ["odd.sock", "receiver-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
+    let listener = UnixListener::bind(&near).unwrap();
+    tokio::spawn(async move {
+        let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
+        let (mut replies, mut to_node) = UnixStream::connect(&far).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
+        let mut head = [0; 9];
+        while replies.read_exact(&mut head).await.is_ok() {
+            let mut body = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+            _ = replies.read_exact(&mut body).await;
+            if body.windows(7).any(|bytes| bytes == b"command") {
+                while let Some(at) = body.windows(5).position(|bytes| bytes == b"north") {
+                    body[at] = b'w';
+                }
+            }
+            _ = to_client.write_all(&[&head[..], &body].concat()).await;
         }
-    }
-    assert_eq!(last, Some(SILENT));
+    });
+    let mut subscriber = live(&grid, ["odd.sock"], &["north"]).await;
+    let mut last = Kind::State(State::Live);
+    let refused = async {
+        while let Ok(event) = timeout(PATIENCE, subscriber.next()).await.unwrap() {
+            last = event.kind;
+        }
+    };
+    let sent = async {
+        let mut publisher = Publisher::builder("test", grid.endpoints(["source-1"])).open().await.unwrap();
+        publisher.send("command".into(), None).await.unwrap().await.unwrap();
+    };
+    tokio::join!(refused, sent);
+    // No new call can have failed yet.
+    assert!(
+        last == SILENT || subscriber.next().now_or_never().is_some_and(|event| event.unwrap().kind == SILENT)
+    );
 }
 
 #[tokio::test]
