@@ -16,13 +16,14 @@ field, argument or name are left out. `checker/` changed only in comments.
 
 Which seeds fail moves from build to build, so those two expected failures try up to 512, and stop at the first.
 
-## Weaker, as the price of a right answer
+## Weaker, as the product gave something up
 
 | test | what changed | why it stands |
 | --- | --- | --- |
-| `with_a_minority_dead_a_keeper_whose_clock_stood_still…` (ff3e516) | Its freezes of 1.5 and 7 s no longer have to go on. Five keepers now freeze for 0.7 s | Such a freeze cannot be told from a restore that would give a number two contents ([bug 16](bugs/16-restored-memory.md)). A new test demands an alarm and no loss there. df1fb0e went on, so the halt is a cost, and a known issue |
+| `with_a_minority_dead_a_keeper_whose_clock_stood_still…` (ff3e516) | Its freezes of 1.5 and 7 s no longer have to go on. Five keepers now freeze for 0.7 s | Such a freeze cannot be told from a restore that would give a number two contents ([bug 16](bugs/16-restored-memory.md)). A new test demands an alarm and no loss there. df1fb0e went on, so the old cases stay as an expected failure |
 | `a_client_that_names_no_instance_may_check_what_it_sent…` (b473664) | Its offer is dated, and is made after the check | The undated form sends the same bytes as the proxy's stalled offer, which must not be committed ([bug 2](bugs/02-outcome-not-sent-then-delivered.md)). It is now an expected failure |
 | `a_stream_is_not_taken_to_three_keepers_of_which_one_died…` (da4f4cf) | It waits for `apply` to allow the cure, which had to be at once | A keeper that does not count is now refused until the monitor misses the other two, in 8 s. Without that, one with a failed disk got through, which a new step checks |
+| `no_position_is_kept_for_the_reader_of_a_tcp_socket` (841506e) | Deleted, with the refusal that it tested | The refusal stopped programs that followed df1fb0e's manual ([bug 3](bugs/03-subscribe-repeats-and-drops.md)). The skip that it prevented is an expected failure |
 
 ## As strict
 
