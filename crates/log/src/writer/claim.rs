@@ -263,6 +263,9 @@ impl Writer {
         {
             return;
         }
+        if bequest.as_ref().is_some_and(|left| left.epoch > self.candidacy.opened) {
+            self.expiry.forget_mark();
+        }
         promises.values().for_each(|promise| self.expiry.inherit(promise.state.oldest));
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
         let may_be_put_back = !promises.values().all(|promise| promise.fed);

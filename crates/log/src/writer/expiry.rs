@@ -68,6 +68,11 @@ impl Expiry {
         (self.set, self.lapses) = ((self.clock(now), now), Some(at + SILENCE));
     }
 
+    /// Forgets a mark that has run on while another was the writer, and held batches for retries.
+    pub fn forget_mark(&mut self) {
+        (self.oldest, self.due) = (0, 0);
+    }
+
     /// Takes an earlier writer's mark.
     pub fn inherit(&mut self, oldest: Seq) {
         self.oldest = self.oldest.max(oldest);
