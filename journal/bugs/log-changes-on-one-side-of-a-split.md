@@ -24,4 +24,8 @@ The random test mixes splits, changes, orders and takeovers. It gave a number tw
 
 **What is left.** Keepers that are all new cannot tell that the stream is not, so only a witness stops their source. The rule is off while a keeper of an earlier release counts.
 
+A tester also found that a fork of the topology gives a number two contents, if a keeper was dead as the stream went to five. One side undoes that step, since the third keeper never joined (bug 46).
+The other goes to that keeper and the two new ones, which are a majority of the five. No fix has been tried. Either undoing the step must halt again, or a keeper must store whether it has itself merged among the holders,
+and count toward their majority only then. It is the expected failure `only_one_side_goes_on_if_each_signs_its_own_way_from_five_keepers_to_three`.
+
 **Tests.** `log/tests/sim/regrouping.rs`.

@@ -6,7 +6,7 @@ use rankcast_wire::api::Request as Ask;
 
 use crate::{
     chaos::run_seeds,
-    keeping::{busy, flows},
+    keeping::{busy, counts, flows},
     publisher::{Load, publish},
     restoring::{offer, split, take_over},
     world::{KEEPER, SOURCE, STANDBY, STREAM, World, ms},
@@ -210,4 +210,23 @@ fn nor_does_a_dropped_keeper_stand_in_for_one_that_may_have_replaced_it() {
     regroup_on(world, &[STANDBY, a, b, e], &[a, b, e]);
     take_over(world);
     assert_eq!(offer(world, STANDBY, "q", 1), None);
+}
+
+#[test]
+#[should_panic(expected = "known bug: both go on")]
+fn only_one_side_goes_on_if_each_signs_its_own_way_from_five_keepers_to_three() {
+    let [a, b, c, d, e] = keepers();
+    let (world, _) = &mut with_three_spares();
+    world.kill(c);
+    regroup_on(world, &[SOURCE, STANDBY, a, b, d, e], &[a, b, c, d, e]);
+    let (five, far) = (world.mesh.clone(), [STANDBY, c, d, e]);
+    split(world, &far);
+    hand_over(world, &far);
+    regroup_on(world, &far, &[c, d, e]);
+    take_over(world);
+    let far_goes_on = offer(world, STANDBY, "q", 1).is_some();
+    world.mesh = five;
+    regroup_on(world, &[SOURCE, a, b], &[a, b, c]);
+    let near_goes_on = [a, b].into_iter().all(|host| counts(world, host));
+    assert!(!(far_goes_on && near_goes_on), "known bug: both go on");
 }
