@@ -10,8 +10,8 @@ use rankcast_wire::{
 
 use super::{clock::Clock, cursor::Cursor, horizon::Horizon, seen::Seen};
 use crate::{
-    Head,
-    fetch::{Fetcher, Owner},
+    Head, Reading,
+    fetch::{ASK_LIFE, Fetcher, Owner},
     routes::Routes,
     store::Store,
 };
@@ -28,11 +28,32 @@ struct Pending {
     nonce: u64,
     /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
     awaits_writer: bool,
+    made: Time,
+    /// If it has awaited the writer: when the log was found to have reached its position, and when the source took the batch before.
+    reached: Option<Time>,
+    previous: Option<Reading>,
 }
 
 impl Pending {
     fn begin(&self, position: (Seq, History), out: &mut Outbox) -> Cursor {
         Cursor::begin(self.ticket, self.owner, position, self.credit, out)
+    }
+
+    fn seq(&self) -> Option<Seq> {
+        match self.from {
+            Start::At(seq) | Start::After { next: seq, .. } => Some(seq),
+            Start::Now | Start::Oldest => None,
+        }
+    }
+
+    /// Whether the batch before its position is younger than it is, so that its reader cannot have had that one.
+    /// None while that may yet be learnt.
+    fn was_ahead(&self, clock: &Clock, now: Time) -> Option<bool> {
+        let hopeless = self.previous.is_some_and(|accepted| !clock.may_tie(accepted.epoch));
+        match self.previous.and_then(|accepted| clock.age(accepted, now)) {
+            Some(age) => Some(self.made + age < now),
+            None => (hopeless || now >= self.reached? + ASK_LIFE).then_some(false),
+        }
     }
 
     /// The history that it came with.
@@ -66,7 +87,17 @@ impl Subscriptions {
         if matches!(from, Start::At(0) | Start::After { next: 0, .. }) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
         } else if let Some(owner) = free {
-            self.pending.push(Pending { ticket, owner, from, credit, nonce, awaits_writer: false });
+            self.pending.push(Pending {
+                ticket,
+                owner,
+                from,
+                credit,
+                nonce,
+                awaits_writer: false,
+                made: out.now,
+                reached: None,
+                previous: None,
+            });
         } else {
             fail(
                 ticket,
@@ -109,8 +140,10 @@ impl Subscriptions {
                 Start::Oldest if horizon.oldest() == head.extent.next => (head.extent.next, history),
                 // The mark may be from a later head than this.
                 Start::Oldest => (horizon.oldest(), up_to(history.max(horizon.history_at_expiry()))),
+                // `advance` starts it.
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
-                    (seq, pending.history())
+                    self.pending.push(pending);
+                    continue;
                 }
                 // A keeper that is cut off may know of more commits than the majority, and have served those batches.
                 Start::At(_) | Start::After { .. } if head.clock.is_none() => {
@@ -164,6 +197,9 @@ impl Subscriptions {
     /// Holds a batch, and returns whether this receiver has it for the first time.
     pub fn insert(&mut self, batch: Batch, now: Time) -> bool {
         let seq = batch.seq();
+        for pending in self.pending.iter_mut().filter(|pending| pending.seq() == Some(seq + 1)) {
+            pending.previous = Some(Reading { epoch: batch.header().epoch, time: batch.header().accepted });
+        }
         self.store.insert(batch, now);
         self.seen.insert(seq..seq + 1) > 0
     }
@@ -192,12 +228,21 @@ impl Subscriptions {
         out: &mut Outbox,
     ) {
         // Anything signed shows that the log has reached a position, however old it is.
-        self.pending.retain(|pending| match pending.from {
-            Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
-                self.cursors.push(pending.begin((seq, pending.history()), out));
-                false
+        self.pending.retain(|pending| {
+            let Some(seq) = pending.seq().filter(|&seq| seq <= horizon.next) else { return true };
+            let doubted = pending.awaits_writer && horizon.gap(seq - 1).is_none();
+            match if doubted { pending.was_ahead(clock, out.now) } else { Some(false) } {
+                None => return true,
+                Some(false) => self.cursors.push(pending.begin((seq, pending.history()), out)),
+                Some(true) => {
+                    let reason = format!(
+                        "position {seq} was beyond the head when it was given, and would skip batches: \
+                         check that the position is from this stream and this deployment"
+                    );
+                    fail(pending.ticket, reason, out);
+                }
             }
-            _ => true,
+            false
         });
         for cursor in &mut self.cursors {
             for (seqs, cause) in cursor.advance(&self.store, fetcher, horizon, clock, out) {
@@ -231,6 +276,17 @@ impl Subscriptions {
     /// Whether batches from the live feed would only be evicted.
     pub fn overflows(&self) -> bool {
         self.overflows
+    }
+
+    /// Wants the batch before each position that is in doubt, once the log has reached it.
+    pub fn fetch_previous(&mut self, horizon: &Horizon, fetcher: &mut Fetcher<Seq>, now: Time) {
+        for pending in self.pending.iter_mut().filter(|pending| pending.reached.is_none()) {
+            let Some(seq) = pending.seq().filter(|&seq| seq <= horizon.next) else { continue };
+            pending.reached = Some(now);
+            if pending.previous.is_none() {
+                fetcher.want(seq - 1, Owner::Node, now + ASK_LIFE);
+            }
+        }
     }
 
     /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes.

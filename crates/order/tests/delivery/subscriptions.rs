@@ -57,6 +57,25 @@ fn keepers_that_lack_the_last_commits_leave_a_position_to_the_writer() {
 }
 
 #[test]
+fn a_position_that_only_later_batches_reach_is_refused() {
+    for loss in [0.0, 1.0] {
+        let mut world = World::new(&chain(), 1);
+        world.load(100, 100, secs(1));
+        world.run(secs(1));
+        world.live.loss = loss;
+        world.kill("s");
+        world.run(secs(5));
+        let wrong = world.subscribe("x", Start::At(world.log.extent.next + 10));
+        world.run(secs(6));
+        world.start("s");
+        (0..6).for_each(|_| world.publish(5, 100));
+        world.run(secs(3));
+        assert_eq!(world.clients[wrong].begin, None);
+        assert!(world.clients[wrong].failed.as_ref().unwrap().contains("beyond the head"));
+    }
+}
+
+#[test]
 fn a_stale_keeper_alone_starts_and_fails_nothing() {
     subscribe_beside_a_stale_keeper(&["y"], None);
 }
