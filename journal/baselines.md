@@ -93,6 +93,7 @@ The same mesh for 15 s at 3,000 batches a second, in turns, on a shared 32-core 
 | 10,080 seeds of random meshes, faults, liars and key rotations, at d1e5ad6 | `rankcast lab sim --random --seeds 10080` | every promise held, and no honest relay was named |
 | the whole grid on 100 machines of two cores, with a liar, three power cuts and a partition, at 35f09d4 | `rankcast lab run scenarios/bench/grid-on-hosts.toml --hosts ...`, then `lab check` | every promise held. All 1,528,200 deliveries came, 3.7% of them by repair |
 | one mesh for an hour, with a liar and a fault every 30 s, on 8 cores, at 7057894 | `scripts/soak.py target/release/rankcast` | every promise held, over 3.5 million deliveries |
+| the same for 90 minutes, on 3 cores of its own, at 930b11e | `scripts/soak.py target/release/rankcast --duration 5400` | every promise held, over 5.2 million deliveries. All nodes' memory levelled off: its medians in six equal parts were 1,457, 1,577, 1,558, 1,572, 1,587 and 1,554 MB. Files and disk were flat |
 
 In [the manual's figures](../docs/performance.md), twelve hops, the fed receiver and the fed relay are of 7057894, and rates up to 10 on 240 machines are of 9a7e323.
 At 7dc6a0a, three runs of the whole grid on one Zen 3 machine at a rate of 3 gave the worst receiver a median of 6.9, 7.3 and 0.18 s, and a slowest batch of 15.6, 15.4 and 3.7 s.
