@@ -45,6 +45,8 @@ pub struct Args {
     /// What to send, in order [default: standard input]
     files: Vec<PathBuf>,
     /// Another of the stream's sources, to use when it is the writer
+    // On, a job rides out a takeover. Off by default, as only you know where the standby is. Turn it on
+    // wherever the stream has one. The gain was not measured, and has no journal entry.
     #[arg(long, value_name = "NODE")]
     standby: Vec<String>,
     /// How to cut each input into batches
@@ -54,9 +56,13 @@ pub struct Args {
     #[arg(long, default_value_t = 48_000, value_name = "BYTES", value_parser = value_parser!(u32).range(1..=MAX_BATCH_BYTES as i64))]
     size: u32,
     /// The age past which subscribers see a batch as stale, as in 500ms or 2s
+    // Off by default, as only the publisher knows that age. Set it on commands that do harm when late. The
+    // gain was not measured. See journal/ages.md.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
     /// The publisher's lasting id. One program at a time may use it [default: a new one for this run]
+    // On, an interrupted job can be resumed. Off by default, as runs that share an id end each other. Turn it
+    // on for a job that may need `--resume`. The gain was not measured. See journal/resuming.md.
     #[arg(long)]
     id: Option<String>,
     /// Finish an interrupted run. The input must start with all that this id has committed, which is skipped

@@ -27,6 +27,8 @@ pub struct Args {
     /// The receiver's folder, or tls://HOST:PORT
     receiver: String,
     /// Another receiver, to go on at when this one cannot be reached
+    // On, reading goes on when a receiver is lost. Off by default, as only you know where another is. Turn it
+    // on wherever there is one. The gain was not measured. See journal/bugs/05-second-receiver-unused.md.
     #[arg(long, value_name = "NODE")]
     fallback: Vec<String>,
     /// A stream to read [default: all that the receiver takes]
