@@ -7,6 +7,8 @@ use crate::{Format, Hash, NodeId, Past, PublicKey, StreamId, Topology, era, hand
 
 /// Far more versions than anybody signs without applying one, in about a kilobyte.
 const MAX_ANCESTORS: usize = 32;
+/// The links' ids that revoking a source's key uses up below format 4: far more than one side of a fork uses otherwise.
+const REVOCATION_IDS: u32 = 4096;
 
 /// Fills in what `topology` remembers of `previous`, if its format has room.
 pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[PublicKey]) {
@@ -26,7 +28,11 @@ pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[P
                     .any(|signer| signer.0 < previous.unused.0 && is_new(id, signer))
             })
         });
-        topology.unused.1.0 += u32::from(gives_up_a_key || adds_a_signer);
+        let revokes_a_signer = previous.is_some_and(|previous| {
+            topology.streams.keys().any(|&id| !previous.signers(id).is_subset(&topology.signers(id)))
+        });
+        topology.unused.1.0 +=
+            if revokes_a_signer { REVOCATION_IDS } else { u32::from(gives_up_a_key || adds_a_signer) };
         return;
     }
     let mut past = Past { revoked: revoked.iter().copied().collect(), ..Past::default() };
@@ -68,8 +74,8 @@ impl Topology {
                 return Err(format!("stream {} would use its numbers again", stream.name));
             }
         }
-        // Earlier formats do not show whether a missing key was revoked.
-        for (&id, stream) in self.streams.iter().filter(|_| self.format.min(earlier.format) >= Format::Four) {
+        for (&id, stream) in self.streams.iter().filter(|&(&id, _)| !self.may_hide_a_revocation(id, earlier))
+        {
             let (now, before) = (self.signers(id), earlier.signers(id));
             if let Some((_, key)) = before.difference(&now).find(|&&(_, key)| !self.is_revoked(key)) {
                 return Err(format!("stream {} would lose the batches that key {key} signed", stream.name));
@@ -80,6 +86,16 @@ impl Topology {
             return Err("it does not know of all that was deleted or replaced".into());
         }
         Ok(())
+    }
+
+    /// Whether a key that this version lacks for a stream may have been revoked since `earlier`, in a format that keeps
+    /// no record of that.
+    fn may_hide_a_revocation(&self, id: StreamId, earlier: &Self) -> bool {
+        // Releases before 0.4.0 use up no ids. But a source that is back at a former key has hardly revoked the later one.
+        let mut former = earlier.streams.get(&id).into_iter().flat_map(|stream| &stream.former_keys);
+        let goes_back = former.any(|&(node, key)| self.source_key(id, node) == Some(key));
+        let used_up = self.unused.1.0.saturating_sub(earlier.unused.1.0);
+        earlier.format < Format::Four && (!goes_back || used_up >= REVOCATION_IDS)
     }
 
     /// Whether this version was made from `earlier`, if it remembers that far back.

@@ -126,6 +126,59 @@ fn a_version_that_does_not_know_a_sources_new_key_is_a_fork() {
     }
 }
 
+/// Whether nodes take a version that lacks the `rotated` side's source key, and has replaced a relay's.
+fn a_busy_stale_side_wins(first: &Mesh, rotated: &Mesh) -> bool {
+    let mut busy = sample();
+    busy.draft.nodes.iter_mut().find(|node| node.name == "r2").unwrap().key = key("other").to_string();
+    let stale = busy.after(&busy.after(&busy.after(first)));
+    let wins = stale.descends_from(rotated).is_ok();
+    let merged = rotating().draft.sign(Some(&rotated.merged_with(&stale)), &Sample::key("operator")).unwrap();
+    assert_eq!([rotated, &stale].map(|side| merged.descends_from(side)), [Ok(()), Ok(())]);
+    wins
+}
+
+fn at_format_three() -> Mesh {
+    let mut first = sample();
+    first.draft.format = Some(Format::Three);
+    first.mesh()
+}
+
+#[test]
+fn a_sources_new_key_outlasts_a_stale_side_that_replaces_another_key() {
+    let first = at_format_three();
+    assert!(!a_busy_stale_side_wins(&first, &rotating().after(&first)));
+}
+
+#[test]
+fn a_sources_new_key_outlasts_a_stale_side_of_an_earlier_format() {
+    let (first, mut raised) = (at_format_three(), rotating());
+    raised.draft.format = Some(Format::Four);
+    assert!(!a_busy_stale_side_wins(&first, &raised.after(&first)));
+}
+
+#[test]
+fn a_node_may_miss_the_versions_that_undo_a_rotation_and_revoke_its_key() {
+    let rotated = rotating().after(&at_format_three());
+    let mut undoing = sample();
+    let undone = undoing.after(&rotated);
+    undoing.draft.revoked.push(key("new").to_string());
+    let (revoked, mut raising) = (undoing.after(&undone), sample());
+    raising.draft.format = Some(Format::Four);
+    for later in [&undone, &revoked, &raising.after(&revoked)] {
+        assert_eq!(read(later).descends_from(&rotated), Ok(()));
+    }
+}
+
+/// It looks like an older release's version that replaces the new key and revokes it.
+#[test]
+#[should_panic(expected = "known bug: a source's key is forgotten")]
+fn below_format_four_a_sources_new_key_outlasts_a_stale_side_that_gives_it_another() {
+    let (first, mut stale) = (at_format_three(), sample());
+    stale.draft.nodes.iter_mut().find(|node| node.name == "north").unwrap().key = key("other").to_string();
+    let descends = stale.after(&stale.after(&first)).descends_from(&rotating().after(&first));
+    assert!(descends.is_err(), "known bug: a source's key is forgotten");
+}
+
 #[test]
 fn a_merge_keeps_the_key_of_a_source_that_it_adds_anew() {
     let first = sample().mesh();
