@@ -49,6 +49,8 @@ pub(super) struct Cursor {
     /// When the source was due to fall silent, as of the last advance.
     silent_from: Time,
     behind: bool,
+    /// Whether a batch has come for it with no current tie, and so perhaps after a stop of the local clock.
+    pub awaits_tie: bool,
     /// The end of the log when the cursor last reached its goal, and when that was.
     goal: Option<(Seq, Time)>,
     held_until: Option<Time>,
@@ -80,6 +82,7 @@ impl Cursor {
             lease: Time(0),
             silent_from: Time::NEVER,
             behind: true,
+            awaits_tie: false,
             goal: None,
             held_until: None,
             ageless: None,
@@ -108,7 +111,7 @@ impl Cursor {
         if !silent {
             self.renew(out);
         }
-        if self.state.is_none() {
+        if self.state.is_none() || self.awaits_tie {
             self.report(horizon.next, silent, out);
         }
         if self.credit == 0 && self.moved.is_some_and(|moved| out.now >= moved + SATED) {
@@ -153,6 +156,15 @@ impl Cursor {
         gaps
     }
 
+    /// The local clock has stood still, so lateness that was counted on it is too low.
+    pub fn clock_lost(&mut self, lost: Duration, out: &mut Outbox) {
+        out.reply(Reply { ticket: self.ticket, answer: Answer::ClockLost(lost) });
+        (self.behind, self.goal) = (true, None);
+        if self.state == Some(StreamState::Live) {
+            self.tell(StreamState::Behind, out);
+        }
+    }
+
     /// Takes the log's history up to `position`.
     pub fn compare(&mut self, history: History) {
         self.forked |= contradicts(history, self.history);
@@ -188,9 +200,10 @@ impl Cursor {
 
     /// Tells the client if its state has changed.
     fn report(&mut self, next: Seq, silent: bool, out: &mut Outbox) {
-        if silent || self.position >= next {
-            // After a silence it is behind until it has caught up.
-            (self.behind, self.goal) = (silent, None);
+        let in_doubt = silent || self.awaits_tie;
+        if in_doubt || self.position >= next {
+            // After a silence or a lapse of ties it is behind until it has caught up.
+            (self.behind, self.goal) = (in_doubt, None);
         } else {
             let (goal, set) = *self.goal.get_or_insert((next, out.now));
             let late = out.now.since(set) >= BEHIND;
@@ -206,6 +219,10 @@ impl Cursor {
             (false, true) => StreamState::Behind,
             (false, false) => StreamState::Live,
         };
+        self.tell(state, out);
+    }
+
+    fn tell(&mut self, state: StreamState, out: &mut Outbox) {
         if self.state.replace(state) != Some(state) {
             self.send(Delivery::State(state), out);
         }

@@ -338,6 +338,10 @@ impl Subscriptions {
         &self.cursors
     }
 
+    pub fn cursors_mut(&mut self) -> &mut [Cursor] {
+        &mut self.cursors
+    }
+
     /// The runs below `end` that the foremost subscription still needs from the mesh.
     pub fn missing(&self, end: Seq, horizon: &Horizon) -> impl Iterator<Item = Range<Seq>> {
         let gaps = self.store.gaps(&(self.front().map_or(end, |front| front.position)..end));

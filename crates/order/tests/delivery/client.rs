@@ -36,6 +36,8 @@ pub struct Got {
     pub latency: Duration,
     pub age: Option<Duration>,
     pub stale: bool,
+    /// Whether the last state before it was `Live`.
+    pub live: bool,
 }
 
 impl Client {
@@ -92,7 +94,8 @@ impl Client {
                 assert!(age.is_none_or(|age| age >= least), "{age:?} old, but really {latency:?}");
                 let valid_for = batch.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
                 assert!(stale || valid_for.is_none_or(|valid| least <= valid), "it looks fresh");
-                self.batches.push(Got { latency, age, stale });
+                let live = self.states.last() == Some(&StreamState::Live);
+                self.batches.push(Got { latency, age, stale, live });
                 self.next += 1;
             }
             Delivery::Gap { seqs, cause, notice } => {

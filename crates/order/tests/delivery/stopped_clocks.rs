@@ -503,3 +503,38 @@ fn restarts_of_keepers_in_turn_add_no_more_than_one_round_trip_to_a_late_receive
     let excess = world.clients[x].batches.iter().map(|got| got.age.unwrap() - got.latency).max();
     assert!(excess < Some(ms(130)), "{excess:?}");
 }
+
+/// The silence is then too short to be told, by the receiver's own clock.
+#[test]
+fn what_was_missed_over_a_stop_and_a_cut_does_not_come_as_live() {
+    for (seed, cut_for) in (2200..3300).step_by(100).enumerate() {
+        let mut world = World::new(&chain(), seed as u64);
+        let (x, node) = (world.subscribe("x", Start::At(1)), world.id("x"));
+        let link = world.mesh.links[&world.mesh.neighbours(node)[0].link].name.clone();
+        world.load(50, 100, secs(3));
+        world.set_cut(&link, true);
+        world.live.cut.insert(node);
+        world.stop("x", ms(2700));
+        world.load(50, 100, ms(2700 + cut_for));
+        world.set_cut(&link, false);
+        world.live.cut.remove(&node);
+        world.load(50, 100, secs(4));
+        world.assert_complete(x);
+        let live = world.clients[x].batches.iter().filter(|got| got.live);
+        let latest = live.map(|got| got.latency).max().unwrap();
+        assert!(latest <= ms(4500), "{latest:?} behind, after a cut of {cut_for} ms");
+        assert_eq!(world.clients[x].state(), StreamState::Live);
+    }
+}
+
+#[test]
+fn a_reader_is_behind_from_when_a_stop_is_found_until_it_has_caught_up() {
+    let mut world = World::new(&chain(), 1);
+    let x = world.subscribe("x", Start::At(1));
+    world.load(50, 100, secs(3));
+    let before = world.clients[x].states.len();
+    world.clients[x].excused_until = Duration::MAX;
+    world.stop("x", ms(2700));
+    world.load(50, 100, secs(6));
+    assert_eq!(world.clients[x].states[before..], [StreamState::Behind, StreamState::Live]);
+}

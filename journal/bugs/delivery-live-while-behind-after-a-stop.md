@@ -1,0 +1,16 @@
+# Batches came as live after a stop and a cut
+
+**How it showed.** Found by a tester, on real processes. A receiver's machine stood still with its clock for 2.7 s, and its link returned 2.9 s after the resume.
+Clients then got about 24 batches as `live` that were up to 5.7 s behind, in 4 of 4 stops. The promise is 4.5 s.
+
+**Cause.** Silence and lateness are counted on the receiver's clock, which showed less than 3.5 s without the source. Finding the stop mended ages, but no state.
+
+**Fix,** in `order/src/receiver/`. A subscription is behind from when a stop is found until it has caught up. Batches may come before the tie that finds it,
+so one that comes after the last tie has lapsed makes its subscriptions behind too, until they have a new tie and have caught up.
+
+**Cost.** A short `behind` after each stop that is found or cannot be ruled out, which below format 3 includes a change of writer.
+Where nonces take a second more than the topology's delays allow for, ties lapse, and a busy stream goes between `live` and `behind` about once a second.
+
+**Left,** by reading. While nothing arrives at all, `silent` is still due by the stopped clock, so it comes up to 3.5 s after the resume. No batch is delivered as live after the last tie's lapse.
+
+**Tests.** `what_was_missed_over_a_stop_and_a_cut_does_not_come_as_live` and `a_reader_is_behind_from_when_a_stop_is_found_until_it_has_caught_up`, in `order/tests/delivery/stopped_clocks.rs`.
