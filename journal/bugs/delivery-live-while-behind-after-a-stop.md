@@ -11,6 +11,7 @@ so one that comes after the last tie has lapsed makes its subscriptions behind t
 **Cost.** A short `behind` after each stop that is found or cannot be ruled out, which below format 3 includes a change of writer.
 Where nonces take a second more than the topology's delays allow for, ties lapse, and a busy stream goes between `live` and `behind` about once a second.
 
-**Left,** by reading. While nothing arrives at all, `silent` is still due by the stopped clock, so it comes up to 3.5 s after the resume. No batch is delivered as live after the last tie's lapse.
+**Left.** While nothing arrives at all, `silent` is still due by the stopped clock, so it comes up to 3.5 s after the resume. A batch that arrives after the last tie's lapse is not delivered as live.
+Only a shorter silence for all could end that, as nothing shows the stop. The expected failure is `a_receiver_that_resumes_cut_off_is_not_live_for_long`.
 
 **Tests.** `what_was_missed_over_a_stop_and_a_cut_does_not_come_as_live` and `a_reader_is_behind_from_when_a_stop_is_found_until_it_has_caught_up`, in `order/tests/delivery/stopped_clocks.rs`.
