@@ -81,7 +81,8 @@ The same mesh for 15 s at 3,000 batches a second, in turns, on a shared 32-core 
 | processor time, s | 380, 380, 374 | 386, 383, 384 |
 | µs a batch, median: source, keeper, relay, receiver | 1,324, 488, 771, 486 | 1,342, 508, 778, 496 |
 
-[The manual](../docs/performance.md#beside-the-last-release) has 6115b2a, on a busier host: its cores waited 27 to 91 s in each run, against about 1 s here.
+6115b2a ran on a busier host, whose cores waited 27 to 91 s in each run, against about 1 s here. Its p99.9 was 39, 51 and 91 ms against df1fb0e's 46, 63 and 39, and 501 against 92 in a warm-up.
+[The manual](../docs/performance.md#beside-the-last-release) has cd1f902.
 
 ## Runs of earlier builds
 
