@@ -27,7 +27,7 @@ J needs 16 cores, so its links ran on the nodes' own: `--duration 180 --delay-ms
 | 4 | Rotating a key on a healthy mesh raised `unserved` | 0d780e8. It held from 2db2237 |
 | 5 | `recoverable` on J's links, for 1,433 and 37 deliveries. The emulator ran up to 2.5 and 3.4 s late | Seed 202 held once at b3aec92, with the emulator 2.4 s late. Seed 740421 was not run again, so bug 39 is not shown to be gone |
 | 6 | Commands that were published as a mesh started came as stale, so `subscribe --max-age 10s` left them out: in 8 of 120 starts, and in none of 120 on df1fb0e | None of 150 at 15160b5. We think that 6115b2a or ce27795 mended it, and did not trace it |
-| 7 | `conditions_reported` in the rota: a link that lost and damaged datagrams was reported as `corrupting`, and never as `lossy` | Open. Nodes do that by design, as in df1fb0e, and the rule asks for both. We changed neither |
+| 7 | `conditions_reported` in the rota: a link that lost and damaged datagrams was reported as `corrupting`, and never as `lossy` | ebe0c6b. The rule held at a11168e |
 
 The rota's first run shared its cores with two others. Its emulator ran 11 s late and 11,501 deliveries were lost. Alone at 28c6fe1 it lost none that was owed.
 In G's seed 740411 a monitor logged 3 reports of `withholding` at 7a962e4 and 22 at 28c6fe1, though relays were only starved or paused. No rule judges that.
@@ -56,12 +56,59 @@ It objected to a removed keeper's version and its `key_not_listed`, to a standby
 We left two: it objects to "beyond the head" after all disks have gone back, which is true, and to `corrupting` while two copies of a source share one address.
 It forgave every age near any stop of a clock. From 28c6fe1 it forgives only a stop of that reader's receivers or that stream's sources, and by no more than its length.
 
-### Not checked
+### Not checked by 15160b5
 
 - The full load, a declared rate of more than 500 a second, runs B to E, H and I, real power cuts, and memory over a long run.
 - `NodeOverloaded`, `RelayUnverifiable` and a true `ErrorsWithoutAName`.
 - Colluders that cover for each other, a node that is restored with its memory, and a mesh with 0.3.0.
 - A gap notice's signature, and the Rust client's `outcome`.
+
+### From 930b11e on
+
+The same judges and the lab ran on 7 cores of a shared host, with seeds from 800000.
+
+| commit | runs | acknowledged, delivered | what broke |
+| --- | --- | --- | --- |
+| 930b11e | 160, among them A, B, C, H on one machine, and I emulated at 40 a second | 639,428, 5,645,974 | 8, 9; 10 in two later runs |
+| a11168e | 47, among them A and H on one machine, of which 45 held. Then the rota, and runs aimed at 9 to 11 | 132,859, 1,261,366 in the 47 | 8, 9, 10, 11 |
+| e368ed8 | 11, among them A, of which 9 held. Then runs aimed at 12 | 27,702, 331,891 in the 10 that ended | 9, 12 |
+
+On the first two commits the runs covered exactness, order, recovery, decoding, naming, ages, states, positions, fencing, log restarts, full disks, keys, topology changes, access, alerts, and an upgrade from df1fb0e.
+None delivered wrong bytes, or named an honest relay at an honest node. 930b11e's also covered what the list above lacks in alerts, colluders, 0.3.0, notices' signatures and `outcome`.
+
+| | what broke | since |
+| --- | --- | --- |
+| 8 | A receiver's clock stopped for 1.5 s while the source and all keepers restarted. Waiting batches looked that much too young, in 9 of 9 stops | a38f405. It held in 6 of 6 at e368ed8 |
+| 9 | A receiver's clock stopped for 2.7 s, and its link returned 2.9 s after it. Readers were `live` and 5.7 s behind, in 4 of 4 stops, and in none of 4 plain pauses | 76b55b8, [in part](bugs/delivery-live-while-behind-after-a-stop.md). Not run again |
+| 10 | A chain of 750 ms one way had four times the capacity needed, and 8% loss on two links, once in bursts of 20. After a cut of 15 s a receiver gained nothing in 25 s. Its relay was then down for 23 s, and 138 batches expired, with notices | Open. Seed 803045 lost batches in 5 of 5 runs, four of them on crowded cores. This judge has no rule for room, which we reckoned by hand |
+| 11 | At a retention of 35 s, full disks halted publishing for 27 s, for 31 s if the sources restarted, and for 45 s if all keepers did too | Open. A keeper's restart sets its count back, so "whoever restarts" is too strong |
+| 12 | Disks were lost, and another version followed `log restart` before the keepers had the order. They ignored it, and the stream stayed halted: 3 of 3 runs. 930b11e went on | Open at e368ed8. By reading, it came with 548b1b8 |
+
+The rota ran twice at a11168e, and `conditions_reported` held in both. Beside one other run its emulator was 7.9 s late, and `recoverable` broke for 8,006 deliveries. Alone it was 2.9 s late, and every rule held.
+Four runs at 930b11e failed on crowded cores, and held when run again. Others failed by the judge's own errors.
+In e368ed8's upgrade, `apply` refused format 4 because `topology.signed` was a version behind `history/`. The judge kills slow commands, which may explain it. We did not trace it.
+
+**Not checked:** the full load, runs D to G and J, real power cuts, a gateway's replaced machine, the embedded receiver, and any commit after e368ed8.
+
+### What testers found from 930b11e on
+
+Testers read the changes and aimed real processes at them. Each find repeated, and had a control that passed. Random faults met few of them.
+The last column has the commits that answer them, which the judges did not test case by case. The README's [known issues](../README.md#known-issues) list what is open.
+
+| what happened | when | answered by |
+| --- | --- | --- |
+| One number got two acknowledged contents | Keepers were changed on a split's small side, or an old `log restart` was applied to other keepers | 4da9d0a, 40a322d, 548b1b8. Two more ways were found after those |
+| | A lost source came back with a new key | d76246b |
+| Acknowledged batches were dropped | `log restart` came while keepers still copied | 4da9d0a. One more way was found after it |
+| They expired unread | Keepers were away, or their disks hung or failed reads, for 40 s | 133c84c, 17a6f67. Failing reads were found after those |
+| They could not be read | A fork, merge or stale version forgot a source's key, or an earlier restart's notice hid them | b36e47d, 4393f2d, 2fe30a0, 8e8e0a8 |
+| Publishing halted | A keeper had no peer or returned late, all keepers were restored under a running source, or `apply` let a halting change through | 3b38f1d, 2cf392f, a11168e, da4f4cf. Listing dropped keepers again was then found not to end a halt |
+| Ages were too low, or too high | A stop was forgotten in a long halt; keepers restarted in turn, or one was long away | 0e70635, 92f27c5 |
+| A subscriber failed, or skipped | A good position was called beyond the head or a fork, a bad one was taken, a name was respelt, or a pipe did not block | 0a65340, 25b2dfe, e368ed8, 9941a83, bec1dd5 |
+| Python said `silent` late, or hung at exit | A signal interrupted it, or a generator was still open | 88dc747 |
+| An alarm was lost, or a sound link blamed | In format 3, or beside df1fb0e | f568e6d, b14c44d |
+| A relay stayed cut off | Its upstream moved while its own receiver was up | aabaeec |
+| A takeover took twice as long | Keepers' links had 1 Mbit/s or less, since ff3e516 | none |
 
 ## Release 0.1.0
 
