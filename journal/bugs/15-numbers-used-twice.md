@@ -39,6 +39,8 @@ A position after expired numbers now has the whole history if nothing follows th
 At first a branch was a random tag (3c653f9), and the log had to end on the subscriber's or the one before. That told nearly every fork. But a tester restored a backup from before two power cuts, and sound subscriptions failed.
 A position cannot list all its ancestors, so either that or a missed fork remains. The count misses one only if the wall clock went back and the lost batches began as many branches as the fork did:
 the expected failure `nor_does_it_though_the_wall_clock_went_back_and_the_lost_batches_followed_a_power_cut`.
+A tester found that the count can still feign a fork: an older backup is restored and restarted, and then a newer one from two power cuts later. Its end is on a later branch than the subscriber's batch of the era between,
+just as after a real fork with the clock put back. Not comparing across eras would hide such forks, so it stays: the expected failure `nor_if_an_older_backup_was_restored_before_a_newer_one`.
 Also left is a position at an expiry mark with later batches, saved before it took any. The branch there may rightly differ from the head's, and the mark may lie inside a flight, which has no history of its own.
 That is the expected failure `a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back`.
 

@@ -24,8 +24,20 @@ The random test mixes splits, changes, orders and takeovers. It gave a number tw
 
 **What is left.** Keepers that are all new cannot tell that the stream is not, so only a witness stops their source. The rule is off while a keeper of an earlier release counts.
 
-A tester also found that a fork of the topology gives a number two contents, if a keeper was dead as the stream went to five. One side undoes that step, since the third keeper never joined (bug 46).
-The other goes to that keeper and the two new ones, which are a majority of the five. No fix has been tried. Either undoing the step must halt again, or a keeper must store whether it has itself merged among the holders,
-and count toward their majority only then. It is the expected failure `only_one_side_goes_on_if_each_signs_its_own_way_from_five_keepers_to_three`.
+## Holes, all found by a tester on real processes
 
-**Tests.** `log/tests/sim/regrouping.rs`.
+**Each side signs its own three.** A keeper was dead as the stream went to five. One side undid that step, since the third keeper never joined (bug 46).
+The other went to that keeper and the two new ones, which are a majority of the five, and a number got two contents.
+Now a keeper's stored list goes from three to five only by its own merge. Until then its disk is part of a majority of the five only together with one of its old peers, which the undoing needs both of.
+Leaving it out altogether would halt the first three for good, once a restart has ended the shortcut. The cost is that it and the two new ones halt until an order, even with no split. No message or file changes.
+
+**One order, two logs.** An order reached three keepers while the source was down. Two carried it out beyond a split. On the other side they were rebuilt under their names, with new keys and empty disks, and began that era again with the third.
+Now a new key ends an order that is pending, as a new keeper does. With most disks empty, keepers begin an era only under a version for which the order is known to stand. The cost is another order in those cases.
+Left, with no test: machines that are rebuilt under their old keys, with no new version, cannot be told from the lost disks that the order was for.
+
+**An order that skipped a version.** After a `topology sign` that was never applied, `log restart` went from version 1 to 3, reported success and was ignored. Keepers cannot tell that from a version that they missed,
+in which others may have been given the log. So the command now refuses, and says to apply first. df1fb0e carried it out. An `era` that is raised by hand in such a version is still ignored, and needs an order after it.
+
+**Advice that could not work.** The alarm said to list the former keepers again, but a node that was deleted comes back under a new id. It now asks for an order, which kept every batch in the test.
+
+**Tests.** `log/tests/sim/regrouping.rs`, and `an_order_is_refused_until_the_version_before_it_is_in_force` in `cli/reshaping.rs`.

@@ -71,7 +71,13 @@ impl Group {
 
     pub fn set_mesh(&mut self, mesh: Mesh) {
         if let Some(stream) = mesh.streams.get(&self.id) {
-            let stands = self.ordered && self.roster().keepers == stream.keepers.iter().copied().collect();
+            // A new key may be a new machine under an old name.
+            let keys = |mesh: &Mesh, stream: &Stream| {
+                BTreeMap::from_iter(
+                    stream.keepers.iter().map(|&id| (id, mesh.nodes.get(&id).map(|node| node.key))),
+                )
+            };
+            let stands = self.ordered && keys(&self.mesh, &self.stream) == keys(&mesh, stream);
             self.ordered =
                 mesh.version.abs_diff(self.mesh.version) <= 1 && (stands || stream.era > self.stream.era);
             self.stream = stream.clone();

@@ -34,6 +34,13 @@ impl Roster {
         }
     }
 
+    /// Whether the other is a later and longer list of the same era.
+    pub fn is_outgrown_by(&self, other: &Self) -> bool {
+        (1..other.keepers.len()).contains(&self.keepers.len())
+            && self.era == other.era
+            && self.version < other.version
+    }
+
     /// Whether these are a majority of its keepers, and have been keepers ever since.
     pub fn is_covered_by(&self, others: impl IntoIterator<Item = NodeId>) -> bool {
         let stayed = |keeper: &NodeId| self.keepers.contains(keeper) && !self.dropped.contains(keeper);

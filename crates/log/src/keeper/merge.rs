@@ -104,7 +104,12 @@ impl Replica {
     fn still_at_three(&self) -> BTreeMap<NodeId, u16> {
         let stays = |(node, peer): &(&NodeId, &Peer)| {
             let (theirs, ours) = (&peer.state.incarnations, &self.incarnations);
-            self.merge.is_none() && theirs.keys().eq(ours.keys()) && theirs.get(node) == ours.get(node)
+            let Roster { era, keepers, .. } = &peer.state.holders;
+            let holds = *era == peer.state.era && keepers.iter().eq(ours.keys());
+            self.merge.is_none()
+                && holds
+                && theirs.keys().eq(ours.keys())
+                && theirs.get(node) == ours.get(node)
         };
         self.peers.iter().filter(stays).map(|(&node, peer)| (node, peer.state.era)).collect()
     }
@@ -183,7 +188,10 @@ impl Replica {
             }
         }
         self.oldest = self.oldest.max(state.oldest);
-        self.holders.join(&state.holders);
+        // It goes from three holders to five only by a merge of its own, so that its peers can tell.
+        if !self.holders.is_outgrown_by(&state.holders) {
+            self.holders.join(&state.holders);
+        }
         self.holders.follow(&group.roster());
         let commit = (state.commit, state.commit_history);
         self.learn_commit(commit);
@@ -225,6 +233,26 @@ impl Replica {
         self.fence.epoch > 0 && epoch::era(self.fence.epoch).max(self.holders.era) < group.stream.era
     }
 
+    /// The latest holders that this keeper or a peer knows of.
+    fn latest_holders(&self, group: &Group) -> Roster {
+        let mut latest = self.holders.clone();
+        self.peers.values().for_each(|peer| latest.join(&peer.state.holders));
+        latest.follow(&group.roster());
+        latest
+    }
+
+    /// Whether these keepers' disks leave no majority of the last holders to go on elsewhere.
+    fn is_handed_on(&self, disks: &[NodeId], group: &Group) -> bool {
+        let latest = self.latest_holders(group);
+        // One that never merged among five is no part of their majority, as the other two of its three may undo that step.
+        let is_member = |keeper: &NodeId| {
+            let own = self.peers.get(keeper).map_or(&self.holders, |peer| &peer.state.holders);
+            !own.is_outgrown_by(&latest) || own.is_covered_by(disks.iter().copied())
+        };
+        latest.keepers == group.roster().keepers
+            || latest.is_covered_by(disks.iter().copied().filter(is_member))
+    }
+
     /// Ends the merge, if enough is merged.
     pub fn try_merge(&mut self, group: &mut Group, out: &mut Outbox) {
         let Some(began) = self.merge.as_ref().map(|merge| merge.began) else { return };
@@ -259,7 +287,11 @@ impl Replica {
             && whole + usize::from(self.whole) >= quorum
             && out.now.since(began) >= SILENCE
             && !self.lags(tip, out.now);
-        let founding = !self.fence.reached(era) && (everyone || by_order);
+        // Most disks may be lost only under a version for which the order is known to stand. Under a later one they
+        // may be new machines, in place of those that have carried it out.
+        let may_be_empty = self.fence.epoch == 0 || self.latest_holders(group).version >= group.mesh.version;
+        let all_can_tell = everyone && (may_be_empty || whole + usize::from(self.whole) >= quorum);
+        let founding = !self.fence.reached(era) && (all_can_tell || by_order);
         let cover = self.merge.as_ref().and_then(|merge| merge.doubt.as_ref()?.cover(&self.sources, began));
         let vouched = cover.filter(|writer| {
             let holds = writer.tip <= tip && has((writer.tip, writer.history));
@@ -276,9 +308,8 @@ impl Replica {
         let enough = covered || joining || grown || founding || vouched.is_some();
         // All of that takes these keepers to hold the log. If others did last, a majority of those may be going on.
         let disks = merged.iter().filter(|(_, _, target)| target.whole).map(|&(peer, ..)| peer);
-        let disks = disks.chain(self.whole.then_some(group.me));
-        let handed_on = self.holders.keepers == group.roster().keepers || self.holders.is_covered_by(disks);
-        if !(undone || enough && handed_on) || self.has_missed_order(group) {
+        let disks = Vec::from_iter(disks.chain(self.whole.then_some(group.me)));
+        if !(undone || enough && self.is_handed_on(&disks, group)) || self.has_missed_order(group) {
             return;
         }
         let latest = self.peers.values().map(|peer| (peer.state.commit, peer.state.commit_history));
@@ -312,10 +343,9 @@ impl Replica {
         };
         let obstacles: Vec<_> = group.peers().filter_map(obstacle).collect();
         let counting = self.answers(group).filter(|(_, _, target)| target.counts).count();
-        let Roster { keepers, .. } = group.roster();
-        let why = if self.holders.keepers != keepers && !self.holders.is_covered_by(keepers) {
-            "too many of the keepers that last held the log have been dropped. List them again, or else run \
-             `rankcast log restart`"
+        let why = if !self.is_handed_on(&group.stream.keepers, group) {
+            "too many of the keepers that last held the log have been dropped. Make sure that those do not go on \
+             elsewhere, and run `rankcast log restart`"
                 .into()
         } else if obstacles.is_empty() && self.has_missed_order(group) {
             "no keeper saw the last order come, so it may have been carried out. Run `rankcast log restart` again".into()

@@ -1,11 +1,12 @@
 //! Keepers that are changed on one side of a split.
 
 use rand::{RngExt, seq::IndexedRandom};
-use rankcast_topology::Stream;
+use rankcast_topology::{Sample, Stream};
 use rankcast_wire::api::Request as Ask;
 
 use crate::{
     chaos::run_seeds,
+    checker::Survivor,
     keeping::{busy, counts, flows},
     publisher::{Load, publish},
     restoring::{offer, split, take_over},
@@ -212,21 +213,95 @@ fn nor_does_a_dropped_keeper_stand_in_for_one_that_may_have_replaced_it() {
     assert_eq!(offer(world, STANDBY, "q", 1), None);
 }
 
+/// Goes to five while the third keeper is dead.
+fn five_of_which_the_third_never_joined() -> (World, Load) {
+    let [a, b, c, d, e] = keepers();
+    let (mut world, load) = with_three_spares();
+    world.kill(c);
+    regroup_on(&mut world, &[SOURCE, STANDBY, a, b, d, e], &[a, b, c, d, e]);
+    (world, load)
+}
+
 #[test]
-#[should_panic(expected = "known bug: both go on")]
 fn only_one_side_goes_on_if_each_signs_its_own_way_from_five_keepers_to_three() {
     let [a, b, c, d, e] = keepers();
-    let (world, _) = &mut with_three_spares();
-    world.kill(c);
-    regroup_on(world, &[SOURCE, STANDBY, a, b, d, e], &[a, b, c, d, e]);
-    let (five, far) = (world.mesh.clone(), [STANDBY, c, d, e]);
-    split(world, &far);
-    hand_over(world, &far);
-    regroup_on(world, &far, &[c, d, e]);
-    take_over(world);
-    let far_goes_on = offer(world, STANDBY, "q", 1).is_some();
-    world.mesh = five;
-    regroup_on(world, &[SOURCE, a, b], &[a, b, c]);
-    let near_goes_on = [a, b].into_iter().all(|host| counts(world, host));
-    assert!(!(far_goes_on && near_goes_on), "known bug: both go on");
+    for (hears_of_five, restarts) in [(true, false), (true, true), (false, false)] {
+        let (world, _) = &mut five_of_which_the_third_never_joined();
+        let (five, far) = (world.mesh.clone(), [STANDBY, c, d, e]);
+        split(world, &far);
+        if hears_of_five {
+            hand_over(world, &far);
+        }
+        if restarts {
+            world.kill(c);
+        }
+        regroup_on(world, &far, &[c, d, e]);
+        take_over(world);
+        assert_eq!(offer(world, STANDBY, "q", 1), None);
+        world.mesh = five;
+        regroup_on(world, &[SOURCE, a, b], &[a, b, c]);
+        assert!(counts(world, a) && counts(world, b));
+    }
+}
+
+#[test]
+fn a_keeper_that_never_joined_the_five_makes_three_with_either_of_its_old_peers() {
+    let [a, b, c, d, _] = keepers();
+    for three in [[a, b, c], [a, c, d]] {
+        let (world, load) = &mut five_of_which_the_third_never_joined();
+        world.kill(a);
+        regroup_on(world, &everyone(world), &three);
+        assert!(flows(world, load));
+    }
+}
+
+#[test]
+fn an_order_ends_the_halt_of_keepers_that_are_too_few_of_the_holders_and_keeps_what_they_have() {
+    let [_, _, c, d, e, f] = keepers();
+    let (world, load) = &mut busy(5);
+    load.finish(world);
+    let last = offer(world, SOURCE, "p", 1).unwrap();
+    // So that nothing expires.
+    world.kill(SOURCE);
+    split(world, &[c]);
+    regroup_on(world, &[c, d, e], &[c, d, e]);
+    regroup_on(world, &[c, d, e, f], &[f, d, e]);
+    world.run(ms(6000));
+    assert!(!counts(world, d) && world.alarmed(d, "keeper_merging"));
+    order_on(world, &everyone(world), |stream| stream.era += 1);
+    world.run(ms(1500));
+    assert!([d, e, f].into_iter().all(|host| Survivor::of(world, host).serves(last)));
+    assert!(flows(world, load));
+}
+
+#[test]
+fn keepers_that_are_rebuilt_under_new_keys_need_an_order_of_their_own() {
+    let [a, b, c] = keepers();
+    for restarts in [false, true] {
+        let (world, load) = &mut busy(3);
+        load.finish(world);
+        world.kill(SOURCE);
+        order_on(world, &[STANDBY, a, b, c], |stream| stream.era += 1);
+        world.run(ms(2000));
+        split(world, &[STANDBY, c]);
+        hand_over(world, &[SOURCE]);
+        world.run(ms(2000));
+        assert!(offer(world, SOURCE, "p", 1).is_some());
+        [SOURCE, a, b].into_iter().for_each(|host| world.kill(host));
+        world.cut.clear();
+        for host in [a, b] {
+            world.wipe(host);
+            world.hosts[host].name += "-rebuilt";
+            let (node, key) = (world.hosts[host].node, Sample::key(&world.hosts[host].name).public());
+            world.sign(|topology| topology.nodes.get_mut(&node).unwrap().key = key);
+            if restarts {
+                world.kill(c);
+            }
+            hand_over(world, &[STANDBY, c, host]);
+        }
+        world.run(ms(2000));
+        take_over(world);
+        assert_eq!(offer(world, STANDBY, "q", 1), None);
+        assert!(!counts(world, a) && !counts(world, b));
+    }
 }

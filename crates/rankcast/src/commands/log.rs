@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::println;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rankcast_node::folder;
 use toml_edit::{DocumentMut, Item, TableLike, Value};
 
@@ -39,6 +39,13 @@ pub fn run(Args::Restart { stream, topology, apply }: Args) -> Result<()> {
         let file = session.desk.file.display().to_string();
         session.desk.text.text = with_era(&session.desk.text.text, &stream, era)
             .with_context(|| format!("{file} has no stream named {stream:?}"))?;
+        // Keepers cannot tell a version that was never applied from one that they missed.
+        let (now, skipped) = (session.in_force.version, session.next()?.version - 1);
+        ensure!(
+            skipped == now,
+            "nothing was applied: version {skipped} was signed here and {now} is in force, and keepers take no order \
+             that skips a version. First run `rankcast topology apply`, and then this again"
+        );
 
         println!("Restarting the log of {stream} gives up any batch that the surviving keepers lack.");
         let next = session.agree().await?;

@@ -81,14 +81,19 @@ impl<'a> Session<'a> {
         Ok(Self { desk, in_force, node, args })
     }
 
-    /// Shows what would change, and returns the signed version once the operator agrees.
-    pub async fn agree(&mut self) -> Result<Mesh> {
+    /// The file as a signed version, which is not saved.
+    pub fn next(&self) -> Result<Mesh> {
         // A version that was signed and never applied must not hide a step that is too large.
         self.desk.compile(Some(&self.in_force))?;
-        let next = match self.desk.unchanged()? {
-            Some(signed) => signed.clone(),
-            None => self.desk.sign(self.args.key.as_deref(), None)?,
-        };
+        match self.desk.unchanged()? {
+            Some(signed) => Ok(signed.clone()),
+            None => self.desk.sign(self.args.key.as_deref(), None),
+        }
+    }
+
+    /// Shows what would change, and returns the signed version once the operator agrees.
+    pub async fn agree(&mut self) -> Result<Mesh> {
+        let next = self.next()?;
         if next.version == self.in_force.version {
             println!("Nothing changes.");
             return Ok(next);

@@ -230,3 +230,15 @@ fn a_receiver_that_is_away_moves_to_another_relay_and_is_never_stranded() {
     mesh.apply(APPLY);
     mesh.delivered_all("receiver-2");
 }
+
+#[test]
+fn an_order_is_refused_until_the_version_before_it_is_in_force() {
+    let grid = Grid::running();
+    grid.edit("topology.toml", "name = \"relay-1\"", "name = \"relay-1\"\ndrained = true");
+    grid.ok("topology sign");
+    let (draft, order) = (grid.read("topology.toml"), "log restart north --yes --all --wait 50s");
+    grid.fails(order, "First run `rankcast topology apply`");
+    assert_eq!(grid.read("topology.toml"), draft);
+    grid.ok(APPLY);
+    assert!(grid.ok(order).contains("From version 2 to 3"));
+}

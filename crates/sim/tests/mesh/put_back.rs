@@ -372,6 +372,35 @@ fn nor_if_there_were_power_cuts_among_the_batches_that_are_lost() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a false fork")]
+fn nor_if_an_older_backup_was_restored_before_a_newer_one() {
+    let mut newer = Vec::new();
+    let mut grid = Grid::put_back_after(&["old"], |grid| {
+        for text in ["older", "oldest"] {
+            grid.restart(&LOG);
+            grid.wait(2000);
+            grid.publish(text);
+        }
+        newer = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone())).into();
+    });
+    grid.restart(&LOG);
+    grid.wait(4000);
+    grid.restart_log();
+    grid.publish("between");
+    assert_eq!((&grid.ended, grid.got.last().unwrap().as_str()), (&None, "between"));
+    for (node, disk) in newer.into_iter().skip(1) {
+        grid.world.kill(node);
+        *grid.world.disk(node) = disk;
+    }
+    grid.restart(&LOG[1..]);
+    grid.wait(4000);
+    grid.restart_log();
+    grid.publish("later");
+    assert!(grid.committed.is_sorted_by(|a, b| a < b) && grid.committed.len() == 6, "{:?}", grid.committed);
+    assert_eq!(grid.ended, None, "known bug: a false fork");
+}
+
+#[test]
 #[should_panic(expected = "known bug: it is not told")]
 fn a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back() {
     let mut grid = Grid::put_back_after(&["old"], |grid| {
