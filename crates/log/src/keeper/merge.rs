@@ -67,7 +67,9 @@ impl Replica {
         }
         let grows = keepers.len() > self.incarnations.len();
         let stayed = keepers.iter().filter(|keeper| self.incarnations.contains_key(keeper)).count();
-        let replaces = stayed < keepers.len().min(self.incarnations.len());
+        // A list without this keeper is from an earlier node on its disk, and says nothing of who has joined how.
+        let replaces =
+            self.incarnations.contains_key(&group.me) && stayed < keepers.len().min(self.incarnations.len());
         // A bare majority may have carried out an order that this keeper missed, and among other keepers.
         let missed_order = self.has_missed_order(group);
         let among_three = if grows && self.merge.is_none() && !missed_order {

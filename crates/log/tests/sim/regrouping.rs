@@ -305,3 +305,17 @@ fn keepers_that_are_rebuilt_under_new_keys_need_an_order_of_their_own() {
         assert!(!counts(world, a) && !counts(world, b));
     }
 }
+
+#[test]
+fn going_to_five_with_one_dead_halts_nothing_though_a_joiner_has_the_disk_of_a_former_keeper() {
+    let [a, b, c, d, e, f] = keepers();
+    let (world, load) = &mut with_three_spares();
+    world.hosts[f].disk = world.hosts[c].disk.clone();
+    regroup_on(world, &everyone(world), &[a, b, c, d, e]);
+    regroup_on(world, &everyone(world), &[a, b, d]);
+    world.wipe(e);
+    world.kill(a);
+    regroup_on(world, &[SOURCE, STANDBY, e, f], &[a, b, d, e, f]);
+    hand_over(world, &[b, d]);
+    assert!(flows(world, load));
+}
