@@ -11,10 +11,14 @@ Found by a tester, on real processes.
 That also stops it through a pause of the source.
 
 **A hole in that,** found by another tester. Keepers whose disks all hang for 40 s go on reporting, and a reader lost 238 to 404 of 1,000. A report now says when its disk hangs, which is known after 5 s, and that keeper is left out.
-Disks that all fail every read, and take every write, still let the clock run: they look like damaged ones, which must not stop expiry for good.
+
+**Still open,** found by a tester on real processes: all keepers' disks fail every read for 40 s, and still take writes. Expiry runs, and a reader that asked in time loses batches.
+A report says only that a write hangs (`Store::is_hung`). A failed read is noted as damage and raises `disk_damaged`, and the source goes on counting that keeper as one that serves.
+No fix has been tried. One must tell such disks from damaged ones, which must not stop expiry for good.
 
 **Not chosen.** Stopping it when no majority confirms the writer. Full keepers confirm nothing, so they would have run their own count ahead of the writer's.
 
 **Cost.** Batches are kept longer by such an outage. Nothing is committed in it, so no disk grows.
 
 **Tests.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`, and the one after it.
+`nor_does_most_of_the_time_in_which_the_keepers_disks_fail_every_read` is the expected failure for what is open.

@@ -54,6 +54,8 @@ pub struct Host {
     started: Time,
     /// When its disk has done all that it was asked. Setting it makes the disk hang.
     pub disk_free: Time,
+    /// While this is set, a keeper's disk fails every read, and still takes writes.
+    pub failing_reads: bool,
 }
 
 enum Input {
@@ -132,6 +134,7 @@ impl World {
             run: 0,
             started: Time(0),
             disk_free: Time(0),
+            failing_reads: false,
         };
         let mut world = Self {
             now: Time(0),
@@ -383,8 +386,11 @@ impl World {
             (Process::Keeper(keeper), Input::Read(seqs)) => served = keeper.read(0, seqs, out),
             (Process::Keeper(keeper), Input::Disk(of, request)) if of == *run => {
                 let is_read = matches!(request.op, disk::Op::Read { .. });
-                let done = disk.apply(request);
+                let mut done = disk.apply(request);
                 if is_read {
+                    if self.hosts[host].failing_reads {
+                        done.result = Err("Input/output error".into());
+                    }
                     // Other operations overtake it.
                     return self.schedule(self.now + ms(1), host, Input::ReadDone(of, done));
                 }
