@@ -36,7 +36,10 @@ Now a new key ends an order that is pending, as a new keeper does. With most dis
 Left, with no test: machines that are rebuilt under their old keys, with no new version, cannot be told from the lost disks that the order was for.
 
 **An order that skipped a version.** After a `topology sign` that was never applied, `log restart` went from version 1 to 3, reported success and was ignored. Keepers cannot tell that from a version that they missed,
-in which others may have been given the log. So the command now refuses, and says to apply first. df1fb0e carried it out. An `era` that is raised by hand in such a version is still ignored, and needs an order after it.
+in which others may have been given the log. So the command now refuses, and says to apply first. df1fb0e carried it out.
+Keepers also skipped an order's version when another followed within 40 ms, or behind a cut. They now take an order across one skipped version, if the keepers and their keys are the same at both ends and all of them answer.
+Letting a bare majority do so was tried. But keepers can move to another stream and back, so the skipped version may have given the order to three of five, and a number got two contents.
+With a keeper away, or two versions skipped, it takes another order: the expected failure `a_bare_majority_carries_it_out_if_that_version_did_not`.
 
 **Advice that could not work.** The alarm said to list the former keepers again, but a node that was deleted comes back under a new id. It now asks for an order, which kept every batch in the test.
 

@@ -47,6 +47,9 @@ pub struct Group {
     /// This run has seen operators restart the log for these very keepers, and has missed no version since. Any other
     /// order may have been carried out before a disk was put back, or by other keepers.
     pub ordered: bool,
+    /// An order came across one skipped version, with the same keepers at both ends. Any majority that can have carried
+    /// it out holds one of them, so all together can tell.
+    pub ordered_for_all: bool,
     pub sightings: Sightings,
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
@@ -61,6 +64,7 @@ impl Group {
             me: identity.node,
             id,
             ordered: false,
+            ordered_for_all: false,
             stream,
             mesh,
             sightings: Sightings::default(),
@@ -77,9 +81,10 @@ impl Group {
                     stream.keepers.iter().map(|&id| (id, mesh.nodes.get(&id).map(|node| node.key))),
                 )
             };
-            let stands = self.ordered && keys(&self.mesh, &self.stream) == keys(&mesh, stream);
-            self.ordered =
-                mesh.version.abs_diff(self.mesh.version) <= 1 && (stands || stream.era > self.stream.era);
+            let same = keys(&self.mesh, &self.stream) == keys(&mesh, stream);
+            let (step, raised) = (mesh.version.abs_diff(self.mesh.version), stream.era > self.stream.era);
+            self.ordered = step <= 1 && (raised || (self.ordered && same));
+            self.ordered_for_all = same && ((step == 2 && raised) || (step <= 1 && self.ordered_for_all));
             self.stream = stream.clone();
             self.mesh = mesh;
             self.sightings.keep_only(&self.stream.keepers);

@@ -292,7 +292,8 @@ impl Replica {
         // Most disks may be lost only under a version for which the order is known to stand. Under a later one they
         // may be new machines, in place of those that have carried it out.
         let may_be_empty = self.fence.epoch == 0 || self.latest_holders(group).version >= group.mesh.version;
-        let all_can_tell = everyone && (may_be_empty || whole + usize::from(self.whole) >= quorum);
+        let by_all = everyone && group.ordered_for_all;
+        let all_can_tell = by_all || everyone && (may_be_empty || whole + usize::from(self.whole) >= quorum);
         let founding = !self.fence.reached(era) && (all_can_tell || by_order);
         let cover = self.merge.as_ref().and_then(|merge| merge.doubt.as_ref()?.cover(&self.sources, began));
         let vouched = cover.filter(|writer| {
@@ -311,7 +312,9 @@ impl Replica {
         // All of that takes these keepers to hold the log. If others did last, a majority of those may be going on.
         let disks = merged.iter().filter(|(_, _, target)| target.whole).map(|&(peer, ..)| peer);
         let disks = Vec::from_iter(disks.chain(self.whole.then_some(group.me)));
-        if !(undone || enough && self.is_handed_on(&disks, group)) || self.has_missed_order(group) {
+        if !(undone || enough && self.is_handed_on(&disks, group))
+            || (self.has_missed_order(group) && !by_all)
+        {
             return;
         }
         let latest = self.peers.values().map(|peer| (peer.state.commit, peer.state.commit_history));

@@ -319,3 +319,55 @@ fn going_to_five_with_one_dead_halts_nothing_though_a_joiner_has_the_disk_of_a_f
     hand_over(world, &[b, d]);
     assert!(flows(world, load));
 }
+
+/// Gives an order and signs another version, in either order. Only the second reaches these hosts.
+fn skip_to_order(world: &mut World, hosts: &[usize], order_first: bool) {
+    order_on(world, &[], |stream| stream.era += u16::from(order_first));
+    order_on(world, hosts, |stream| stream.era += u16::from(!order_first));
+}
+
+#[test]
+fn all_keepers_together_carry_out_an_order_that_came_across_a_skipped_version() {
+    let [a, b, c] = keepers();
+    for order_first in [true, false] {
+        let (world, load) = &mut busy(3);
+        for host in [b, c] {
+            world.kill(host);
+            world.wipe(host);
+        }
+        [b, c].into_iter().for_each(|host| world.start(host));
+        assert!(!flows(world, load));
+        skip_to_order(world, &[SOURCE, STANDBY, a, b, c], order_first);
+        assert!(flows(world, load));
+    }
+}
+
+#[test]
+fn a_bare_majority_does_not_as_that_version_may_have_given_it_to_others() {
+    let [a, b, c, d, e] = keepers();
+    let (world, _) = &mut busy(5);
+    let five = world.mesh.streams[&STREAM].keepers.clone();
+    split(world, &[STANDBY, d, e]);
+    order_on(world, &[STANDBY, d, e], |stream| (stream.keepers, stream.era) = (five[2..].into(), 1));
+    world.run(ms(1500));
+    take_over(world);
+    assert!(offer(world, STANDBY, "q", 1).is_some());
+    regroup_on(world, &[SOURCE, a, b, c], &[a, b, c, d, e]);
+    world.run(ms(5000));
+    assert_eq!(offer(world, SOURCE, "p", 1), None);
+}
+
+#[test]
+#[should_panic(expected = "known bug: it is ignored")]
+fn a_bare_majority_carries_it_out_if_that_version_did_not() {
+    let [a, b, c] = keepers();
+    let (world, load) = &mut busy(3);
+    [b, c].into_iter().for_each(|host| world.kill(host));
+    world.start(b);
+    world.run(ms(1000));
+    skip_to_order(world, &[SOURCE, STANDBY, a, b], true);
+    let is_carried_out = flows(world, load);
+    order_on(world, &[SOURCE, STANDBY, a, b], |stream| stream.era += 1);
+    assert!(flows(world, load));
+    assert!(is_carried_out, "known bug: it is ignored");
+}

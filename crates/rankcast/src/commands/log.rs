@@ -43,7 +43,7 @@ pub fn run(Args::Restart { stream, topology, apply }: Args) -> Result<()> {
         let (now, skipped) = (session.in_force.version, session.next()?.version - 1);
         ensure!(
             skipped == now,
-            "nothing was applied: version {skipped} was signed here and {now} is in force, and keepers take no order \
+            "nothing was applied: version {skipped} was signed here and {now} is in force, and keepers may ignore an order \
              that skips a version. First run `rankcast topology apply`, and then this again"
         );
 
