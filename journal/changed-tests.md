@@ -53,6 +53,8 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | other expected failures that lost their marks after 930b11e | The mark, and `known bug: ` in the message | The same steps and assertions |
 | `put_back.rs` | Nodes' wall clocks can go back, and two tests run both ways | The old cases stay, with an offset of 0 |
 | `nor_if_its_source_had_restarted…` (25b2dfe) | Three power cuts of the whole log replace one restart of its source | The same assertion. A cut restarts the source too, and begins a branch, which is the harder case |
+| `only_one_side_goes_on_if_each_signs_its_own_way…` (e9f6104) | It lost its mark, and has two more cases | The old steps are its first case. It demands which side goes on, where either would do |
+| the log's `world.rs` | Signing is apart from spreading, and disks can fail reads | Old callers draw the same delays, and no old test fails reads |
 | the simulator's network and keys | A datagram for another link's address arrives there, or is lost, where the simulator panicked. A node takes up its previous key | The runtime does both |
 | `fade-to-a-trickle.toml`, `slow-start-under-seconds-of-jitter.toml` | 48 seeds for 8, and 256 for 96 | They fail less often: 2 or 3 seeds of 16, and 3 of 96. The old seeds still come first, with the same load and words |
 | other scenarios that left `failing/` | Comments | Seeds, loads and limits are the same |
