@@ -56,11 +56,19 @@ We had taken that to mean that no fix was possible. But an age needs only a boun
 At first a new run took the tightest of the others' bounds. That was the one of a keeper that had stopped with the source, and after a rolling restart an age was 51 ms too low.
 
 **It made new commands stale,** which a tester found on real processes. A new run took over the others' whole bound and added its own round trip, so nine restarts of keepers 40 ms away left ages 0.4 to 0.7 s too high.
-And a keeper that had been away brought 0.1% of its absence back as doubt: 0.9 s after 900 s, and a false stop after an hour. A new run now takes the bound over without the others' round trip. That is less strict:
-a short stop is missed by as much as answers have since slowed on their way back, beyond the new run's round trip. Drift over a time that others watched is no doubt, and a keeper that returns takes their word as a new run does.
+And a keeper that had been away brought 0.1% of its absence back as doubt: 0.9 s after 900 s, and a false stop after an hour. A new run now takes the bound over without the others' round trip.
+Drift over a time that others watched is no doubt, and a keeper that returns takes their word as a new run does.
 
 **Cost of that.** Every age is about 2 ms higher, and a slow spell of nonces shows in ages for 2 s longer. Batches from before a receiver's or a source's first 2 s are over look older by the round trip to a majority of the keepers.
 A fresh head is about 15 bytes longer.
+
+**That made ages too low again** (92f27c5), which a tester found on real processes: by 0.28 to 0.34 s at a receiver that started, after 16 stops of 50 ms and 52 restarts in turn, with 0 to 300 ms of jitter each way to the keepers.
+A new run took over the bound less the others' *latest* round trip, so a stop behind slower answers was dropped at each restart. That had no limit: in virtual time 12, 48 and 192 stops left ages 0.28, 1.6 and 6.7 s too low.
+Now only a keeper's *quickest* round trip is taken off, and jitter stays in. The tester's case then had no age too low in 3 runs. By reading, a stop can still hide as far as a poll's way out is quicker than in that round trip while its way back is slower.
+Random jitter alone did not show the bug in virtual time, where slow first answers left ages too high. The test slows the keepers that run on.
+
+**Cost of that.** Each restart adds jitter to a later receiver's ages. In the tester's case its oldest batches were 7 to 9 s too high, and publishers reconnected four times in one run. In virtual time, nine restarts with 5, 20 and 100 ms of jitter
+left a new command about 16, 45 and 300 ms too high, where it had been 15, 30 and 110. Nine with real keepers 40 ms away and 2 ms of jitter left 0.13 s at most.
 
 **A long halt,** found by a tester on real processes. A source listed a stop for twice the retention time, and a receiver kept its ties for as long. But a batch's retention starts at its commit. One that waited 95 s for
 its keepers, across a stop of 20 s, was 20 s too young and passed for fresh. A source now lists its stops for good, and a receiver keeps the loosest tie that it has let go.

@@ -25,6 +25,8 @@ pub(super) struct Offset {
     /// drift, since receivers add that much to every age.
     floor: Micros,
     ceiling: Micros,
+    /// The closest that `least` and `most` have been, in any run of this keeper: the part of a round trip that is no jitter.
+    pub transit: Duration,
     /// `least` as it was at a time, until another keeper has vouched for what came before.
     mark: Option<(Time, Micros)>,
     /// Whether `floor` covers the time before this keeper's first answer.
@@ -36,7 +38,15 @@ impl Offset {
     pub fn new(stamp: Stamp, started: Time) -> Self {
         let most = Micros::from(stamp.time.0) - Micros::from(started.0);
         let least = most - Micros::from(stamp.within_us);
-        Self { least, most, floor: least, ceiling: most, mark: None, reaches_back: false }
+        Self {
+            least,
+            most,
+            floor: least,
+            ceiling: most,
+            transit: stamp.within(),
+            mark: None,
+            reaches_back: false,
+        }
     }
 
     /// The least that the keeper's own clock has lost, by a poll that started `elapsed` after the last.
@@ -57,6 +67,7 @@ impl Offset {
             self.floor -= most - next.least;
             (self.least, self.mark) = (next.least, None);
         }
+        self.transit = self.transit.min(span(self.most - self.least));
     }
 
     /// A stop of this length has been listed.
@@ -99,7 +110,13 @@ impl Offset {
         span(self.most - self.floor)
     }
 
-    /// That, without a poll's round trip. Each keeper adds its own, so this is what a new run takes over.
+    /// That, without the quickest round trip. Each keeper adds its own, so this is what a new run takes over.
+    /// Jitter must stay in, or each run would take a slow answer for less loss, and restarts would wear the bound down.
+    pub fn bequest(&self) -> Duration {
+        self.unseen().saturating_sub(self.transit)
+    }
+
+    /// The part of [`Self::unseen`] that no quicker answer would take away.
     pub fn lasting(&self) -> Duration {
         span(self.least - self.floor)
     }

@@ -69,7 +69,10 @@ impl Stops {
         let known = known.filter(|&place| watched_on(&self.runs[place]));
         let place = known.unwrap_or(self.runs.len());
         if known.is_none() {
-            self.runs.iter_mut().filter(|run| run.keeper == keeper).for_each(|run| run.ended = true);
+            let mut offset = offset;
+            for run in self.runs.iter_mut().filter(|run| run.keeper == keeper) {
+                (run.ended, offset.transit) = (true, offset.transit.min(run.offset.transit));
+            }
             let (id, first, since, last) = (stamp.run, started, now, started);
             self.runs.push(Run {
                 keeper,
@@ -117,10 +120,10 @@ impl Stops {
             let Some(marked) = offset.marked() else { continue };
             let others = self.runs[..place].iter().chain(&self.runs[place + 1..]);
             let vouchers = others.clone().filter(|it| it.offset.reaches_back && it.last >= marked);
-            let lost = vouchers.map(|it| it.offset.lasting()).min();
+            let lost = vouchers.map(|it| it.offset.bequest()).min();
             // The tightest may have stopped together with the source.
             let proofs = others.filter(|it| it.offset.proven() > Duration::ZERO);
-            let lost = lost.map(|lost| proofs.map(|it| it.offset.lasting()).fold(lost, Duration::max));
+            let lost = lost.map(|lost| proofs.map(|it| it.offset.bequest()).fold(lost, Duration::max));
             let offset = &mut self.runs[place].offset;
             lost.into_iter().for_each(|lost| offset.inherit(lost));
             // What no other has watched is listed as a gap.

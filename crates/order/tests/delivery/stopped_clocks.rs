@@ -504,6 +504,27 @@ fn restarts_of_keepers_in_turn_add_no_more_than_one_round_trip_to_a_late_receive
     assert!(excess < Some(ms(130)), "{excess:?}");
 }
 
+/// The keepers that run on answer more slowly after each stop, so only the most that they allow for shows it.
+#[test]
+fn short_stops_count_although_keepers_restart_in_turn_while_the_others_answer_slowly() {
+    let mut world = with_far(&KEEPERS, 40.0);
+    world.run(secs(3));
+    world.publish(1, 100);
+    for keeper in KEEPERS.iter().cycle().take(12) {
+        world.stop("s", ms(50));
+        world.liars.extend(KEEPERS.map(|keeper| (world.id(keeper), Liar::Delays(ms(60)))));
+        world.liars.remove(&world.id(keeper));
+        world.run(ms(300));
+        world.start(keeper);
+        world.run(ms(2200));
+    }
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(4));
+    world.assert_complete(x);
+    assert!(world.clients[x].batches[0].age.is_some());
+}
+
 /// The silence is then too short to be told, by the receiver's own clock.
 #[test]
 fn what_was_missed_over_a_stop_and_a_cut_does_not_come_as_live() {
