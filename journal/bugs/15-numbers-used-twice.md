@@ -41,8 +41,12 @@ A position cannot list all its ancestors, so either that or a missed fork remain
 the expected failure `nor_does_it_though_the_wall_clock_went_back_and_the_lost_batches_followed_a_power_cut`.
 A tester found that the count can still feign a fork: an older backup is restored and restarted, and then a newer one from two power cuts later. Its end is on a later branch than the subscriber's batch of the era between,
 just as after a real fork with the clock put back. Not comparing across eras would hide such forks, so it stays: the expected failure `nor_if_an_older_backup_was_restored_before_a_newer_one`.
-Also left is a position at an expiry mark with later batches, saved before it took any. The branch there may rightly differ from the head's, and the mark may lie inside a flight, which has no history of its own.
-That is the expected failure `a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back`.
+A position at an expiry mark with later batches, saved before it took any, at first had only a time, since a tag there may rightly differ from the head's. A count there can only be lower, so it now has the head's branch too
+(`a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back`, found by reading). It is left with the same blind spot as any other position.
+
+No position of a fixed size closes that. Take a log that ends at 2 after a cold start, and a subscriber at 9, some cold starts later. Either its 2 is the log's, or the log was put back to 1 and wrote another.
+The log is the same in both, and with the wall clock put back so is the order of times. So the position must say which 2 it took, and the log may end at any of its earlier branches.
+Keeping the tags of the last few would move the limit, and not remove it. Failing whenever it cannot be told is the tag's rule, which ended sound subscriptions.
 
 **Cost.** A byte in each promise. 17 bytes in each header, 12 in each head, and 9 in a keeper's answer to a poll. A gap has a new field. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
 

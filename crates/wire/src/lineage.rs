@@ -26,14 +26,13 @@ pub fn conflict(one: History, other: History) -> bool {
     one != other && one != 0 && other != 0
 }
 
-/// Stands for any history that leads up to this one. It is the time alone, since no flight's hash is 0.
-pub fn up_to(history: History) -> History {
-    history >> TIME_SHIFT << TIME_SHIFT
-}
-
-/// The same, with its branch too.
+/// Stands for any history that leads up to this one. It is the time and branch alone, since no flight's hash is 0.
 pub fn along(history: History) -> History {
     history >> HASH_BITS << HASH_BITS
+}
+
+fn time(history: History) -> u64 {
+    history >> TIME_SHIFT
 }
 
 fn branch(history: History) -> Branch {
@@ -51,11 +50,11 @@ fn is_later(log: Branch, other: Branch) -> bool {
     log != 0 && other != 0 && (1..=MAX_LEAD).contains(&log.wrapping_sub(other))
 }
 
-/// Whether the log's history is not a subscriber's, which may come from [`up_to`] or [`along`]. There a wrong clock
+/// Whether the log's history is not a subscriber's, which may come from [`along`]. There a wrong clock
 /// can hide that, but not feign it.
 pub fn contradicts(log: History, subscriber: History) -> bool {
     if subscriber == along(subscriber) {
-        (subscriber != 0 && up_to(log) > subscriber) || is_later(branch(log), branch(subscriber))
+        (subscriber != 0 && time(log) > time(subscriber)) || is_later(branch(log), branch(subscriber))
     } else {
         conflict(log, subscriber)
     }
@@ -85,8 +84,8 @@ impl Lineage {
         let infos: Vec<_> = batches.iter().map(Hashed::info).collect();
         let hash = blake3::hash(&encode(&(before, epoch, first, infos)));
         let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) % (1 << HASH_BITS);
-        let time = (wall / TICK_US).clamp(before >> TIME_SHIFT, History::MAX >> TIME_SHIFT);
-        Self { before, after: time << TIME_SHIFT | u64::from(branch) << HASH_BITS | hash.max(1) }
+        let made = (wall / TICK_US).clamp(time(before), time(History::MAX));
+        Self { before, after: made << TIME_SHIFT | u64::from(branch) << HASH_BITS | hash.max(1) }
     }
 }
 

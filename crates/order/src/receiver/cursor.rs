@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use rankcast_wire::{
     Batch, History, Outbox, Seq, Time, along,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
-    contradicts, earliest, encode, up_to,
+    contradicts, earliest, encode,
 };
 
 use super::{clock::Clock, horizon::Horizon};
@@ -136,7 +136,7 @@ impl Cursor {
                 }
                 let history = match cause {
                     GapCause::Expired if seqs.end == head.extent.next => head.history.unwrap_or_default(),
-                    GapCause::Expired => up_to(head.history.unwrap_or_default()),
+                    GapCause::Expired => along(head.history.unwrap_or_default()),
                     // The restarted log may end before the last batch that was taken.
                     GapCause::LogRestarted if seqs.end == end => along(self.history),
                     // It leads to a batch that the log has lost, and this receiver still holds.

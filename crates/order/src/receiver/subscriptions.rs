@@ -3,9 +3,8 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use rankcast_wire::{
-    Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
+    Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, along,
     api::{Answer, GapCause, Reply, Start, Ticket},
-    up_to,
 };
 
 use super::{clock::Clock, cursor::Cursor, horizon::Horizon, seen::Seen};
@@ -139,7 +138,7 @@ impl Subscriptions {
                 }
                 Start::Oldest if horizon.oldest() == head.extent.next => (head.extent.next, history),
                 // The mark may be from a later head than this.
-                Start::Oldest => (horizon.oldest(), up_to(history.max(horizon.history_at_expiry()))),
+                Start::Oldest => (horizon.oldest(), along(history.max(horizon.history_at_expiry()))),
                 // `advance` starts it.
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
                     self.pending.push(pending);

@@ -400,20 +400,29 @@ fn nor_if_an_older_backup_was_restored_before_a_newer_one() {
     assert_eq!(grid.ended, None, "known bug: a false fork");
 }
 
+/// Comes to number 3, which follows expired batches, and does not take it.
+fn stop_at_the_expiry_mark(grid: &mut Grid, power_cut: bool) {
+    grid.wait(grid.mesh.retention.as_millis() as u64 / 2);
+    grid.publish("older");
+    if power_cut {
+        grid.restart(&LOG);
+        grid.wait(2000);
+        grid.publish("oldest");
+    }
+    grid.wait(grid.mesh.retention.as_millis() as u64 * 2 / 3);
+    grid.restart(&["x"]);
+    grid.world.request(
+        grid.id("x"),
+        STREAM,
+        Request::Subscribe { ticket: 0, from: Start::Oldest, credit: 0 },
+    );
+    grid.wait(3000);
+    assert!(matches!(grid.position, Start::After { next: 3, .. }), "{:?}", grid.position);
+}
+
 #[test]
-#[should_panic(expected = "known bug: it is not told")]
 fn a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock_went_back() {
-    let mut grid = Grid::put_back_after(&["old"], |grid| {
-        grid.wait(grid.mesh.retention.as_millis() as u64 / 2);
-        grid.publish("older");
-        grid.wait(grid.mesh.retention.as_millis() as u64 * 2 / 3);
-        // It takes its position, and no batch.
-        grid.restart(&["x"]);
-        let subscribe = Request::Subscribe { ticket: 0, from: Start::Oldest, credit: 0 };
-        grid.world.request(grid.id("x"), STREAM, subscribe);
-        grid.wait(3000);
-        assert!(matches!(grid.position, Start::After { next: 3, .. }), "{:?}", grid.position);
-    });
+    let mut grid = Grid::put_back_after(&["old"], |grid| stop_at_the_expiry_mark(grid, false));
     grid.put_clocks_back();
     grid.restart(&["r", "x"]);
     grid.restart(&LOG);
@@ -421,7 +430,17 @@ fn a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock
     grid.publish("new");
     assert_eq!(grid.committed, [1, 2, 3, 2]);
     grid.resubscribe();
-    assert!(grid.ended.is_some(), "known bug: it is not told");
+    grid.assert_told(&["old", "older"]);
+}
+
+#[test]
+fn that_position_holds_though_there_was_a_power_cut_after_it() {
+    Grid::put_back_after(&["old"], |grid| {
+        stop_at_the_expiry_mark(grid, true);
+        grid.got.clear();
+        grid.resubscribe();
+        assert_eq!((&grid.ended, grid.got.join(" ")), (&None, "older oldest".into()));
+    });
 }
 
 #[test]
