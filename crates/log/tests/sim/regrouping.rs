@@ -371,3 +371,74 @@ fn a_bare_majority_carries_it_out_if_that_version_did_not() {
     assert!(flows(world, load));
     assert!(is_carried_out, "known bug: it is ignored");
 }
+
+/// Five keepers, of which two are cut off. Their side goes to three, and replaces the third with one that may be of an
+/// earlier release. Returns whether that side then has a writer too.
+fn goes_on_with_a_new_third(is_of_earlier_release: bool) -> bool {
+    let [_, _, c, d, e, f] = keepers();
+    let (world, load) = &mut busy(5);
+    load.finish(world);
+    world.hosts[f].is_of_earlier_release = is_of_earlier_release;
+    let side = [STANDBY, d, e, f];
+    split(world, &side);
+    assert!(offer(world, SOURCE, "p", 1).is_some());
+    regroup_on(world, &side, &[c, d, e]);
+    regroup_on(world, &side, &[f, d, e]);
+    take_over(world);
+    assert!(offer(world, SOURCE, "p", 2).is_some());
+    world.extent(STANDBY).is_some()
+}
+
+#[test]
+#[should_panic(expected = "known bug: both sides go on")]
+fn two_of_five_are_no_majority_though_their_new_third_is_of_an_earlier_release() {
+    assert!(!goes_on_with_a_new_third(false));
+    assert!(!goes_on_with_a_new_third(true), "known bug: both sides go on");
+}
+
+/// Replaces the three keepers one by one, by spares that reach none of them. Returns whether a source then writes.
+fn goes_on_with_all_keepers_new(source_keeps_its_disk: bool) -> bool {
+    let [a, b, c, d, e, f] = keepers();
+    let (world, _) = &mut with_three_spares();
+    assert!(offer(world, SOURCE, "p", 1).is_some());
+    world.run(ms(1500));
+    [SOURCE, STANDBY, a, b, c].into_iter().for_each(|host| world.kill(host));
+    for three in [[d, b, c], [d, e, c], [d, e, f]] {
+        regroup_on(world, &[d, e, f], &three);
+    }
+    if !source_keeps_its_disk {
+        world.wipe(SOURCE);
+    }
+    hand_over(world, &[SOURCE]);
+    world.run(ms(4000));
+    world.extent(SOURCE).is_some()
+}
+
+#[test]
+#[should_panic(expected = "known bug: it begins again at 1")]
+fn keepers_that_are_all_new_begin_no_second_log_though_no_witness_is_left() {
+    assert!(!goes_on_with_all_keepers_new(true));
+    assert!(!goes_on_with_all_keepers_new(false), "known bug: it begins again at 1");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the order is carried out twice")]
+fn keepers_that_are_rebuilt_under_their_old_keys_need_an_order_of_their_own_too() {
+    let [a, b, c] = keepers();
+    let (world, load) = &mut busy(3);
+    load.finish(world);
+    world.kill(SOURCE);
+    order_on(world, &[STANDBY, a, b, c], |stream| stream.era += 1);
+    world.run(ms(2000));
+    split(world, &[STANDBY, c]);
+    hand_over(world, &[SOURCE]);
+    world.run(ms(2000));
+    assert_eq!(offer(world, SOURCE, "p", 1), Some(rankcast_wire::era_start(1)));
+    [SOURCE, a, b].into_iter().for_each(|host| world.kill(host));
+    world.cut.clear();
+    [a, b].into_iter().for_each(|host| world.wipe(host));
+    hand_over(world, &[a, b]);
+    world.run(ms(2000));
+    take_over(world);
+    assert!(world.extent(STANDBY).is_none(), "known bug: the order is carried out twice");
+}

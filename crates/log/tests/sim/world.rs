@@ -10,7 +10,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_log::{Keeper, Writer};
 use rankcast_plan::{Dealer, Turn};
-use rankcast_topology::{Hash, LinkId, Mesh, NodeId, Role, Sample, StreamId, Topology, Verified};
+use rankcast_topology::{
+    Hash, LinkId, Mesh, NodeId, Role, Sample, StreamId, Topology, Verified, take_decoded,
+};
 use rankcast_wire::{
     Action, Counter, Event, Extent, Identity, Lane, Outbox, Time,
     api::{Answer, Request, Ticket},
@@ -56,6 +58,8 @@ pub struct Host {
     pub disk_free: Time,
     /// While this is set, a keeper's disk fails every read, and still takes writes.
     pub failing_reads: bool,
+    /// Like a keeper of a release before 0.4.0, it neither reads nor writes what follows a bequest in gossip.
+    pub is_of_earlier_release: bool,
 }
 
 enum Input {
@@ -115,6 +119,16 @@ fn topology(keepers: usize) -> Topology {
     topology
 }
 
+/// How much of a message releases before 0.4.0 read, if it is gossip with a bequest.
+fn earlier_gossip_len(message: &[u8]) -> Option<usize> {
+    const GOSSIP: u8 = 5;
+    type Pair = (u64, u64);
+    type State = (u16, BTreeMap<NodeId, Pair>, (u64, Option<NodeId>), bool, bool, Pair, Pair, u64);
+    type Bequest = (u64, u64, Vec<Pair>, u64, u64);
+    let (_, rest) = take_decoded::<(State, Bequest)>(message.strip_prefix(&[GOSSIP])?)?;
+    Some(message.len() - rest.len())
+}
+
 impl World {
     /// A new deployment. The twin and the spare keeper are not started.
     pub fn new(seed: u64, keepers: usize) -> Self {
@@ -135,6 +149,7 @@ impl World {
             started: Time(0),
             disk_free: Time(0),
             failing_reads: false,
+            is_of_earlier_release: false,
         };
         let mut world = Self {
             now: Time(0),
@@ -432,7 +447,9 @@ impl World {
                     *clear = Time(self.now.0 + self.rng.random_range(200..2000)).max(*clear);
                     clear.0 += self.byte_us * bytes.len() as u64;
                     let at = *clear;
-                    self.schedule(at, to, Input::Message(link, bytes.clone()));
+                    let is_earlier = [host, to].iter().any(|&end| self.hosts[end].is_of_earlier_release);
+                    let len = earlier_gossip_len(&bytes).filter(|_| is_earlier).unwrap_or(bytes.len());
+                    self.schedule(at, to, Input::Message(link, bytes.slice(..len)));
                 }
             }
             // Frames wait out a stall too, but keep no order with each other or with messages.
