@@ -17,8 +17,8 @@ pub enum Args {
     /// Restart a stream's log from the keepers that survive, when too few do for it to go on
     ///
     /// Batches that only the lost keepers held are gone, and subscribers are told which numbers
-    /// those may be. No number is used twice. This raises the stream's era in topology.toml, and
-    /// applies that.
+    /// those may be. This raises the stream's era in topology.toml, and applies that. If the mesh is
+    /// split, run it on one side only.
     Restart {
         /// The stream
         stream: String,
@@ -35,7 +35,7 @@ pub fn run(Args::Restart { stream, topology, apply }: Args) -> Result<()> {
         let mut session = Session::open(Desk::open(&topology)?, &apply).await?;
         let in_force = &session.in_force;
         let id = in_force.stream_named(&stream).with_context(|| format!("no stream is named {stream:?}"))?;
-        let era = in_force.streams[&id].era.checked_add(1).context("the stream has used up its eras")?;
+        let era = session.desk.next_era(in_force, id)?;
         let file = session.desk.file.display().to_string();
         session.desk.text.text = with_era(&session.desk.text.text, &stream, era)
             .with_context(|| format!("{file} has no stream named {stream:?}"))?;

@@ -1,6 +1,7 @@
 //! Every version that was signed or built on here. Old ones vouch for old batches and proofs, so none is overwritten.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
 };
@@ -22,12 +23,13 @@ impl History {
         Ok(file.exists().then(|| folder::read_topology(&file)).transpose()?)
     }
 
-    pub fn last(&self) -> Result<Option<Mesh>> {
+    pub fn newest_first(&self) -> impl Iterator<Item = Result<Mesh>> {
         let version = |file: fs::DirEntry| -> Option<u64> {
             file.file_name().to_str()?.strip_prefix("topology-")?.strip_suffix(".signed")?.parse().ok()
         };
-        let last = fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(version).max();
-        last.map_or(Ok(None), |version| self.get(version))
+        let versions =
+            BTreeSet::from_iter(fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(version));
+        versions.into_iter().rev().filter_map(|version| self.get(version).transpose())
     }
 
     /// Whether the version of that number is this one, if there is any.

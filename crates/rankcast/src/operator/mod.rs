@@ -3,6 +3,7 @@
 mod apply;
 mod capacity;
 mod changes;
+mod eras;
 mod history;
 
 use std::path::{Path, PathBuf};
@@ -71,7 +72,7 @@ impl Desk {
     /// Signing a first version again would hand out ids and eras that have been used.
     fn last_in_history(&self) -> Result<Option<Mesh>> {
         let deployment = self.draft()?.deployment.parse().ok();
-        Ok(self.history.last()?.filter(|last| Some(last.deployment) == deployment))
+        Ok(self.history.newest_first().next().transpose()?.filter(|last| Some(last.deployment) == deployment))
     }
 
     /// Whether the last signed version is `in_force`, or was made from it as far as anything here can tell.
@@ -120,6 +121,7 @@ impl Desk {
         let signed = signed.map_err(|mistake| mistake.locate(&self.text))?;
         if let Some(other) = other {
             self.compile(Some(other))?;
+            self.signed.iter().try_for_each(|own| eras::check_merge(&signed, [own, other]))?;
             other
                 .vouch(signed.signed().clone())
                 .context("sign with a key that is an operator's on both sides")?;

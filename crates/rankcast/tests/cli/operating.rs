@@ -194,3 +194,47 @@ fn a_fork_fails_apply_and_is_healed_by_a_merge() {
     let report = grid.ok(APPLY);
     assert!(report.contains("era 0 -> 1") && report.contains("All 10 nodes have version 3"), "{report}");
 }
+
+#[test]
+fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_used() {
+    let era = |grid: &Grid| -> u64 {
+        let draft = grid.read("topology.toml");
+        draft.split("\nera = ").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let mut grid = Grid::running();
+    grid.publish("before");
+    // Bob's side has two of the keepers, and restarts the log from those.
+    second_desk(&grid);
+    grid.edit("bob/topology.toml", "era = 0", "era = 1");
+    grid.ok("topology sign bob");
+
+    // This side takes them for lost, and sets up others.
+    grid.kill("keeper-1 keeper-2");
+    for keeper in ["keeper-1", "keeper-2"] {
+        let old = grid.ok(&format!("keygen show {keeper}"));
+        fs::remove_dir_all(grid.path(keeper)).unwrap();
+        grid.edit("topology.toml", old.trim(), grid.ok(&format!("keygen node {keeper}")).trim());
+        grid.ok("topology apply --yes --wait 0s");
+    }
+    for keeper in ["keeper-1", "keeper-2"] {
+        fs::copy(grid.path("topology.signed"), grid.path(keeper).join("topology.signed")).unwrap();
+    }
+    grid.start("keeper-1 keeper-2");
+    grid.ok(APPLY);
+    grid.ok("log restart north --yes --all --wait 50s");
+    let ours = era(&grid);
+    assert!(ours > 2, "era {ours} may be Bob's, now or at his next order");
+    grid.publish("after");
+    let events = grid.ok("subscribe receiver-1 --from oldest --count 2 --format json");
+    assert!(events.contains(&((ours << 44) + 1).to_string()), "{events}");
+    grid.ok("log restart north --yes --all --wait 50s");
+    assert_eq!(era(&grid), ours + 1);
+
+    // Bob's keepers would begin this side's era again.
+    let merge = "topology sign bob --merge topology.signed";
+    grid.fails(merge, &format!("set `era = {}`", ours + 2));
+    grid.ok("topology sign --merge bob/topology.signed");
+    assert_eq!(era(&grid), ours + 1);
+    grid.edit("bob/topology.toml", "era = 1", &format!("era = {}", ours + 2));
+    grid.ok(merge);
+}

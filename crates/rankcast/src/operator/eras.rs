@@ -1,0 +1,60 @@
+//! Keeps the two sides of a split from numbering different batches in one era.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use rankcast_topology::{PublicKey, StreamId, Topology};
+
+use super::Desk;
+
+/// Leaves room for the other side to give its order again, a few times.
+const LEAST_LEAP: u16 = 8;
+/// Two sides that both leap meet once in this many. More would soon take numbers past what JSON's readers hold exactly.
+const LEAPS: u8 = 64;
+
+fn keepers(topology: &Topology, stream: StreamId) -> BTreeSet<PublicKey> {
+    topology.streams[&stream].keepers.iter().filter_map(|&keeper| topology.key(keeper)).collect()
+}
+
+impl Desk {
+    /// The era for an order to restart a log. Keepers that it has had in this era may be running beyond a split, and
+    /// be given the next one there. So if the file has others, their keys choose a later one.
+    pub fn next_era(&self, in_force: &Topology, stream: StreamId) -> Result<u16> {
+        let (era, file) = (in_force.streams[&stream].era, self.compile(self.signed.as_ref())?);
+        let present = keepers(if file.streams.contains_key(&stream) { &file } else { in_force }, stream);
+        let mut changed = keepers(in_force, stream) != present;
+        for past in self.history.newest_first() {
+            let past = past?;
+            if past.version >= in_force.version {
+                continue;
+            }
+            if past.deployment != in_force.deployment
+                || past.streams.get(&stream).is_none_or(|it| it.era != era)
+            {
+                break;
+            }
+            changed |= keepers(&past, stream) != present;
+        }
+        let mixed = present.iter().fold(0, |mixed, key| mixed ^ key.0[0]);
+        let step = if changed { LEAST_LEAP + u16::from(mixed % LEAPS) } else { 1 };
+        era.checked_add(step).context("the stream has used up its eras")
+    }
+}
+
+/// Refuses a merge that gives one side's era to other keepers, since they would take it for an order to begin it.
+pub fn check_merge(merged: &Topology, sides: [&Topology; 2]) -> Result<()> {
+    for (&id, stream) in &merged.streams {
+        let eras =
+            sides.map(|side| side.streams.get(&id).filter(|it| it.name == stream.name).map(|it| it.era));
+        let ([Some(one), Some(other)], era) = (eras, stream.era) else { continue };
+        let ahead = sides[usize::from(other > one)];
+        ensure!(
+            one == other || era > one.max(other) || keepers(ahead, id) == keepers(merged, id),
+            "stream {}: one side restarted its log in era {era}, with other keepers than topology.toml lists. List \
+             that side's keepers. Or, to give up the batches that only they hold, set `era = {}`",
+            stream.name,
+            u32::from(era) + 1
+        );
+    }
+    Ok(())
+}

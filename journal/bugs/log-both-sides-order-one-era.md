@@ -1,0 +1,29 @@
+# The two sides of a split restarted a log in the same era
+
+Found by a tester, on real processes. By reading, it is in df1fb0e too.
+
+**How it showed.** One side had two of three keepers, restarted one, and was told by its alarm to run `log restart`. The other side took those two for lost, set up others with new keys, and gave the same order.
+Both acknowledged number 2^44 + 1, for different commands.
+
+**Cause.** The command always took the next era. No keeper can stop this, since an order is what lets keepers go on without a majority of the old ones.
+
+**Fix.** Two sides can both carry out an order only if one of them has changed its keepers. So if `history/` or the version in force shows other keepers or keys in this era than the file has, the command
+leaps 8 to 71 eras, as the keepers' keys choose. After the heal, the lower side's batches are among the void numbers, of which subscribers get a notice.
+
+Its twin was `sign --merge`, which kept the higher era with whichever keepers the file had. The lower side's keepers could take that for an order, and begin the era again. It now refuses, and says what to do.
+
+| option | why not |
+| --- | --- |
+| always leap | Every plain restart would use up eras, and numbers pass 2^53 at era 512. |
+| the version's number as the era | Two sides that each replace two keepers sign the same number of versions. |
+| a random step | The same keepers would get different eras from two operators, and it is no less likely to meet. |
+| an offset within the era, which keepers choose | Both sides would still have the same epochs, and the manual gives the first number as `era` × 2^44 + 1. |
+
+None was measured.
+
+**What is left.** If both sides leap, they meet in one case of 64. An order is also given the next era if the desk's `history/` lacks the change, or if `era` is set by hand.
+No rule removes the first. Two sides that cannot talk each know only their own keys, and there are more sets of keys than eras. Subscribers are still told by their histories.
+
+**Cost.** A restart after any change of keepers in its era uses about 40 of the 65,535 eras.
+
+**Test.** `the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_used`, in `rankcast/tests/cli/operating.rs`.
