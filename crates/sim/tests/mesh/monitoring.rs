@@ -11,8 +11,8 @@ use std::{
 
 use rankcast_protocol::{Input, MeshMessage};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Format, Role, Sample, draft::Capacity};
-use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Time, decode};
+use rankcast_topology::{Format, LinkId, Role, Sample, draft::Capacity};
+use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Time, Topic, decode};
 
 use crate::{
     rig::{Rig, two_paths},
@@ -253,6 +253,42 @@ fn three_relays_that_drop_progress_hide_nobody_who_has_a_fourth_path() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: running nodes are unheard")]
+fn nor_do_they_below_format_four() {
+    let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c");
+    let relays = relays.link("a", "h1").link("a", "h2").link("a", "h3");
+    let mut sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h1", "h2", "h3"]);
+    sample.draft.format = Some(Format::Three);
+    assert_eq!(hidden_by(&sample, &["h1", "h2"]), [""; 0]);
+    assert_eq!(hidden_by(&sample, &["h1", "h2", "h3"]), [""; 0], "known bug: running nodes are unheard");
+}
+
+#[test]
+#[should_panic(expected = "known bug: its copy shuts out the true one")]
+fn a_relay_on_the_shortest_way_hides_nobody_by_getting_to_the_detour_first() {
+    // The detour from `a` reaches `c` in three hops, and `h` reaches it in two.
+    let relays = Sample::new().stream("s", &["a"]).link("a", "h").link("h", "c");
+    let relays = relays.link("a", "b1").link("b1", "b2").link("b2", "c");
+    let sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h"]);
+    assert_eq!(hidden_by(&sample, &["h"]), [""; 0]);
+    let mut rig = rig_with(&sample, &["h"], |honest, me, _| {
+        let me = me.clone();
+        let to_c = me.mesh.neighbours(me.node).iter().find(|far| me.mesh.node_name(far.node) == "c");
+        let to_c = to_c.unwrap().link;
+        // It passes nobody's word on, but as a copy whose detour ends at `c`.
+        tampered(honest, move |honest, input, out| match &input {
+            Input::Message { topic: Topic::Gossip, bytes, .. } if is_progress_of_another(bytes, &me) => {
+                let word: MeshMessage = decode(bytes).unwrap();
+                out.io.send(to_c, Topic::Gossip, &(word, Vec::<LinkId>::new()));
+            }
+            _ => honest.handle(input, out),
+        })
+    });
+    rig.wait(120_000);
+    assert_eq!(unheard(&mut rig), [""; 0], "known bug: its copy shuts out the true one");
+}
+
+#[test]
 fn relays_on_all_ways_but_one_hide_nobody_for_long_and_never_again() {
     const LIARS: [&str; 6] = ["h1", "h2", "h3", "h4", "h5", "h6"];
     // Every way shares `a`, `e` and `z`, and `y` has a second uplink.
@@ -349,6 +385,29 @@ fn an_alarm_reaches_a_monitor_that_was_away_for_a_quarter_of_an_hour() {
     assert!(rig.events.iter().any(logged), "the alarm never arrives");
     rig.wait(600_000);
     assert_eq!(alarms(&mut rig, "s-k1"), [""; 0], "the alarm never ends");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the alarm is lost")]
+fn so_it_does_below_format_four() {
+    let shown = |format| {
+        let mut sample = one_relay();
+        sample.draft.format = Some(format);
+        let mut rig = Rig::new(&sample);
+        rig.load(1000);
+        ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+        *rig.world.disk(rig.id("s-k1")) = Default::default();
+        rig.world.start(rig.id("s-k1"));
+        rig.wait(660_000);
+        assert!(raised(&rig, "s-k1", "disk_refilled"));
+        restart(&mut rig, "s-k1");
+        rig.world.start(rig.id("m"));
+        rig.wait(30_000);
+        assert_eq!(unheard(&mut rig), [""; 0]);
+        alarms(&mut rig, "s-k1")
+    };
+    assert_eq!(shown(Format::Four), ["disk_refilled"]);
+    assert_eq!(shown(Format::Three), ["disk_refilled"], "known bug: the alarm is lost");
 }
 
 #[test]

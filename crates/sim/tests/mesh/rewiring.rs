@@ -274,3 +274,40 @@ fn a_relay_that_was_off_while_its_only_upstream_moved_comes_back_though_its_rece
     ["a", "edge"].iter().for_each(|name| rig.world.start(rig.id(name)));
     assert_served(&mut rig, "its relay's relay is on another machine");
 }
+
+/// `a` moves to another machine while `x` and these relays are off, and `edit` changes more.
+fn after_the_only_upstream_moved(mut sample: Sample, off: &[&str], edit: Edit) -> Rig {
+    let mut rig = Rig::new(&sample);
+    let first = rig.mesh.clone();
+    rig.world.kill(rig.id("x"));
+    off.iter().for_each(|name| rig.world.kill(rig.id(name)));
+    move_node(&mut sample, "a");
+    edit(&mut sample);
+    rig.change(&sample, "operator");
+    rig.wait(10_000);
+    rig.world.kill(rig.id("a"));
+    rig.world.forget_links(rig.id("a"));
+    off.iter().chain(&["a"]).for_each(|name| rig.world.start(rig.id(name)));
+    start_with(&mut rig, &first);
+    rig.wait(60_000);
+    rig
+}
+
+#[test]
+#[should_panic(expected = "known bug: neither relay searches")]
+fn so_do_two_linked_relays_that_were_off_together() {
+    let sample = Sample::new().stream("s", &["a"]).attach("m", Role::Monitor, &["a"]).link("a", "edge");
+    let alone = sample.clone().receiver("x", &["edge"]);
+    assert_served(&mut after_the_only_upstream_moved(alone, &["edge"], |_| ()), "one relay");
+    let linked = sample.link("edge", "far").receiver("x", &["far"]);
+    let rig = &mut after_the_only_upstream_moved(linked, &["edge", "far"], |_| ());
+    assert_served(rig, "known bug: neither relay searches");
+}
+
+#[test]
+#[should_panic(expected = "known bug: each calls an address that the other has left")]
+fn so_does_a_receiver_that_was_moved_too() {
+    assert_served(&mut after_the_only_upstream_moved(before(1.0), &[], |_| ()), "it stays");
+    let rig = &mut after_the_only_upstream_moved(before(1.0), &[], |it| move_node(it, "x"));
+    assert_served(rig, "known bug: each calls an address that the other has left");
+}

@@ -162,3 +162,19 @@ fn a_liar_is_named_while_every_receiver_behind_it_goes_without_the_live_feed() {
     rig.load(10_000);
     rig.drain();
 }
+
+#[test]
+#[should_panic(expected = "known bug: sound links are reported")]
+fn no_link_is_called_withholding_because_its_relay_is_short_of_processor_time() {
+    let charged = |cpu_share| {
+        let mut rig = Rig::new(&hub(12));
+        rig.world.set_cpu_share(rig.id("a"), Some(cpu_share));
+        rig.load(15_000);
+        let is_charge = |event: &Event| matches!(event, Event::BadLink { kind: LinkFault::Withholding, .. });
+        rig.events.iter().any(|(node, event)| node == "m" && is_charge(event))
+    };
+    // It would use about 2.3% of a core. Whether a link is reported turns on the very share.
+    assert!(!charged(0.03));
+    let shares = [0.0115, 0.007, 0.01, 0.009, 0.008, 0.006];
+    assert_eq!(shares.into_iter().find(|&share| charged(share)), None, "known bug: sound links are reported");
+}
