@@ -349,3 +349,25 @@ fn a_stall_further_up_costs_no_more_than_its_own_time() {
     });
     assert!(seconds <= 16, "{seconds}");
 }
+
+#[test]
+fn a_lower_rate_does_not_slow_the_repair_of_what_came_before_it() {
+    for relays_restart in [false, true] {
+        let mut sample = chain();
+        sample.draft.streams[0].batch_bytes = 200;
+        let mut world = World::new(&sample, 1);
+        let client = world.subscribe("x", Start::At(1));
+        cut_off(&mut world, 1500, 100, 25);
+        sample.draft.streams[0].rate = 50;
+        world.mesh = sample.after(&world.mesh);
+        for node in Vec::from_iter(world.mesh.nodes.keys().copied()) {
+            world.input(node, Input::Mesh(world.mesh.clone()));
+        }
+        for relay in ["a", "b"].into_iter().filter(|_| relays_restart) {
+            world.kill(relay);
+            world.start(relay);
+        }
+        world.run(secs(45));
+        world.assert_complete(client);
+    }
+}
