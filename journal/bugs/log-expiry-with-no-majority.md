@@ -12,13 +12,20 @@ That also stops it through a pause of the source.
 
 **A hole in that,** found by another tester. Keepers whose disks all hang for 40 s go on reporting, and a reader lost 238 to 404 of 1,000. A report now says when its disk hangs, which is known after 5 s, and that keeper is left out.
 
-**Still open,** found by a tester on real processes: all keepers' disks fail every read for 40 s, and still take writes. Expiry runs, and a reader that asked in time loses batches.
-A report says only that a write hangs (`Store::is_hung`). A failed read is noted as damage and raises `disk_damaged`, and the source goes on counting that keeper as one that serves.
-No fix has been tried. One must tell such disks from damaged ones, which must not stop expiry for good.
+**Another,** found by a tester on real processes. All keepers' disks failed every read for 40 s, and still took writes. Expiry ran, and a reader that had asked in time lost batches.
+A failed read was only noted as damage, and damage must not stop expiry. To tell the two apart, a keeper now follows a failed read by reading the last frame that it synced, at each beat until a read succeeds (`keeper/probe.rs`).
+While that fails too, or no read has ended for 5 s, it reports that it cannot serve. Each write gives the probe a new place, so no bad block holds up expiry while the log grows.
+
+| option | why not |
+| --- | --- |
+| leave out a keeper until its damage is mended | One flight that is bad at every keeper would stop expiry for good. |
+| probe a random stored flight | After wide damage few probes would succeed, and a slow stream would hardly expire. |
+| stop the clock for one `retention_s` at most | A longer fault would lose the batches after all. |
+
+A disk that serves its newest frames, as from the kernel's cache, and fails older ones for a while, passes for damaged. Until it recovers, it answers every read just as one whose older blocks are gone for good.
 
 **Not chosen.** Stopping it when no majority confirms the writer. Full keepers confirm nothing, so they would have run their own count ahead of the writer's.
 
-**Cost.** Batches are kept longer by such an outage. Nothing is committed in it, so no disk grows.
+**Cost.** Batches are kept longer by such an outage. Nothing is committed while keepers are away or hang. While most only fail to read, all logs grow, and if they fill their disks, full keepers expire batches themselves.
 
-**Tests.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`, and the one after it.
-`nor_does_most_of_the_time_in_which_the_keepers_disks_fail_every_read` is the expected failure for what is open.
+**Tests.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`, and those after it, up to `but_damage_that_no_keeper_can_mend_puts_nothing_off`.

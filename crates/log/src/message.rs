@@ -55,14 +55,16 @@ pub struct Trailer {
     /// The history up to a report's tip, or up to what a mark or gossip says is committed.
     pub history: History,
     pub sightings: Vec<(NodeId, Sighting)>,
-    /// In a report, that the keeper's disk hangs, so that it serves nothing.
-    pub hung: bool,
+    /// In a report, that the keeper's disk hangs or fails every read.
+    pub cannot_serve: bool,
     /// In gossip to a keeper that has joined three, the first incarnation of it that the sender has known since.
     pub first_known: Option<Incarnation>,
     /// In gossip, the sender's peers among three that have not come to count among five through it.
     pub unmoved: Vec<NodeId>,
     /// In a report, that the keeper asks for an [`Account`].
     pub doubts: bool,
+    /// In a report, that the promise for its fence waits for a lease, and so has not gone before it.
+    pub withholds: bool,
 }
 
 /// What a source knows of the epochs that a keeper may have forgotten.
@@ -194,6 +196,9 @@ pub struct Report {
     /// Whoever holds its fence has been silent for a while.
     pub quiet: bool,
     pub serial: Serial,
+    /// See [`Trailer::withholds`].
+    #[serde(skip)]
+    pub withholds: bool,
 }
 
 /// Answers the latest mark that passed a keeper's fence.

@@ -52,6 +52,10 @@ impl Reads {
         MAX_READS - self.pending.len()
     }
 
+    pub fn is_waiting(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     /// Starts reading a span. Returns whether there was room.
     pub fn start(
         &mut self,
@@ -152,6 +156,7 @@ impl Replica {
                 }
             }
         }
+        self.probe.note(bad == 0 || !sound.is_empty());
         if bad > 0 {
             let cause = cause.unwrap_or_else(|| "a checksum fails".into());
             let detail = format!(

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
 use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, decode, disk};
 
-use super::{Served, catch_up::CatchUp, doubt::LEASE, merge::Merge, reads::Reads};
+use super::{Served, catch_up::CatchUp, doubt::LEASE, merge::Merge, probe::Probe, reads::Reads};
 use crate::{
     entry::{Body, Entry},
     epoch::{Fence, Position, era},
@@ -70,6 +70,7 @@ pub struct Replica {
     pub merge: Option<Merge>,
     pub catch_up: CatchUp,
     pub reads: Reads,
+    pub probe: Probe,
     pub next_beat: Time,
     arrivals: Arrivals,
     /// What the last mark said is committed. It may have overtaken that entry's pieces.
@@ -125,6 +126,7 @@ impl Replica {
             merge: Some(Merge::new(now)),
             catch_up,
             reads: Reads::default(),
+            probe: Probe::default(),
             next_beat: now,
             arrivals: Arrivals::default(),
             marked: Default::default(),
@@ -344,6 +346,10 @@ impl Replica {
         if done.token >= token::FIRST_READ {
             return self.finish_read(done, group, out);
         }
+        if done.token == token::PROBE {
+            self.probe.finish(done);
+            return None;
+        }
         if done.token == token::REMOVE {
             // After a failed write, the segment may never have been created.
             if let (Err(error), false) = (done.result, self.store.is_failing()) {
@@ -379,6 +385,12 @@ impl Replica {
         if self.store.is_hung() {
             let detail =
                 "a write has not returned for 5 s, and this keeper stays out until it does. Check its disk";
+            group.alarm("disk_failed", detail, out);
+        }
+        self.probe.beat(self.reads.is_waiting(), &self.store, out);
+        if self.probe.is_unreadable() {
+            let detail = "this keeper's reads fail or hang, so it serves nothing. While most keepers' do, no batch \
+                          expires, and the logs grow. Check its disk";
             group.alarm("disk_failed", detail, out);
         }
         self.store.sum_towards(self.commit);
@@ -482,13 +494,18 @@ impl Replica {
         let quiet = out.now.since(self.holder_heard) >= SILENCE;
         self.serial.count += 1;
         let sighted = if hurry { &[][..] } else { &group.stream.keepers };
+        let is_open = self.echo.is_some_and(|echo| echo.epoch >= self.fence.epoch);
+        let withholds = self.promise_due && out.now < self.leased && !is_open;
         let trailer = Trailer {
+            withholds,
             doubts: self.doubts(),
-            hung: self.store.is_hung(),
+            cannot_serve: self.store.is_hung() || self.probe.is_unreadable(),
             ..group.trailer(state.tip_history, sighted, out.now)
         };
-        let report =
-            (Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial }), trailer);
+        let report = (
+            Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial, withholds }),
+            trailer,
+        );
         if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }
     }
 

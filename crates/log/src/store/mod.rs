@@ -33,7 +33,8 @@ pub mod token {
     pub const SYNC: u64 = 2;
     pub const REMOVE: u64 = 3;
     pub const SWEEP: u64 = 4;
-    pub const FIRST_READ: u64 = 5;
+    pub const PROBE: u64 = 5;
+    pub const FIRST_READ: u64 = 6;
 }
 
 /// The most that may wait for the disk.
@@ -44,7 +45,7 @@ const TIDY_GAP: Duration = Duration::from_secs(5);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
 /// About 5 s: longer than a busy disk's stalls, and publishers would long have been turned away if commits needed it.
-const HUNG_BEATS: u32 = 50;
+pub const HUNG_BEATS: u32 = 50;
 
 /// A bequest is stored again in a new epoch, once this many bytes have followed it, or once it is this old.
 /// So it takes little room, and whatever fills the disk is matched by time on the stored clock.
@@ -80,6 +81,8 @@ struct Writing {
     state: State,
     /// Its segment, and the offset at which it ends.
     end: (u64, u64),
+    /// Where its last frame begins.
+    sealed_at: u64,
     /// How many entries it leaves both synced and in the log.
     entries: u64,
     needs: u64,
@@ -105,6 +108,8 @@ pub struct Store {
     synced: Option<State>,
     /// The segment and offset up to which everything is synced.
     synced_end: (u64, u64),
+    /// Where the last frame that this run has synced begins.
+    synced_seal: Option<u64>,
     synced_entries: u64,
     /// Checkpoints so far list the entries up to here as they now are.
     listed: u64,
@@ -131,6 +136,7 @@ impl Store {
             writing: None,
             synced: None,
             synced_end: (loaded.last, loaded.sound_len.unwrap_or(u64::MAX)),
+            synced_seal: None,
             listed: loaded.listed,
             synced_listed: u64::MAX,
             bequest: loaded.bequest,
@@ -280,6 +286,12 @@ impl Store {
         Some((Op::Read { file: self.label.file(first.segment), offset: first.offset, len }, span))
     }
 
+    /// A read of the last frame that this run has synced.
+    pub fn last_frame(&self) -> Option<Op> {
+        let (offset, (segment, end)) = (self.synced_seal?, self.synced_end);
+        Some(Op::Read { file: self.label.file(segment), offset, len: (end - offset) as usize })
+    }
+
     /// Starts writing the next group, if the disk is free and anything is new. `sizing` is given the bytes in the log.
     pub fn flush(&mut self, state: State, sizing: impl FnOnce(u64) -> Sizing, out: &mut Outbox) {
         if self.is_writing() || self.retry.is_some_and(|retry| out.now < retry) {
@@ -348,6 +360,7 @@ impl Store {
     }
 
     fn write(&mut self, state: State, out: &mut Outbox) {
+        let sealed_at = self.active.as_ref().map_or(0, |active| active.len);
         self.end_group(state.clone());
         let Some(&Active { number, len, needs, .. }) = self.active.as_ref() else { return };
         let file = self.label.file(number);
@@ -358,6 +371,7 @@ impl Store {
             entries: state.tip.index,
             state,
             end: (number, len),
+            sealed_at,
             needs,
             error: None,
             beats: 0,
@@ -398,7 +412,7 @@ impl Store {
     ) -> Option<Result<(), String>> {
         let writing = self.writing.as_mut()?;
         writing.error = writing.error.take().or(error);
-        let Writing { state, end, entries, needs, error, .. } =
+        let Writing { state, end, sealed_at, entries, needs, error, .. } =
             self.writing.take_if(|_| token == token::SYNC)?;
         if let Some(error) = error {
             // Nothing since the last sync can be trusted, or was told to anyone.
@@ -409,6 +423,7 @@ impl Store {
             return Some(Err(error));
         }
         (self.synced, self.synced_end, self.synced_entries, self.retry) = (Some(state), end, entries, None);
+        self.synced_seal = Some(sealed_at);
         if self.active.as_ref().is_some_and(|active| active.number == end.0) {
             self.synced_listed = u64::MAX;
         }

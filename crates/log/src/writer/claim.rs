@@ -192,13 +192,13 @@ impl Writer {
         }
     }
 
-    /// Whether a majority's reports show that they have had the claim, or answer recent marks once the opening has been sent.
+    /// Whether a majority's reports show that they have answered the claim, or answer recent marks once the opening has been sent.
     fn is_answered(&self, now: Time) -> bool {
         match self.lead() {
             Some(lead) => lead.pipeline.confirmed.is_some_and(|at| now.since(at) < PATIENCE),
-            None => self
-                .roll
-                .present(&self.group, now, |report| !report.state.fence.yields_to(self.candidacy.claimed)),
+            None => self.roll.present(&self.group, now, |report| {
+                !report.withholds && !report.state.fence.yields_to(self.candidacy.claimed)
+            }),
         }
     }
 

@@ -38,7 +38,7 @@ fn of_majority<T: Ord>(values: impl Iterator<Item = T>, group: &Group) -> Option
 #[derive(Default)]
 pub struct Roll {
     reports: BTreeMap<NodeId, (Report, Time)>,
-    /// When each last reported a disk that does not hang.
+    /// When each last reported a disk that answers reads.
     served: BTreeMap<NodeId, Time>,
     /// The highest fence in recent reports. Sources that went by older ones could each defer to the other.
     pub highest: Fence,
@@ -53,8 +53,8 @@ impl Roll {
             .is_some_and(|last| serial.run == last.serial.run && serial.count <= last.serial.count)
     }
 
-    pub fn hear(&mut self, keeper: NodeId, report: Report, hung: bool, now: Time) {
-        self.served.extend((!hung).then_some((keeper, now)));
+    pub fn hear(&mut self, keeper: NodeId, report: Report, serves: bool, now: Time) {
+        self.served.extend(serves.then_some((keeper, now)));
         self.highest_ever = self.highest_ever.max(report.state.fence.epoch);
         self.reports.insert(keeper, (report, now));
         self.highest = self.recent(now).map(|(_, report)| report.state.fence).max().unwrap_or_default();

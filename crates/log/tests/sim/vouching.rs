@@ -212,3 +212,21 @@ fn a_takeover_waits_for_a_lease_only_if_too_few_keepers_hear_of_it() {
         assert!(world.extent(STANDBY).is_some() && took < ms(most_ms), "{dead} of {keepers} dead: {took:?}");
     }
 }
+
+#[test]
+fn over_narrow_links_it_asks_for_each_promise_once() {
+    for (dead, byte_us) in [(0, 8), (0, 30), (1, 8), (1, 30)] {
+        let (world, load) = &mut busy(3);
+        // Long names make a promise of about 80 kB.
+        for publisher in 0..700 {
+            offer(world, SOURCE, &format!("{publisher:060}"), 1);
+        }
+        load.finish(world);
+        (0..dead).for_each(|dead| world.kill(KEEPER + dead));
+        world.byte_us = byte_us;
+        let asked = world.now;
+        take_over(world);
+        let (took, most) = (world.now.since(asked), ms(1200 * dead as u64 + 150 * byte_us));
+        assert!(world.extent(STANDBY).is_some() && took < most, "{dead} dead, {byte_us} µs a byte: {took:?}");
+    }
+}
