@@ -299,7 +299,7 @@ impl Feed {
         self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.lease(index)))
     }
 
-    /// Ready when a lease may have ended, or a missing stream be back.
+    /// Ready when a lease may have ended, the reader have fallen behind, or a missing stream be back.
     fn poll_alarm(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let Some(due) = earliest([self.queue.deadline(), self.look_again]) else { return Poll::Pending };
         // Renewals leave it set, so it rings early once in a few seconds.

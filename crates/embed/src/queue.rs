@@ -89,7 +89,8 @@ pub enum Take {
 impl Queue {
     pub fn poll_pop(&self, take: Take, now: Time, context: &mut Context<'_>) -> Poll<Result<Entry, Error>> {
         let mut shared = self.lock();
-        if take == Take::Read {
+        // What is lent is judged as it is confirmed.
+        if take != Take::Lend && shared.lent.is_empty() {
             shared.judge_reader(now);
         }
         Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take)), &shared.ended) {
@@ -146,11 +147,13 @@ impl Queue {
         standing.reported.map_or(Time(0), |_| standing.lease)
     }
 
-    /// When the reader must be told of a silence, unless a lease is renewed.
+    /// When the reader must be told of a silence, unless a lease is renewed, or that it is behind, unless it reads.
     pub fn deadline(&self) -> Option<Time> {
         let shared = self.lock();
         let heard = shared.streams.iter().filter(|standing| standing.told != Some(StreamState::Silent));
-        heard.map(|standing| standing.lease).min()
+        let is_live = shared.streams.iter().any(|standing| standing.told == Some(StreamState::Live));
+        let unread = shared.unread().filter(|_| is_live && shared.lent.is_empty());
+        heard.map(|standing| standing.lease).chain(unread.map(|(_, arrived)| arrived + BEHIND)).min()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -405,6 +408,7 @@ mod tests {
     #[test]
     fn a_lease_ends_with_no_word_from_the_lane() {
         let (queue, inlet) = live_with_two();
+        assert_eq!(drain(&queue, Take::Notices, Time(0) + BEHIND), ["0: State(Behind)"]);
         assert_eq!(queue.deadline(), Some(LEASE));
         assert_eq!(drain(&queue, Take::Notices, Time(LEASE.0 - 1)), [""; 0]);
         assert_eq!(drain(&queue, Take::Read, LEASE), ["0: State(Silent)", "0: 1..2", "0: 2..3"]);
@@ -418,6 +422,15 @@ mod tests {
         let (queue, _inlet) = live_with_two();
         let events = drain(&queue, Take::Read, Time(0) + BEHIND);
         assert_eq!(events, ["0: State(Behind)", "0: 1..2", "0: 2..3", "0: State(Live)"]);
+    }
+
+    #[test]
+    fn so_is_one_that_takes_only_notices() {
+        let (queue, _inlet) = live_with_two();
+        let due = Time(0) + BEHIND;
+        assert_eq!(queue.deadline(), Some(due));
+        assert_eq!(drain(&queue, Take::Notices, Time(due.0 - 1)), [""; 0]);
+        assert_eq!(drain(&queue, Take::Notices, due), ["0: State(Behind)"]);
     }
 
     #[test]
