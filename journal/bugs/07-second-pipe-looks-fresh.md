@@ -24,3 +24,20 @@ A descriptor and a thread for each pipe. The writer of a named pipe no longer wa
 ## What was not enough
 
 Counting every later pipe from the start of the command would make fresh commands stale.
+
+## A pipe that outlives the command
+
+Found by a tester, on real processes. `publish` gave up in an outage, and a loop started it again on the same pipe. A command that had lain there for 17 s arrived with an age of 14 ms.
+
+What an unnamed pipe holds at the start now counts from the earlier of its two times. On the kernel tested they never change, so that is when it was made. Older kernels give its last read, which is too late only for
+bytes that an earlier reader left behind when it was pushed back. The cost is that a fresh command which is written just as `publish` restarts looks as old as the pipe.
+The tests are `so_do_those_that_lay_there_at_the_start` and its neighbours, in `input.rs`.
+
+A named pipe's times were measured too, and not used:
+
+| time | why not |
+| --- | --- |
+| its last write | It hides all but the last command. And on an overlay file system it never changes, so that every command in a container would be stale. |
+| its last read | In `while :; do rankcast publish < fifo; done` the bytes come just before the start, and the last read may be days old. |
+
+That loop and a pipe that a supervisor holds open look the same from inside. The expected failure is `and_those_that_lay_in_a_named_pipe`.

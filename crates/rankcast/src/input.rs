@@ -18,6 +18,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 /// The time between looks, which is the most that they add to an age.
 const LOOK: Duration = Duration::from_millis(10);
 
+/// The kind of file system that Linux gives unnamed pipes.
+const PIPEFS_MAGIC: rustix::fs::FsWord = 0x5049_5045;
+
 /// A file, a pipe or a terminal.
 pub struct Input {
     shared: Arc<Shared>,
@@ -37,12 +40,14 @@ struct Progress {
 }
 
 impl Input {
-    /// What `file` already holds counts as written at `began`.
+    /// What `file` already holds counts as written at `began`, or earlier if it is a pipe that shows its age.
     pub fn new(file: File, began: Duration) -> io::Result<Self> {
         let is_watched = !file.metadata()?.is_file();
-        let progress = Mutex::new(Progress { read: 0, looks: [(0, began)].into() });
+        let since = last_used(&file)?.map_or(began, |used| used.min(began));
+        let progress = Mutex::new(Progress { read: 0, looks: [(0, since)].into() });
         let shared = Arc::new(Shared { file, progress });
         if is_watched {
+            shared.look();
             let shared = Arc::downgrade(&shared);
             thread::spawn(move || {
                 while shared.upgrade().map(|shared| shared.look()).is_some() {
@@ -62,6 +67,17 @@ impl Input {
         }
         progress.looks[0].1
     }
+}
+
+/// When an unnamed pipe was made, or last read if the kernel notes that. A named one's times say nothing: it may have
+/// been opened just now, after days.
+fn last_used(file: &File) -> io::Result<Option<Duration>> {
+    if rustix::fs::fstatfs(file)?.f_type != PIPEFS_MAGIC {
+        return Ok(None);
+    }
+    let metadata = file.metadata()?;
+    let (now, used) = (clock::now(), metadata.accessed()?.min(metadata.modified()?));
+    Ok(Some(now.saturating_sub(used.elapsed().unwrap_or_default())))
 }
 
 impl Shared {
@@ -108,5 +124,43 @@ mod tests {
         writer.write_all(b"new").unwrap();
         input.read_exact(&mut [0; 6]).unwrap();
         assert!(input.written(3) <= between && between <= input.written(0));
+    }
+
+    /// Whether a byte that was written before the command began counts as that old.
+    fn ages_before_the_start(reader: File, mut writer: impl Write) -> bool {
+        const WAIT: Duration = Duration::from_millis(200);
+        writer.write_all(b"x").unwrap();
+        thread::sleep(WAIT);
+        let began = clock::now();
+        let mut input = Input::new(reader, began).unwrap();
+        input.read_exact(&mut [0]).unwrap();
+        input.written(0) + WAIT / 2 < began
+    }
+
+    #[test]
+    fn so_do_those_that_lay_there_at_the_start() {
+        let (reader, writer) = io::pipe().unwrap();
+        assert!(ages_before_the_start(OwnedFd::from(reader).into(), writer));
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug: it looks fresh")]
+    fn and_those_that_lay_in_a_named_pipe() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("held");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let held = File::options().read(true).write(true).open(path).unwrap();
+        assert!(ages_before_the_start(held.try_clone().unwrap(), held), "known bug: it looks fresh");
+    }
+
+    #[test]
+    fn an_old_pipe_that_is_empty_at_the_start_ages_nothing() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        thread::sleep(2 * LOOK);
+        let began = clock::now();
+        let mut input = Input::new(OwnedFd::from(reader).into(), began).unwrap();
+        writer.write_all(b"x").unwrap();
+        input.read_exact(&mut [0]).unwrap();
+        assert!(input.written(0) >= began);
     }
 }
