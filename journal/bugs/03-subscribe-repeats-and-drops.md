@@ -51,3 +51,8 @@ Saving after what the pipe has accepted repeats nothing, but skips what lay in i
 
 For TCP, leaving out what is unacknowledged still skips what lay at the far end, which may be megabytes. Saving only after a clean close
 skips nothing, but any reset or crash would repeat every command since the start.
+
+## A full disk under standard error
+
+Found by a tester, on real processes. `eprintln!` panicked at the next change of state, so no position was saved, and the next run repeated 11 commands. It is now an error like any other, since a gap or a silence
+must not pass untold. A closed pipe there is still ignored. The test is `a_notice_that_cannot_be_written_is_an_error_that_leaves_the_position_true`.

@@ -281,3 +281,15 @@ fn a_position_from_now_holds_the_history_of_the_batch_before() {
     eventually("a position", || grid.path("now").exists());
     assert_eq!(grid.read("now"), grid.read("at"));
 }
+
+#[test]
+fn a_notice_that_cannot_be_written_is_an_error_that_leaves_the_position_true() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 3, 1);
+    grid.ok(&format!("{SUBSCRIBE} --format lines --count 1"));
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let run = grid.command(&format!("{SUBSCRIBE} --format lines")).stderr(full).output().unwrap();
+    assert_eq!(run.status.code(), Some(1));
+    let written = format!("1\n{}", String::from_utf8(run.stdout).unwrap());
+    assert_eq!(written + &rest(&grid, &sent), sent);
+}

@@ -1,13 +1,13 @@
 //! Where a subscription's events go.
 
 use std::{
+    fmt::Display,
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rankcast_client::{Batch, Event, GapCause, Kind};
@@ -81,7 +81,7 @@ impl<'a> Output<'a> {
         match &event.kind {
             _ if self.args.format == Format::Json => writeln!(self.stdout, "{}", to_json(event, as_of))?,
             Kind::Batch(batch) if batch.stale && !self.args.stale => {
-                eprintln!("{stream}: batch {} is stale, and was left out", batch.seq);
+                tell(stream, format_args!("batch {} is stale, and was left out", batch.seq))?;
             }
             Kind::Batch(batch) => match &self.args.out {
                 Some(folder) => write_files(folder, stream, batch)?,
@@ -98,14 +98,17 @@ impl<'a> Output<'a> {
                 }
                 None => self.write_bytes(&batch.payload)?,
             },
-            Kind::Begin(position) => eprintln!("{stream}: begins at {position}"),
-            Kind::State(state) => eprintln!("{stream}: {}", format!("{state:?}").to_lowercase()),
+            Kind::Begin(position) => tell(stream, format_args!("begins at {position}"))?,
+            Kind::State(state) => tell(stream, format!("{state:?}").to_lowercase())?,
             Kind::Gap { seqs, cause, .. } => {
                 let why = match cause {
                     GapCause::Expired => "they expired",
                     GapCause::LogRestarted => "an operator restarted the log",
                 };
-                eprintln!("{stream}: numbers {} to {} will never come: {why}", seqs.start, seqs.end - 1);
+                tell(
+                    stream,
+                    format_args!("numbers {} to {} will never come: {why}", seqs.start, seqs.end - 1),
+                )?;
             }
         }
         Ok(self.stdout.end_event())
@@ -126,6 +129,14 @@ impl<'a> Output<'a> {
             None => self.stdout.sync()?,
         }
         Ok(())
+    }
+}
+
+/// Writes a notice to standard error. Nobody need be reading that.
+fn tell(stream: &str, notice: impl Display) -> Result<()> {
+    match writeln!(anstream::stderr(), "{stream}: {notice}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot write to standard error"),
     }
 }
 
