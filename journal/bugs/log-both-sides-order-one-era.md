@@ -27,3 +27,6 @@ No rule removes the first. Two sides that cannot talk each know only their own k
 **Cost.** A restart after any change of keepers in its era uses about 40 of the 65,535 eras.
 
 **Test.** `the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_used`, in `rankcast/tests/cli/operating.rs`.
+
+The same tester then found the twin on real processes, with one order and a merge that was carried across the split. The refusal stops it.
+A merge can also halt a working stream, if it brings orders from a side that had no keepers and so skips versions. That is the open bug of orders that skip a version, in `log-changes-on-one-side-of-a-split.md`. `sign` now says so.

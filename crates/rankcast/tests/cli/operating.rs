@@ -190,7 +190,7 @@ fn a_fork_fails_apply_and_is_healed_by_a_merge() {
     let look = || grid.run("topology apply --yes --all --wait 0s", b"").err;
     eventually("its word", || look().contains("not yet at receiver-2 (has another version 2);"));
 
-    grid.ok("topology sign --merge bob/topology.signed");
+    assert!(grid.ok("topology sign --merge bob/topology.signed").contains("north gets a later era"));
     let report = grid.ok(APPLY);
     assert!(report.contains("era 0 -> 1") && report.contains("All 10 nodes have version 3"), "{report}");
 }
