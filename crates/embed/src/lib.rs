@@ -51,6 +51,9 @@ pub struct Receiver(Node);
 impl Receiver {
     /// Runs the node of this folder, in place of `rankcast node`.
     pub fn start(folder: impl AsRef<Path>) -> Result<Self, Error> {
+        // The application may change its directory.
+        let unknown = |cause| rankcast_node::Error::File { path: folder.as_ref().into(), cause };
+        let folder = std::path::absolute(&folder).map_err(unknown)?;
         Ok(Self(rankcast_node::start(Folder::open(folder)?, Hooks::default())?))
     }
 
