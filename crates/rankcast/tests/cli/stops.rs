@@ -293,3 +293,20 @@ fn a_notice_that_cannot_be_written_is_an_error_that_leaves_the_position_true() {
     let written = format!("1\n{}", String::from_utf8(run.stdout).unwrap());
     assert_eq!(written + &rest(&grid, &sent), sent);
 }
+
+#[test]
+fn a_disk_that_stalls_holds_back_no_state() {
+    // Opening a named pipe waits for a reader, as a write to a frozen disk waits for the thaw.
+    for (flags, draft) in [("--position at", ".at.new"), ("--out .", ".north-00000000000000000001.batch")] {
+        let mut grid = Grid::running();
+        rustix::fs::mkfifoat(rustix::fs::CWD, grid.path(draft), rustix::fs::Mode::RWXU).unwrap();
+        grid.publish("a");
+        let mut command = grid.command(&format!("subscribe receiver-1 --from oldest {flags}"));
+        let _subscriber =
+            Running(command.stderr(File::create(grid.path("notices")).unwrap()).spawn().unwrap());
+        eventually("it to begin", || grid.read("notices").contains("begins at"));
+        grid.delivers("receiver-1", "a");
+        grid.kill("receiver-1");
+        eventually("the silence", || grid.read("notices").trim_end().ends_with("north: silent"));
+    }
+}

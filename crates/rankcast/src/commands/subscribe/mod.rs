@@ -1,5 +1,6 @@
 //! `rankcast subscribe`
 
+mod disk;
 mod output;
 mod positions;
 mod socket;
@@ -12,6 +13,7 @@ use rankcast_client::{Client, Endpoint, Kind, Position, Start, Subscriber};
 use tokio::time::MissedTickBehavior;
 
 use self::{
+    disk::Disk,
     output::{Output, OutputArgs},
     positions::PositionFile,
 };
@@ -102,8 +104,9 @@ async fn follow(
     count: u64,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
+    let mut disk = Disk::idle();
     let writing = async {
-        let end = pump(&mut subscriber, &mut output, saved.as_mut(), count).await;
+        let end = pump(&mut subscriber, &mut output, saved.as_mut(), &mut disk, count).await;
         // What was accepted before a bad batch or a refusal is still written.
         if end.is_ok() {
             output.stdout.finish();
@@ -117,13 +120,25 @@ async fn follow(
         end = writing => Some(end),
     };
     let halted = output.stdout.halt().await;
+    let finished = finish(&mut disk, saved.as_mut()).await;
     if let Some(file) = &mut saved {
         if end.is_none() {
             output.stdout.await_reader().await?;
         }
-        file.save(output.stdout.delivered()?, || output.sync())?;
+        file.save(output.stdout.delivered()?, output.sync()).map_or(Ok(()), |save| save())?;
     }
-    end.unwrap_or(Ok(halted?))
+    end.unwrap_or(Ok(halted?)).and(finished)
+}
+
+/// Waits for the disk, and notes the position after a batch that it has written. This is cancel safe.
+async fn finish(disk: &mut Disk<(u64, Position)>, saved: Option<&mut PositionFile>) -> Result<()> {
+    let finished = disk.finish().await;
+    match (saved, &finished) {
+        (Some(file), Ok(Some((bytes, position)))) => file.set_after(*bytes, position.clone()),
+        (Some(file), Err(_)) => file.doubt(),
+        _ => {}
+    }
+    finished.map(drop)
 }
 
 /// Gives events to the output. The outer error is that of a write or a save, after which nothing more may be written.
@@ -131,37 +146,41 @@ async fn pump(
     subscriber: &mut Subscriber,
     output: &mut Output<'_>,
     mut saved: Option<&mut PositionFile>,
+    disk: &mut Disk<(u64, Position)>,
     mut left: u64,
 ) -> Result<Result<()>> {
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
     saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut save_due, only) = (false, left == 1);
+    let (mut save_due, only, is_saved) = (false, left == 1, saved.is_some());
     while left > 0 {
         if left <= LAST_BATCHES {
             output.stdout.finish();
         }
-        if let Some(file) = saved.as_mut().filter(|_| std::mem::take(&mut save_due)) {
-            file.save(output.stdout.taken()?, || output.sync())?;
+        if let Some(file) = saved.as_mut().filter(|_| !disk.is_busy() && std::mem::take(&mut save_due))
+            && let Some(save) = file.save(output.stdout.taken()?, output.sync())
+        {
+            disk.start(save, None);
         }
-        let busy = output.stdout.is_full();
+        let busy = output.stdout.is_full() || disk.is_busy();
         tokio::select! {
             biased;
-            _ = saves.tick(), if saved.is_some() => save_due = true,
+            finished = finish(disk, saved.as_deref_mut()), if disk.is_busy() => finished?,
+            _ = saves.tick(), if is_saved && !disk.is_busy() => save_due = true,
             event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
                 let written = event.map_err(Into::into).and_then(|mut event| {
                     Ok((output.write(&mut event, subscriber.as_of(), only)?, event))
                 });
-                let Ok((bytes, event)) = written else { return Ok(written.map(drop)) };
+                let Ok(((bytes, work), event)) = written else { return Ok(written.map(drop)) };
                 left -= u64::from(matches!(event.kind, Kind::Batch(_)));
-                let Some(file) = &mut saved else { continue };
                 let after = subscriber.positions().find(|position| position.stream == event.stream);
-                match (event.kind, after) {
+                match (work, event.kind, saved.as_mut().zip(after)) {
+                    (Some(work), ..) => disk.start(work, after.map(|position| (bytes, position.clone()))),
                     // A crash before the first save would let `--from now` skip all until the restart.
-                    (Kind::Begin(_), Some(position)) => {
+                    (_, Kind::Begin(_), Some((file, position))) => {
                         file.set(position.clone());
                         save_due = true;
                     }
-                    (Kind::Batch(_) | Kind::Gap { .. }, Some(position)) => file.set_after(bytes, position.clone()),
+                    (_, Kind::Batch(_) | Kind::Gap { .. }, Some((file, position))) => file.set_after(bytes, position.clone()),
                     _ => {}
                 }
             }

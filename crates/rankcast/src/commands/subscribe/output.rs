@@ -13,7 +13,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use rankcast_client::{Batch, Event, GapCause, Kind};
 use serde_json::{Value, json};
 
-use super::spout::Spout;
+use super::{disk::Work, spout::Spout};
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
@@ -72,19 +72,22 @@ impl<'a> Output<'a> {
     }
 
     /// A batch's age held at `as_of`. If it is the `only` one, it cannot be confused with another.
-    /// It returns how many bytes standard output has been given by the event's end.
-    pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<u64> {
+    /// It returns how many bytes standard output has been given by the event's end, and any work that is left to do.
+    pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<(u64, Option<Work>)> {
         if let (Kind::Batch(batch), Some(max_age)) = (&mut event.kind, self.args.max_age) {
             batch.stale = !batch.is_fresh(max_age);
         }
-        let stream = &event.stream;
+        let (stream, mut work) = (&event.stream, None);
         match &event.kind {
             _ if self.args.format == Format::Json => writeln!(self.stdout, "{}", to_json(event, as_of))?,
             Kind::Batch(batch) if batch.stale && !self.args.stale => {
                 tell(stream, format_args!("batch {} is stale, and was left out", batch.seq))?;
             }
             Kind::Batch(batch) => match &self.args.out {
-                Some(folder) => write_files(folder, stream, batch)?,
+                Some(folder) => {
+                    let (folder, stream, batch) = (folder.clone(), stream.clone(), batch.clone());
+                    work = Some(Box::new(move || write_files(&folder, &stream, &batch)) as Work);
+                }
                 None if self.args.format == Format::Text && !only => {
                     let ending = text_ending(&batch.payload).with_context(|| {
                         format!(
@@ -111,7 +114,7 @@ impl<'a> Output<'a> {
                 )?;
             }
         }
-        Ok(self.stdout.end_event())
+        Ok((self.stdout.end_event(), work))
     }
 
     fn write_bytes(&mut self, payload: &[u8]) -> io::Result<()> {
@@ -122,13 +125,12 @@ impl<'a> Output<'a> {
         self.stdout.write_all(if self.args.format == Format::Lines { b"\n" } else { b"" })
     }
 
-    /// Makes what was flushed outlast a power cut, unless it went to a pipe.
-    pub fn sync(&mut self) -> Result<()> {
-        match &self.args.out {
-            Some(folder) => rustix::fs::syncfs(File::open(folder)?)?,
-            None => self.stdout.sync()?,
+    /// The work that makes what was flushed outlast a power cut, unless it went to a pipe.
+    pub fn sync(&self) -> Work {
+        match self.args.out.clone() {
+            Some(folder) => Box::new(move || Ok(rustix::fs::syncfs(File::open(folder)?)?)),
+            None => self.stdout.sync(),
         }
-        Ok(())
     }
 }
 

@@ -11,6 +11,8 @@ use rankcast_client::Position;
 use rankcast_node::folder;
 use rankcast_topology::text;
 
+use super::disk::Work;
+
 pub struct PositionFile {
     path: PathBuf,
     /// By [`key`].
@@ -61,20 +63,25 @@ impl PositionFile {
         self.ahead.push_back((bytes, position));
     }
 
-    /// If any stream has moved within the bytes `taken`, makes the output durable with `sync_output`, and then the
-    /// positions.
-    pub fn save(&mut self, taken: u64, sync_output: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// If any stream has moved within the bytes `taken`: the work that makes the output durable with `sync_output`, and
+    /// then the positions.
+    pub fn save(&mut self, taken: u64, sync_output: Work) -> Option<Work> {
         while let Some((_, position)) = self.ahead.pop_front_if(|(bytes, _)| *bytes <= taken) {
             self.set(position);
         }
-        if self.unsaved {
+        let text: String = self.positions.values().map(|position| format!("{position}\n")).collect();
+        let path = self.path.clone();
+        let work = move || {
             sync_output()?;
-            let text: String = self.positions.values().map(|position| format!("{position}\n")).collect();
-            folder::replace(&self.path, text.as_bytes())
-                .with_context(|| format!("cannot write {}", self.path.display()))?;
-            self.unsaved = false;
-        }
-        Ok(())
+            folder::replace(&path, text.as_bytes())
+                .with_context(|| format!("cannot write {}", path.display()))
+        };
+        std::mem::take(&mut self.unsaved).then(|| Box::new(work) as Work)
+    }
+
+    /// Has the next save write the positions, as the last may have failed.
+    pub fn doubt(&mut self) {
+        self.unsaved |= !self.positions.is_empty();
     }
 }
 

@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::socket::Socket;
+use super::{disk::Work, socket::Socket};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// How often a pipe is looked at until it is dry: often at first, for a quick reader's sake.
@@ -206,9 +206,10 @@ impl Spout {
         self.writing.insert((tokio::task::spawn_blocking(write), ends_round))
     }
 
-    /// Makes what was written outlast a power cut, if it went to a file.
-    pub fn sync(&self) -> io::Result<()> {
-        if self.end.kind.is_file() { self.end.file.sync_data() } else { Ok(()) }
+    /// The work that makes what was written outlast a power cut, if it went to a file.
+    pub fn sync(&self) -> Work {
+        let end = self.end.clone();
+        Box::new(move || if end.kind.is_file() { Ok(end.file.sync_data()?) } else { Ok(()) })
     }
 }
 
