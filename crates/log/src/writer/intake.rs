@@ -215,7 +215,7 @@ fn objection(register: &Register, receipt: &Receipt, resumes: bool, oldest: Seq)
     let (ledger, publisher, request) = (&register.ledger, &receipt.publisher, receipt.request);
     let displaces = ledger.displaced_by(publisher).map(|(_, idlest)| idlest.seq);
     // A temporary id's client can tell from `forgotten_below` whether it is safe to go on.
-    let goes_on = (displaces.is_some() && is_temporary(publisher)) || !ledger.voids.is_empty();
+    let goes_on = (displaces.is_some() && is_temporary(publisher)) || ledger.may_have_lost(publisher);
     let (reason, retry) = match register.standing(publisher, request) {
         Standing::Logged(Some((_, fingerprint))) if fingerprint != receipt.fingerprint => (
             format!("request {request} was already sent with other bytes; go on from the last request"),

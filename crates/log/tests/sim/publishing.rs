@@ -66,6 +66,17 @@ fn bad_requests_are_refused_with_the_cause_and_use_no_number() {
 }
 
 #[test]
+fn a_publisher_goes_on_out_of_turn_only_once_after_a_restart_of_the_log() {
+    let world = &mut World::new(1, 3);
+    let resume = |request| Publish { resumes: true, ..publish("p", request) };
+    offer(world, SOURCE, resume(1));
+    world.order(|stream| stream.era += 1);
+    world.run(ms(2000));
+    assert!(matches!(offer(world, SOURCE, resume(3)), Outcome::Committed(_)));
+    assert_not_sent(offer(world, SOURCE, resume(6)), "request 4", true);
+}
+
+#[test]
 fn without_a_quorum_nothing_is_acknowledged_and_clients_hear_why() {
     let world = &mut World::new(1, 3);
     offer(world, SOURCE, publish("p", 1));
