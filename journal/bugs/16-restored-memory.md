@@ -65,6 +65,10 @@ and must remember 0.2 s further back.
 
 None was built, as they differ in what they cover.
 
+Nor can the live writer or a relay vouch for a longer freeze. In both runs they last heard b at the snapshot, and hear it next with the same clock and state. The second run is a lost site: the writer and one keeper are out of reach, and
+a new source goes on with the other two. So a freeze is safe to forgive only if it is shorter than that takeover must wait. A pact between b and c does not help when a dies as b freezes, as in the expected failure
+`with_a_minority_dead_it_counts_again_after_such_a_freeze_too`. df1fb0e went on in the first run because it gave a number two contents in the second.
+
 ## An entry that came before any mark
 
 **How it showed.** A keeper that had helped a standby take over was restored, and the old writer's next entry reached it first. Entries carry no sighting, so it stored that one and was counted.

@@ -22,7 +22,16 @@ The random test mixes splits, changes, orders and takeovers. It gave a number tw
 
 **Cost.** About 8 bytes in each synced group and each gossip. Going to three halts until an order if one of them has an empty disk. An order that no keeper sees come, as all were down or skipped a version, must be given again.
 
-**What is left.** Keepers that are all new cannot tell that the stream is not, so only a witness stops their source. The rule is off while a keeper of an earlier release counts.
+## Keepers that know too little
+
+Both were found by reading, and then shown in virtual time.
+
+**All new.** Once every keeper had been replaced out of the others' reach, the new ones took the stream for new, and with no witness numbers began again at 1.
+A topology of format 4 now lists the keepers that have joined or taken new keys since the era was given, and if that is all of them, empty ones need an order. A deployment whose keepers all change before its first start needs one too.
+Keepers that all lose their disks under their old keys, with no witness, are exactly a deployment at its first start, so nothing can stop that.
+
+**Of an earlier release.** Such a keeper merges with no regard to the stored list, and its peers took its counting as proof that the log had been handed on. They now apply the rule themselves, to the whole disks that they hear,
+unless a majority counts already. What earlier releases do among themselves is out of reach: a majority of them goes on, and one that has refilled an empty disk passes it off as whole.
 
 ## Holes, all found by a tester on real processes
 
@@ -33,13 +42,20 @@ Leaving it out altogether would halt the first three for good, once a restart ha
 
 **One order, two logs.** An order reached three keepers while the source was down. Two carried it out beyond a split. On the other side they were rebuilt under their names, with new keys and empty disks, and began that era again with the third.
 Now a new key ends an order that is pending, as a new keeper does. With most disks empty, keepers begin an era only under a version for which the order is known to stand. The cost is another order in those cases.
-Left, with no test: machines that are rebuilt under their old keys, with no new version, cannot be told from the lost disks that the order was for.
+Machines that were rebuilt under their old keys, with no new version, did the same. Now a keeper that has heard a peer with a whole disk in this era, and then without, tells the others, and it takes another order.
+
+That fails if the third keeper did not hear them between the order and their loss, or has restarted since. Take keepers a, b and c, where c sees the order come. In one run a and b lost their disks before it, and start empty with its version.
+In another they carry it out beyond a cut, lose their disks with their source, and start empty with its version. All that is left is the same in both, and the first is what orders are for.
+We tried letting an empty keeper begin an era only if it saw the order come. That closed the second run, and halted the first: 2 of the random tests in `chaos.rs` failed. Subscribers are told by their histories (bug 15).
 
 **An order that skipped a version.** After a `topology sign` that was never applied, `log restart` went from version 1 to 3, reported success and was ignored. Keepers cannot tell that from a version that they missed,
 in which others may have been given the log. So the command now refuses, and says to apply first. df1fb0e carried it out.
 Keepers also skipped an order's version when another followed within 40 ms, or behind a cut. They now take an order across one skipped version, if the keepers and their keys are the same at both ends and all of them answer.
 Letting a bare majority do so was tried. But keepers can move to another stream and back, so the skipped version may have given the order to three of five, and a number got two contents.
 With a keeper away, or two versions skipped, it takes another order: the expected failure `a_bare_majority_carries_it_out_if_that_version_did_not`.
+A second attempt let the topology say that the keepers had not changed since the order. That test then passed, but `or_as_one_of_them_may_have_carried_it_out_before_its_folder_was_put_back` began an era twice, so it was dropped.
+In one run a is dead, and b and c skip the order's version. In the other a and b carry it out, a dies, b's folder is put back, and b and c skip it. They hold and hear the same in both.
+With no skipped version the same doubt is borne (bug 15), or no order would work. But each later version would add to the time in which a restore repeats numbers, and the cure here is only a second order.
 
 **Advice that could not work.** The alarm said to list the former keepers again, but a node that was deleted comes back under a new id. It now asks for an order, which kept every batch in the test.
 

@@ -24,8 +24,12 @@ While that fails too, or no read has ended for 5 s, it reports that it cannot se
 
 A disk that serves its newest frames, as from the kernel's cache, and fails older ones for a while, passes for damaged. Until it recovers, it answers every read just as one whose older blocks are gone for good.
 
+**Two more,** found by a tester on real processes. A keeper whose writes failed ran the clock itself while its peers were merely down, and 200 of 200 batches expired that it had never held.
+And a majority of an empty keeper and one that lagged ran the source's clock while the only holder was down, which cost 356 of 1,000.
+Both clocks now run only while a majority that can serve is heard, and one of it has all that is known to be committed. A full keeper that has restarted has no synced state to tell, so it gossips an empty one.
+
 **Not chosen.** Stopping it when no majority confirms the writer. Full keepers confirm nothing, so they would have run their own count ahead of the writer's.
 
-**Cost.** Batches are kept longer by such an outage. Nothing is committed while keepers are away or hang. While most only fail to read, all logs grow, and if they fill their disks, full keepers expire batches themselves.
+**Cost.** Batches are kept longer by such an outage. Nothing is committed while keepers are away or hang. While most only fail to read, all logs grow, and publishing halts if they fill their disks.
 
 **Tests.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`, and those after it, up to `but_damage_that_no_keeper_can_mend_puts_nothing_off`.

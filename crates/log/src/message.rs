@@ -55,7 +55,7 @@ pub struct Trailer {
     /// The history up to a report's tip, or up to what a mark or gossip says is committed.
     pub history: History,
     pub sightings: Vec<(NodeId, Sighting)>,
-    /// In a report, that the keeper's disk hangs or fails every read.
+    /// In a report or gossip, that the keeper's disk hangs or fails every read.
     pub cannot_serve: bool,
     /// In gossip to a keeper that has joined three, the first incarnation of it that the sender has known since.
     pub first_known: Option<Incarnation>,
@@ -65,6 +65,8 @@ pub struct Trailer {
     pub doubts: bool,
     /// In a report, that the promise for its fence waits for a lease, and so has not gone before it.
     pub withholds: bool,
+    /// In gossip, that a keeper has lost a disk which it had in this era. It may have carried out the order for that.
+    pub saw_loss: bool,
 }
 
 /// What a source knows of the epochs that a keeper may have forgotten.
@@ -149,6 +151,7 @@ pub enum Message {
     /// Keeper to source, after each sync and at each beat.
     Report(Report),
     /// Keeper to keeper, at each beat. A [`Bequest`] may follow, and only then a [`Trailer`] and the holders.
+    /// The default state says only that the sender runs, and has been unable to write since it started.
     Gossip(State),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
     /// If the answer's parts may come as frames, `label` is the epoch to label them with. Their indices count from 1.

@@ -25,6 +25,7 @@ mod routes;
 mod source;
 mod store;
 
+pub use earlier::Reached;
 pub use heads::{Head, Nonce, Reading, Stamp, Stop};
 pub use keeper::{Keeper, Read};
 pub use receiver::{Receiver, Status};

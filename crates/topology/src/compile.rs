@@ -90,6 +90,7 @@ impl Draft {
             }
         }
         lineage::record(&mut topology, previous, &revoked);
+        previous.inspect(|previous| topology.record_turnover(previous));
         validate::check(&topology, previous, &revoked).map_err(|(place, cause)| match place {
             validate::Place::Key(key) => Mistake::at(key, None)(cause),
             validate::Place::Node(id) => nodes.mistake(id.0, cause),

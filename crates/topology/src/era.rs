@@ -1,7 +1,56 @@
 //! Which numbers a stream may use. A position names a stream and a number, and a name can be given again.
 //! So a new stream starts in an era that no deleted stream has reached.
 
-use crate::{Format, Topology};
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Format, NodeId, PublicKey, StreamId, Topology};
+
+/// How a stream's members have changed since the version that gave it its era. New ones know nothing of its numbers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Turnover {
+    era: u16,
+    /// The keepers that have joined, or have taken new keys.
+    new_keepers: BTreeSet<NodeId>,
+    /// The keys of its sources that have been revoked.
+    revoked_signers: BTreeSet<(NodeId, PublicKey)>,
+}
+
+impl Topology {
+    /// Carries each stream's [`Turnover`] on from `previous`, if the format has room.
+    pub fn record_turnover(&mut self, previous: &Self) {
+        let of = |(&id, stream): (&StreamId, &crate::Stream)| {
+            let before = previous.streams.get(&id).filter(|before| before.era == stream.era)?;
+            let unchanged = Turnover { era: stream.era, ..Turnover::default() };
+            let mut turnover = previous.turnover(id).unwrap_or(&unchanged).clone();
+            let is_new = |&&keeper: &&NodeId| previous.keeper_key(id, keeper) != self.key(keeper);
+            turnover.new_keepers.extend(stream.keepers.iter().filter(is_new));
+            turnover.new_keepers.retain(|keeper| stream.keepers.contains(keeper));
+            let held = before.sources.iter().filter_map(|&node| Some((node, previous.key(node)?)));
+            let signers = before.former_keys.iter().copied().chain(held);
+            turnover.revoked_signers.extend(signers.filter(|&(_, key)| self.is_revoked(key)));
+            (turnover != unchanged && self.format >= Format::Four).then_some((id, turnover))
+        };
+        self.additions.past.turnover = self.streams.iter().filter_map(of).collect();
+    }
+
+    /// Whether none of the keepers that a stream's era was given to is left, under the key that it had then.
+    pub fn has_only_new_keepers(&self, id: StreamId) -> bool {
+        self.turnover(id)
+            .is_some_and(|turnover| turnover.new_keepers.len() == self.streams[&id].keepers.len())
+    }
+
+    /// The keys of a stream's sources that have been revoked in its present era, each with the id that it signed as.
+    pub fn revoked_signers(&self, id: StreamId) -> impl Iterator<Item = (NodeId, PublicKey)> {
+        self.turnover(id).into_iter().flat_map(|turnover| turnover.revoked_signers.iter().copied())
+    }
+
+    fn turnover(&self, id: StreamId) -> Option<&Turnover> {
+        let era = self.streams.get(&id)?.era;
+        self.additions.past.turnover.get(&id).filter(|turnover| turnover.era == era)
+    }
+}
 
 /// Carries eras on from `previous`, and gives new streams theirs. The file's `era` only ever raises one.
 pub fn inherit(topology: &mut Topology, previous: &Topology) -> Result<(), String> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Hash, LinkId, NodeId, PublicKey, Signed, StreamId, handover::Handover};
+use crate::{Hash, LinkId, NodeId, PublicKey, Signed, StreamId, era::Turnover, handover::Handover};
 
 /// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
 /// A node of an earlier release cannot read such a topology, so it never judges by the wrong rules.
@@ -64,6 +64,9 @@ pub struct Past {
     pub former_operators: BTreeSet<PublicKey>,
     /// The latest versions that it was made from, each with a hash of its contents.
     pub ancestors: BTreeSet<(u64, Hash)>,
+    /// The streams whose members have changed within their present eras.
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "default_at_end")]
+    pub turnover: BTreeMap<StreamId, Turnover>,
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(fields: &T) -> bool {

@@ -248,3 +248,23 @@ fn nor_does_a_stale_one_that_replaces_another_key() {
     let descends = stale.after(&stale.after(&first)).descends_from(&edited.after(&first));
     assert!(descends.is_err(), "known bug: a revoked key came back");
 }
+
+#[test]
+fn new_keepers_and_revoked_sources_are_remembered_until_the_next_era() {
+    let (mut edited, stream) = (sample(), rankcast_topology::StreamId(0));
+    let mut mesh = edited.mesh();
+    for name in ["north", "north-k1", "north-k2", "north-k3"] {
+        assert!(!mesh.has_only_new_keepers(stream));
+        let node = edited.draft.nodes.iter_mut().find(|node| node.name == name).unwrap();
+        edited.draft.revoked.push(std::mem::replace(&mut node.key, key(&format!("new {name}")).to_string()));
+        mesh = read(&edited.after(&mesh));
+    }
+    assert!(mesh.has_only_new_keepers(stream) && edited.after(&mesh).says_the_same_as(&mesh));
+    assert_eq!(
+        Vec::from_iter(mesh.revoked_signers(stream)),
+        [(mesh.node_named("north").unwrap(), key("north"))]
+    );
+    edited.draft.streams[0].era = 1;
+    let mesh = edited.after(&mesh);
+    assert!(!mesh.has_only_new_keepers(stream) && mesh.revoked_signers(stream).next().is_none());
+}

@@ -208,6 +208,14 @@ impl Replica {
                 merge.targets.insert(from, Target { of, whole, counts, tip, commit });
             }
         }
+        if !state.whole
+            && self
+                .peers
+                .get(&from)
+                .is_some_and(|last| last.state.whole && last.state.era == group.stream.era)
+        {
+            self.lost_in = Some(group.stream.era);
+        }
         self.peers.insert(from, peer);
     }
 
@@ -255,6 +263,20 @@ impl Replica {
             || latest.is_covered_by(disks.iter().copied().filter(is_member))
     }
 
+    /// Whether a peer that names no holders shows the present keepers to hold the log. An earlier release merges with no
+    /// regard to the last holders, so its word is enough only if that would have been allowed, or if most peers count.
+    pub fn may_follow(&self, from: NodeId, state: &State, group: &Group) -> bool {
+        let others =
+            self.peers.iter().filter(|&(&node, _)| node != from).map(|(&node, peer)| (node, &peer.state));
+        let agreeing = others.chain([(from, state)]).filter(|(_, state)| group.agrees(state));
+        let disks = agreeing.clone().filter(|(_, state)| state.whole).map(|(node, _)| node);
+        let disks = Vec::from_iter(disks.chain(self.whole.then_some(group.me)));
+        let counting = agreeing.filter(|(_, state)| state.counts).count();
+        state.counts
+            && group.agrees(state)
+            && (counting >= group.quorum() || self.is_handed_on(&disks, group))
+    }
+
     /// Ends the merge, if enough is merged.
     pub fn try_merge(&mut self, group: &mut Group, out: &mut Outbox) {
         let Some(began) = self.merge.as_ref().map(|merge| merge.began) else { return };
@@ -290,8 +312,10 @@ impl Replica {
             && out.now.since(began) >= SILENCE
             && !self.lags(tip, out.now);
         // Most disks may be lost only under a version for which the order is known to stand. Under a later one they
-        // may be new machines, in place of those that have carried it out.
-        let may_be_empty = self.fence.epoch == 0 || self.latest_holders(group).version >= group.mesh.version;
+        // may be new machines, in place of those that have carried it out. So may one whose disk was lost after the order.
+        let lost_since = self.lost_in == Some(era) || self.peers.values().any(|peer| peer.saw_loss);
+        let stands = self.latest_holders(group).version >= group.mesh.version && !lost_since;
+        let may_be_empty = stands || (self.fence.epoch == 0 && !group.mesh.has_only_new_keepers(group.id));
         let by_all = everyone && group.ordered_for_all;
         let all_can_tell = by_all || everyone && (may_be_empty || whole + usize::from(self.whole) >= quorum);
         let founding = !self.fence.reached(era) && (all_can_tell || by_order);

@@ -42,6 +42,8 @@ pub struct Peer {
     pub first_known: Option<Incarnation>,
     /// See [`Trailer::unmoved`].
     pub unmoved: Vec<NodeId>,
+    /// See [`Trailer::saw_loss`].
+    pub saw_loss: bool,
 }
 
 /// A running keeper. Its fields are ahead of the disk, so others hear only `store.synced()`.
@@ -59,11 +61,15 @@ pub struct Replica {
     pub commit: u64,
     pub oldest: Seq,
     pub peers: BTreeMap<NodeId, Peer>,
+    /// When each peer last spoke with a disk that answers reads.
+    pub serving: BTreeMap<NodeId, Time>,
     /// The keepers that this run has seen join three, each with the era then and its first incarnation since, or else the default.
     pub joined: BTreeMap<NodeId, (u16, Incarnation)>,
     /// Its peers among three of which it has heard no new incarnation since it went to five, each with the era then.
     /// It is emptied whenever this keeper may have forgotten one.
     pub unmoved: BTreeMap<NodeId, u16>,
+    /// The last era in which it heard a peer with a whole disk, and then without.
+    pub lost_in: Option<u16>,
     /// The stream's sources since a mark last found it counting. It may have forgotten a promise to one that has left.
     pub sources: BTreeSet<NodeId>,
     /// Present until this incarnation counts.
@@ -120,8 +126,10 @@ impl Replica {
             commit,
             oldest: oldest.max(1),
             peers: BTreeMap::new(),
+            serving: BTreeMap::new(),
             joined: BTreeMap::new(),
             unmoved: BTreeMap::new(),
+            lost_in: None,
             sources: BTreeSet::new(),
             merge: Some(Merge::new(now)),
             catch_up,
@@ -163,6 +171,10 @@ impl Replica {
             && self.store.synced().is_some_and(|state| state.counts)
     }
 
+    pub fn cannot_serve(&self) -> bool {
+        self.store.is_hung() || self.probe.is_unreadable()
+    }
+
     pub fn message(
         &mut self,
         from: NodeId,
@@ -184,19 +196,23 @@ impl Replica {
                 let history = self.take_trailer(decode(&rest), group, out);
                 self.mark(from, (mark, bequest, history), false, group, out);
             }
+            Message::Gossip(state) if state == State::default() => _ = self.serving.insert(from, out.now),
             Message::Gossip(mut state) => {
                 let trailer = decode::<(Bequest, Trailer)>(&rest).map(|(_, trailer)| trailer);
+                if trailer.as_ref().is_none_or(|trailer| !trailer.cannot_serve) {
+                    self.serving.insert(from, out.now);
+                }
                 state.holders = match decode::<(Bequest, Trailer, Roster)>(&rest) {
                     Some((.., holders)) => holders,
-                    // An earlier release may have merged among these.
-                    None if state.counts && group.agrees(&state) => group.roster(),
+                    None if self.may_follow(from, &state, group) => group.roster(),
                     None => Roster::default(),
                 };
                 let first_known = trailer.as_ref().and_then(|trailer| trailer.first_known);
                 let unmoved = trailer.as_ref().map(|trailer| trailer.unmoved.clone()).unwrap_or_default();
+                let saw_loss = trailer.as_ref().is_some_and(|trailer| trailer.saw_loss);
                 state.commit_history = self.take_trailer(trailer, group, out);
                 decode(&rest).into_iter().for_each(|bequest| self.store.bequeath(bequest));
-                self.gossip(from, Peer { state, heard: out.now, first_known, unmoved }, group, out);
+                self.gossip(from, Peer { state, heard: out.now, first_known, unmoved, saw_loss }, group, out);
             }
             Message::Fetch { shape, bytes, label } => {
                 self.answer_fetch(from, &shape, bytes, label, group, out)
@@ -350,6 +366,10 @@ impl Replica {
             self.probe.finish(done);
             return None;
         }
+        if done.token == token::TALLY {
+            // Without it, a restart only sets the count back.
+            return None;
+        }
         if done.token == token::REMOVE {
             // After a failed write, the segment may never have been created.
             if let (Err(error), false) = (done.result, self.store.is_failing()) {
@@ -394,7 +414,7 @@ impl Replica {
             group.alarm("disk_failed", detail, out);
         }
         self.store.sum_towards(self.commit);
-        self.expire(group, out.now);
+        self.expire(group, out);
         self.give_up_damage(group, out);
         self.drop_damaged_end(group, out);
         self.explain_merge(group, out);
@@ -468,11 +488,22 @@ impl Replica {
     }
 
     fn send_gossip(&self, to: NodeId, group: &Group, out: &mut Outbox) {
-        let Some(state) = self.told() else { return };
+        let cannot_serve = self.cannot_serve();
+        let Some(state) = self.told() else {
+            if self.store.is_failing() && !cannot_serve {
+                group.send(to, &Message::Gossip(State::default()), out);
+            }
+            return;
+        };
         let first_known = self.joined.get(&to).map(|&(_, first)| first);
         let unmoved = self.unmoved.keys().copied().collect();
-        let trailer =
-            Trailer { first_known, unmoved, ..group.trailer(state.commit_history, &[group.me, to], out.now) };
+        let trailer = Trailer {
+            first_known,
+            unmoved,
+            cannot_serve,
+            saw_loss: self.lost_in == Some(state.era),
+            ..group.trailer(state.commit_history, &[group.me, to], out.now)
+        };
         let holders = state.holders.clone();
         match self.store.bequest() {
             Some(bequest) => group.send(to, &(Message::Gossip(state), bequest, trailer, holders), out),
@@ -499,7 +530,7 @@ impl Replica {
         let trailer = Trailer {
             withholds,
             doubts: self.doubts(),
-            cannot_serve: self.store.is_hung() || self.probe.is_unreadable(),
+            cannot_serve: self.cannot_serve(),
             ..group.trailer(state.tip_history, sighted, out.now)
         };
         let report = (

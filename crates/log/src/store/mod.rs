@@ -4,6 +4,7 @@ mod index;
 mod load;
 mod seal;
 mod segment;
+mod tally;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,6 +19,7 @@ use rankcast_wire::{
 use seal::{Seal, Sealer};
 use segment::Checkpoint;
 pub use segment::Label;
+use tally::Tally;
 
 use crate::{
     entry::{Record, frame, frame_start},
@@ -34,7 +36,8 @@ pub mod token {
     pub const REMOVE: u64 = 3;
     pub const SWEEP: u64 = 4;
     pub const PROBE: u64 = 5;
-    pub const FIRST_READ: u64 = 6;
+    pub const TALLY: u64 = 6;
+    pub const FIRST_READ: u64 = 7;
 }
 
 /// The most that may wait for the disk.
@@ -86,6 +89,8 @@ struct Writing {
     /// How many entries it leaves both synced and in the log.
     entries: u64,
     needs: u64,
+    /// The rank of the last bequest in its segment.
+    bequeathed: Option<(Epoch, Time)>,
     error: Option<String>,
     /// How many of the keeper's beats it has taken. A pause of the whole process adds none.
     beats: u32,
@@ -118,13 +123,15 @@ pub struct Store {
     bequest: Option<Bequest>,
     /// The clock in the first bequest that this run was left.
     first_clock: Option<Time>,
+    tally: Tally,
     /// When to write again, if the last write failed.
     retry: Option<Time>,
 }
 
 impl Store {
-    pub fn new(label: Label, loaded: Loaded) -> Self {
+    pub fn new(label: Label, mut loaded: Loaded) -> Self {
         Self {
+            tally: Tally::load(label, loaded.files, loaded.bequest.as_mut()),
             label,
             synced_entries: loaded.index.tip().index,
             index: loaded.index,
@@ -171,6 +178,11 @@ impl Store {
         let ages = &mut self.bequest.as_mut()?.ages;
         ages.clock = ages.clock + by;
         ages.stamps.iter().filter(|&&(at, _)| ages.clock.since(at) >= retention).map(|&(_, next)| next).max()
+    }
+
+    /// Notes that the log's clock has run on while nothing could be stored.
+    pub fn tally(&mut self, by: Duration, out: &mut Outbox) {
+        self.tally.add(by, out);
     }
 
     /// Whether batches have aged much since the disk last heard of it.
@@ -362,7 +374,7 @@ impl Store {
     fn write(&mut self, state: State, out: &mut Outbox) {
         let sealed_at = self.active.as_ref().map_or(0, |active| active.len);
         self.end_group(state.clone());
-        let Some(&Active { number, len, needs, .. }) = self.active.as_ref() else { return };
+        let Some(&Active { number, len, needs, bequeathed, .. }) = self.active.as_ref() else { return };
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });
         out.disk(token::SYNC, Op::Sync { file });
@@ -373,6 +385,7 @@ impl Store {
             end: (number, len),
             sealed_at,
             needs,
+            bequeathed: bequeathed.map(|(_, rank)| rank),
             error: None,
             beats: 0,
         });
@@ -412,7 +425,7 @@ impl Store {
     ) -> Option<Result<(), String>> {
         let writing = self.writing.as_mut()?;
         writing.error = writing.error.take().or(error);
-        let Writing { state, end, sealed_at, entries, needs, error, .. } =
+        let Writing { state, end, sealed_at, entries, needs, bequeathed, error, .. } =
             self.writing.take_if(|_| token == token::SYNC)?;
         if let Some(error) = error {
             // Nothing since the last sync can be trusted, or was told to anyone.
@@ -424,6 +437,7 @@ impl Store {
         }
         (self.synced, self.synced_end, self.synced_entries, self.retry) = (Some(state), end, entries, None);
         self.synced_seal = Some(sealed_at);
+        self.tally.restart(bequeathed, out);
         if self.active.as_ref().is_some_and(|active| active.number == end.0) {
             self.synced_listed = u64::MAX;
         }

@@ -59,6 +59,8 @@ pub struct Candidacy {
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
     pub has_led: bool,
     witnessed: Witnessed,
+    /// The furthest [`Writer::hearsay`] that has yet to be weighed.
+    hearsay: (Epoch, Seq),
     /// See [`Writer::awaits_relays`].
     pub waits_until: Option<Time>,
     /// The era whose log has turned out to be lost. Going on in it would use numbers again.
@@ -74,15 +76,42 @@ struct Witnessed {
     since: Time,
 }
 
+impl Witnessed {
+    /// Returns whether that is news.
+    fn raise(&mut self, epoch: Epoch, next: Seq, now: Time) -> bool {
+        let is_news = epoch > self.epoch || next > self.next;
+        if is_news {
+            *self = Self { epoch: epoch.max(self.epoch), next: next.max(self.next), since: now };
+        }
+        is_news
+    }
+}
+
 impl Writer {
     /// Takes proof that another run of a source opened this epoch, and committed all below `next`. Keepers
     /// whose disks have all been lost or put back notice nothing, and only others know better.
     pub fn witness(&mut self, epoch: Epoch, next: Seq, out: &mut Outbox) {
-        let known = self.candidacy.witnessed;
-        if epoch > known.epoch || next > known.next {
-            self.candidacy.witnessed =
-                Witnessed { epoch: epoch.max(known.epoch), next: next.max(known.next), since: out.now };
+        if self.candidacy.witnessed.raise(epoch, next, out.now) {
             self.settle(out);
+        }
+    }
+
+    /// Takes the same under a revoked key. A thief must not stop a stream that runs, so it counts only until the first batch
+    /// of an epoch that was opened on disks that may have been put back. An order ends it for good.
+    pub fn hearsay(&mut self, epoch: Epoch, next: Seq, out: &mut Outbox) {
+        if [era(epoch), era_of(next)] == [self.group.stream.era; 2] {
+            let (known_epoch, known_next) = self.candidacy.hearsay;
+            self.candidacy.hearsay = (epoch.max(known_epoch), next.max(known_next));
+            self.settle(out);
+        }
+    }
+
+    fn weigh_hearsay(&mut self, now: Time) {
+        let Role::Leading(lead) = &self.role else { return };
+        let (epoch, next) = std::mem::take(&mut self.candidacy.hearsay);
+        let is_idle = lead.register.ledger.next == lead.pipeline.first;
+        if lead.may_be_put_back && is_idle && era(epoch) == self.group.stream.era {
+            self.candidacy.witnessed.raise(epoch, next, now);
         }
     }
 
@@ -155,6 +184,7 @@ impl Writer {
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
     pub(super) fn contend(&mut self, out: &mut Outbox) {
         self.candidacy.waits_until = self.awaits_relays(out.now);
+        self.weigh_hearsay(out.now);
         if self.epoch().is_none() && !self.roll.present_without(&self.candidacy.tried, &self.group, out.now) {
             self.candidacy.tried.clear();
         }
@@ -292,7 +322,8 @@ impl Writer {
         let (pipeline, register) =
             (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts));
         let branch = branch_after(history, may_be_put_back);
-        self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None, branch }));
+        self.role =
+            Role::Leading(Box::new(Lead { pipeline, register, boarding: None, branch, may_be_put_back }));
         // A keeper is counted for the opening only once it has echoed a mark.
         self.confirm(out);
     }

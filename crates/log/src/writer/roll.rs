@@ -40,6 +40,9 @@ pub struct Roll {
     reports: BTreeMap<NodeId, (Report, Time)>,
     /// When each last reported a disk that answers reads.
     served: BTreeMap<NodeId, Time>,
+    /// The most that a majority has reported to be committed, and when a keeper that can serve all that last reported.
+    acknowledged: Position,
+    held: Time,
     /// The highest fence in recent reports. Sources that went by older ones could each defer to the other.
     pub highest: Fence,
     /// The highest epoch in any report.
@@ -53,10 +56,17 @@ impl Roll {
             .is_some_and(|last| serial.run == last.serial.run && serial.count <= last.serial.count)
     }
 
-    pub fn hear(&mut self, keeper: NodeId, report: Report, serves: bool, now: Time) {
+    pub fn hear(&mut self, keeper: NodeId, report: Report, serves: bool, group: &Group, now: Time) {
         self.served.extend(serves.then_some((keeper, now)));
         self.highest_ever = self.highest_ever.max(report.state.fence.epoch);
+        let commit = report.state.commit;
         self.reports.insert(keeper, (report, now));
+        let commits =
+            group.stream.keepers.iter().filter_map(|&keeper| Some(self.report(keeper)?.state.commit));
+        self.acknowledged = self.acknowledged.max(of_majority(commits, group).unwrap_or_default());
+        if serves && commit >= self.acknowledged {
+            self.held = now;
+        }
         self.highest = self.recent(now).map(|(_, report)| report.state.fence).max().unwrap_or_default();
     }
 
@@ -70,9 +80,10 @@ impl Roll {
         self.recent(now).any(|(heard, _)| heard == keeper)
     }
 
-    /// Since when a majority has been heard that can serve batches, whether or not it counts.
+    /// Since when a majority has been heard that can serve every batch, whether or not it counts.
     pub fn majority_served(&self, group: &Group) -> Option<Time> {
-        of_majority(group.stream.keepers.iter().filter_map(|keeper| self.served.get(keeper).copied()), group)
+        let served = group.stream.keepers.iter().filter_map(|keeper| self.served.get(keeper).copied());
+        Some(of_majority(served, group)?.min(self.held))
     }
 
     fn recent(&self, now: Time) -> impl Iterator<Item = (NodeId, &Report)> {

@@ -358,6 +358,27 @@ fn a_bare_majority_does_not_as_that_version_may_have_given_it_to_others() {
 }
 
 #[test]
+fn or_as_one_of_them_may_have_carried_it_out_before_its_folder_was_put_back() {
+    let [a, b, c] = keepers();
+    let (world, load) = &mut busy(3);
+    load.finish(world);
+    world.kill(c);
+    let (disk, mesh) = (world.hosts[b].disk.clone(), world.mesh.clone());
+    order_on(world, &[SOURCE, a, b], |stream| stream.era += 1);
+    world.run(ms(2000));
+    assert!(offer(world, SOURCE, "p", 1).is_some());
+    [SOURCE, a, b].into_iter().for_each(|host| world.kill(host));
+    world.run(ms(10));
+    (world.hosts[b].disk, world.hosts[b].mesh) = (disk, mesh);
+    world.sign(|_| {});
+    [b, c].into_iter().for_each(|host| world.start(host));
+    hand_over(world, &[STANDBY]);
+    world.run(ms(2000));
+    take_over(world);
+    assert!(world.extent(STANDBY).is_none());
+}
+
+#[test]
 #[should_panic(expected = "known bug: it is ignored")]
 fn a_bare_majority_carries_it_out_if_that_version_did_not() {
     let [a, b, c] = keepers();
@@ -390,10 +411,9 @@ fn goes_on_with_a_new_third(is_of_earlier_release: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: both sides go on")]
 fn two_of_five_are_no_majority_though_their_new_third_is_of_an_earlier_release() {
     assert!(!goes_on_with_a_new_third(false));
-    assert!(!goes_on_with_a_new_third(true), "known bug: both sides go on");
+    assert!(!goes_on_with_a_new_third(true), "both sides go on");
 }
 
 /// Replaces the three keepers one by one, by spares that reach none of them. Returns whether a source then writes.
@@ -415,14 +435,12 @@ fn goes_on_with_all_keepers_new(source_keeps_its_disk: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it begins again at 1")]
 fn keepers_that_are_all_new_begin_no_second_log_though_no_witness_is_left() {
     assert!(!goes_on_with_all_keepers_new(true));
-    assert!(!goes_on_with_all_keepers_new(false), "known bug: it begins again at 1");
+    assert!(!goes_on_with_all_keepers_new(false), "it begins again at 1");
 }
 
 #[test]
-#[should_panic(expected = "known bug: the order is carried out twice")]
 fn keepers_that_are_rebuilt_under_their_old_keys_need_an_order_of_their_own_too() {
     let [a, b, c] = keepers();
     let (world, load) = &mut busy(3);
@@ -440,5 +458,5 @@ fn keepers_that_are_rebuilt_under_their_old_keys_need_an_order_of_their_own_too(
     hand_over(world, &[a, b]);
     world.run(ms(2000));
     take_over(world);
-    assert!(world.extent(STANDBY).is_none(), "known bug: the order is carried out twice");
+    assert!(world.extent(STANDBY).is_none(), "the order is carried out twice");
 }

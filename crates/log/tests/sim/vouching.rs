@@ -230,3 +230,28 @@ fn over_narrow_links_it_asks_for_each_promise_once() {
         assert!(world.extent(STANDBY).is_some() && took < most, "{dead} dead, {byte_us} µs a byte: {took:?}");
     }
 }
+
+#[test]
+fn a_thief_with_a_revoked_key_stops_no_stream_that_runs_and_none_after_an_order() {
+    let (world, load) = &mut busy(3);
+    let forge = |world: &mut World| {
+        world.hearsay(SOURCE, 99, 1 << 40);
+        world.hearsay(SOURCE, 99, u64::MAX);
+        world.hearsay(SOURCE, u64::MAX, 1 << 40);
+    };
+    let restart = |world: &mut World, hosts: &[usize]| {
+        hosts.iter().for_each(|&host| world.cut_power(host));
+        hosts.iter().for_each(|&host| world.start(host));
+        forge(world);
+    };
+    forge(world);
+    assert!(flows(world, load));
+    restart(world, &[SOURCE]);
+    assert!(flows(world, load));
+    restart(world, &[SOURCE, A, B, C]);
+    assert!(!flows(world, load) && world.alarmed(SOURCE, "log_diverged"));
+    world.order(|stream| stream.era += 1);
+    assert!(flows(world, load));
+    restart(world, &[SOURCE, A, B, C]);
+    assert!(flows(world, load));
+}

@@ -58,6 +58,8 @@ pub struct Host {
     pub disk_free: Time,
     /// While this is set, a keeper's disk fails every read, and still takes writes.
     pub failing_reads: bool,
+    /// Until this time its reads hang.
+    pub reads_free: Time,
     /// Like a keeper of a release before 0.4.0, it neither reads nor writes what follows a bequest in gossip.
     pub is_of_earlier_release: bool,
 }
@@ -74,6 +76,7 @@ enum Input {
     Request(Request),
     Mesh(Mesh),
     Witness(u64, u64),
+    Hearsay(u64, u64),
     Read(std::ops::Range<u64>),
 }
 
@@ -149,6 +152,7 @@ impl World {
             started: Time(0),
             disk_free: Time(0),
             failing_reads: false,
+            reads_free: Time(0),
             is_of_earlier_release: false,
         };
         let mut world = Self {
@@ -301,6 +305,7 @@ impl World {
         let mut topology = Topology::clone(&self.mesh);
         topology.version += 1;
         change(&mut topology);
+        topology.record_turnover(&self.mesh);
         self.mesh = Mesh::new(Verified::sign(topology, &Sample::key("operator")));
     }
 
@@ -330,6 +335,11 @@ impl World {
     /// Shows a source that an epoch was opened and committed all below `next`, as a relay would.
     pub fn witness(&mut self, host: usize, epoch: u64, next: u64) {
         self.schedule(self.now, host, Input::Witness(epoch, next));
+    }
+
+    /// The same, under a key that has been revoked.
+    pub fn hearsay(&mut self, host: usize, epoch: u64, next: u64) {
+        self.schedule(self.now, host, Input::Hearsay(epoch, next));
     }
 
     /// Stops a host's clock for a while, as a pause of its virtual machine does.
@@ -391,6 +401,7 @@ impl World {
             (Process::Writer(writer), Input::LinkUp(link)) => writer.link(link, true, out),
             (Process::Writer(writer), Input::Request(request)) => writer.request(request, out),
             (Process::Writer(writer), Input::Witness(epoch, next)) => writer.witness(epoch, next, out),
+            (Process::Writer(writer), Input::Hearsay(epoch, next)) => writer.hearsay(epoch, next, out),
             (Process::Writer(writer), Input::Disk(of, request)) if of == *run => {
                 writer.disk(disk.apply(request), out)
             }
@@ -407,7 +418,8 @@ impl World {
                         done.result = Err("Input/output error".into());
                     }
                     // Other operations overtake it.
-                    return self.schedule(self.now + ms(1), host, Input::ReadDone(of, done));
+                    let at = self.hosts[host].reads_free.max(self.now + ms(1));
+                    return self.schedule(at, host, Input::ReadDone(of, done));
                 }
                 served = keeper.disk(done, out);
             }

@@ -31,6 +31,9 @@ pub(super) struct Board {
     /// The writer's heartbeat that reached furthest. If a later one has replaced it, the log has gone back in time.
     /// It outlives its signer's key, since a source that is set up anew has another.
     furthest: Option<Verified<Head>>,
+    /// What that was when its key was revoked, until the log reaches as far under another. It is kept apart, as a
+    /// thief's would displace all others.
+    revoked: Option<Verified<Head>>,
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
     waiting: BTreeMap<NodeId, Time>,
     forgeries: Forgeries,
@@ -44,6 +47,7 @@ pub(super) struct Board {
 enum Beat {
     Current(Verified<Head>),
     Former(Verified<Head>),
+    Revoked(Verified<Head>),
 }
 
 impl Board {
@@ -74,13 +78,21 @@ impl Board {
                 // A fresh head is no heartbeat, and says nothing of where the log is now.
                 Ok(head) if head.serial == 0 => Err(Rejected::Malformed),
                 Ok(head) => Ok(Beat::Current(head)),
-                Err(_) => Head::verify_former(&signed, &routes.mesh, routes.stream).map(Beat::Former),
+                Err(_) => {
+                    Head::verify_former(&signed, &routes.mesh, routes.stream).map(Beat::Former).or_else(
+                        |_| Head::verify_revoked(&signed, &routes.mesh, routes.stream).map(Beat::Revoked),
+                    )
+                }
             }
         })?;
         let head = match head {
             Beat::Current(head) => head,
             Beat::Former(head) => {
                 self.take_former(link, head, routes, out);
+                return None;
+            }
+            Beat::Revoked(head) => {
+                self.take_revoked(link, head, routes, out);
                 return None;
             }
         };
@@ -90,6 +102,7 @@ impl Board {
             && self.furthest.as_ref().is_none_or(|held| held.extent.next <= head.extent.next)
         {
             self.furthest = Some(head.clone());
+            self.revoked.take_if(|revoked| revoked.extent.next <= head.extent.next);
         }
         let before = self.latest.insert(head.signer, head.clone());
         self.came.insert(head.signer, out.now);
@@ -107,10 +120,17 @@ impl Board {
     /// Passes on a heartbeat under a former key, if it reaches further than any here.
     fn take_former(&mut self, link: LinkId, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
         if self.furthest.as_ref().is_none_or(|held| held.extent.next < head.extent.next) {
-            let passes_on = routes.role != Role::Receiver && !routes.writes;
-            let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
-            send(&head, onward.filter(|_| passes_on).map(|(link, _)| link), routes, out);
+            pass_on(&head, link, routes, out);
             self.furthest = Some(head);
+        }
+    }
+
+    /// Only a node that has heard no writer takes one under a revoked key, so a thief can make no flood.
+    fn take_revoked(&mut self, link: LinkId, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
+        self.forgeries.charge(link, out.now);
+        if self.furthest.is_none() && self.revoked.is_none() {
+            pass_on(&head, link, routes, out);
+            self.revoked = Some(head);
         }
     }
 
@@ -195,7 +215,7 @@ impl Board {
                 Role::Receiver => false,
                 _ => !self.latest.contains_key(&head.signer),
             };
-            let furthest = self.furthest.iter().filter(is_due);
+            let furthest = self.furthest.iter().chain(&self.revoked).filter(is_due);
             // A receiver acts on each as it comes, so none of an earlier era may come first.
             let mut latest = Vec::from_iter(self.latest.values());
             latest.sort_by_key(|head| Reverse(era_of(head.extent.next)));
@@ -211,8 +231,19 @@ impl Board {
         self.came.retain(|signer, _| self.latest.contains_key(signer));
         let vouches =
             |head: &Verified<Head>| Head::verify_former(head.signed(), &routes.mesh, routes.stream).is_ok();
-        self.furthest.take_if(|head| !holds(head) && !vouches(head));
+        let dropped = self.furthest.take_if(|head| !holds(head) && !vouches(head));
+        let revoked = self.revoked.take().into_iter().chain(dropped);
+        self.revoked = revoked
+            .filter(|head| Head::verify_revoked(head.signed(), &routes.mesh, routes.stream).is_ok())
+            .max_by_key(|head| head.extent.next);
     }
+}
+
+/// Sends a heartbeat that only shows how far the log has reached on toward the sources.
+fn pass_on(head: &Verified<Head>, from: LinkId, routes: &Routes, out: &mut Outbox) {
+    let passes_on = routes.role != Role::Receiver && !routes.writes;
+    let onward = routes.peers().filter(|&(other, peer)| other != from && peer.role != Role::Receiver);
+    send(head, onward.filter(|_| passes_on).map(|(link, _)| link), routes, out);
 }
 
 /// When to send receivers a heartbeat that follows `before`.

@@ -113,11 +113,11 @@ impl Machine for Source {
                     let flights = self.writer.message(link, bytes, io);
                     self.committed(flights, io);
                 }
-                Topic::Head | Topic::Repair => {
-                    if let Some((epoch, next)) = self.order.message(link, topic, &bytes, io) {
-                        self.writer.witness(epoch, next, io);
-                    }
-                }
+                Topic::Head | Topic::Repair => match self.order.message(link, topic, &bytes, io) {
+                    Some(reached) if reached.revoked => self.writer.hearsay(reached.epoch, reached.next, io),
+                    Some(reached) => self.writer.witness(reached.epoch, reached.next, io),
+                    None => {}
+                },
                 Topic::Feed => self.sender.message(link, &bytes, io),
                 Topic::Plan => {
                     if let Some(theirs) = self.plans.message(link, &bytes, io) {

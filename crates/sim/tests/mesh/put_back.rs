@@ -542,10 +542,9 @@ fn rebuilt(name: &str, revokes: bool, restarted: &[&str]) -> Grid {
     grid
 }
 
-#[test]
-fn a_source_that_is_set_up_anew_learns_what_its_former_key_committed() {
+fn learns_what_its_former_key_committed(revokes: bool) {
     for (name, restarted) in [("s", &[][..]), ("s", &["r"]), ("successor", &[]), ("successor", &["r"])] {
-        let mut grid = rebuilt(name, false, restarted);
+        let mut grid = rebuilt(name, revokes, restarted);
         assert!(grid.committed == [1, 2] && grid.diverged, "{name} {restarted:?}: {:?}", grid.committed);
         assert_eq!(grid.world.counters(grid.id(name))[Counter::Malformed], 0);
         grid.restart_log();
@@ -554,9 +553,12 @@ fn a_source_that_is_set_up_anew_learns_what_its_former_key_committed() {
     }
 }
 
-/// Whoever has stolen a key could otherwise halt the stream with one heartbeat, even after it was revoked.
 #[test]
-#[should_panic(expected = "known bug: a number is used twice")]
+fn a_source_that_is_set_up_anew_learns_what_its_former_key_committed() {
+    learns_what_its_former_key_committed(false);
+}
+
+#[test]
 fn so_it_does_if_that_key_is_revoked() {
-    assert_eq!(rebuilt("s", true, &[]).committed, [1, 2], "known bug: a number is used twice");
+    learns_what_its_former_key_committed(true);
 }
