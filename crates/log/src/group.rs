@@ -8,7 +8,7 @@ use rankcast_wire::{Counter, Event, History, Identity, Outbox, Time, Topic, enco
 use serde::Serialize;
 
 use crate::{
-    message::{Message, State, Trailer},
+    message::{Message, State, Trailer, key_tag},
     roster::Roster,
     sighting::Sightings,
 };
@@ -102,6 +102,11 @@ impl Group {
     pub fn roster(&self) -> Roster {
         let keepers = self.stream.keepers.iter().copied().collect();
         Roster { version: self.mesh.version, era: self.stream.era, keepers, ..Roster::default() }
+    }
+
+    /// See [`State::owner`].
+    pub fn own_tag(&self) -> u32 {
+        self.mesh.key(self.me).map_or(0, key_tag)
     }
 
     /// How many keepers are a majority.

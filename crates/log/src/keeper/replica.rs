@@ -434,6 +434,7 @@ impl Replica {
             fence: self.fence,
             whole: self.whole,
             holders: self.holders.clone(),
+            owner: group.own_tag(),
             counts: self.merge.is_none(),
             tip: self.store.index().tip(),
             commit: self.committed(),

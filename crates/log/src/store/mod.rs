@@ -400,7 +400,8 @@ impl Store {
         let start = active.len - self.waiting_bytes;
         let (seal, holders) =
             (Seal { bequest, start, ..active.sealer.seal(active.len) }, state.holders.clone());
-        let record = (Record::State(state), Some(seal), holders);
+        let owner = state.owner;
+        let record = (Record::State(state), Some(seal), holders, owner);
         let end = active.len as usize + frame(&record).len();
         let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
         let padding = Bytes::from_static(&PADDING[..padding]);

@@ -306,6 +306,58 @@ fn keepers_that_are_rebuilt_under_new_keys_need_an_order_of_their_own() {
     }
 }
 
+/// Signs a version in which a host has a new key.
+fn rekey(world: &mut World, host: usize) {
+    world.hosts[host].name += "-new";
+    let (node, key) = (world.hosts[host].node, Sample::key(&world.hosts[host].name).public());
+    world.sign(|topology| topology.nodes.get_mut(&node).unwrap().key = key);
+}
+
+#[test]
+fn nor_do_those_that_are_rebuilt_from_backups_under_new_keys_go_on_without_one() {
+    for size in [3, 5] {
+        let (world, load) = &mut busy(size);
+        load.finish(world);
+        let lost = Vec::from_iter(KEEPER..=KEEPER + size / 2);
+        let backups = Vec::from_iter(lost.iter().map(|&host| world.hosts[host].disk.clone()));
+        split(world, &[&lost[..], &[SOURCE]].concat());
+        assert!(offer(world, SOURCE, "p", 1).is_some());
+        world.kill(SOURCE);
+        for (&host, backup) in lost.iter().zip(backups) {
+            world.kill(host);
+            world.hosts[host].disk = backup;
+            rekey(world, host);
+        }
+        world.run(ms(10));
+        world.cut.clear();
+        let side = [&world.keepers()[..], &[STANDBY]].concat();
+        hand_over(world, &side);
+        take_over(world);
+        assert!(world.extent(STANDBY).is_none(), "{size} keepers");
+        order_on(world, &side, |stream| stream.era += 1);
+        take_over(world);
+        assert_eq!(offer(world, STANDBY, "q", 1), Some(rankcast_wire::era_start(1)));
+    }
+}
+
+#[test]
+fn keepers_that_take_new_keys_as_they_run_or_start_outlast_a_power_cut() {
+    for starting in [false, true] {
+        let (world, load) = &mut busy(3);
+        for host in world.keepers().into_iter().filter(|_| starting) {
+            world.cut_power(host);
+            world.hosts[host].disk_free = world.now + ms(300);
+            world.start(host);
+        }
+        world.keepers().into_iter().for_each(|host| rekey(world, host));
+        hand_over(world, &[SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2]);
+        assert!(flows(world, load));
+        world.keepers().into_iter().for_each(|host| world.cut_power(host));
+        world.keepers().into_iter().for_each(|host| world.start(host));
+        assert!(flows(world, load));
+    }
+}
+
 #[test]
 fn going_to_five_with_one_dead_halts_nothing_though_a_joiner_has_the_disk_of_a_former_keeper() {
     let [a, b, c, d, e, f] = keepers();
