@@ -97,8 +97,7 @@ impl Judge {
         if payload[len..].iter().fold(0, |any, byte| any | byte) != 0 {
             return Err(failure);
         }
-        payload.truncate(len);
-        Ok((Batch::verify(header, index, payload.into()).ok_or(failure)?, errata))
+        Ok((Batch::verify(header, index, Rooms::cut(payload, len)).ok_or(failure)?, errata))
     }
 
     /// Whether all of `packets` are combinations of the source's. One bad packet always shows. Several

@@ -1,6 +1,6 @@
 //! Memory for decoded batches, which is used again and again.
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use rankcast_wire::Batch;
 
 /// Old batches often lapse several at a time.
@@ -18,11 +18,16 @@ impl Rooms {
 
     /// `len` bytes of any value.
     pub fn take(&mut self, len: usize) -> BytesMut {
-        // A small batch must not pin a large one's memory.
-        let spare = self.0.pop().filter(|spare| (len..len * 9 / 8).contains(&spare.capacity()));
+        let spare = self.0.pop().filter(|spare| fits(spare, len));
         let mut room = spare.unwrap_or_else(|| BytesMut::with_capacity(len));
         room.resize(len, 0);
         room
+    }
+
+    /// The first `len` bytes of a room.
+    pub fn cut(mut room: BytesMut, len: usize) -> Bytes {
+        room.truncate(len);
+        if fits(&room, len) { room.freeze() } else { Bytes::copy_from_slice(&room) }
     }
 
     /// Takes a batch's memory, if nothing else holds it.
@@ -33,4 +38,9 @@ impl Rooms {
             self.0.extend(payload.try_into_mut().ok());
         }
     }
+}
+
+/// Stores count a batch by its length, so a small one must not pin much more.
+fn fits(room: &BytesMut, len: usize) -> bool {
+    (len..len * 9 / 8).contains(&room.capacity())
 }

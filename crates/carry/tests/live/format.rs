@@ -74,3 +74,15 @@ fn evidence_is_a_small_part_of_a_flight_of_eight() {
     assert_eq!(packets, 8 * 50 * 1427);
     assert!(evidence > 8 * 50 * 32 && evidence * 25 < packets);
 }
+
+#[test]
+fn a_small_batch_keeps_none_of_the_memory_that_its_padding_took() {
+    let mut net = Net::new(CHAIN);
+    net.publish(1, &[100]);
+    net.settle();
+    let receiver = CHAIN.sinks[0].0;
+    net.assert_complete(receiver);
+    let payload = net.node(receiver).batches[0].1.payload().clone();
+    drop(net);
+    assert!(payload.try_into_mut().unwrap().capacity() < 200);
+}
