@@ -93,6 +93,9 @@ fn show_renewed(side: &Topology, merged: &Topology) {
     for (&id, node) in &side.nodes {
         if merged.node_named(&node.name).is_some_and(|now| now != id) {
             println!("  ! node {} is added anew: copy topology.signed to it, and restart it", node.name);
+            if side.streams.values().any(|stream| stream.sources.contains(&id)) {
+                println!("  ! if {} was the writer, then run `rankcast takeover` at it", node.name);
+            }
         }
     }
     for (&id, stream) in &side.streams {
