@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_wire::Time;
 
-/// How much traffic a capped link queues before it drops.
-const QUEUE_NS: u64 = 50_000_000;
+/// How much traffic a capped link queues before it drops, unless its conditions say.
+const QUEUE: Duration = Duration::from_millis(50);
 /// Datagrams that are due within this many microseconds stay one batch, which arrives with the last.
 const GRAIN: u64 = 200;
 
@@ -24,6 +24,8 @@ pub struct Conditions {
     pub duplicates: f64,
     /// Bits a second, if capped.
     pub capacity: Option<u64>,
+    /// How much traffic it then queues, if not 50 ms.
+    pub queue: Option<Duration>,
     /// The largest IP packet that passes, if limited.
     pub mtu: Option<u16>,
     /// The share of datagrams lost.
@@ -126,7 +128,7 @@ impl Wire {
         let mut sent = now;
         if let Some(capacity) = capacity {
             let start_ns = self.free_at_ns.max(now.0 * 1000);
-            if start_ns - now.0 * 1000 > QUEUE_NS {
+            if start_ns - now.0 * 1000 > self.conditions.queue.unwrap_or(QUEUE).as_nanos() as u64 {
                 return Fate::Lost;
             }
             self.free_at_ns = start_ns + serialise_ns(len, capacity);

@@ -26,6 +26,7 @@ pub fn wire_conditions(link: &LinkSpec, from: &str, conditions: Conditions) -> r
         late: (conditions.late, Duration::from_secs_f64(conditions.late_ms / 1e3)),
         duplicates: conditions.duplicates,
         capacity: conditions.capacity_mbit[usize::from(link.ends[1] == from)].map(|mbit| (mbit * 1e6) as u64),
+        queue: None,
         mtu: Some(conditions.mtu),
         loss: conditions.loss,
         burst: conditions.burst,
