@@ -4,6 +4,7 @@
 //! the feed out, and keeps the stream if it can. But while the child's requests wait on something further up,
 //! that would free nothing and add to them. So the feed stays on, and the receiver stores it.
 //! Only a child that is overloaded, or whose store is full, goes without it in any case, as it would have to drop it and then fetch it.
+//! A relay whose children are all away says that too. It is still fed, but does not keep its parent's feed on against one that is behind.
 //! What a child says lapses unless it is renewed, so a lost message or a restart never leaves a feed off.
 
 use std::{
@@ -26,13 +27,35 @@ const LAPSE: Duration = RENEW.saturating_mul(3);
 const OVERLOADED: &[u8] = &[0];
 const BEHIND: &[u8] = &[0, 1];
 const CURRENT: &[u8] = &[2];
+/// Earlier releases take it for [`CURRENT`].
+const AWAY: &[u8] = &[2, 1];
 
-/// The child's side: the links on which it has said that it is behind.
+/// Why a child can do without its feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reason {
+    #[default]
+    Behind,
+    /// It cannot take the feed at all.
+    Overloaded,
+    /// It is a relay, and all of its own children are away.
+    Away,
+}
+
+impl Reason {
+    fn word(self) -> &'static [u8] {
+        match self {
+            Self::Behind => BEHIND,
+            Self::Overloaded => OVERLOADED,
+            Self::Away => AWAY,
+        }
+    }
+}
+
+/// The child's side: the links on which it has said that it can do without the feed.
 #[derive(Debug, Default)]
 pub struct Switch {
     pub off: BTreeSet<LinkId>,
-    /// Whether it has said that it cannot take the feed at all.
-    pub overloaded: bool,
+    pub reason: Reason,
     renew_at: Time,
 }
 
@@ -42,15 +65,15 @@ impl Switch {
     }
 
     /// Tells parents of any change, and of all when a renewal is due.
-    pub fn set(&mut self, off: BTreeSet<LinkId>, overloaded: bool, out: &mut Outbox) {
+    pub fn set(&mut self, off: BTreeSet<LinkId>, reason: Reason, out: &mut Outbox) {
         let now = out.now;
         let mut say = |link: &LinkId, word| out.send_bytes(*link, Topic::Feed, Bytes::from_static(word));
         self.off.difference(&off).for_each(|link| say(link, CURRENT));
-        if std::mem::replace(&mut self.overloaded, overloaded) != overloaded || now >= self.renew_at {
+        if std::mem::replace(&mut self.reason, reason) != reason || now >= self.renew_at {
             self.off.clear();
             self.renew_at = now + RENEW;
         }
-        off.difference(&self.off).for_each(|link| say(link, if overloaded { OVERLOADED } else { BEHIND }));
+        off.difference(&self.off).for_each(|link| say(link, reason.word()));
         self.off = off;
     }
 
@@ -64,6 +87,8 @@ impl Switch {
 pub struct Muted {
     /// The children that are behind, until when that holds, and whether they are overloaded.
     behind: BTreeMap<LinkId, (Time, bool)>,
+    /// The relays whose children are all away, and until when that holds.
+    away: BTreeMap<LinkId, Time>,
     /// Those whose requests wait on something further up.
     pub starved: Vec<LinkId>,
 }
@@ -74,10 +99,16 @@ impl Muted {
             link,
             (if [BEHIND, OVERLOADED].contains(&bytes) { now + LAPSE } else { now }, bytes == OVERLOADED),
         );
+        self.away.insert(link, if bytes == AWAY { now + LAPSE } else { now });
     }
 
     pub fn forget(&mut self, link: LinkId) {
         self.behind.remove(&link);
+        self.away.remove(&link);
+    }
+
+    pub fn is_away(&self, link: LinkId, now: Time) -> bool {
+        self.away.get(&link).is_some_and(|&until| now < until)
     }
 
     pub fn is_behind(&self, link: LinkId, now: Time) -> bool {

@@ -268,12 +268,16 @@ impl Net {
     pub fn start(&mut self, name: &str) {
         let (node, mesh) = (self.id(name), self.plan.mesh.clone());
         let me = Identity { node, key: Sample::key(name), mesh, entropy: self.rng.random() };
+        let mut out = Outbox::new(Lane::Stream(STREAM));
         let part = match me.mesh.nodes[&node].role {
             Role::Source => Part::Source(Box::new(Sender::new(&me))),
-            Role::Relay => Part::Relay(Box::new(Mixer::new(&me, STREAM))),
+            Role::Relay => {
+                let mut mixer = Mixer::new(&me, STREAM);
+                me.mesh.neighbours(node).iter().for_each(|far| mixer.link(far.link, true, &mut out));
+                Part::Relay(Box::new(mixer))
+            }
             _ => Part::Receiver(Box::new(Collector::new(&me, STREAM))),
         };
-        let out = Outbox::new(Lane::Stream(STREAM));
         let (events, batches, failed, refetch, jobs, missing, busy) = Default::default();
         self.nodes.insert(node, Node { part, out, events, batches, failed, refetch, jobs, missing, busy });
     }

@@ -371,3 +371,25 @@ fn a_lower_rate_does_not_slow_the_repair_of_what_came_before_it() {
         world.assert_complete(client);
     }
 }
+
+#[test]
+fn a_receiver_with_no_subscriber_rests_from_a_feed_that_it_missed_and_takes_it_again() {
+    let mut world = World::new(&chain(), 1);
+    cut_off(&mut world, 20, 100, 2);
+    world.load(20, 100, secs(3));
+    assert!(world.wants_live("x"), "a short outage is no reason");
+    cut_off(&mut world, 20, 100, 5);
+    world.load(20, 100, secs(50));
+    assert!(!world.wants_live("x") && !world.wants_live("y"));
+    assert_eq!(world.counter("x", Counter::Requested), 0);
+
+    let client = world.subscribe("x", Start::Now);
+    world.load(20, 100, ms(500));
+    assert!(world.wants_live("x") && !world.wants_live("y"));
+    for _ in 0..2 {
+        world.load(20, 100, secs(80));
+        assert!(world.wants_live("y"));
+    }
+    assert_eq!(world.counter("y", Counter::FellBehind), 1);
+    assert!(world.clients[client].slowest(0) < ms(500));
+}

@@ -5,7 +5,7 @@ import re
 import subprocess
 import time
 
-from grid import RANKCAST, eventually, known_bug, sh
+from grid import RANKCAST, eventually, sh
 
 # 3 Mbit/s, which a trunk of 5 carries as repairs, and not as a live feed.
 RATE, SIZE = 47, 8000
@@ -61,5 +61,4 @@ def test_an_idle_receiver_costs_its_neighbour_nothing_behind_a_narrow_trunk_with
         seconds += 6
     eventually("the last batch, or a loss", lambda: events("gap") or len(events("batch")) > seconds * RATE)
     lost = sum(gap["next"] - gap["first"] for gap in events("gap"))
-    with known_bug("an idle receiver keeps the live feed on the trunk"):
-        assert not lost, f"{lost} batches expired"
+    assert not lost, f"{lost} batches expired"

@@ -17,6 +17,7 @@ mod second_liars;
 mod standing;
 mod starved;
 mod tamper;
+mod trunks;
 mod ways_in;
 mod withholding;
 

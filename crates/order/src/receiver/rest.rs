@@ -1,0 +1,48 @@
+//! When a receiver that has no subscription goes without its live feed.
+//!
+//! It lacks nothing, so it never falls behind. But a relay keeps its feed while any child wants it, and a feed that no longer
+//! gets through only takes the room in which others must be repaired. So it rests once it has missed much, and then tries again.
+
+use std::time::Duration;
+
+use rankcast_wire::{Outbox, Seq, Time};
+
+use super::horizon::Horizon;
+use crate::routes::Routes;
+
+/// A receiver that has missed this much of the stream is not current. By then it has reported an uplink that withholds.
+const MISSED: Duration = Duration::from_secs(3);
+/// A rest lasts one to two of these. Each try can fill a narrow link for several seconds, which must be a small part of the time.
+const PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Rest {
+    until: Time,
+    /// The first number that it could have had, since it began or last rested.
+    from: Option<Seq>,
+}
+
+impl Rest {
+    pub fn lasts(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    /// Looks back at a heartbeat, given how many batches the receiver has `missed` from a number on.
+    pub fn review(
+        &mut self,
+        missed: impl FnOnce(Seq) -> u64,
+        horizon: &Horizon,
+        routes: &Routes,
+        out: &Outbox,
+    ) {
+        if self.lasts(out.now) {
+            return;
+        }
+        let from = self.from.get_or_insert(horizon.next);
+        if missed(horizon.oldest().max(*from)) > routes.batches_in(MISSED) {
+            // Receivers' wall clocks mostly agree, so all that share a link try at once, and not one after another.
+            let gone = Duration::from_micros(out.wall % PERIOD.as_micros() as u64);
+            *self = Self { until: out.now + (2 * PERIOD - gone), from: None };
+        }
+    }
+}
