@@ -33,7 +33,7 @@ pub(crate) struct Quotas<K> {
 
 struct Line<K> {
     waiting: BTreeMap<K, Time>,
-    /// The order in which they came, if they are nonces. Those have no order of their own, and a liar could pick low ones.
+    /// The order in which they came, which is how the neighbour shares its window. By key, whoever asks for low ones would starve the rest.
     arrivals: VecDeque<K>,
     requests: Budget,
     renewals: Budget,
@@ -44,7 +44,7 @@ struct Line<K> {
 
 impl<K: Key> Line<K> {
     fn first(&self) -> Option<(K, Time)> {
-        let key = *self.arrivals.front().or(self.waiting.keys().next())?;
+        let key = *self.arrivals.front()?;
         Some((key, self.waiting[&key]))
     }
 }
@@ -94,7 +94,7 @@ impl<K: Key> Quotas<K> {
                 renewed.push(Asked { link, key, until });
             } else if line.waiting.len() < limit {
                 line.waiting.insert(key, until);
-                line.arrivals.extend((!K::BULKY).then_some(key));
+                line.arrivals.push_back(key);
                 self.due = earliest([self.due, Some(out.now + K::GATHER)]);
             } else {
                 refused.push((link, key));
@@ -104,7 +104,7 @@ impl<K: Key> Quotas<K> {
         renewed
     }
 
-    /// The requests whose turn has come, each link's oldest first.
+    /// The requests whose turn has come, each link's in the order that they came.
     pub fn admit(&mut self, now: Time) -> Vec<Asked<K>> {
         self.admit_within(usize::MAX, |_| 0, now)
     }

@@ -11,7 +11,7 @@ use super::ASK_LIFE;
 /// What each hop takes off a request's life, so that one which goes round a ring dies out. It allows 80 hops.
 const HOP_TOLL: Duration = Duration::from_millis(25);
 
-/// Who waits. Owners get equal shares of each link's window.
+/// Who waits. Owners share each link's window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Owner {
     /// This node, for its own needs.

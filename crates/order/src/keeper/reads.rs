@@ -22,11 +22,11 @@ pub struct Read {
     pub seqs: Range<Seq>,
 }
 
-/// The batches that wait for the disk. Links take turns.
+/// The batches that wait for the disk. Links take turns, and each one's longest wait ends first.
 #[derive(Default)]
 pub(super) struct Reads {
-    /// Each with the time at which an answer ceases to be of use.
-    waiting: BTreeMap<LinkId, BTreeMap<Seq, Time>>,
+    /// Each with the time at which it came, and at which an answer ceases to be of use.
+    waiting: BTreeMap<LinkId, BTreeMap<Seq, (Time, Time)>>,
     running: BTreeMap<u64, Range<Seq>>,
     tickets: u64,
     turn: Option<LinkId>,
@@ -42,16 +42,16 @@ impl Reads {
         }
         let waiting = self.waiting.entry(link).or_default();
         let fits = waiting.len() < most;
-        waiting.extend(fits.then_some((key, until)));
+        waiting.extend(fits.then_some((key, (now, until))));
         fits
     }
 
     /// Renews or cancels a request. Returns whether it still waits here.
     pub fn renew(&mut self, Asked { link, key, until }: Asked<Seq>, now: Time) -> bool {
         let waiting = self.waiting.entry(link).or_default();
-        let stands = waiting.remove(&key).is_some() && now < until;
-        waiting.extend(stands.then_some((key, until)));
-        stands
+        let came = waiting.remove(&key).filter(|_| now < until);
+        waiting.extend(came.map(|(came, _)| (key, (came, until))));
+        came.is_some()
     }
 
     /// A link came up or went down, which ends its requests.
@@ -67,8 +67,8 @@ impl Reads {
         let (before, after): (Vec<_>, Vec<_>) =
             self.waiting.iter().partition(|&(&link, _)| Some(link) <= self.turn);
         let (link, seqs) = after.into_iter().chain(before).find_map(|(&link, seqs)| {
-            let mut seqs = seqs.keys().copied().filter(unread);
-            let first = seqs.next()?;
+            let (&first, _) = seqs.iter().filter(|(seq, _)| unread(seq)).min_by_key(|(_, (came, _))| came)?;
+            let seqs = seqs.range(first + 1..).map(|(&seq, _)| seq).filter(unread);
             let run = seqs.zip(first + 1..first + READ_BATCHES).take_while(|(seq, next)| seq == next).count();
             Some((link, first..first + 1 + run as u64))
         })?;
@@ -89,7 +89,7 @@ impl Reads {
         let mut settled = Vec::new();
         self.waiting.retain(|&link, waiting| {
             let taken = waiting.extract_if(seqs.clone(), |_, _| true);
-            settled.extend(taken.map(|(key, until)| Asked { link, key, until }));
+            settled.extend(taken.map(|(key, (_, until))| Asked { link, key, until }));
             !waiting.is_empty()
         });
         settled
@@ -99,5 +99,23 @@ impl Reads {
     pub fn stalls_at(&self) -> Option<Time> {
         let waits = !self.running.is_empty() && self.waiting.values().any(|seqs| !seqs.is_empty());
         waits.then(|| self.progressed + STALL)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_for_old_batches_do_not_overtake_one_that_waits_for_a_busy_disk() {
+        let mut reads = Reads::default();
+        for (key, at) in [(10, 1), (900, 2), (901, 2), (20, 3), (30, 4)] {
+            assert!(reads.add(Asked { link: LinkId(0), key, until: Time::NEVER }, 8, Time(at)));
+        }
+        let order = std::iter::from_fn(|| {
+            let ticket = reads.next()?.ticket;
+            reads.end(ticket, Time(5)).inspect(|seqs| drop(reads.settle(seqs.clone())))
+        });
+        assert_eq!(Vec::from_iter(order), [10..11, 900..902, 20..21, 30..31]);
     }
 }

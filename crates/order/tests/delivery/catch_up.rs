@@ -393,3 +393,19 @@ fn a_receiver_with_no_subscriber_rests_from_a_feed_that_it_missed_and_takes_it_a
     assert_eq!(world.counter("y", Counter::FellBehind), 1);
     assert!(world.clients[client].slowest(0) < ms(500));
 }
+
+/// The link holds 5 batches a second of the declared 48,000 B, and hundreds of those that are sent.
+#[test]
+fn repair_keeps_up_with_batches_that_are_far_smaller_than_declared() {
+    for narrow in ["b--x", "a--b"] {
+        let mut sample = chain();
+        let link = sample.draft.links.iter_mut().find(|link| link.name == narrow).unwrap();
+        (link.capacity_mbit, link.delay_ms) = (Some(Capacity::Both(2.0)), 100.0);
+        let mut world = World::new(&sample, 1);
+        world.live.cut.extend([world.id("x"), world.id("y")]);
+        let client = world.subscribe("x", Start::At(1));
+        world.load(95, 100, secs(30));
+        world.run(secs(2));
+        world.assert_complete(client);
+    }
+}
