@@ -1,13 +1,13 @@
 //! Files: a node's data folder, proofs and topologies.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
 use rankcast_evidence::ProofFile;
 use rankcast_plan::{Conditions, Planner};
 use rankcast_protocol::{Input, Output, machine};
 use rankcast_topology::{
-    Draft, Mesh, Sample,
+    Draft, Format, Mesh, NodeId, Sample, Signed, Topology, Verified, Wiring,
     text::{self, Text},
 };
 use rankcast_wire::{
@@ -62,23 +62,65 @@ pub fn proof(data: &[u8]) {
     }
 }
 
+fn small() -> Sample {
+    Sample::new().stream("s", &["r"]).standby("t", &["r"]).receiver("x", &["r"])
+}
+
+/// The small sample, after its source's key has been replaced and revoked, and another operator has joined.
+fn with_a_past(format: Format) -> (Mesh, Draft) {
+    let mut draft = small().draft;
+    draft.format = Some(format);
+    let first = draft.sign(None, &Sample::key("operator")).expect("the sample is valid");
+    let source = draft.nodes.iter_mut().find(|node| node.name == "s").expect("the sample has it");
+    draft.revoked.push(std::mem::replace(&mut source.key, Sample::key("next").public().to_string()));
+    draft.operators.push(Sample::key("deputy").public().to_string());
+    (first, draft)
+}
+
+/// The versions in force that an input is offered to.
+static EARLIER: LazyLock<[Mesh; 2]> =
+    LazyLock::new(|| [Format::Three, Format::Four].map(|format| with_a_past(format).0));
+
 pub fn topology_seeds() -> Vec<Vec<u8>> {
-    let small = Sample::new().stream("s", &["r"]).standby("t", &["r"]).receiver("x", &["r"]);
+    let small = small();
     let mut unusual = small.clone();
     let link = unusual.draft.links.last_mut().expect("the sample has links");
     (link.mtu, link.dscp, link.loss, link.delay_ms) = (9000, 46, 0.05, 30.0);
     unusual.draft.t = 2;
     let forms =
         |sample: Sample| [sample.draft.to_toml().into_bytes(), encode(sample.mesh().signed()).to_vec()];
-    [small, unusual, sample()].into_iter().flat_map(forms).collect()
+    let later = |format| {
+        let (first, draft) = with_a_past(format);
+        let next = draft.sign(Some(&first), &Sample::key("operator")).expect("the sample is valid");
+        [draft.to_toml().into_bytes(), encode(next.signed()).to_vec(), encode(&**next).to_vec()]
+    };
+    let later = [Format::Three, Format::Four].into_iter().flat_map(later);
+    [small, unusual, sample()].into_iter().flat_map(forms).chain(later).collect()
+}
+
+/// What nodes and `apply` do with a version that they are offered.
+fn compare(earlier: &Mesh, signed: Signed<Topology>) {
+    let Ok(next) = earlier.vouch(signed) else { return };
+    drop((next.descends_from(earlier), earlier.descends_from(&next), next.was_made_from(earlier)));
+    drop((earlier.merged_with(&next), Wiring::new(&next).strands(earlier, NodeId(0))));
 }
 
 /// Whatever an operator can sign, a source must be able to plan for.
 pub fn topology(data: &[u8]) {
     drop(decode(data).map(Mesh::trust));
+    let operator = Sample::key("operator");
+    let signed_again = decode::<Topology>(data).map(|body| Verified::sign(body, &operator).signed().clone());
+    for signed in decode(data).into_iter().chain(signed_again) {
+        EARLIER.iter().for_each(|earlier| compare(earlier, signed.clone()));
+    }
     let text = Text { file: "topology.toml".into(), text: String::from_utf8_lossy(data).into() };
     let Ok(draft) = text::parse::<Draft>(&text) else { return };
-    match draft.sign(None, &Sample::key("operator")) {
+    for earlier in &*EARLIER {
+        if let Ok(next) = draft.sign(Some(earlier), &operator) {
+            compare(earlier, next.signed().clone());
+        }
+    }
+    match draft.sign(None, &operator) {
         Err(mistake) => drop(mistake.locate(&text)),
         Ok(mesh) => {
             let planner = Planner::new(&mesh);

@@ -2,11 +2,12 @@
 //!
 //! An input is two bytes that pick the thing, one that picks its layer, and the layer's new bytes.
 
-use std::{collections::BTreeSet, sync::LazyLock, time::Duration};
+use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
 
-use rankcast_protocol::{Input, Output, machine};
-use rankcast_topology::{LinkId, Sample, SecretKey};
-use rankcast_wire::{Action, MAX_MESSAGE_BYTES, api::Request};
+use rankcast_order::message::{HeadMessage, RepairMessage};
+use rankcast_protocol::{Findings, Input, MeshMessage, Output, Report, machine};
+use rankcast_topology::{LinkId, NodeId, Sample, SecretKey, StreamId, Verified};
+use rankcast_wire::{Action, MAX_MESSAGE_BYTES, Topic, api::Request, decode, encode};
 
 use crate::{
     layers::{Forger, LAYERS},
@@ -18,20 +19,62 @@ use crate::{
 /// How much more of the tape is played, for a change to take effect.
 const INPUTS_AFTER: usize = 30;
 
-/// One place on the tapes for each kind of thing that each lane hears from each role.
-static PLACES: LazyLock<Vec<(&Tape, usize, SecretKey)>> = LazyLock::new(|| {
-    let (mut kinds, mut places) = (BTreeSet::new(), Vec::new());
+/// Where on a tape a neighbour with this key sends something.
+struct Place {
+    tape: &'static Tape,
+    at: usize,
+    input: Input,
+    key: SecretKey,
+}
+
+/// Places for each kind of thing that each lane hears from each role: the first, and the longest, since what follows
+/// a message is often absent at first.
+static PLACES: LazyLock<Vec<Place>> = LazyLock::new(|| {
+    let mut kinds = BTreeMap::<_, Vec<Place>>::new();
     for tape in &RECORDING.tapes {
-        for (at, (.., input)) in tape.inputs.iter().enumerate() {
-            let Some((link, kind)) = kind(input) else { continue };
+        for (at, (.., heard)) in tape.inputs.iter().enumerate() {
+            let Some((link, _)) = kind(heard) else { continue };
             let far = tape.me.mesh.neighbour(tape.me.node, link).expect("it came by this link");
-            if kinds.insert((tape.me.node, tape.lane, far.role as u8, kind)) {
-                places.push((tape, at, Sample::key(&tape.me.mesh.node_name(far.node))));
+            let sender = tape.me.mesh.node_name(far.node);
+            for input in [heard.clone()].into_iter().chain(rare(heard, far.node)) {
+                let places = kinds
+                    .entry((tape.me.node, tape.lane, far.role as u8, kind(&input).map(|(_, kind)| kind)))
+                    .or_default();
+                if places.last().is_none_or(|longest| len(&longest.input) < len(&input)) {
+                    places.truncate(1);
+                    places.push(Place { tape, at, input, key: Sample::key(&sender) });
+                }
             }
         }
     }
-    places
+    kinds.into_values().flatten().collect()
 });
+
+fn len(input: &Input) -> usize {
+    if let Input::Message { bytes, .. } = input { bytes.len() } else { 0 }
+}
+
+/// A message that the recording has no occasion for, which `sender` might send in place of this one.
+fn rare(input: &Input, sender: NodeId) -> Option<Input> {
+    let &Input::Message { link, topic, ref bytes } = input else { return None };
+    let mesh = &RECORDING.mesh;
+    let bytes = match topic {
+        Topic::Head if let Some(HeadMessage::Beat { head, .. }) = decode(bytes) => {
+            encode(&HeadMessage::Ahead(head))
+        }
+        Topic::Repair if let Some(RepairMessage::Batches { header, .. }) = decode(bytes) => {
+            encode(&RepairMessage::Lost(header.peek().ok()?.seqs().collect()))
+        }
+        Topic::Gossip if let Some(MeshMessage::Hello { .. }) = decode(bytes) => {
+            let findings = Findings { links: Default::default(), starved: vec![StreamId(0)] };
+            let report = Report { deployment: mesh.deployment, node: sender, number: 1, findings };
+            let report = Verified::sign(report, &Sample::key(&mesh.node_name(sender)));
+            encode(&MeshMessage::Excuse(report.signed().clone()))
+        }
+        _ => return None,
+    };
+    Some(Input::Message { link, topic, bytes })
+}
 
 fn kind(input: &Input) -> Option<(LinkId, String)> {
     match input {
@@ -49,9 +92,9 @@ fn forger(key: &SecretKey) -> Forger<'_> {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
-    for (place, (tape, at, key)) in (0_u16..).zip(&*PLACES) {
+    for (place, Place { input, key, .. }) in (0_u16..).zip(&*PLACES) {
         for (number, layer) in (0..).zip(LAYERS) {
-            forger(key).rewrite(&tape.inputs[*at].2, layer, &mut |bytes| {
+            forger(key).rewrite(input, layer, &mut |bytes| {
                 let forms = [bytes.to_vec()].into_iter().chain(parts::spoiled(bytes));
                 seeds.extend(forms.map(|form| [&place.to_le_bytes()[..], &[number], &form].concat()));
                 bytes.to_vec()
@@ -68,9 +111,9 @@ pub fn run(data: &[u8]) {
 /// Returns all that the lane put out, if the input could be sent.
 fn play(data: &[u8]) -> Option<Output> {
     let &[low, high, layer, ref bytes @ ..] = data else { return None };
-    let (tape, at, key) = &PLACES[usize::from(u16::from_le_bytes([low, high])) % PLACES.len()];
-    let (layer, (now, wall, honest)) = (LAYERS[usize::from(layer) % LAYERS.len()], &tape.inputs[*at]);
-    let forged = forger(key).rewrite(honest, layer, &mut |_| bytes.to_vec())?;
+    let Place { tape, at, input, key } = &PLACES[usize::from(u16::from_le_bytes([low, high])) % PLACES.len()];
+    let (layer, (now, wall, _)) = (LAYERS[usize::from(layer) % LAYERS.len()], &tape.inputs[*at]);
+    let forged = forger(key).rewrite(input, layer, &mut |_| bytes.to_vec())?;
 
     // The recorded disk answered requests that the lane may no longer make.
     let after = tape.inputs[*at..].iter().filter(|(.., input)| !matches!(input, Input::Disk(_)));
@@ -93,9 +136,10 @@ fn play(data: &[u8]) -> Option<Output> {
 
 #[cfg(test)]
 mod tests {
-    use rankcast_order::message::{Body, RepairMessage};
+    use std::collections::BTreeSet;
+
+    use rankcast_order::message::Body;
     use rankcast_protocol::Note;
-    use rankcast_wire::decode;
 
     use super::*;
 
@@ -112,11 +156,12 @@ mod tests {
 
     #[test]
     fn the_seeds_hold_every_topic_and_every_layer() {
-        let kinds: BTreeSet<_> =
-            PLACES.iter().filter_map(|(tape, at, _)| Some(kind(&tape.inputs[*at].2)?.1)).collect();
+        let kinds: BTreeSet<_> = PLACES.iter().filter_map(|place| Some(kind(&place.input)?.1)).collect();
         let frames = ["Parcel in", "Repair in", "Entry in", "Answer in", "Rest in"];
         let messages = ["Plan", "Head", "Feed", "Log", "Gossip", "Evidence", "Repair Some"];
-        for topic in frames.into_iter().chain(messages) {
+        // A source's account, a monitor's call, an excuse, a heartbeat that is passed up, and lost requests.
+        let newer = ["Log Some(10)", "Gossip Some(6)", "Gossip Some(7)", "Head Some(6)", "Repair Some(3)"];
+        for topic in frames.into_iter().chain(messages).chain(newer) {
             assert!(kinds.iter().any(|kind| kind.contains(topic)), "no {topic} in {kinds:?}");
         }
         assert_eq!(seeds().iter().map(|seed| seed[2]).collect::<BTreeSet<_>>().len(), LAYERS.len());

@@ -15,7 +15,7 @@ use crate::pieces;
 pub enum Layer {
     /// The bytes on the link.
     Whole,
-    /// What the sender signs: a statement, a plan, a report or progress.
+    /// What the sender signs: a statement, a plan, a report, a call or progress.
     Signed,
     /// A parcel's label.
     Label,
@@ -90,7 +90,10 @@ impl Forger<'_> {
         }
         let mut message = decode(bytes).filter(|_| topic == Topic::Gossip)?;
         match (layer, &mut message) {
-            (Layer::Signed, MeshMessage::Report(report)) => self.sign_again(report, change)?,
+            (Layer::Signed, MeshMessage::Report(report) | MeshMessage::Excuse(report)) => {
+                self.sign_again(report, change)?
+            }
+            (Layer::Signed, MeshMessage::Call(call)) => self.sign_again(call, change)?,
             (Layer::Signed, MeshMessage::Progress { progress, .. }) => self.sign_again(progress, change)?,
             (Layer::Proof, MeshMessage::Proof { proof, .. }) => *proof = change(proof).into(),
             _ => return None,

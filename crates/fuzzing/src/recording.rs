@@ -1,15 +1,19 @@
 //! One short run of the simulator, with everything that each lane was given and left on its disk.
 
-use std::sync::{Arc, LazyLock, Mutex};
+use std::{
+    sync::{Arc, LazyLock, Mutex},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankcast_plan::Plan;
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Mesh, NodeId, Signed};
+use rankcast_topology::{Mesh, NodeId, Sample, Signed};
 use rankcast_wire::{
     Event, Identity, Lane, Time,
     disk::{MemoryDisk, Op, Outcome, Request},
+    encode,
 };
 
 use crate::{
@@ -35,31 +39,58 @@ pub struct Tape {
     pub inputs: Vec<(Time, u64, Input)>,
 }
 
-struct Recorder(Box<dyn Machine>, Arc<Mutex<Vec<Tape>>>, usize);
+/// The keeper whose machine is frozen, when, and for how long. Sources vouch for so short a gap.
+const FROZEN: (&str, Time, Duration) = ("s-k1", Time(4_000_000), Duration::from_millis(300));
+
+struct Recorder {
+    lane: Box<dyn Machine>,
+    tapes: Arc<Mutex<Vec<Tape>>>,
+    tape: usize,
+    is_frozen: bool,
+    started: Option<Time>,
+    /// For how many microseconds its clock has stood still.
+    behind: u64,
+}
 
 impl Machine for Recorder {
     fn handle(&mut self, input: Input, out: &mut Output) {
-        self.1.lock().expect("no lane has panicked")[self.2].inputs.push((
+        let (now, (_, from, span)) = (out.io.now, FROZEN);
+        if self.is_frozen {
+            let from = Time(self.started.get_or_insert(now).0 + from.0);
+            self.behind = now.since(from).min(span).as_micros() as u64;
+        }
+        out.io.now.0 -= self.behind;
+        self.tapes.lock().expect("no lane has panicked")[self.tape].inputs.push((
             out.io.now,
             out.io.wall,
             input.clone(),
         ));
-        self.0.handle(input, out);
+        self.lane.handle(input, out);
+        out.io.now = now;
     }
 
     fn deadline(&self) -> Option<Time> {
-        self.0.deadline()
+        self.lane.deadline().map(|at| Time(at.0.saturating_add(self.behind)))
     }
 }
 
-/// A liar brings audits and proofs, a cut brings reports, idle feeds and repairs, and a lost disk brings a refill.
+/// A liar brings audits and proofs, a cut brings reports, idle feeds and repairs, a lost disk brings a refill,
+/// and a keeper that is frozen while another is dead brings accounts.
 fn record() -> Recording {
     let tapes = Arc::new(Mutex::new(Vec::new()));
     let shared = Arc::clone(&tapes);
     let watch = move |me: &Identity, lane, machine| -> Box<dyn Machine> {
         let mut tapes = shared.lock().expect("no lane has panicked");
         tapes.push(Tape { me: me.clone(), lane, inputs: Vec::new() });
-        Box::new(Recorder(machine, Arc::clone(&shared), tapes.len() - 1))
+        let is_frozen = me.mesh.node_name(me.node) == FROZEN.0;
+        Box::new(Recorder {
+            lane: machine,
+            tapes: Arc::clone(&shared),
+            tape: tapes.len() - 1,
+            is_frozen,
+            started: None,
+            behind: 0,
+        })
     };
     let mut siege = Siege::new(
         &sample(),
@@ -83,6 +114,13 @@ fn record() -> Recording {
     siege.world.start(keeper);
     ["x", "y", "z"].into_iter().for_each(|receiver| siege.degrade(receiver, Conditions::default()));
     siege.wait(1200);
+    let frozen = siege.node(FROZEN.0);
+    siege.wait(FROZEN.1.since(siege.world.now()).as_millis() as u64);
+    siege.world.kill(siege.node("s-k2"));
+    siege.world.pause(frozen);
+    siege.wait(FROZEN.2.as_millis() as u64);
+    siege.world.resume(frozen);
+    siege.wait(300);
     siege.world.request(
         siege.node("m"),
         Lane::Mesh,
@@ -98,8 +136,23 @@ fn record() -> Recording {
         tapes.iter().flat_map(|tape| &tape.inputs).filter_map(|(.., input)| plan_in(input)).collect();
     plans.sort_by_key(Signed::hash);
     plans.dedup_by_key(|plan| plan.hash());
-    let files = siege.mesh.nodes.keys().flat_map(|&node| files(node, siege.world.disk(node))).collect();
+    let mut files =
+        Vec::from_iter(siege.mesh.nodes.keys().flat_map(|&node| files(node, siege.world.disk(node))));
+    files.extend(rare_files(&siege));
     Recording { mesh: siege.mesh, tapes, plans, files, events: siege.events }
+}
+
+/// Files that so short a run does not leave.
+fn rare_files(siege: &Siege) -> [(NodeId, String, Bytes); 4] {
+    let alarm = Event::Alarm { kind: "disk".into(), detail: "it is full".into() };
+    let witnesses = vec![(Sample::key("a").public(), Sample::key("x").public())];
+    [
+        ("x", "alarm-disk", serde_json::to_vec(&alarm).expect("an event always encodes").into()),
+        ("x", "missed", encode(&(3_u64, 1_u64))),
+        ("m", "witnesses", encode(&witnesses)),
+        ("c", "operators-1", encode(siege.mesh.signed())),
+    ]
+    .map(|(node, file, bytes)| (siege.node(node), file.into(), bytes))
 }
 
 fn files(node: NodeId, disk: &mut MemoryDisk) -> Vec<(NodeId, String, Bytes)> {
