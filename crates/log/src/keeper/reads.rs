@@ -32,6 +32,8 @@ const COPYING_READS: usize = 2;
 pub enum Reader {
     /// The caller of `Keeper::read`, by its ticket.
     Repair(u64),
+    /// See [`Replica::vet_oldest`].
+    Vetting,
     /// A peer, with the message that the entries will follow, and its label if it goes in pieces.
     Peer { peer: NodeId, message: Bytes, label: Option<Position> },
 }
@@ -115,6 +117,14 @@ impl Replica {
         let sound = self.check(&places, done.result, group, out);
         match reader {
             Reader::Repair(ticket) => Some(Served { ticket, flights: flights(sound, group, out) }),
+            Reader::Vetting => {
+                let flight = sound.into_iter().find_map(|Stored { entry, .. }| match entry.body {
+                    Body::Flight(header) => Some((entry.at, header)),
+                    Body::Open(_) => None,
+                });
+                self.judge_oldest(flight, group);
+                None
+            }
             Reader::Peer { peer, message, label } => {
                 let parts: Vec<_> =
                     [message].into_iter().chain(sound.into_iter().map(|stored| stored.frame)).collect();

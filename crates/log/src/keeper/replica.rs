@@ -102,6 +102,8 @@ pub struct Replica {
     pub lingering: VecDeque<(Time, Seq)>,
     /// The rank of its bequest at the last beat.
     pub aged: Option<(Epoch, Time)>,
+    /// The epoch whose key has been checked, or is being, and against which version's revocations.
+    pub vetted: Option<(Epoch, u64)>,
 }
 
 impl Replica {
@@ -151,6 +153,7 @@ impl Replica {
             // A keeper that keeps restarting would otherwise never see the end of a wait.
             lingering: [(now, oldest)].into(),
             aged: None,
+            vetted: None,
         }
     }
 
@@ -415,6 +418,7 @@ impl Replica {
         }
         self.store.sum_towards(self.commit);
         self.expire(group, out);
+        self.vet_oldest(group, out);
         self.give_up_damage(group, out);
         self.drop_damaged_end(group, out);
         self.explain_merge(group, out);

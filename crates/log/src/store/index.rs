@@ -133,7 +133,7 @@ impl Index {
     }
 
     /// The last entry of an epoch at or below `epoch`, or else the base.
-    fn end_of(&self, epoch: Epoch) -> Position {
+    pub fn end_of(&self, epoch: Epoch) -> Position {
         self.at(self.base.at.index + self.slots.partition_point(|slot| slot.step.epoch <= epoch) as u64).0
     }
 

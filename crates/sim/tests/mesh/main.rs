@@ -11,6 +11,7 @@ mod monitoring;
 mod parts;
 mod put_back;
 mod reinstating;
+mod revoking;
 mod rewiring;
 mod rig;
 mod second_liars;

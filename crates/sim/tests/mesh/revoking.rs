@@ -1,0 +1,205 @@
+//! A writer's key is revoked while a subscriber lacks batches that it signed. Those are lost, and no others.
+
+use std::{ops::Range, time::Duration};
+
+use rankcast_protocol::machine;
+use rankcast_sim::{Happening, World};
+use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
+use rankcast_wire::{
+    Lane,
+    api::{Answer, Delivery, Outcome, Publish, Request, Start},
+    encode,
+};
+
+const STREAM: Lane = Lane::Stream(StreamId(0));
+
+struct Grid {
+    world: World,
+    sample: Sample,
+    mesh: Mesh,
+    committed: u64,
+    got: Vec<u64>,
+    gaps: Vec<Range<u64>>,
+}
+
+impl Grid {
+    /// Its receiver is down until [`Grid::subscribe`].
+    fn new(format: Format) -> Self {
+        let mut sample = Sample::new().stream("s", &["r"]).standby("t", &["r"]).receiver("x", &["r"]);
+        sample.draft.format = Some(format);
+        let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(machine)));
+        for (&id, node) in &mesh.nodes {
+            world.install(id, Sample::key(&node.name), mesh.clone());
+            world.start(id);
+        }
+        let mut grid = Self { world, sample, mesh, committed: 0, got: Vec::new(), gaps: Vec::new() };
+        grid.world.kill(grid.id("x"));
+        grid.wait(2000);
+        grid
+    }
+
+    fn id(&self, name: &str) -> NodeId {
+        self.mesh.node_named(name).unwrap()
+    }
+
+    fn restart(&mut self, names: &[&str]) {
+        for name in names {
+            self.world.kill(self.id(name));
+            self.world.start(self.id(name));
+        }
+        self.wait(2000);
+    }
+
+    /// Has two batches committed.
+    fn publish(&mut self, source: &str) {
+        for _ in 0..2 {
+            let request = self.committed + 1;
+            let publish = Publish {
+                publisher: "p".into(),
+                request,
+                resumes: false,
+                epoch: None,
+                made: None,
+                valid_for_ms: None,
+                payload: "open".into(),
+            };
+            self.world.request(self.id(source), STREAM, Request::Publish { ticket: 1, publish });
+            self.wait(200);
+            assert_eq!(self.committed, request);
+        }
+    }
+
+    fn take_over(&mut self, source: &str) {
+        self.world.request(self.id(source), STREAM, Request::Takeover { ticket: 2 });
+        self.wait(2000);
+    }
+
+    /// Gives a source a new key, and maybe revokes the old one in the same version.
+    fn rotate(&mut self, source: &str, revokes: bool) {
+        let key = Sample::key("new");
+        let node = self.sample.draft.nodes.iter_mut().find(|node| node.name == source).unwrap();
+        let old = std::mem::replace(&mut node.key, key.public().to_string());
+        self.sample.draft.revoked.extend(revokes.then_some(old));
+        self.world.prepare_key(self.id(source), key);
+        self.apply();
+    }
+
+    fn apply(&mut self) {
+        self.mesh = self.sample.after(&self.mesh);
+        let apply = Request::Apply { ticket: 3, topology: encode(self.mesh.signed()) };
+        self.world.request(self.id("r"), Lane::Mesh, apply);
+        self.wait(3000);
+    }
+
+    /// Starts the receiver, and reads from the first batch for 5 s.
+    fn subscribe(&mut self) {
+        // The relay forgets what it held.
+        self.restart(&["r", "x"]);
+        let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX };
+        self.world.request(self.id("x"), STREAM, subscribe);
+        self.wait(5000);
+    }
+
+    fn wait(&mut self, millis: u64) {
+        let limit = self.world.now() + Duration::from_millis(millis);
+        while let Some(happening) = self.world.run_until(limit) {
+            let Happening::Reply(_, reply) = happening else { continue };
+            match reply.answer {
+                Answer::Delivery(Delivery::Batch { batch, .. }) => self.got.push(batch.seq()),
+                Answer::Delivery(Delivery::Gap { seqs, .. }) => self.gaps.push(seqs),
+                Answer::Outcome(Outcome::Committed(Some(seq))) => self.committed = seq,
+                Answer::Failed(reason) => panic!("{reason}"),
+                _ => {}
+            }
+        }
+    }
+
+    fn lost(&self) -> Vec<u64> {
+        self.gaps.iter().cloned().flatten().collect()
+    }
+}
+
+#[test]
+fn batches_under_a_revoked_key_hold_up_no_later_ones() {
+    for (writer, restarted) in [("s", &[][..]), ("s", &["s", "s-k1", "s-k2", "s-k3"]), ("t", &[])] {
+        let mut grid = Grid::new(Format::Four);
+        // The old key signs in two epochs.
+        grid.publish("s");
+        grid.restart(&["s"]);
+        grid.publish("s");
+        grid.rotate("s", true);
+        grid.restart(restarted);
+        grid.take_over(writer);
+        grid.publish(writer);
+        grid.subscribe();
+        assert_eq!((grid.lost(), grid.got), (vec![1, 2, 3, 4], vec![5, 6]), "{writer}, {restarted:?}");
+    }
+}
+
+#[test]
+fn nor_if_it_is_revoked_while_its_successor_writes() {
+    let mut grid = Grid::new(Format::Four);
+    grid.publish("s");
+    grid.rotate("s", false);
+    grid.publish("s");
+    grid.sample.draft.revoked.push(Sample::key("s").public().to_string());
+    grid.apply();
+    grid.subscribe();
+    assert_eq!((grid.lost(), grid.got), (vec![1, 2], vec![3, 4]));
+}
+
+#[test]
+#[should_panic(expected = "known bug: they wait for the retention time")]
+fn nor_below_format_four() {
+    let mut grid = Grid::new(Format::Three);
+    grid.publish("s");
+    grid.rotate("s", true);
+    grid.publish("s");
+    grid.subscribe();
+    let got = grid.got.clone();
+    grid.wait(grid.mesh.retention.as_millis() as u64);
+    assert_eq!((grid.lost(), grid.got), (vec![1, 2], vec![3, 4]));
+    assert_eq!(got, [3, 4], "known bug: they wait for the retention time");
+}
+
+#[test]
+fn nothing_expires_for_a_key_that_is_only_replaced_or_that_signed_nothing() {
+    for (source, revokes) in [("s", false), ("t", true)] {
+        let mut grid = Grid::new(Format::Four);
+        grid.publish("s");
+        grid.rotate(source, revokes);
+        grid.publish("s");
+        grid.subscribe();
+        assert_eq!((grid.lost(), grid.got), (vec![], vec![1, 2, 3, 4]));
+    }
+}
+
+/// The standby writes the third and fourth of six batches, 20 s after the second, and its key is then revoked.
+fn revoked_between_sound_batches() -> Grid {
+    let mut grid = Grid::new(Format::Four);
+    grid.publish("s");
+    grid.wait(20_000);
+    grid.take_over("t");
+    grid.publish("t");
+    grid.rotate("t", true);
+    grid.take_over("s");
+    grid.publish("s");
+    grid.subscribe();
+    grid
+}
+
+#[test]
+fn sound_batches_before_them_keep_their_whole_time_and_they_then_go_at_once() {
+    let mut grid = revoked_between_sound_batches();
+    assert_eq!(grid.got[..2], [1, 2]);
+    grid.wait(grid.mesh.retention.as_millis() as u64 - 25_000);
+    assert_eq!((grid.lost(), grid.got), (vec![3, 4], vec![1, 2, 5, 6]));
+}
+
+#[test]
+#[should_panic(expected = "known bug: they wait for the earlier ones to expire")]
+fn later_batches_do_not_wait_for_that() {
+    let grid = revoked_between_sound_batches();
+    assert_eq!(grid.got[..2], [1, 2]);
+    assert_eq!(grid.got, [1, 2, 5, 6], "known bug: they wait for the earlier ones to expire");
+}
