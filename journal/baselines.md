@@ -127,3 +127,11 @@ As recorded in 11f8258, before the targets `pulse` and `offers`. These runs, on 
 | fuzzers, inputs | 460,000 | 28,000 | 57,000 | 1,350,000 | 3,200,000 | 870,000 | |
 | fuzzers, core-minutes | 18 | 3 | 3 | 2 | 2 | 3 | |
 | `FUZZ_ROUNDS=10`, cases | 30,000 | 2,000 | 5,000 | 20,000 | 20,000 | 20,000 | 210 |
+
+Shortly after 174dd88, on crowded cores, they found nothing again. `lane` was still reaching new code. It had started only from the first message of each kind, which lacks much of what may follow one,
+and from no account, excuse or heartbeat that is passed up. `topology` had not got past a signature.
+
+| | `lane` | `link` | `pulse` | `offers` | `disk` | `proof` | `progress` | `topology` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| inputs | 303,000 | 17,000 | 6,300 | 1,700 | 81,000 | 592,000 | 445,000 | 445,000 |
+| minutes, over all processes | 34 | 2 | 2 | 2 | 8 | 1 | 1 | 4 |

@@ -31,7 +31,7 @@ At first any link that was up ended the search, so a relay stayed cut off while 
 
 That has a cost. Whoever forges a sender's address can have a node that is cut off send handshakes there, for 3 s in every 6. A try with the wrong link shows at the neighbour as a refused handshake.
 
-**Left.** That finds no link that was also renamed, and no node that has moved too. The first is an expected failure: the handshake names the link, and the node cannot guess the new id. Two relays that are cut off together, and linked, do not search either. That has no test. `apply` knows of a node that is behind only from the monitor's memory and `history/`.
+**Left.** That finds no link that was also renamed, and no node that has moved too. The handshake names the link, and the node cannot guess the new id. Two relays that are cut off together, and linked, do not search either. All three are expected failures. `apply` knows of a node that is behind only from the monitor's memory and `history/`.
 
 **Tests.** `sim/tests/mesh/rewiring.rs`, `topology/tests/rewiring.rs`, `a_former_link_carries_only_hello_and_topologies` in `node/tests/node/change.rs`, and
 `a_receiver_that_is_away_moves_to_another_relay_and_is_never_stranded` in `rankcast/tests/cli/reshaping.rs`.

@@ -3,7 +3,7 @@
 The shared queue's causes are fixed. **Those on starved hosts are open,** and not traced.
 
 **How it shows.** The second checker's runs F and G on overloaded hosts, and J on shared cores, lost batches and named a liar late: see [starved nodes](../starved-nodes.md). Those runs have not been repeated.
-In the simulator a shared queue of seconds loses hundreds of owed batches, and receivers with 0.07% of a core name a liar after about 25 s. About 100 runs with starved nodes lost no owed batch, so F's and G's losses have no test.
+In the simulator a shared queue of seconds loses hundreds of owed batches, and receivers with 0.07% of a core name a liar after about 25 s. About 200 runs with starved nodes and at most 15% loss lost no owed batch. Relays at 2.5% of a core whose receivers' links lose 40% lose about 27,000 of 40,500. Whether F and G had the same cause is not known.
 
 **The shared queue.** It adds 0.4 to 2 s each way to every link, which none declares.
 
@@ -42,4 +42,4 @@ Messages yield less to a level queue that others cause. Nothing changes on the w
 only at 8 packets. A link that never carried the feed starts at 40 packets, however long it is.
 
 **Tests.** `scenarios/shared-queue-of-seconds.toml`, the two of `a_queue_of_seconds_` in `crates/link`, and `crates/order/tests/delivery/expiry_edge.rs`.
-`scenarios/failing/starved-receivers-name-a-liar.toml` shows what is open.
+`scenarios/failing/starved-receivers-name-a-liar.toml` and `starved-relays-and-lossy-links.toml` show what is open.

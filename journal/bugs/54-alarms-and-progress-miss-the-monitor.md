@@ -24,7 +24,7 @@ hide half of them, where it hid none before.
 
 **Left.** Below format 4 nobody calls. There an alarm is only in its node's own log if no monitor is reached within 10 minutes, and three relays can hide a node.
 One monitor's call counts for all. Relays on three ways or more hide a node for about 8 s for each, until the search has passed them.
-A relay on the shortest way that gets its own copy to the detour first, with false links, may hide it for good: that is by reading, and has no test.
+A relay on the shortest way that gets its own copy to the detour first, with false links, hides it for good. That, the three relays and the lost alarm are expected failures.
 
 **Cost.** Where a second way exists, each word crosses the mesh twice, and monitors check twice the signatures. A word is a few hundred bytes longer for 10 minutes after an alarm.
 A monitor of an older release shows such an alarm for 20 minutes. An alarm costs one synced write and one removal, and is logged twice if its node restarts within about 10 s.
