@@ -1,17 +1,17 @@
-# Keepers that were rebuilt from backups, with new keys, began a second log
+# Keepers that were rebuilt from backups, on new machines, began a second log
 
 Found by a tester, on real processes.
 
 **How it showed.** A source and two of three keepers went on beyond a split. On the other side operators rebuilt those two on new machines, from backups of `data/` and with new keys, and took over.
-Both sides acknowledged number 3, with no order and no alarm, in 3 runs of 3. Five keepers did the same.
+Both sides acknowledged number 3, with no order and no alarm, in 3 runs of 3. Five keepers did the same, and so did the old keys at new addresses.
 
 **Cause.** A disk did not say whose it was. The copies passed for the whole disks of the last holders, and a new key under an old name looked like a rotation.
 
-**Fix.** Each synced group has a tag of the keeper's key. A keeper that takes a new key while it runs stores the new tag. One that starts on another key's tag counts its disk as lost, so most of them together need an order.
+**Fix.** Each synced group has a tag of the keeper's key and one of its addresses. A keeper that gets new ones while it runs stores the new tag. One that starts on another tag counts its disk as lost, so most of them together need an order.
 
-**Cost.** 5 bytes in each synced group. If most keepers get new keys while they are stopped, or lose power between taking theirs and their next sync, it takes an order, which keeps every batch.
+**Cost.** 5 bytes in each synced group. If most keepers get new keys or addresses while they are stopped, or lose power between taking theirs and their next sync, it takes an order, which keeps every batch.
 
-**What no fix can reach.** A copy that is started with the old key is, in all that it holds and hears, the keeper itself after a cut. Nor does a backup from an earlier release have a tag. Both are disks that went back in time (bug 15):
+**What no fix can reach.** A copy that is started with the old key and address is, in all that it holds and hears, the keeper itself after a cut. Nor does a backup from an earlier release have a tag. Both are disks that went back in time (bug 15):
 any witness stops the source, and subscribers are told by their histories.
 
-**Tests.** `nor_do_those_that_are_rebuilt_from_backups_under_new_keys_go_on_without_one` and the next in `log/tests/sim/regrouping.rs`.
+**Tests.** `nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one` and the next in `log/tests/sim/regrouping.rs`.

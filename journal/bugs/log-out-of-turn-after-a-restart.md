@@ -11,3 +11,17 @@ Found by a tester, on real processes.
 **Cost.** None.
 
 **Test.** `a_publisher_goes_on_out_of_turn_only_once_after_a_restart_of_the_log` in `log/tests/sim/publishing.rs`.
+
+## A request that was lost was called not sent
+
+Found by a tester, on real processes.
+
+**How it showed.** Requests 2 to 6 were delivered, and then lost in a restart of the log. The id sent one more batch, as request 2, and `outcome` then called request 5 "not sent".
+
+**Cause.** Only an id with nothing in the log since the restart was taken to have lost any.
+
+**Fix.** Once a log has been restarted, a request that is not in it is `unknown`. The log cannot know how far an id had got, nor whether an id that it first sees afterwards had been used before.
+
+**Cost.** `outcome` never says "not sent" on such a stream again. Offering the request again is still safe, and refusals of offers are as before.
+
+**Test.** `a_request_that_a_restart_of_the_log_has_lost_stays_unknown_though_its_id_goes_on`.

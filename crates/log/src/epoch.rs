@@ -28,10 +28,12 @@ pub struct Fence {
 }
 
 impl Fence {
-    /// The epoch to claim next in `in_era`.
-    pub fn successor(self, in_era: u16, takeover: bool) -> Epoch {
-        let floor = u64::from(in_era) << ERA_SHIFT | takeovers(self.epoch) << TAKEOVER_SHIFT;
-        self.epoch.max(floor).saturating_add(if takeover { 1 << TAKEOVER_SHIFT } else { 1 })
+    /// The epoch to claim next in `in_era`, after one that was `claimed` before. Disks that were lost or put back may
+    /// have left the later of the two with fewer takeovers.
+    pub fn successor(self, claimed: Epoch, in_era: u16, takeover: bool) -> Epoch {
+        let floor =
+            u64::from(in_era) << ERA_SHIFT | takeovers(self.epoch).max(takeovers(claimed)) << TAKEOVER_SHIFT;
+        self.epoch.max(claimed).max(floor).saturating_add(if takeover { 1 << TAKEOVER_SHIFT } else { 1 })
     }
 
     /// Whether a claim may pass. A new era does not undo a takeover that its claimant missed.

@@ -1,6 +1,9 @@
 //! A stream's sources and keepers, as one of them sees them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankcast_topology::{Link, LinkId, Mesh, NodeId, Role, Stream, StreamId};
@@ -8,7 +11,7 @@ use rankcast_wire::{Counter, Event, History, Identity, Outbox, Time, Topic, enco
 use serde::Serialize;
 
 use crate::{
-    message::{Message, State, Trailer, key_tag},
+    message::{Message, State, Trailer},
     roster::Roster,
     sighting::Sightings,
 };
@@ -38,6 +41,13 @@ pub fn is_uncapped(link: &Link) -> bool {
     link.ends.iter().all(|end| end.capacity.is_none())
 }
 
+/// A node's key with each of its addresses, in few enough bytes for every synced group. None is 0.
+fn tags(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = u32> {
+    let ends = mesh.neighbours(node).iter().flat_map(|far| &mesh.links[&far.link].ends);
+    let own = ends.filter(move |end| end.node == node);
+    own.map(move |end| crc32fast::hash(&encode(&(mesh.key(node), end.address))).max(1))
+}
+
 /// The members, and the links to them that work.
 pub struct Group {
     pub me: NodeId,
@@ -51,6 +61,10 @@ pub struct Group {
     /// it out holds one of them, so all together can tell.
     pub ordered_for_all: bool,
     pub sightings: Sightings,
+    /// See [`State::owner`].
+    own_tag: u32,
+    /// Its [`tags`] when it started.
+    first_tags: BTreeSet<u32>,
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
     alarmed: BTreeMap<&'static str, Time>,
@@ -68,6 +82,8 @@ impl Group {
             stream,
             mesh,
             sightings: Sightings::default(),
+            own_tag: tags(&identity.mesh, identity.node).next().unwrap_or(0),
+            first_tags: tags(&identity.mesh, identity.node).collect(),
             up: BTreeMap::new(),
             alarmed: BTreeMap::new(),
         }
@@ -86,6 +102,7 @@ impl Group {
             self.ordered = step <= 1 && (raised || (self.ordered && same));
             self.ordered_for_all = same && ((step == 2 && raised) || (step <= 1 && self.ordered_for_all));
             self.stream = stream.clone();
+            self.own_tag = tags(&mesh, self.me).next().unwrap_or(0);
             self.mesh = mesh;
             self.sightings.keep_only(&self.stream.keepers);
         }
@@ -104,9 +121,13 @@ impl Group {
         Roster { version: self.mesh.version, era: self.stream.era, keepers, ..Roster::default() }
     }
 
-    /// See [`State::owner`].
     pub fn own_tag(&self) -> u32 {
-        self.mesh.key(self.me).map_or(0, key_tag)
+        self.own_tag
+    }
+
+    /// Whether a disk with this tag was written here. A version may have come before the disk was read.
+    pub fn owns(&self, tag: u32) -> bool {
+        tag == 0 || self.first_tags.contains(&tag) || tags(&self.mesh, self.me).any(|own| own == tag)
     }
 
     /// How many keepers are a majority.

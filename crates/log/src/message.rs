@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{NodeId, PublicKey};
+use rankcast_topology::NodeId;
 use rankcast_wire::{Epoch, History, Seq, Time};
 use serde::{Deserialize, Serialize};
 
@@ -47,14 +47,9 @@ pub struct State {
     /// gossip and on disk, where releases before 0.4.0 neither look nor write.
     #[serde(skip)]
     pub holders: Roster,
-    /// The [`key_tag`] of the keeper that stored it, or 0. It follows the holders on disk, and is not sent.
+    /// A tag of the key and an address of the keeper that stored it, or 0. It follows the holders on disk, and is not sent.
     #[serde(skip)]
     pub owner: u32,
-}
-
-/// Tells one key of a node from its others, in fewer bytes than each synced group could spare for a key.
-pub fn key_tag(key: PublicKey) -> u32 {
-    crc32fast::hash(&key.0).max(1)
 }
 
 /// What ends a claim, a mark, a report or gossip, where releases before 0.4.0 neither look nor write.

@@ -346,7 +346,7 @@ impl Replica {
         commits.into_iter().for_each(|commit| self.learn_commit(commit));
         self.commit = self.commit.max(vouched.map_or(0, |writer| writer.marked));
         if !self.whole && tip.index > 1 {
-            let detail = "this keeper's disk was empty, damaged or from another key. It has now copied the log from the others";
+            let detail = "this keeper's disk was empty, damaged or from another key or address. It has now copied the log from the others";
             group.alarm("disk_refilled", detail, out);
         }
         (self.merge, self.whole) = (None, true);
@@ -366,7 +366,7 @@ impl Replica {
             let why = match self.answers(group).find(|&(answered, ..)| answered == peer) {
                 None => "has not answered under this topology",
                 Some((_, state, _)) if !state.whole => {
-                    "has a disk that is empty, damaged or from another key"
+                    "has a disk that is empty, damaged or from another key or address"
                 }
                 Some(_) => return None,
             };

@@ -15,7 +15,7 @@ use rankcast_wire::{
 
 use super::{Lead, Role, Writer, intake::PATIENCE, pipeline::Pipeline, register::Register, roll::counts};
 use crate::{
-    epoch::{Fence, era},
+    epoch::era,
     ledger::Step,
     message::{Bequest, Message, Promise},
 };
@@ -209,8 +209,7 @@ impl Writer {
         }
         if matches!(self.role, Role::Waiting) && self.should_claim(out.now) {
             let takeover = self.active() != Some(self.group.me);
-            let highest = self.roll.highest.max(Fence { epoch: claimed, source: None });
-            let epoch = highest.successor(self.group.stream.era, takeover);
+            let epoch = self.roll.highest.successor(claimed, self.group.stream.era, takeover);
             // Random lengths keep two claimants from spoiling each other's attempts for ever.
             let span = FIRST_ATTEMPT * (1 << self.candidacy.failures.min(4));
             self.candidacy.span = span.mul_f64(self.rng.random_range(1.0..1.5));

@@ -265,7 +265,8 @@ fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
     match register.standing(publisher, request) {
         Standing::Logged(known) => committed(known.map(|(seq, _)| seq)),
         Standing::Forgotten => unknown(forgotten(request)),
-        _ if register.ledger.may_have_lost(publisher) => {
+        // An id that has gone on since may have got further before.
+        _ if !register.ledger.voids.is_empty() => {
             unknown("it is not in the log, but a restart of the log may have lost it".into())
         }
         _ if register.ledger.displaced_by(publisher).is_some() => {

@@ -77,6 +77,19 @@ fn a_publisher_goes_on_out_of_turn_only_once_after_a_restart_of_the_log() {
 }
 
 #[test]
+fn a_request_that_a_restart_of_the_log_has_lost_stays_unknown_though_its_id_goes_on() {
+    let world = &mut World::new(1, 3);
+    (1..=3).for_each(|request| _ = offer(world, SOURCE, publish("p", request)));
+    world.keepers().into_iter().for_each(|host| world.wipe(host));
+    world.keepers().into_iter().for_each(|host| world.start(host));
+    world.order(|stream| stream.era += 1);
+    world.run(ms(2000));
+    world.checker.may_repeat = true;
+    assert!(matches!(offer(world, SOURCE, publish("p", 1)), Outcome::Committed(_)));
+    assert!(matches!(enquire(world, "p", 3), Outcome::Unknown { .. }));
+}
+
+#[test]
 fn without_a_quorum_nothing_is_acknowledged_and_clients_hear_why() {
     let world = &mut World::new(1, 3);
     offer(world, SOURCE, publish("p", 1));

@@ -313,9 +313,18 @@ fn rekey(world: &mut World, host: usize) {
     world.sign(|topology| topology.nodes.get_mut(&node).unwrap().key = key);
 }
 
+/// The same for a new address.
+fn readdress(world: &mut World, host: usize) {
+    let node = world.hosts[host].node;
+    world.sign(|topology| {
+        let ends = topology.links.values_mut().flat_map(|link| &mut link.ends).filter(|end| end.node == node);
+        ends.for_each(|end| end.address.set_port(end.address.port() + 1000));
+    });
+}
+
 #[test]
-fn nor_do_those_that_are_rebuilt_from_backups_under_new_keys_go_on_without_one() {
-    for size in [3, 5] {
+fn nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one() {
+    for (size, renew) in [(3, rekey as fn(&mut World, usize)), (5, rekey), (3, readdress)] {
         let (world, load) = &mut busy(size);
         load.finish(world);
         let lost = Vec::from_iter(KEEPER..=KEEPER + size / 2);
@@ -326,7 +335,7 @@ fn nor_do_those_that_are_rebuilt_from_backups_under_new_keys_go_on_without_one()
         for (&host, backup) in lost.iter().zip(backups) {
             world.kill(host);
             world.hosts[host].disk = backup;
-            rekey(world, host);
+            renew(world, host);
         }
         world.run(ms(10));
         world.cut.clear();
@@ -341,15 +350,17 @@ fn nor_do_those_that_are_rebuilt_from_backups_under_new_keys_go_on_without_one()
 }
 
 #[test]
-fn keepers_that_take_new_keys_as_they_run_or_start_outlast_a_power_cut() {
-    for starting in [false, true] {
+fn keepers_that_take_new_keys_or_addresses_as_they_run_or_start_outlast_a_power_cut() {
+    for (starting, renew) in
+        [false, true].into_iter().flat_map(|starting| [rekey, readdress].map(|renew| (starting, renew)))
+    {
         let (world, load) = &mut busy(3);
         for host in world.keepers().into_iter().filter(|_| starting) {
             world.cut_power(host);
             world.hosts[host].disk_free = world.now + ms(300);
             world.start(host);
         }
-        world.keepers().into_iter().for_each(|host| rekey(world, host));
+        world.keepers().into_iter().for_each(|host| renew(world, host));
         hand_over(world, &[SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2]);
         assert!(flows(world, load));
         world.keepers().into_iter().for_each(|host| world.cut_power(host));

@@ -541,3 +541,54 @@ fn a_restored_keeper_stays_out_though_the_standby_was_restored_with_its_clock_se
     world.run(ms(5000));
     assert!(!counts(&world, KEEPER + 1));
 }
+
+#[test]
+fn an_order_restarts_a_backup_that_knows_of_more_takeovers_than_the_source() {
+    let (world, load) = &mut busy(3);
+    load.finish(world);
+    take_over(world);
+    world.call(SOURCE, |ticket| Ask::Takeover { ticket });
+    let backups = Vec::from_iter(world.keepers().into_iter().map(|host| world.hosts[host].disk.clone()));
+    let all = [&[SOURCE, STANDBY], &world.keepers()[..]].concat();
+    all.iter().for_each(|&host| world.wipe(host));
+    world.run(ms(10));
+    world.sign(|topology| topology.streams.values_mut().for_each(|stream| stream.era += 1));
+    for &host in &all {
+        world.hosts[host].mesh = world.mesh.clone();
+        world.start(host);
+    }
+    world.run(ms(4000));
+    assert!(offer(world, SOURCE, "p", 1).is_some());
+    for (host, backup) in world.keepers().into_iter().zip(backups) {
+        world.kill(host);
+        world.hosts[host].disk = backup;
+    }
+    world.order(|stream| stream.era += 1);
+    world.run(ms(500));
+    world.keepers().into_iter().for_each(|host| world.start(host));
+    world.run(ms(4000));
+    assert_eq!(offer(world, SOURCE, "q", 1), Some(rankcast_wire::era_start(2)));
+}
+
+#[test]
+#[should_panic(expected = "known bug: the fenced source writes")]
+fn a_takeover_outlasts_an_order_on_backups_from_before_it() {
+    let (world, load) = &mut busy(3);
+    load.finish(world);
+    let backups = Vec::from_iter(world.keepers().into_iter().map(|host| world.hosts[host].disk.clone()));
+    take_over(world);
+    let (seq, epoch) = (offer(world, STANDBY, "q", 1).unwrap(), world.writer(STANDBY).unwrap().epoch());
+    world.witness(SOURCE, epoch.unwrap(), seq + 1);
+    world.run(ms(1500));
+    for (host, backup) in world.keepers().into_iter().zip(backups) {
+        world.kill(host);
+        world.hosts[host].disk = backup;
+    }
+    [SOURCE, STANDBY].into_iter().for_each(|host| world.cut_power(host));
+    world.run(ms(10));
+    [SOURCE, STANDBY].into_iter().chain(world.keepers()).for_each(|host| world.start(host));
+    world.run(ms(4000));
+    world.order(|stream| stream.era += 1);
+    world.run(ms(2000));
+    assert!(world.extent(SOURCE).is_none(), "known bug: the fenced source writes");
+}
