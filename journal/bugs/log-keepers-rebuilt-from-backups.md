@@ -9,9 +9,13 @@ Both sides acknowledged number 3, with no order and no alarm, in 3 runs of 3. Fi
 
 **Fix.** Each synced group has a tag of the keeper's key and one of its addresses. A keeper that gets new ones while it runs stores the new tag. One that starts on another tag counts its disk as lost, so most of them together need an order.
 
-**Cost.** 5 bytes in each synced group. If most keepers get new keys or addresses while they are stopped, or lose power between taking theirs and their next sync, it takes an order, which keeps every batch.
+**What that broke,** found by a tester. Keepers that stopped between saving a rotation and their next sync, or were given its version by hand, counted their own disks as lost. A tag under any key in the folder now passes.
 
-**What no fix can reach.** A copy that is started with the old key and address is, in all that it holds and hears, the keeper itself after a cut. Nor does a backup from an earlier release have a tag. Both are disks that went back in time (bug 15):
-any witness stops the source, and subscribers are told by their histories.
+**A hole,** found by the same tester. A backup from an earlier release has no tag, and passed. Every keeper has run a later release before format 4 is set, so from then on such a disk counts as lost.
 
-**Tests.** `nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one` and the next in `log/tests/sim/regrouping.rs`.
+**Cost.** 5 bytes in each synced group. It takes an order, which keeps every batch, if most keepers get new addresses or fresh keys while they are stopped, or stop between saving a new address and their next sync.
+
+**What no fix can reach.** A copy that is started at the old address, with the old key in its folder, is in all that it holds and hears the keeper itself after a cut. So is one with no tag, below format 4.
+Both are disks that went back in time (bug 15): any witness stops the source, and from format 4 subscribers are told by their histories.
+
+**Tests.** `nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one` and the three after it in `log/tests/sim/regrouping.rs`.

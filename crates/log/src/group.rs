@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_topology::{Link, LinkId, Mesh, NodeId, Role, Stream, StreamId};
+use rankcast_topology::{Format, Link, LinkId, Mesh, NodeId, PublicKey, Role, Stream, StreamId};
 use rankcast_wire::{Counter, Event, History, Identity, Outbox, Time, Topic, encode};
 use serde::Serialize;
 
@@ -42,10 +42,10 @@ pub fn is_uncapped(link: &Link) -> bool {
 }
 
 /// A node's key with each of its addresses, in few enough bytes for every synced group. None is 0.
-fn tags(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = u32> {
+fn tags(mesh: &Mesh, node: NodeId, key: Option<PublicKey>) -> impl Iterator<Item = u32> {
     let ends = mesh.neighbours(node).iter().flat_map(|far| &mesh.links[&far.link].ends);
     let own = ends.filter(move |end| end.node == node);
-    own.map(move |end| crc32fast::hash(&encode(&(mesh.key(node), end.address))).max(1))
+    own.map(move |end| crc32fast::hash(&encode(&(key, end.address))).max(1))
 }
 
 /// The members, and the links to them that work.
@@ -63,7 +63,7 @@ pub struct Group {
     pub sightings: Sightings,
     /// See [`State::owner`].
     own_tag: u32,
-    /// Its [`tags`] when it started.
+    /// The [`tags`] that its disk may have had when it started. It may have stopped before it stored a new key's.
     first_tags: BTreeSet<u32>,
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
@@ -74,16 +74,22 @@ impl Group {
     pub fn new(identity: &Identity, id: StreamId) -> Self {
         let mesh = identity.mesh.clone();
         let stream = mesh.streams.get(&id).expect("a lane's stream is in its topology").clone();
+        let (me, key) = (identity.node, mesh.key(identity.node));
+        let keys = identity.held_keys.iter().copied().map(Some).chain([key]);
+        // Earlier releases stored none. Every keeper has run a later one before format 4, so such a disk is a backup.
+        let untagged = (mesh.format < Format::Four).then_some(0);
+        let first_tags = keys.flat_map(|key| tags(&mesh, me, key)).chain(untagged).collect();
+        let own_tag = tags(&mesh, me, key).next().unwrap_or(0);
         Self {
-            me: identity.node,
+            me,
             id,
             ordered: false,
             ordered_for_all: false,
             stream,
             mesh,
             sightings: Sightings::default(),
-            own_tag: tags(&identity.mesh, identity.node).next().unwrap_or(0),
-            first_tags: tags(&identity.mesh, identity.node).collect(),
+            own_tag,
+            first_tags,
             up: BTreeMap::new(),
             alarmed: BTreeMap::new(),
         }
@@ -102,7 +108,7 @@ impl Group {
             self.ordered = step <= 1 && (raised || (self.ordered && same));
             self.ordered_for_all = same && ((step == 2 && raised) || (step <= 1 && self.ordered_for_all));
             self.stream = stream.clone();
-            self.own_tag = tags(&mesh, self.me).next().unwrap_or(0);
+            self.own_tag = tags(&mesh, self.me, mesh.key(self.me)).next().unwrap_or(0);
             self.mesh = mesh;
             self.sightings.keep_only(&self.stream.keepers);
         }
@@ -127,7 +133,8 @@ impl Group {
 
     /// Whether a disk with this tag was written here. A version may have come before the disk was read.
     pub fn owns(&self, tag: u32) -> bool {
-        tag == 0 || self.first_tags.contains(&tag) || tags(&self.mesh, self.me).any(|own| own == tag)
+        self.first_tags.contains(&tag)
+            || tags(&self.mesh, self.me, self.mesh.key(self.me)).any(|own| own == tag)
     }
 
     /// How many keepers are a majority.

@@ -43,8 +43,10 @@ fn main() {
     };
     let batches: Vec<Batch> = (1..=BATCHES).step_by(FLIGHT).flat_map(flight).collect();
 
-    let mut receiver =
-        Receiver::new(&Identity { node, key: Sample::key("x"), mesh, entropy: [1; 32] }, stream);
+    let mut receiver = Receiver::new(
+        &Identity { node, key: Sample::key("x"), mesh, held_keys: Vec::new(), entropy: [1; 32] },
+        stream,
+    );
     let mut out = Outbox::new(Lane::Stream(stream));
     receiver.request(Request::Subscribe { ticket: 1, from: Start::At(1), credit: u32::MAX }, &mut out);
     let is_batch = |action: &Action| matches!(action, Action::Reply(reply) if matches!(reply.answer, Answer::Delivery(Delivery::Batch { .. })));

@@ -148,7 +148,13 @@ impl World {
         let host = self.hosts.get_mut(&node).expect("the node has been installed");
         if host.process.is_none() {
             let entropy = self.outside.rng.random();
-            let identity = Identity { node, key: host.key.clone(), mesh: host.mesh.clone(), entropy };
+            let identity = Identity {
+                node,
+                key: host.key.clone(),
+                mesh: host.mesh.clone(),
+                held_keys: Vec::new(),
+                entropy,
+            };
             let processor = Processor::new(host.cpu_share, &host.mesh);
             host.process =
                 Some(Process::start(identity, host.keyring.clone(), host.run, processor, &mut self.outside));

@@ -1,6 +1,6 @@
 //! Who a state machine is.
 
-use rankcast_topology::{Mesh, NodeId, SecretKey};
+use rankcast_topology::{Mesh, NodeId, PublicKey, SecretKey};
 
 /// A node's place in the mesh.
 #[derive(Clone, Debug)]
@@ -9,6 +9,8 @@ pub struct Identity {
     pub node: NodeId,
     /// Its key.
     pub key: SecretKey,
+    /// The keys that its folder held at its start, such as the one before its last rotation.
+    pub held_keys: Vec<PublicKey>,
     /// The newest topology that it holds.
     pub mesh: Mesh,
     /// Secret, and new at each start. All of the node's randomness comes from it, but for [`crate::Entropy`].

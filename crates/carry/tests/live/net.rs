@@ -267,7 +267,13 @@ impl Net {
     /// Starts a node afresh, with no plan.
     pub fn start(&mut self, name: &str) {
         let (node, mesh) = (self.id(name), self.plan.mesh.clone());
-        let me = Identity { node, key: Sample::key(name), mesh, entropy: self.rng.random() };
+        let me = Identity {
+            node,
+            key: Sample::key(name),
+            mesh,
+            held_keys: Vec::new(),
+            entropy: self.rng.random(),
+        };
         let mut out = Outbox::new(Lane::Stream(STREAM));
         let part = match me.mesh.nodes[&node].role {
             Role::Source => Part::Source(Box::new(Sender::new(&me))),

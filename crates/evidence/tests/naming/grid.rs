@@ -90,7 +90,13 @@ impl Grid {
 
     pub fn identity(&self, name: &str) -> Identity {
         let mesh = self.plan.mesh.clone();
-        Identity { node: mesh.node_named(name).unwrap(), key: Sample::key(name), mesh, entropy: [1; 32] }
+        Identity {
+            node: mesh.node_named(name).unwrap(),
+            key: Sample::key(name),
+            mesh,
+            held_keys: Vec::new(),
+            entropy: [1; 32],
+        }
     }
 
     /// A flight of random batches, of uneven sizes.

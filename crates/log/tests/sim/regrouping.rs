@@ -1,7 +1,7 @@
 //! Keepers that are changed on one side of a split.
 
 use rand::{RngExt, seq::IndexedRandom};
-use rankcast_topology::{Sample, Stream};
+use rankcast_topology::{Format, Sample, Stream};
 use rankcast_wire::api::Request as Ask;
 
 use crate::{
@@ -366,6 +366,36 @@ fn keepers_that_take_new_keys_or_addresses_as_they_run_or_start_outlast_a_power_
         world.keepers().into_iter().for_each(|host| world.cut_power(host));
         world.keepers().into_iter().for_each(|host| world.start(host));
         assert!(flows(world, load));
+    }
+}
+
+#[test]
+fn so_do_those_that_were_stopped_through_a_rotation_and_still_hold_their_former_keys() {
+    let (world, load) = &mut busy(3);
+    for host in world.keepers() {
+        world.cut_power(host);
+        world.hosts[host].held_keys = vec![Sample::key(&world.hosts[host].name).public()];
+        rekey(world, host);
+    }
+    hand_over(world, &[SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2]);
+    assert!(flows(world, load));
+}
+
+#[test]
+fn disks_from_an_earlier_release_count_only_below_format_four() {
+    for format in [Format::Three, Format::Four] {
+        let (world, load) = &mut busy(3);
+        load.finish(world);
+        // Keepers with no addresses store no tag, like those of an earlier release.
+        let linked = world.mesh.clone();
+        world.amend(|topology| topology.links.clear());
+        world.mesh = linked;
+        world.run(ms(300));
+        let all = [SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2];
+        all.into_iter().for_each(|host| world.kill(host));
+        world.sign(|topology| topology.format = format);
+        hand_over(world, &all);
+        assert_eq!(flows(world, load), format < Format::Four);
     }
 }
 

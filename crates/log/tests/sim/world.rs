@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_log::{Keeper, Writer};
 use rankcast_plan::{Dealer, Turn};
 use rankcast_topology::{
-    Hash, LinkId, Mesh, NodeId, Role, Sample, StreamId, Topology, Verified, take_decoded,
+    Hash, LinkId, Mesh, NodeId, PublicKey, Role, Sample, StreamId, Topology, Verified, take_decoded,
 };
 use rankcast_wire::{
     Action, Counter, Event, Extent, Identity, Lane, Outbox, Time,
@@ -42,6 +42,8 @@ pub enum Process {
 pub struct Host {
     pub name: String,
     pub node: NodeId,
+    /// The keys in its folder beside the one that its name gives.
+    pub held_keys: Vec<PublicKey>,
     pub mesh: Mesh,
     pub disk: MemoryDisk,
     /// The longest that a disk operation takes, in microseconds.
@@ -141,6 +143,7 @@ impl World {
         let host = |name: String| Host {
             node: mesh.node_named(&name).unwrap(),
             name,
+            held_keys: Vec::new(),
             mesh: mesh.clone(),
             disk: MemoryDisk::default(),
             disk_delay: 1000,
@@ -221,8 +224,14 @@ impl World {
     }
 
     pub fn identity(&mut self, host: usize) -> Identity {
-        let Host { name, node, mesh, .. } = &self.hosts[host];
-        Identity { node: *node, key: Sample::key(name), mesh: mesh.clone(), entropy: self.rng.random() }
+        let Host { name, node, mesh, held_keys, .. } = &self.hosts[host];
+        Identity {
+            node: *node,
+            key: Sample::key(name),
+            mesh: mesh.clone(),
+            held_keys: held_keys.clone(),
+            entropy: self.rng.random(),
+        }
     }
 
     /// Starts a process, unless one runs there.

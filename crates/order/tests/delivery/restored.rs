@@ -21,7 +21,13 @@ const EXTENT: Extent = Extent { oldest: 1, next: 7, voids: Vec::new() };
 
 fn identity(name: &str) -> Identity {
     let mesh = chain().mesh();
-    Identity { node: mesh.node_named(name).unwrap(), key: Sample::key(name), mesh, entropy: [1; 32] }
+    Identity {
+        node: mesh.node_named(name).unwrap(),
+        key: Sample::key(name),
+        mesh,
+        held_keys: Vec::new(),
+        entropy: [1; 32],
+    }
 }
 
 fn link(me: &Identity, far: &str) -> LinkId {

@@ -142,8 +142,13 @@ impl World {
     pub fn start(&mut self, name: &str) {
         self.kill(name);
         let node = self.id(name);
-        let identity =
-            Identity { node, key: Sample::key(name), mesh: self.mesh.clone(), entropy: self.rng.random() };
+        let identity = Identity {
+            node,
+            key: Sample::key(name),
+            mesh: self.mesh.clone(),
+            held_keys: Vec::new(),
+            entropy: self.rng.random(),
+        };
         self.nodes.insert(node, Node::start(&identity, self.now, self.rng.random_range(0.99951..1.00049)));
         self.log.epoch += u64::from(node == self.log.writer);
         self.input(node, Input::Tick);

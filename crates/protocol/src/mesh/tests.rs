@@ -33,7 +33,7 @@ fn wide() -> Mesh {
 
 fn identity(mesh: &Mesh, name: &str) -> Identity {
     let node = mesh.node_named(name).unwrap();
-    Identity { node, key: Sample::key(name), mesh: mesh.clone(), entropy: [0; 32] }
+    Identity { node, key: Sample::key(name), mesh: mesh.clone(), held_keys: Vec::new(), entropy: [0; 32] }
 }
 
 fn uplinks(me: &Identity) -> [LinkId; 2] {

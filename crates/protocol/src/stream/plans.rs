@@ -214,7 +214,13 @@ mod tests {
         let plan = Planner::new(&mesh).plan(StreamId(0), source, &Conditions::default()).plans.remove(0);
         let (plan, link) = (Verified::sign(plan, &Sample::key("s")), mesh.neighbours(receiver)[0].link);
         let want = encode(&Message::Want(plan.hash()));
-        let me = Identity { node, key: Sample::key("r"), mesh: mesh.clone(), entropy: [0; 32] };
+        let me = Identity {
+            node,
+            key: Sample::key("r"),
+            mesh: mesh.clone(),
+            held_keys: Vec::new(),
+            entropy: [0; 32],
+        };
         let (mut plans, mut out) = (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))));
         plans.add(BoundPlan { plan, mesh }, None, &mut out);
         plans.message(link, &want, &mut out);
@@ -231,7 +237,13 @@ mod tests {
         let mesh = Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh();
         let [source, node, receiver] = ["s", "r", "x"].map(|name| mesh.node_named(name).unwrap());
         let plan = Planner::new(&mesh).plan(StreamId(0), source, &Conditions::default()).plans.remove(0);
-        let me = Identity { node, key: Sample::key("r"), mesh: mesh.clone(), entropy: [0; 32] };
+        let me = Identity {
+            node,
+            key: Sample::key("r"),
+            mesh: mesh.clone(),
+            held_keys: Vec::new(),
+            entropy: [0; 32],
+        };
         let (mut plans, mut out) = (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))));
         for number in 0..8 {
             let sinks = vec![plan.sinks[0].clone(); 20_000];
