@@ -9,6 +9,10 @@ Found by a tester, on real processes. By reading, it is in df1fb0e too.
 **Fix.** A heartbeat says how many batches the log holds. If that is more than the declared rate brings in `retention_s` and 10 s, the rate that it implies counts instead, and the highest such stays until the log has shrunk.
 Remembering the former topology's rate was the first idea, but a relay that restarts would forget it.
 
+Another tester showed that the count alone is too little for a short job: of 16,000 batches in 2 s, 4,626 expired. So a node that runs through the change also remembers the former rate, until what came under it has expired.
+A short job behind a node that has restarted since is left: `nor_that_of_a_short_job_through_relays_that_have_restarted_since`. A heartbeat does not say how fast its batches came, and
+taking the highest rate there is would lift every quota whenever a stream had run a little above its rate.
+
 **Cost.** None at a steady rate.
 
 **Test.** `a_lower_rate_does_not_slow_the_repair_of_what_came_before_it`, in `order/tests/delivery/catch_up.rs`.

@@ -350,26 +350,42 @@ fn a_stall_further_up_costs_no_more_than_its_own_time() {
     assert!(seconds <= 16, "{seconds}");
 }
 
+/// While a receiver is cut off: sends 1,500 batches a second for `job` seconds, pauses, and lowers the rate.
+fn lower_the_rate(job: u64, pause: u64, relays_restart: bool) {
+    let mut sample = chain();
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (2000, 200);
+    let mut world = World::new(&sample, 1);
+    let client = world.subscribe("x", Start::At(1));
+    world.set_cut("a--b", true);
+    world.live.cut.extend([world.id("x"), world.id("y")]);
+    world.load(1500, 100, secs(job));
+    world.run(secs(pause));
+    sample.draft.streams[0].rate = 50;
+    world.mesh = sample.after(&world.mesh);
+    for node in Vec::from_iter(world.mesh.nodes.keys().copied()) {
+        world.input(node, Input::Mesh(world.mesh.clone()));
+    }
+    for relay in ["a", "b"].into_iter().filter(|_| relays_restart) {
+        world.kill(relay);
+        world.start(relay);
+    }
+    world.set_cut("a--b", false);
+    world.run(secs(45));
+    assert!(world.clients[client].gaps.is_empty(), "known bug: batches expire after a job of {job} s");
+    world.assert_complete(client);
+}
+
 #[test]
 fn a_lower_rate_does_not_slow_the_repair_of_what_came_before_it() {
-    for relays_restart in [false, true] {
-        let mut sample = chain();
-        sample.draft.streams[0].batch_bytes = 200;
-        let mut world = World::new(&sample, 1);
-        let client = world.subscribe("x", Start::At(1));
-        cut_off(&mut world, 1500, 100, 25);
-        sample.draft.streams[0].rate = 50;
-        world.mesh = sample.after(&world.mesh);
-        for node in Vec::from_iter(world.mesh.nodes.keys().copied()) {
-            world.input(node, Input::Mesh(world.mesh.clone()));
-        }
-        for relay in ["a", "b"].into_iter().filter(|_| relays_restart) {
-            world.kill(relay);
-            world.start(relay);
-        }
-        world.run(secs(45));
-        world.assert_complete(client);
-    }
+    lower_the_rate(25, 0, false);
+    lower_the_rate(25, 0, true);
+    lower_the_rate(4, 34, false);
+}
+
+#[test]
+#[should_panic(expected = "known bug: batches expire")]
+fn nor_that_of_a_short_job_through_relays_that_have_restarted_since() {
+    lower_the_rate(4, 34, true);
 }
 
 #[test]
