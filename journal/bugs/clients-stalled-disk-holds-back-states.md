@@ -9,6 +9,13 @@ Found by a tester, on real processes.
 **Fix.** That work is done on another thread, one piece at a time. Meanwhile the command takes only states, so a crash repeats no more than before.
 A batch in `--out` moves the position only once its file is written.
 
-**Cost.** Two switches of thread for each batch in `--out`, which was not measured.
+**Holes,** found by another tester.
 
-**Test.** `a_disk_that_stalls_holds_back_no_state`, in `rankcast/tests/cli/stops.rs`.
+- One hand-over for each batch made `--out` four times slower, and left out 55,090 batches as stale at 12,000 a second. All that are ready now go together, up to 64.
+- A warning on a standard error that was stuck still held states back. `subscribe` now logs from another thread.
+- A stop gave up on a write to a frozen file after 1 s, and saved a position before it. The write then landed, and was repeated. It now waits.
+- With the position's own disk full, up to 140 batches were repeated. The file is now overwritten in place then.
+- A batch that is judged fresh, and then waits for a stalled disk, appears old. No check can come after the write, so the manual says so.
+
+**Tests.** `a_disk_that_stalls_holds_back_no_state` and `nor_does_a_standard_error_that_is_stuck`, in `rankcast/tests/cli/stops.rs`, and `test_a_position_is_saved_on_a_disk_that_has_filled`.
+The stop in a stall has no test, as it needs a file system that can be frozen.

@@ -20,7 +20,7 @@ const APPLY: &str = "topology apply --yes --all --wait 50s";
 const BOTH: [&str; 2] = ["receiver-1", "receiver-2"];
 const SILENT: Kind = Kind::State(State::Silent);
 
-fn two_streams() -> Grid {
+pub fn two_streams() -> Grid {
     let mut grid = Grid::empty();
     grid.ok(&format!("init . --streams 2 --rate 100 --address {}", grid.address));
     let nodes = std::fs::read_dir(grid.path("")).unwrap().map(|entry| entry.unwrap().file_name());

@@ -307,6 +307,40 @@ fn a_disk_that_stalls_holds_back_no_state() {
         eventually("it to begin", || grid.read("notices").contains("begins at"));
         grid.delivers("receiver-1", "a");
         grid.kill("receiver-1");
-        eventually("the silence", || grid.read("notices").trim_end().ends_with("north: silent"));
+        let last =
+            || grid.read("notices").lines().rfind(|line| line.starts_with("north: ")).map(String::from);
+        eventually("the silence", || last().is_some_and(|line| line == "north: silent"));
     }
+}
+
+#[test]
+fn nor_does_a_standard_error_that_is_stuck() {
+    let mut grid = Grid::running();
+    let (_unread, mut stderr) = std::io::pipe().unwrap();
+    stderr.write_all(&vec![0; rustix::pipe::fcntl_getpipe_size(&stderr).unwrap()]).unwrap();
+    let mut command = grid.command("subscribe receiver-1 --from oldest --format json");
+    let _subscriber =
+        Running(command.stdout(File::create(grid.path("events")).unwrap()).stderr(stderr).spawn().unwrap());
+    let is = |grid: &Grid, state| grid.read("events").lines().last().is_some_and(|line| line.contains(state));
+    eventually("it to be live", || is(&grid, "live"));
+    grid.kill("receiver-1");
+    eventually("the silence", || is(&grid, "silent"));
+}
+
+#[test]
+fn a_start_at_a_fallback_that_takes_fewer_streams_leaves_out_none_that_was_read_before() {
+    let mut grid = crate::outages::two_streams();
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", "name = \"receiver-2\"\ntakes = [\"north\"]\n");
+    grid.ok("topology apply --yes --all --wait 50s");
+    let south = |grid: &Grid, line: &[u8]| grid.pipe("publish source-2 --format lines --timeout 50s", line);
+    south(&grid, b"first\n");
+    grid.ok(&format!("{SUBSCRIBE} --count 1"));
+    grid.kill("receiver-1");
+    let mut command = grid.command(&format!("{SUBSCRIBE} --fallback receiver-2"));
+    let _subscriber = Running(command.stdout(File::create(grid.path("out")).unwrap()).spawn().unwrap());
+    grid.publish("north");
+    eventually("the fallback's stream", || grid.read("out").contains("north"));
+    grid.start("receiver-1");
+    south(&grid, b"second\n");
+    eventually("the other", || grid.read("out").contains("second"));
 }

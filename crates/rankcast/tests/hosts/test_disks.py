@@ -90,3 +90,17 @@ def test_other_users_cannot_read_a_keepers_log(grid):
     segment = segments(grid, "keeper-1")[0]
     reachable = all(folder.stat().st_mode & stat.S_IXOTH for folder in segment.parents[:2])
     assert not (reachable and segment.stat().st_mode & stat.S_IROTH)
+
+
+def test_a_position_is_saved_on_a_disk_that_has_filled(grid):
+    grid.init()
+    grid.start()
+    for word in ("first", "second", "third"):
+        grid.publish(word)
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--position")
+    assert grid.run(*subscribe, "at").stdout == "first"
+    # The position takes the only page of its disk.
+    script = 'mkdir small && mount -t tmpfs -o nr_blocks=1 none small && cp at small && "$@"; cp small/at at'
+    full = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    assert grid.run(*subscribe, "small/at", under=full).stdout == "second"
+    assert grid.run(*subscribe, "at").stdout == "third"

@@ -1,6 +1,7 @@
 //! `rankcast subscribe`
 
 mod disk;
+mod files;
 mod output;
 mod positions;
 mod socket;
@@ -14,6 +15,7 @@ use tokio::time::MissedTickBehavior;
 
 use self::{
     disk::Disk,
+    files::Files,
     output::{Output, OutputArgs},
     positions::PositionFile,
 };
@@ -84,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
             _ if !args.streams.is_empty() => args.streams.clone(),
             Some(Origin::At(position)) => vec![position.stream.clone()],
             _ => tokio::select! {
-                streams = streams_taken(&receivers) => streams?,
+                streams = streams_taken(&receivers, saved.as_ref()) => streams?,
                 () = &mut stop => return Ok(()),
             },
         };
@@ -104,13 +106,16 @@ async fn follow(
     count: u64,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let mut disk = Disk::idle();
+    let mut disk = Disk::default();
     let writing = async {
         let end = pump(&mut subscriber, &mut output, saved.as_mut(), &mut disk, count).await;
         // What was accepted before a bad batch or a refusal is still written.
         if end.is_ok() {
             output.stdout.finish();
             output.stdout.drain().await?;
+            disk.finish().await?;
+            disk.start(output.files.as_mut().map(Files::write));
+            disk.finish().await?;
         }
         end?
     };
@@ -120,25 +125,18 @@ async fn follow(
         end = writing => Some(end),
     };
     let halted = output.stdout.halt().await;
-    let finished = finish(&mut disk, saved.as_mut()).await;
+    let finished = disk.finish().await;
     if let Some(file) = &mut saved {
         if end.is_none() {
             output.stdout.await_reader().await?;
         }
-        file.save(output.stdout.delivered()?, output.sync()).map_or(Ok(()), |save| save())?;
+        // An error may have been that of a save.
+        if finished.is_err() || matches!(end, Some(Err(_))) {
+            file.doubt();
+        }
+        file.save(output.delivered()?, output.sync()).map_or(Ok(()), |save| save())?;
     }
     end.unwrap_or(Ok(halted?)).and(finished)
-}
-
-/// Waits for the disk, and notes the position after a batch that it has written. This is cancel safe.
-async fn finish(disk: &mut Disk<(u64, Position)>, saved: Option<&mut PositionFile>) -> Result<()> {
-    let finished = disk.finish().await;
-    match (saved, &finished) {
-        (Some(file), Ok(Some((bytes, position)))) => file.set_after(*bytes, position.clone()),
-        (Some(file), Err(_)) => file.doubt(),
-        _ => {}
-    }
-    finished.map(drop)
 }
 
 /// Gives events to the output. The outer error is that of a write or a save, after which nothing more may be written.
@@ -146,7 +144,7 @@ async fn pump(
     subscriber: &mut Subscriber,
     output: &mut Output<'_>,
     mut saved: Option<&mut PositionFile>,
-    disk: &mut Disk<(u64, Position)>,
+    disk: &mut Disk,
     mut left: u64,
 ) -> Result<Result<()>> {
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
@@ -156,48 +154,51 @@ async fn pump(
         if left <= LAST_BATCHES {
             output.stdout.finish();
         }
-        if let Some(file) = saved.as_mut().filter(|_| !disk.is_busy() && std::mem::take(&mut save_due))
-            && let Some(save) = file.save(output.stdout.taken()?, output.sync())
-        {
-            disk.start(save, None);
+        if let Some(file) = saved.as_mut().filter(|_| !disk.is_busy() && std::mem::take(&mut save_due)) {
+            disk.start(file.save(output.taken()?, output.sync()));
         }
-        let busy = output.stdout.is_full() || disk.is_busy();
+        let busy =
+            output.stdout.is_full() || output.files.as_ref().is_some_and(Files::is_full) || disk.is_busy();
+        let files_wait = output.files.as_ref().is_some_and(Files::is_waiting) && !disk.is_busy();
         tokio::select! {
             biased;
-            finished = finish(disk, saved.as_deref_mut()), if disk.is_busy() => finished?,
+            finished = disk.finish(), if disk.is_busy() => finished?,
             _ = saves.tick(), if is_saved && !disk.is_busy() => save_due = true,
             event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
                 let written = event.map_err(Into::into).and_then(|mut event| {
                     Ok((output.write(&mut event, subscriber.as_of(), only)?, event))
                 });
-                let Ok(((bytes, work), event)) = written else { return Ok(written.map(drop)) };
+                let Ok((bytes, event)) = written else { return Ok(written.map(drop)) };
                 left -= u64::from(matches!(event.kind, Kind::Batch(_)));
+                let Some(file) = &mut saved else { continue };
                 let after = subscriber.positions().find(|position| position.stream == event.stream);
-                match (work, event.kind, saved.as_mut().zip(after)) {
-                    (Some(work), ..) => disk.start(work, after.map(|position| (bytes, position.clone()))),
+                match (event.kind, after) {
                     // A crash before the first save would let `--from now` skip all until the restart.
-                    (_, Kind::Begin(_), Some((file, position))) => {
+                    (Kind::Begin(_), Some(position)) => {
                         file.set(position.clone());
                         save_due = true;
                     }
-                    (_, Kind::Batch(_) | Kind::Gap { .. }, Some((file, position))) => file.set_after(bytes, position.clone()),
+                    (Kind::Batch(_) | Kind::Gap { .. }, Some(position)) => file.set_after(bytes, position.clone()),
                     _ => {}
                 }
             }
             drained = output.stdout.drain(), if !output.stdout.is_written() => drained?,
+            () = async {}, if files_wait => disk.start(output.files.as_mut().map(Files::write)),
         }
     }
     Ok(Ok(()))
 }
 
-/// Asks the first receiver that answers.
-async fn streams_taken(receivers: &[Endpoint]) -> Result<Vec<String>> {
+/// Asks the first receiver that answers. A fallback may take fewer, so the streams that were read before are added to its.
+async fn streams_taken(receivers: &[Endpoint], saved: Option<&PositionFile>) -> Result<Vec<String>> {
     let mut failures = Vec::new();
     for receiver in receivers {
         match async { Client::connect(receiver).await?.describe().await }.await {
             Ok(node) => {
                 ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
-                return Ok(node.streams);
+                let saved = saved.filter(|_| !failures.is_empty());
+                let others = saved.map(|file| file.streams_other_than(&node.streams)).unwrap_or_default();
+                return Ok([node.streams, others].concat());
             }
             Err(error) => failures.push(error.to_string()),
         }

@@ -2,18 +2,17 @@
 
 use std::{
     fmt::Display,
-    fs::{self, File},
     io::{self, Write},
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use rankcast_client::{Batch, Event, GapCause, Kind};
+use rankcast_client::{Event, GapCause, Kind};
 use serde_json::{Value, json};
 
-use super::{disk::Work, spout::Spout};
+use super::{disk::Work, files::Files, spout::Spout};
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
@@ -59,35 +58,31 @@ enum Format {
 pub struct Output<'a> {
     args: &'a OutputArgs,
     pub stdout: Spout,
+    pub files: Option<Files>,
 }
 
 impl<'a> Output<'a> {
     pub fn new(args: &'a OutputArgs) -> Result<Self> {
         let has_room = args.out.is_some() || args.format == Format::Json;
         ensure!(has_room || !args.headers, "--headers needs --out or --format json");
-        if let Some(folder) = &args.out {
-            fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-        }
-        Ok(Self { args, stdout: Spout::new()? })
+        let files = args.out.as_deref().map(Files::new).transpose()?;
+        Ok(Self { args, stdout: Spout::new()?, files })
     }
 
     /// A batch's age held at `as_of`. If it is the `only` one, it cannot be confused with another.
-    /// It returns how many bytes standard output has been given by the event's end, and any work that is left to do.
-    pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<(u64, Option<Work>)> {
+    /// It returns how much output there is by the event's end: bytes, or with `--out` batches.
+    pub fn write(&mut self, event: &mut Event, as_of: Duration, only: bool) -> Result<u64> {
         if let (Kind::Batch(batch), Some(max_age)) = (&mut event.kind, self.args.max_age) {
             batch.stale = !batch.is_fresh(max_age);
         }
-        let (stream, mut work) = (&event.stream, None);
+        let stream = &event.stream;
         match &event.kind {
             _ if self.args.format == Format::Json => writeln!(self.stdout, "{}", to_json(event, as_of))?,
             Kind::Batch(batch) if batch.stale && !self.args.stale => {
                 tell(stream, format_args!("batch {} is stale, and was left out", batch.seq))?;
             }
-            Kind::Batch(batch) => match &self.args.out {
-                Some(folder) => {
-                    let (folder, stream, batch) = (folder.clone(), stream.clone(), batch.clone());
-                    work = Some(Box::new(move || write_files(&folder, &stream, &batch)) as Work);
-                }
+            Kind::Batch(batch) => match &mut self.files {
+                Some(files) => files.add(stream, batch),
                 None if self.args.format == Format::Text && !only => {
                     let ending = text_ending(&batch.payload).with_context(|| {
                         format!(
@@ -114,7 +109,17 @@ impl<'a> Output<'a> {
                 )?;
             }
         }
-        Ok((self.stdout.end_event(), work))
+        Ok(self.files.as_ref().map_or_else(|| self.stdout.end_event(), |files| files.given))
+    }
+
+    /// How much of that has been written and taken.
+    pub fn taken(&self) -> io::Result<u64> {
+        self.files.as_ref().map_or_else(|| self.stdout.taken(), |files| Ok(files.written()))
+    }
+
+    /// How much of it a reader has had or can still have, once it has halted.
+    pub fn delivered(&self) -> io::Result<u64> {
+        self.files.as_ref().map_or_else(|| self.stdout.delivered(), |files| Ok(files.written()))
     }
 
     fn write_bytes(&mut self, payload: &[u8]) -> io::Result<()> {
@@ -127,10 +132,7 @@ impl<'a> Output<'a> {
 
     /// The work that makes what was flushed outlast a power cut, unless it went to a pipe.
     pub fn sync(&self) -> Work {
-        match self.args.out.clone() {
-            Some(folder) => Box::new(move || Ok(rustix::fs::syncfs(File::open(folder)?)?)),
-            None => self.stdout.sync(),
-        }
+        self.files.as_ref().map_or_else(|| self.stdout.sync(), Files::sync)
     }
 }
 
@@ -146,20 +148,6 @@ fn tell(stream: &str, notice: impl Display) -> Result<()> {
 fn text_ending(payload: &[u8]) -> Option<&'static str> {
     let text = str::from_utf8(payload).ok()?;
     if text.ends_with('\n') { Some("") } else { (!text.contains('\n')).then_some("\n") }
-}
-
-/// A file appears whole or not at all, and a batch after its header.
-fn write_files(folder: &Path, stream: &str, batch: &Batch) -> Result<()> {
-    for (extension, bytes) in [("header", &batch.header), ("batch", &batch.payload)] {
-        if !bytes.is_empty() {
-            let name = format!("{stream}-{:020}.{extension}", batch.seq);
-            let (draft, file) = (folder.join(format!(".{name}")), folder.join(name));
-            fs::write(&draft, bytes)
-                .and_then(|()| fs::rename(&draft, &file))
-                .with_context(|| format!("cannot write {}", file.display()))?;
-        }
-    }
-    Ok(())
 }
 
 fn to_json(Event { stream, kind }: &Event, as_of: Duration) -> Value {

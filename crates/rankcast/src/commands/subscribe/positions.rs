@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     fs::File,
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
@@ -51,6 +52,11 @@ impl PositionFile {
         self.positions.get(&key(stream))
     }
 
+    pub fn streams_other_than(&self, streams: &[String]) -> Vec<String> {
+        let is_other = |(saved, _): &(&String, _)| streams.iter().all(|stream| key(stream) != **saved);
+        self.positions.iter().filter(is_other).map(|(_, position)| position.stream.clone()).collect()
+    }
+
     /// Notes a position that holds at once.
     pub fn set(&mut self, position: Position) {
         let key = key(&position.stream);
@@ -73,8 +79,13 @@ impl PositionFile {
         let path = self.path.clone();
         let work = move || {
             sync_output()?;
-            folder::replace(&path, text.as_bytes())
-                .with_context(|| format!("cannot write {}", path.display()))
+            match folder::replace(&path, text.as_bytes()) {
+                Err(full) if matches!(full.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                    overwrite(&path, &text).or(Err(full))
+                }
+                replaced => replaced,
+            }
+            .with_context(|| format!("cannot write {}", path.display()))
         };
         std::mem::take(&mut self.unsaved).then(|| Box::new(work) as Work)
     }
@@ -83,6 +94,14 @@ impl PositionFile {
     pub fn doubt(&mut self) {
         self.unsaved |= !self.positions.is_empty();
     }
+}
+
+/// Saves in the room that the file has already. Blank lines cover the rest of it, so that one write does it all.
+fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let rest = (file.metadata()?.len() as usize).saturating_sub(text.len());
+    file.write_all((text.to_owned() + &"\n".repeat(rest)).as_bytes())?;
+    file.sync_data()
 }
 
 /// Nodes take a stream's name in any letter case.

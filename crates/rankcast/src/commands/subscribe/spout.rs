@@ -115,7 +115,9 @@ impl Spout {
         // It may be no pipe.
         _ = rustix::pipe::fcntl_setpipe_size(&self.end.file, LONGEST_PIPE_BYTES);
         let stuck = |_| io::Error::other("the output is not being read, and its last batch may be cut short");
-        match timeout(TO_END_WRITE, writing).await.map_err(stuck)?? {
+        // A write to a file lands in the end, and would then be beyond the position.
+        let patience = if self.end.kind.is_file() { Duration::MAX } else { TO_END_WRITE };
+        match timeout(patience, writing).await.map_err(stuck)?? {
             Err(error)
                 if !matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset) =>
             {

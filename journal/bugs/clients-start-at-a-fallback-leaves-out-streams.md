@@ -1,0 +1,11 @@
+# `subscribe` left out a stream when it started at a fallback
+
+Found by a tester, on real processes.
+
+**How it showed.** With no `--stream`, it was restarted while its first receiver was down. The fallback took only one of two streams, and the other was never read in that run, with no word.
+
+**Cause.** It read the streams of the first receiver that answered.
+
+**Fix.** If that is a fallback, the streams in the position file are read too. They are `silent` until a receiver has them. Always adding them would keep a deleted stream `silent` for ever.
+
+**Test.** `a_start_at_a_fallback_that_takes_fewer_streams_leaves_out_none_that_was_read_before`, in `rankcast/tests/cli/stops.rs`.
