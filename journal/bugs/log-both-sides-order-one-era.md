@@ -21,7 +21,7 @@ Its twin was `sign --merge`, which kept the higher era with whichever keepers th
 
 None was measured.
 
-**What is left.** If both sides leap, they meet in one case of 64. An order is also given the next era if the desk's `history/` lacks the change, or if `era` is set by hand.
+**What is left.** If both sides leap, they meet in one case of 64. Below format 4 an order is also given the next era if the desk's `history/` lacks the change.
 No rule removes the first. Two sides that cannot talk each know only their own keys, and there are more sets of keys than eras. Subscribers are still told by their histories.
 
 **Cost.** A restart after any change of keepers in its era uses about 40 of the 65,535 eras.
@@ -30,3 +30,6 @@ No rule removes the first. Two sides that cannot talk each know only their own k
 
 The same tester then found the twin on real processes, with one order and a merge that was carried across the split. The refusal stops it.
 A merge can also halt a working stream, if it brings orders from a side that had no keepers and so skips versions. That is the open bug of orders that skip a version, in `log-changes-on-one-side-of-a-split.md`. `sign` now says so.
+
+Another tester got era 1 on both sides again, with no `history/`, and with an offline key, where the era is set by hand. The command now also reads format 4's record of new keepers, and `sign` refuses too small a step.
+A damaged old file in `history/` had made the order fail, and now counts as a change (`a_damaged_version_in_the_history_holds_up_no_order`).

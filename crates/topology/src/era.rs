@@ -35,6 +35,11 @@ impl Topology {
         self.additions.past.turnover = self.streams.iter().filter_map(of).collect();
     }
 
+    /// Whether a keeper has joined a stream, or taken a new key, in its present era. Only format 4 records that.
+    pub fn has_new_keepers(&self, id: StreamId) -> bool {
+        self.turnover(id).is_some_and(|turnover| !turnover.new_keepers.is_empty())
+    }
+
     /// Whether none of the keepers that a stream's era was given to is left, under the key that it had then.
     pub fn has_only_new_keepers(&self, id: StreamId) -> bool {
         self.turnover(id)

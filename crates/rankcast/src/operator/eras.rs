@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use rankcast_topology::{PublicKey, StreamId, Topology};
+use rankcast_topology::{Mesh, PublicKey, StreamId, Topology};
 
 use super::Desk;
 
@@ -22,22 +22,37 @@ impl Desk {
     pub fn next_era(&self, in_force: &Topology, stream: StreamId) -> Result<u16> {
         let (era, file) = (in_force.streams[&stream].era, self.compile(self.signed.as_ref())?);
         let present = keepers(if file.streams.contains_key(&stream) { &file } else { in_force }, stream);
-        let mut changed = keepers(in_force, stream) != present;
-        for past in self.history.newest_first() {
-            let past = past?;
-            if past.version >= in_force.version {
-                continue;
-            }
-            if past.deployment != in_force.deployment
-                || past.streams.get(&stream).is_none_or(|it| it.era != era)
-            {
-                break;
-            }
-            changed |= keepers(&past, stream) != present;
-        }
+        // A version that cannot be read may have had any.
+        let earlier = self.history.newest_first().map(Result::ok);
+        let earlier = earlier.filter(|past| past.as_ref().is_none_or(|past| past.version < in_force.version));
+        let is_of_era = |past: &Mesh| {
+            past.deployment == in_force.deployment
+                && past.streams.get(&stream).is_some_and(|it| it.era == era)
+        };
+        let changed = keepers(in_force, stream) != present
+            || in_force.has_new_keepers(stream)
+            || earlier
+                .take_while(|past| past.as_ref().is_none_or(is_of_era))
+                .any(|past| past.is_none_or(|past| keepers(&past, stream) != present));
         let mixed = present.iter().fold(0, |mixed, key| mixed ^ key.0[0]);
         let step = if changed { LEAST_LEAP + u16::from(mixed % LEAPS) } else { 1 };
         era.checked_add(step).context("the stream has used up its eras")
+    }
+
+    /// Refuses an era that was raised by hand, and by too little.
+    pub(super) fn check_eras(&self, before: &Topology, next: &Topology) -> Result<()> {
+        for (&id, stream) in &next.streams {
+            if before.streams.get(&id).is_some_and(|before| before.era < stream.era) {
+                let least = self.next_era(before, id)?;
+                ensure!(
+                    stream.era >= least,
+                    "stream {}: its keepers have changed, and the former ones may be given era {} too. Set `era = {least}`",
+                    stream.name,
+                    stream.era
+                );
+            }
+        }
+        Ok(())
     }
 }
 

@@ -125,6 +125,8 @@ impl Desk {
             other
                 .vouch(signed.signed().clone())
                 .context("sign with a key that is an operator's on both sides")?;
+        } else if let Some(before) = &self.signed {
+            self.check_eras(before, &signed)?;
         }
         Ok(signed)
     }

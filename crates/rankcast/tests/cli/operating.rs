@@ -221,6 +221,10 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     }
     grid.start("keeper-1 keeper-2");
     grid.ok(APPLY);
+    // The version itself records that, and an era that is set by hand is held to it too.
+    fs::remove_dir_all(grid.path("history")).unwrap();
+    grid.edit("topology.toml", "era = 0", "era = 1");
+    grid.fails("topology sign", "its keepers have changed");
     grid.ok("log restart north --yes --all --wait 50s");
     let ours = era(&grid);
     assert!(ours > 2, "era {ours} may be Bob's, now or at his next order");
@@ -237,4 +241,14 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     assert_eq!(era(&grid), ours + 1);
     grid.edit("bob/topology.toml", "era = 1", &format!("era = {}", ours + 2));
     grid.ok(merge);
+}
+
+#[test]
+fn a_damaged_version_in_the_history_holds_up_no_order() {
+    let grid = Grid::running();
+    grid.edit("topology.toml", "\nt = 4", "\nt = 3");
+    grid.ok(APPLY);
+    grid.write("history/topology-1.signed", "damaged");
+    grid.ok("log restart north --yes --all --wait 50s");
+    grid.publish("a");
 }
