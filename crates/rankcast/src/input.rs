@@ -77,7 +77,8 @@ fn last_used(file: &File) -> io::Result<Option<Duration>> {
     }
     let metadata = file.metadata()?;
     let (now, used) = (clock::now(), metadata.accessed()?.min(metadata.modified()?));
-    Ok(Some(now.saturating_sub(used.elapsed().unwrap_or_default())))
+    // If that is still to come, the wall clock has gone back, and the pipe may be of any age.
+    Ok(Some(now.saturating_sub(used.elapsed().unwrap_or(Duration::MAX))))
 }
 
 impl Shared {
