@@ -7,7 +7,7 @@ use crate::{block_on, connect::NodeArgs};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The stream, if the source has several
+    /// Fail unless the source serves this stream
     #[arg(long)]
     stream: Option<String>,
     #[command(flatten)]
