@@ -36,7 +36,7 @@ fn mutated(target: Target, picks: usize, each_round: u64) {
 
 #[test]
 fn no_frame_or_message_harms_a_lane() {
-    mutated(LANE, 3, 3000);
+    mutated(LANE, 3, 6000);
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn no_bundle_of_offers_harms_a_source() {
 
 #[test]
 fn no_damaged_file_harms_a_starting_node() {
-    mutated(DISK, 1, 500);
+    mutated(DISK, 1, 700);
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn no_changed_proof_file_names_another_relay() {
 
 #[test]
 fn no_topology_file_harms_the_parser_or_the_planner() {
-    mutated(TOPOLOGY, 0, 2000);
+    mutated(TOPOLOGY, 0, 4000);
 }
 
 #[test]
