@@ -20,9 +20,8 @@ const FRUITLESS: Duration = ASK_LIFE.saturating_mul(3);
 #[derive(Default)]
 pub(super) struct Merge {
     pub behind: bool,
-    /// A feed that comes back begins up to a heartbeat past the head that was known. What is missing in that seam
-    /// is no sign of falling behind again.
-    seam: Range<Seq>,
+    /// The newest batches that were known when it last merged into the feed.
+    merged_at: Option<Range<Seq>>,
     /// Since when it has lacked too much.
     short_since: Option<Time>,
     /// Since when it has been behind and asked in vain.
@@ -65,11 +64,11 @@ impl Merge {
     }
 
     /// Takes the runs that the foremost subscription is `missing`. They do not include the `newest` batches that the
-    /// log is known to hold, which are not yet asked for.
+    /// log is known to hold, which are not yet asked for. One that `must_leave` the feed does so whatever it lacks.
     pub fn update(
         &mut self,
         missing: impl Iterator<Item = Range<Seq>>,
-        overloaded: bool,
+        must_leave: bool,
         newest: Range<Seq>,
         routes: &Routes,
         now: Time,
@@ -77,17 +76,50 @@ impl Merge {
         // So much is on its way even to a receiver that keeps up by repair.
         let in_flight = routes.in_flight(now.since(self.arrived));
         let unseen = routes.batches_in(UNSEEN);
-        let in_seam =
-            |run: &Range<Seq>| run.end.min(self.seam.end).saturating_sub(run.start.max(self.seam.start));
+        // A feed that comes back begins a round trip and up to a heartbeat later. What is missing in that seam is no sign
+        // of falling behind again. It goes by the way as it is now, since one that was unknown then counted as the longest.
+        let width = in_flight + routes.batches_in(HEARTBEAT);
+        let seam = self.merged_at.as_ref().map_or(0..0, |known| known.start..known.end + width);
+        let in_seam = |run: &Range<Seq>| run.end.min(seam.end).saturating_sub(run.start.max(seam.start));
         let lacks: u64 = missing.map(|run| run.end - run.start - in_seam(&run)).sum();
         if !self.behind {
             self.short_since = self.short_since.or(Some(now)).filter(|_| lacks > in_flight + unseen);
-            if overloaded || self.short_since.is_some_and(|since| now >= since + UNSEEN) {
+            if must_leave || self.short_since.is_some_and(|since| now >= since + UNSEEN) {
                 *self = Self { behind: true, arrived: self.arrived, ..Self::default() };
             }
-        } else if lacks <= in_flight && newest.end <= newest.start + in_flight + unseen && !overloaded {
-            self.behind = false;
-            self.seam = newest.start..newest.end + in_flight + routes.batches_in(HEARTBEAT);
+        } else if lacks <= in_flight && newest.end <= newest.start + in_flight + unseen && !must_leave {
+            (self.behind, self.merged_at) = (false, Some(newest));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::once;
+
+    use rankcast_topology::{Role, Sample};
+    use rankcast_wire::Identity;
+
+    use super::*;
+
+    #[test]
+    fn an_outage_does_not_pass_for_the_seam_of_a_merge_that_came_before_the_first_heartbeat() {
+        let mesh = Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh();
+        let (node, stream) = (mesh.node_named("x").unwrap(), *mesh.streams.keys().next().unwrap());
+        let link = mesh.neighbours(node)[0].link;
+        let me =
+            Identity { node, key: Sample::key("x"), held_keys: Default::default(), mesh, entropy: [0; 32] };
+        let mut routes = Routes::new(&me, stream, Role::Receiver);
+        routes.seen_rate = Some(40);
+        let mut merge = Merge { behind: true, ..Merge::default() };
+        routes.set_link(link, true);
+        merge.update(once(99..100), false, 100..100, &routes, Time(0));
+
+        // It has missed 15 s.
+        routes.heard(link, Duration::from_millis(300), true, Time(0));
+        for now in [Time(0), Time(0) + UNSEEN] {
+            merge.update(once(99..700), false, 700..700, &routes, now);
+        }
+        assert!(!merge.wants_feed());
     }
 }
