@@ -24,6 +24,7 @@ use super::{
     reports::{MOST_LAG, Report},
     share::Share,
     slow::{SLOW, Widening},
+    sorter::MOST_HELD,
     standing::{LASTING, Standing},
 };
 use crate::{Gate, Terms};
@@ -158,7 +159,9 @@ impl Yielding {
         let span = path + HOST_DELAY + self.jitter.reach() + self.far.wait() + self.near.wait();
         let most =
             (self.rate * span.as_secs_f64()).min(self.far.most_unacked(self.near, path) as f64) / self.packet;
-        self.window = packets.min(most.max(2.0 * LEAST)).max(LEAST);
+        // More would overflow the neighbour's sorter, which then gives up packets that are only late.
+        let sorted = MOST_HELD as f64 * (1.0 + self.usual().div_duration_f64(self.far.hold));
+        self.window = packets.min(most.min(sorted).max(2.0 * LEAST)).max(LEAST);
     }
 
     fn cut(&mut self, now: Instant, factor: f64) {
@@ -200,7 +203,8 @@ impl Yielding {
         // This end's own waiting is not in the samples.
         let empty = self.base.unwrap_or(round_trip) + self.far.wait();
         let queue = self.allowed_queue(now, round_trip.saturating_sub(empty));
-        let allowed = empty + queue;
+        // The least of a few samples still has the jitter of the way back, which this end's hold measures.
+        let allowed = empty + queue + self.near.hold;
         let stuck = self.stuck.take();
         // A queue that overflows stays level too, whoever fills it.
         let overflows = self.shallow.is_some() || self.loss.is_suspect() || self.loss.is_on_trial();
@@ -245,6 +249,11 @@ impl Yielding {
 
     fn path(&self) -> Duration {
         self.base.unwrap_or(self.declared_round_trip)
+    }
+
+    /// Under jitter the least round trip is far below the usual one, and the shorter hold makes up for that.
+    fn usual(&self) -> Duration {
+        self.path() + self.far.hold.min(self.near.hold)
     }
 
     fn was_full(&self) -> bool {
@@ -332,9 +341,7 @@ impl Controller for Yielding {
             self.forget_cuts();
         }
         // What the feed has ceased to send is known to fit. On a long path, doubling up to that would take many seconds.
-        // Under jitter the least round trip is far below the usual one, and the shorter hold makes up for that.
-        let usual = round_trip + self.far.hold.min(self.near.hold);
-        let vacated = self.share.vacated() * usual.as_secs_f64() / self.packet;
+        let vacated = self.share.vacated() * self.usual().as_secs_f64() / self.packet;
         if !self.was_full() && vacated > self.window {
             self.resize(vacated);
         }
@@ -382,7 +389,7 @@ impl Controller for Yielding {
 
     fn window(&self) -> u64 {
         let packets = self.limit.map_or(self.window, |limit| limit.clamp(LEAST, self.window));
-        let span = self.path() + self.busy + HOST_DELAY;
+        let span = self.usual() + self.busy + HOST_DELAY;
         (packets * self.packet).max(self.share.of(self.rate) * span.as_secs_f64()) as u64
     }
 
@@ -402,5 +409,27 @@ impl Controller for Yielding {
 impl ControllerFactory for Yielding {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
         self.clone_box()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::{LinkId, NodeId, Sample};
+    use rankcast_wire::{Lane, Time};
+
+    use super::*;
+
+    #[test]
+    fn the_smallest_window_still_sends_a_tenth_of_what_frames_do_under_jitter() {
+        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        let terms = Terms::new(&mesh, NodeId(0), LinkId(0)).unwrap();
+        let (gate, start) = (Arc::new(Gate::new(&terms)), Instant::now());
+        let mut control = Yielding::new(&terms, gate.clone());
+        [control.near.hold, control.far.hold] = [Duration::from_secs(2); 2];
+        control.resize(LEAST);
+        control.share.measure(start);
+        gate.offer(Time(0), Lane::Mesh, vec![vec![0; 1_000].into(); 1_000]);
+        control.share.measure(start + Duration::from_secs(1));
+        assert!(control.window() >= 2 * 100_000, "{}", control.window());
     }
 }

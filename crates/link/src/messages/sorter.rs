@@ -19,10 +19,11 @@ use rankcast_wire::Time;
 /// first of these, and none more than the second, which is the longest round trip that a topology can declare.
 const LEAST_LIMIT: Duration = Duration::from_millis(100);
 pub(super) const MOST_HOLD: Duration = Duration::from_secs(4);
-/// The most packets that wait, which is more than the largest window.
-const MOST_HELD: usize = 8192;
-/// The hold is judged over this many packets.
+/// The most packets that wait. The neighbour's window sends no more in the time of one hold.
+pub(super) const MOST_HELD: usize = 8192;
+/// The hold is judged over this many packets, and no less than so many holds, as the late ones of a burst come last.
 const SPELL: u32 = 1024;
+const SPELL_HOLDS: u32 = 2;
 /// It grows once this many of them have come too late. Fewer are better resent, as every loss waits it out.
 const MANY_LATE: usize = 32;
 /// It shrinks after a spell with no more than this many.
@@ -67,7 +68,7 @@ impl<P> Sorter<P> {
 
     /// Takes a packet that came at `arrived`, and passes on all that are then in order.
     pub(super) fn push(&mut self, arrived: Time, number: u64, packet: P, reader: &mut impl Reader<P>) {
-        self.hold.count(self.lateness(arrived, number));
+        self.hold.count(arrived, self.lateness(arrived, number));
         if number <= reader.next() {
             reader.take(packet);
         } else {
@@ -113,23 +114,27 @@ impl<P> Sorter<P> {
 struct Hold {
     time: Duration,
     limit: Duration,
+    /// When the spell's first packet came, and how many have.
+    began: Option<Time>,
     packets: u32,
     /// What each of those that came too late would have needed.
     needed: Vec<Duration>,
 }
 
 impl Hold {
-    fn count(&mut self, lateness: Option<Duration>) {
-        self.packets += 1;
+    fn count(&mut self, now: Time, lateness: Option<Duration>) {
+        self.packets = self.packets.saturating_add(1);
+        let is_over =
+            now >= *self.began.get_or_insert(now) + SPELL_HOLDS * self.time && self.packets >= SPELL;
         self.needed.extend(lateness.filter(|needed| (self.time..self.limit).contains(needed)));
-        let time = match (self.needed.len(), self.packets) {
+        let time = match (self.needed.len(), is_over) {
             (MANY_LATE, _) => {
                 // A few stragglers must not set it.
                 self.needed.sort();
                 (self.needed[MANY_LATE - 1] * 9 / 8).min(self.needed[MANY_LATE / 2] * 2).min(self.limit)
             }
-            (..=FEW_LATE, SPELL) => Duration::from_micros(self.time.as_micros() as u64 * 15 / 16),
-            (_, SPELL) => self.time,
+            (..=FEW_LATE, true) => Duration::from_micros(self.time.as_micros() as u64 * 15 / 16),
+            (_, true) => self.time,
             _ => return,
         };
         *self = Self { time, limit: self.limit, ..Self::default() };
@@ -178,8 +183,15 @@ mod tests {
             sorter.push(Time(at * 800), at ^ 1, Some(at ^ 1), &mut taken);
         }
         assert!(sorter.hold() == Duration::from_micros(900) && taken.0[64..].is_sorted());
-        (0..100 * SPELL).for_each(|_| sorter.hold.count(None));
+        (0..100 * SPELL).for_each(|at| sorter.hold.count(Time(800 * u64::from(200 + at)), None));
         assert_eq!(sorter.hold(), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_hold_does_not_shrink_before_the_late_packets_of_a_burst_can_have_come() {
+        let (mut sorter, mut taken) = holding(80);
+        (0..8 * u64::from(SPELL)).for_each(|at| sorter.push(Time(at), at, Some(at), &mut taken));
+        assert_eq!(sorter.hold(), Duration::from_millis(80));
     }
 
     #[test]

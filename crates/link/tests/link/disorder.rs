@@ -97,6 +97,43 @@ fn repairs_take_the_feeds_room_at_once_under_seconds_of_jitter() {
     assert!(arrived > 12 * 500, "{arrived} kB");
 }
 
+/// A new session on a path that reorders by up to 2 s.
+fn seconds_of_jitter(seed: u64) -> Pair {
+    let mut pair = Pair::new(|terms| terms.round_trip = ms(4_000));
+    (pair.jitter, pair.random) = (ms(2_000), ChaCha8Rng::seed_from_u64(seed));
+    while pair.up() != [true; 2] {
+        pair.run(ms(100));
+    }
+    pair
+}
+
+#[test]
+fn a_new_session_is_soon_up_to_speed_under_seconds_of_jitter() {
+    let arrived = [1, 2, 3, 4, 5, 6, 7, 8].map(|seed| {
+        let mut pair = seconds_of_jitter(seed);
+        for _ in 0..200 {
+            assert!(pair.send(1, LANE, Topic::Head, "head"));
+            (0..10).for_each(|_| _ = pair.send(0, LANE, Topic::Repair, vec![0; 10_000]));
+            pair.run(ms(100));
+        }
+        10 * pair.ends[1].messages.len()
+    });
+    assert!(arrived.iter().sum::<usize>() > 80_000, "{arrived:?} kB");
+}
+
+#[test]
+fn a_backlog_does_not_overflow_the_sorter_under_seconds_of_jitter() {
+    let mut pair = seconds_of_jitter(1);
+    for tenth in 0..900 {
+        assert!(pair.send(1, LANE, Topic::Head, "head"));
+        while tenth < 500 && pair.send(0, LANE, Topic::Repair, vec![0; 100_000]) {}
+        pair.run(ms(100));
+    }
+    let arrived = 100_000 * pair.ends[1].messages.len();
+    let sent: usize = pair.ends[0].sent.iter().map(Vec::len).sum();
+    assert!(arrived > 250_000_000 && 5 * sent < 6 * arrived, "{arrived} of {sent} bytes");
+}
+
 #[test]
 fn undeclared_random_loss_does_not_slow_a_log() {
     for loss in [0.03, 0.05, 0.1] {
