@@ -36,11 +36,27 @@ for lost ones, failed `outage-under-seconds-of-jitter.toml`. Over other seeds th
 The pings were a wrong guess. In one seed the short last link stood still for 3 s with a full window, which looked like QUIC's
 probes backing off. They made no difference under longer bursts either: 42 against 45 of 96.
 
-**What is left.** Those seeds (`scenarios/failing/heavier-loss-on-a-long-trunk.toml`), and 21 of 32 (22 without the fix) when nearly half is lost in runs of 30, as in
-`scenarios/failing/long-bursts-on-a-long-trunk.toml`. Any number of copies has a burst that outlasts it, and the rule leaves time for only a few
+**Longer runs.** With nearly half lost in runs of 30, the short link did stand still, for up to 2 s at a time. A run is counted in packets, and a link that waits sends only a few a second.
+One ping in two round trips was too few to matter. Now an unanswered ping is followed by 16 in each round trip. Copies are more, and further apart. No part is enough alone.
+
+| on `long-bursts-on-a-long-trunk.toml`, new seeds | lose batches |
+| --- | --- |
+| before | 7 of 16 |
+| trains of pings | 9 of 24 |
+| trains, and copies spread over a quarter of a round trip | 12 of 40 |
+| those two, and pings go past a full window | 11 of 40 |
+| those two, and 48 copies of a small packet | 7 of 40 |
+| all four | 1 of 40 |
+| all four, and 8 copies of a full packet | 1 of 40 |
+| all four, as built, with bug 29's changes | 3 of 40 |
+
+Copying on a link that is not idle also helped, but would feed a real queue, and was dropped.
+
+**What is left.** Those seeds (`scenarios/failing/long-bursts-on-a-long-trunk.toml`). With runs of 9 nothing was gained: 2 of 128 still lose batches
+(`scenarios/failing/heavier-loss-on-a-long-trunk.toml`), and we did not trace them. Any number of copies has a burst that outlasts it, and the rule leaves time for only a few
 tries. In each case the receiver is cut off for longer than the retention time within seconds, and gets a notice.
 
-**Cost.** Such a link sends its messages two to five times over, and small ones up to 17 times, in capacity that nothing else wants. Nothing changes on the wire.
+**Cost.** Such a link sends its messages two to five times over, and small ones up to 49 times, in capacity that nothing else wants. Any link that has lost a tenth sends up to 64 packets more into a silence. Nothing changes on the wire.
 
-**Tests.** `a_long_link_that_loses_much_delivers_nearly_all_messages_at_the_first_try` and
-`requests_get_through_bursts_of_loss_on_a_long_link_at_the_first_try` in `crates/link`.
+**Tests.** `a_long_link_that_loses_much_delivers_nearly_all_messages_at_the_first_try`,
+`requests_get_through_bursts_of_loss_on_a_long_link_at_the_first_try` and `runs_of_losses_do_not_stop_a_short_and_quiet_link_for_seconds` in `crates/link`.

@@ -370,6 +370,7 @@ impl Controller for Yielding {
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
         self.round.fate.flight = self.round.fate.flight.max(in_flight as f64 / self.packet);
+        self.gate.pings.store(0, Relaxed);
         self.gate.idle.store(self.is_idle(), Relaxed);
     }
 
@@ -389,6 +390,7 @@ impl Controller for Yielding {
 
     fn window(&self) -> u64 {
         let packets = self.limit.map_or(self.window, |limit| limit.clamp(LEAST, self.window));
+        let packets = packets + self.gate.pings.load(Relaxed) as f64;
         let span = self.usual() + self.busy + HOST_DELAY;
         (packets * self.packet).max(self.share.of(self.rate) * span.as_secs_f64()) as u64
     }

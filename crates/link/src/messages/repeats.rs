@@ -27,11 +27,18 @@ const MEMORY: u32 = 16;
 /// whole [`MEMORY`].
 const JUDGED: u64 = 120;
 /// Where little is sent, one burst takes a packet with all its copies. So such a link copies a small one, like a request or a
-/// heartbeat, this often. That outlasts most runs of a dozen losses, and takes less room than the copies of a full packet.
-const SMALL_COPIES: usize = 16;
+/// heartbeat, this often. That outlasts most runs of 30 losses.
+const SMALL_COPIES: usize = 48;
 const SMALL_BYTES: usize = 300;
 /// Those stop while this many copies wait, as there are then enough packets between a packet and its last copy.
 const CROWD: usize = 4 * SMALL_COPIES;
+/// A link that loses that much copies over this part of a round trip instead, so that other packets come between.
+const LOSSY_SPACING: u32 = 4;
+/// QUIC's probes back off, so a run of losses stops a quiet link for seconds, however short it is. After heavy loss, an
+/// unanswered ping is therefore followed by up to so many, which outlast most runs of 30, one way and back.
+const MOST_PINGS: u32 = 64;
+/// Heavy loss counts for at least this long for that, since it takes a quiet link seconds to show again.
+const LEAST_MEMORY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Repeats {
     /// The packets that had been sent and lost when loss was last judged, and when it was last a tenth.
@@ -45,6 +52,9 @@ pub(crate) struct Repeats {
     lost_packets: u64,
     lost_at: Option<Time>,
     ping_at: Option<Time>,
+    /// How many acknowledgements have come, and the pings since the last.
+    acks: u64,
+    pings: u32,
     declared_round_trip: Duration,
     /// The bytes that are yet to be copied.
     owed: u64,
@@ -65,6 +75,8 @@ impl Repeats {
             lost_packets: 0,
             lost_at: None,
             ping_at: None,
+            acks: 0,
+            pings: 0,
             declared_round_trip: terms.round_trip + terms.full_exchange(),
             owed,
             waiting,
@@ -74,18 +86,18 @@ impl Repeats {
     /// Notes a batch that was sent. QUIC resends before it sends anything new.
     pub(crate) fn sent(&mut self, now: Time, gate: &Gate, quic: &Connection, batch: &[u8], segment: usize) {
         let round_trip = quic.min_rtt();
-        let longest = round_trip.max(self.declared_round_trip) + HOST_DELAY;
+        let longest = self.longest(quic);
         let ConnectionStats { path, frame_tx, .. } = quic.stats();
         if std::mem::replace(&mut self.lost_packets, path.lost_packets) < path.lost_packets {
             self.lost_at = Some(now);
         }
-        self.ping_at = self.lost_at.filter(|&at| now < at + MEMORY * longest).map(|_| now + 2 * longest);
         let heavy = 10 * (path.lost_packets - self.judged.1) >= JUDGED;
         if heavy || path.sent_packets - self.judged.0 >= JUDGED {
             self.judged = (path.sent_packets, path.lost_packets);
             self.heavy_at = if heavy { Some(now) } else { self.heavy_at };
         }
         self.watch_frames(now, gate, round_trip);
+        self.plan_ping(now, quic);
         // Those that the link has had no room for are too late by now.
         while self.waiting.pop_front_if(|(due, ..)| *due + round_trip < now).is_some() {}
         let copies = 1 + (round_trip.as_millis() / LONG.as_millis()).min(MOST_COPIES - 1) as u32;
@@ -105,12 +117,29 @@ impl Repeats {
             let room = SMALL_COPIES.min(CROWD.saturating_sub(self.waiting.len())) as u32;
             let copies =
                 if copies_all && has_message && len <= SMALL_BYTES { copies.max(room) } else { copies };
+            let spacing = if copies_all { LOSSY_SPACING } else { SPACING };
             for copy in 1..=copies {
-                let due = now + round_trip / SPACING * copy / copies;
+                let due = now + round_trip / spacing * copy / copies;
                 let at = self.waiting.partition_point(|&(other, ..)| other <= due);
                 self.waiting.insert(at, (due, batch.clone(), segment));
             }
         }
+    }
+
+    fn longest(&self, quic: &Connection) -> Duration {
+        quic.min_rtt().max(self.declared_round_trip) + HOST_DELAY
+    }
+
+    fn plan_ping(&mut self, now: Time, quic: &Connection) {
+        let (longest, acks) = (self.longest(quic), quic.stats().frame_rx.acks);
+        if std::mem::replace(&mut self.acks, acks) < acks {
+            self.pings = 0;
+        }
+        let within = |at: Option<Time>, memory| at.is_some_and(|at| now < at + memory);
+        let insists = self.pings < MOST_PINGS
+            && within(self.heavy_at.max(self.missing.1), LEAST_MEMORY.max(MEMORY * longest));
+        let wait = if insists && self.pings > 0 { longest / SPACING } else { 2 * longest };
+        self.ping_at = (insists || within(self.lost_at, MEMORY * longest)).then_some(now + wait);
     }
 
     /// Frames show loss sooner than QUIC does, above all to an end that sends only requests.
@@ -133,8 +162,18 @@ impl Repeats {
 
     /// Whether a lossy link has been quiet for so long that a ping should find out what is lost. QUIC's own probes wait
     /// twice as long each time, and take a lost acknowledgement for a longer round trip.
-    pub(crate) fn take_ping(&mut self, now: Time) -> bool {
-        self.ping_at.take_if(|at| *at <= now).is_some()
+    pub(crate) fn take_ping(&mut self, now: Time, gate: &Gate, quic: &mut Connection) -> bool {
+        // QUIC has a timer only while something is unacknowledged.
+        if self.ping_at.take_if(|at| *at <= now).is_none() || quic.poll_timeout().is_none() {
+            return false;
+        }
+        if self.pings > 0 && self.acks < quic.stats().frame_rx.acks {
+            self.plan_ping(now, quic);
+            return false;
+        }
+        self.pings = MOST_PINGS.min(self.pings + 1);
+        gate.pings.store(self.pings.into(), Relaxed);
+        true
     }
 
     pub(crate) fn deadline(&self) -> Option<Time> {
