@@ -7,7 +7,7 @@ use rankcast_wire::{
     api::{Answer, GapCause, Reply, Start, Ticket},
 };
 
-use super::{clock::Clock, cursor::Cursor, horizon::Horizon, seen::Seen};
+use super::{clock::Clock, cursor::Cursor, horizon::Horizon, pending::Pending, seen::Seen};
 use crate::{
     Head, Reading,
     fetch::{ASK_LIFE, Fetcher, Owner},
@@ -16,50 +16,6 @@ use crate::{
 };
 
 const MAX_SUBSCRIPTIONS: usize = 256;
-
-/// A subscription whose start is not known yet.
-struct Pending {
-    ticket: Ticket,
-    owner: Owner,
-    from: Start,
-    credit: u32,
-    /// The first nonce that was drawn after it was made.
-    nonce: u64,
-    /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
-    awaits_writer: bool,
-    made: Time,
-    /// If it has awaited the writer: when the log was found to have reached its position, and when the source took the batch before.
-    reached: Option<Time>,
-    previous: Option<Reading>,
-}
-
-impl Pending {
-    fn begin(&self, position: (Seq, History), out: &mut Outbox) -> Cursor {
-        Cursor::begin(self.ticket, self.owner, position, self.credit, out)
-    }
-
-    fn seq(&self) -> Option<Seq> {
-        match self.from {
-            Start::At(seq) | Start::After { next: seq, .. } => Some(seq),
-            Start::Now | Start::Oldest => None,
-        }
-    }
-
-    /// Whether the batch before its position is younger than it is, so that its reader cannot have had that one.
-    /// None while that may yet be learnt.
-    fn was_ahead(&self, clock: &Clock, now: Time) -> Option<bool> {
-        let hopeless = self.previous.is_some_and(|accepted| !clock.may_tie(accepted.epoch));
-        match self.previous.and_then(|accepted| clock.age(accepted, now)) {
-            Some(age) => Some(self.made + age < now),
-            None => (hopeless || now >= self.reached? + ASK_LIFE).then_some(false),
-        }
-    }
-
-    /// The history that it came with.
-    fn history(&self) -> History {
-        if let Start::After { history, .. } = self.from { history } else { 0 }
-    }
-}
 
 /// Every subscription to one stream.
 #[derive(Default)]
@@ -86,17 +42,7 @@ impl Subscriptions {
         if matches!(from, Start::At(0) | Start::After { next: 0, .. }) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
         } else if let Some(owner) = free {
-            self.pending.push(Pending {
-                ticket,
-                owner,
-                from,
-                credit,
-                nonce,
-                awaits_writer: false,
-                made: out.now,
-                reached: None,
-                previous: None,
-            });
+            self.pending.push(Pending::new(ticket, owner, from, credit, nonce, out.now));
         } else {
             fail(
                 ticket,
@@ -123,13 +69,13 @@ impl Subscriptions {
 
     /// The number that a nonce needs at least, to start every subscription that waits.
     pub fn awaited_nonce(&self) -> Option<u64> {
-        self.pending.iter().rfind(|pending| !pending.awaits_writer).map(|pending| pending.nonce)
+        self.pending.iter().rfind(|it| !it.awaits_writer && !it.answered).map(|pending| pending.nonce)
     }
 
     /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.
     pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, out: &mut Outbox) {
         let history = head.history.unwrap_or_default();
-        for pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
+        for mut pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             let position = match pending.from {
                 Start::Now => (head.extent.next, history),
                 // Nothing comes before the first, and a void number may be that of a lost batch, which follows no log.
@@ -141,12 +87,14 @@ impl Subscriptions {
                 Start::Oldest => (horizon.oldest(), along(history.max(horizon.history_at_expiry()))),
                 // `advance` starts it.
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
+                    pending.answer(head);
                     self.pending.push(pending);
                     continue;
                 }
                 // A keeper that is cut off may know of more commits than the majority, and have served those batches.
                 Start::At(_) | Start::After { .. } if head.clock.is_none() => {
-                    self.pending.push(Pending { awaits_writer: true, ..pending });
+                    pending.awaits_writer = true;
+                    self.pending.push(pending);
                     continue;
                 }
                 Start::At(seq) | Start::After { next: seq, .. } => {
@@ -234,8 +182,7 @@ impl Subscriptions {
         // Anything signed shows that the log has reached a position, however old it is.
         self.pending.retain(|pending| {
             let Some(seq) = pending.seq().filter(|&seq| seq <= horizon.next) else { return true };
-            let doubted = pending.awaits_writer && horizon.gap(seq - 1).is_none();
-            match if doubted { pending.was_ahead(clock, out.now) } else { Some(false) } {
+            match pending.was_ahead(seq, horizon, clock, out.now) {
                 None => return true,
                 Some(false) => self.cursors.push(pending.begin((seq, pending.history()), out)),
                 Some(true) => {

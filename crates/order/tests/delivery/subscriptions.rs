@@ -1,5 +1,8 @@
 //! Where subscriptions start, and how they share a receiver.
 
+use std::time::Duration;
+
+use rankcast_topology::{Format, Sample};
 use rankcast_wire::{
     Counter, Time, Topic,
     api::{Request, Start, StreamState},
@@ -73,6 +76,75 @@ fn a_position_that_only_later_batches_reach_is_refused() {
         assert_eq!(world.clients[wrong].begin, None);
         assert!(world.clients[wrong].failed.as_ref().unwrap().contains("beyond the head"));
     }
+}
+
+/// Gives a position in a halt, at whose start these nodes restart. Batches that are older then pass it.
+fn is_refused_after_a_halt(sample: &Sample, restarted: &[&str], beyond: u64) -> bool {
+    let mut world = World::new(sample, 1);
+    world.load(100, 100, secs(1));
+    world.run(secs(1));
+    world.halted = true;
+    restarted.iter().for_each(|name| world.start(name));
+    world.run(secs(1));
+    let made = world.now;
+    world.run(secs(4));
+    let client = world.subscribe("x", Start::At(world.log.extent.next + beyond));
+    world.run(secs(6));
+    world.halted = false;
+    world.input(world.id("s"), Input::Tick);
+    (0..6).for_each(|_| world.publish_dated(5, 100, made, made));
+    world.run(secs(5));
+    let client = &world.clients[client];
+    assert_ne!(
+        client.begin.is_some(),
+        client.failed.as_ref().is_some_and(|it| it.contains("beyond the head"))
+    );
+    client.begin.is_none()
+}
+
+#[test]
+fn so_is_one_that_is_passed_by_batches_which_waited_through_a_halt() {
+    for format in [Format::Three, Format::NEWEST] {
+        let mut sample = chain();
+        sample.draft.format = Some(format);
+        for restarted in [&[][..], &["s"], &["s", "s-k1", "s-k2", "s-k3"], &["s", "x"]] {
+            let refused = [0, 1, 10].map(|beyond| is_refused_after_a_halt(&sample, restarted, beyond));
+            assert_eq!(refused, [false, true, true], "{restarted:?}");
+        }
+    }
+}
+
+/// Gives a position at a receiver that is cut off, while batches are committed that were made `waited` before.
+fn is_refused_after_a_cut(beyond: u64, waited: Duration) -> bool {
+    let mut world = World::new(&chain(), 1);
+    world.run(secs(5));
+    let x = world.id("x");
+    let link = world.mesh.links[&world.mesh.neighbours(x)[0].link].name.clone();
+    world.set_cut(&link, true);
+    world.live.cut.insert(x);
+    world.load(100, 100, secs(1));
+    let client = world.subscribe("x", Start::At(world.log.extent.next + beyond));
+    world.run(secs(1));
+    let made = world.now - waited;
+    world.publish_dated(15, 100, made, made);
+    world.run(secs(5));
+    world.set_cut(&link, false);
+    world.run(secs(5));
+    let client = &world.clients[client];
+    assert_ne!(client.begin.is_some(), client.failed.is_some());
+    client.begin.is_none()
+}
+
+#[test]
+fn so_is_one_that_later_batches_pass_while_its_receiver_is_cut_off() {
+    assert_eq!([0, 1, 10].map(|beyond| is_refused_after_a_cut(beyond, ms(0))), [false, true, true]);
+}
+
+/// Nothing records when each batch was committed, so the receiver hears the same as for a good position.
+#[test]
+#[should_panic(expected = "known bug: a position beyond the head is taken")]
+fn and_if_those_had_waited_for_a_source_that_pushed_back() {
+    assert!(is_refused_after_a_cut(10, secs(2)), "known bug: a position beyond the head is taken");
 }
 
 #[test]

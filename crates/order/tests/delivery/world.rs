@@ -69,6 +69,8 @@ pub struct World {
     pub liars: BTreeMap<NodeId, Liar>,
     /// Keepers that are stuck at an old extent, and whether they count toward a quorum.
     pub stuck: BTreeMap<NodeId, (Extent, bool)>,
+    /// Whether the writer goes without word from its keepers.
+    pub halted: bool,
     /// Keepers whose reads never end.
     pub hung_disks: BTreeSet<NodeId>,
     /// The share of messages that are dropped, as when a queue is full.
@@ -116,6 +118,7 @@ impl World {
             events: Vec::new(),
             liars: BTreeMap::new(),
             stuck: BTreeMap::new(),
+            halted: false,
             hung_disks: BTreeSet::new(),
             drops: 0.0,
             frame_loss: 0.0,
@@ -216,8 +219,13 @@ impl World {
 
     /// The same for batches that were made at an earlier true time, but are dated by the writer's clock now.
     pub fn publish_made(&mut self, count: u64, len: usize, made: Duration) {
+        self.publish_dated(count, len, made, self.now);
+    }
+
+    /// The same, dated by the writer's clock at the true time `dated`.
+    pub fn publish_dated(&mut self, count: u64, len: usize, made: Duration, dated: Duration) {
         let Some(writer) = self.nodes.get(&self.log.writer) else { return };
-        let flight = self.log.commit(count, len, &self.mesh, writer.clock(self.now), made);
+        let flight = self.log.commit(count, len, &self.mesh, writer.clock(dated), made);
         self.input(self.log.writer, Input::Committed(flight.clone()));
         let fed: Vec<_> = self.fed().collect();
         for (node, batch) in fed.into_iter().flat_map(|node| flight.batches().map(move |batch| (node, batch)))
@@ -333,7 +341,9 @@ impl World {
 
     fn tell_of_log(&mut self, id: NodeId, Node { side, out, .. }: &mut Node) {
         match side {
-            Side::Source(source) if id == self.log.writer && out.now >= Time(0) + CLAIMING => {
+            Side::Source(source)
+                if id == self.log.writer && !self.halted && out.now >= Time(0) + CLAIMING =>
+            {
                 self.log.expire(self.now);
                 let writing = Writing {
                     epoch: self.log.epoch,

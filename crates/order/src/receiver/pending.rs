@@ -1,0 +1,84 @@
+//! A subscription whose start is not known yet, and whether a position lay beyond the head when it was given.
+
+use rankcast_wire::{
+    History, Outbox, Seq, Time,
+    api::{Start, Ticket},
+};
+
+use super::{clock::Clock, cursor::Cursor, horizon::Horizon};
+use crate::{
+    Head, Reading,
+    fetch::{ASK_LIFE, Owner},
+    heads::{LEAST_STOP, Resumption},
+};
+
+pub(super) struct Pending {
+    pub ticket: Ticket,
+    pub owner: Owner,
+    pub from: Start,
+    pub credit: u32,
+    /// The first nonce that was drawn after it was made.
+    pub nonce: u64,
+    /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
+    pub awaits_writer: bool,
+    made: Time,
+    /// Whether a fresh head has come since, and the log had reached its position by then.
+    pub answered: bool,
+    /// When the log was found to have reached its position, and when the source took the batch before.
+    pub reached: Option<Time>,
+    pub previous: Option<Reading>,
+    /// The end of a halt in which the log had not reached it.
+    halted: Option<Reading>,
+}
+
+impl Pending {
+    pub fn new(ticket: Ticket, owner: Owner, from: Start, credit: u32, nonce: u64, made: Time) -> Self {
+        let (awaits_writer, answered, reached, previous, halted) = Default::default();
+        Self { ticket, owner, from, credit, nonce, awaits_writer, made, answered, reached, previous, halted }
+    }
+
+    pub fn begin(&self, position: (Seq, History), out: &mut Outbox) -> Cursor {
+        Cursor::begin(self.ticket, self.owner, position, self.credit, out)
+    }
+
+    pub fn seq(&self) -> Option<Seq> {
+        match self.from {
+            Start::At(seq) | Start::After { next: seq, .. } => Some(seq),
+            Start::Now | Start::Oldest => None,
+        }
+    }
+
+    /// The history that it came with.
+    pub fn history(&self) -> History {
+        if let Start::After { history, .. } = self.from { history } else { 0 }
+    }
+
+    /// Takes a fresh head for a later nonce, once the log has reached its position.
+    pub fn answer(&mut self, head: &Head) {
+        self.answered |= head.clock.is_some() || !self.awaits_writer;
+        let short = Resumption::of(head).filter(|halt| Some(halt.next) < self.seq());
+        let halted = head.clock.zip(short).map(|(clock, halt)| Reading { time: halt.until, ..clock });
+        self.halted = halted.or(self.halted);
+    }
+
+    /// Whether the log, which has reached its position `seq`, did so only after it was made. Its reader then cannot have
+    /// had the batch before. None while that may yet be learnt.
+    pub fn was_ahead(&self, seq: Seq, horizon: &Horizon, clock: &Clock, now: Time) -> Option<bool> {
+        // A stop of the local clock that is too short to find must not get a good position refused.
+        let made = self.made + LEAST_STOP;
+        let reached = self.reached.unwrap_or(now);
+        // The log's history will refuse a wrong one that came with its own.
+        let is_vouched = self.history() != 0 && !self.awaits_writer;
+        if reached <= made || is_vouched || seq == 1 || horizon.gap(seq - 1).is_some() {
+            return Some(false);
+        }
+        let age = |reading: Option<Reading>| clock.age(reading?, now);
+        let ages = [self.previous, self.halted].map(age);
+        if self.answered && ages.iter().flatten().any(|&age| made + age < now) {
+            return Some(true);
+        }
+        let is_ageless =
+            self.previous.is_some_and(|it| !clock.may_tie(it.epoch) || now >= clock.silent_from());
+        (self.answered && (ages[0].is_some() || is_ageless) || now >= reached + ASK_LIFE).then_some(false)
+    }
+}
