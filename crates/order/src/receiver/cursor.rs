@@ -48,6 +48,8 @@ pub(super) struct Cursor {
     lease: Time,
     /// When the source was due to fall silent, as of the last advance.
     silent_from: Time,
+    /// When it was due to be in doubt, as of the same.
+    live_until: Time,
     behind: bool,
     /// Whether a batch has come for it with no current tie, and so perhaps after a stop of the local clock.
     pub awaits_tie: bool,
@@ -81,6 +83,7 @@ impl Cursor {
             state: None,
             lease: Time(0),
             silent_from: Time::NEVER,
+            live_until: Time::NEVER,
             behind: true,
             awaits_tie: false,
             goal: None,
@@ -105,13 +108,14 @@ impl Cursor {
         let silent = out.now >= clock.silent_from();
         // A receiver that was paused may hear the source again before it has noticed the silence.
         let slept = out.now >= std::mem::replace(&mut self.silent_from, clock.silent_from());
+        self.live_until = clock.live_until();
         if silent || slept {
             self.report(horizon.next, true, out);
         }
         if !silent {
             self.renew(out);
         }
-        if self.state.is_none() || self.awaits_tie {
+        if self.state.is_none() || self.awaits_tie || out.now >= self.live_until {
             self.report(horizon.next, silent, out);
         }
         if self.credit == 0 && self.moved.is_some_and(|moved| out.now >= moved + SATED) {
@@ -200,7 +204,7 @@ impl Cursor {
 
     /// Tells the client if its state has changed.
     fn report(&mut self, next: Seq, silent: bool, out: &mut Outbox) {
-        let in_doubt = silent || self.awaits_tie;
+        let in_doubt = silent || self.awaits_tie || out.now >= self.live_until;
         if in_doubt || self.position >= next {
             // After a silence or a lapse of ties it is behind until it has caught up.
             (self.behind, self.goal) = (in_doubt, None);
@@ -237,7 +241,7 @@ impl Cursor {
     /// When it must next [`Self::advance`], even if nothing arrives.
     pub fn deadline(&self) -> Option<Time> {
         let falls_behind = self.goal.filter(|_| !self.behind).map(|(_, set)| set + BEHIND);
-        earliest([falls_behind, self.held_until])
+        earliest([falls_behind, self.held_until, Some(self.live_until).filter(|_| !self.behind)])
     }
 
     fn send_with_history(&self, delivery: Delivery, out: &mut Outbox) {
@@ -284,7 +288,8 @@ mod tests {
 
     #[test]
     fn a_lease_counts_from_the_signing_and_not_from_the_hearing() {
-        assert_eq!(told(&mut live(), 1000, 3000), ["until 4500"]);
+        assert_eq!(told(&mut live(), 1000, 2999), ["until 4500"]);
+        assert_eq!(told(&mut live(), 1000, 3000), ["until 4500", "Behind"]);
         assert_eq!(told(&mut live(), 1000, 9000), ["Silent"]);
     }
 

@@ -42,7 +42,7 @@ fn an_uplink_that_holds_everything_for_a_minute_makes_nothing_look_fresh() {
     let late = world.subscribe("x", Start::Now);
     world.load(10, 100, secs(116));
     let client = &world.clients[x];
-    assert_eq!(client.states, [StreamState::Live, StreamState::Silent]);
+    assert_eq!(client.states, [StreamState::Live, StreamState::Behind, StreamState::Silent]);
     assert!(client.batches.len() > 500 && client.batches[10..].iter().all(|got| got.stale));
     assert_eq!(world.clients[late].begin, None);
     assert_eq!(world.alarms(), ["not_connected"; 2]);
@@ -258,7 +258,7 @@ fn a_dead_source_is_silent_although_its_keepers_speak() {
     world.run(secs(5));
     world.kill("s");
     world.run(ms(3600));
-    assert_eq!(world.clients[x].states, [StreamState::Live, StreamState::Silent]);
+    assert_eq!(world.clients[x].states, [StreamState::Live, StreamState::Behind, StreamState::Silent]);
     // A restarted receiver is handed the source's last heartbeat, which proves nothing.
     world.start("y");
     let y = world.subscribe("y", Start::Now);

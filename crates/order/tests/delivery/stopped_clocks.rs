@@ -562,7 +562,6 @@ fn a_reader_is_behind_from_when_a_stop_is_found_until_it_has_caught_up() {
 
 /// Nothing arrives that could show the stop.
 #[test]
-#[should_panic(expected = "known bug: live for over 2 s after a stop")]
 fn a_receiver_that_resumes_cut_off_is_not_live_for_long() {
     let mut world = World::new(&chain(), 1);
     let (x, node) = (world.subscribe("x", Start::At(1)), world.id("x"));
@@ -575,5 +574,5 @@ fn a_receiver_that_resumes_cut_off_is_not_live_for_long() {
     let early = world.clients[x].state();
     world.load(50, 100, ms(1300));
     assert_eq!(world.clients[x].state(), StreamState::Silent);
-    assert!(early != StreamState::Live, "known bug: live for over 2 s after a stop");
+    assert!(early != StreamState::Live, "live for over 2 s after a stop");
 }
