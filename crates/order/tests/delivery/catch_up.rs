@@ -54,7 +54,10 @@ fn a_region_cut_off_for_29_s_on_full_links_gets_everything() {
         assert!(world.wants_live("x"), "{rate} a second");
         for client in clients {
             let states = &world.clients[client].states;
-            assert_eq!(states[..4], [StreamState::Live, StreamState::Behind, StreamState::Silent, StreamState::Behind]);
+            assert_eq!(
+                states[..4],
+                [StreamState::Live, StreamState::Behind, StreamState::Silent, StreamState::Behind]
+            );
             assert_eq!(states.last(), Some(&StreamState::Live), "{rate} a second");
         }
         world.run(ms(10));

@@ -427,16 +427,22 @@ fn a_long_run_of_restarts_leaves_later_ages_no_looser_for_good() {
     );
 }
 
-/// The only keeper that is up stops, and then the source does, with no poll between. Returns whether every age holds.
+/// The only keeper that is up stops, and then the source does. Returns whether every age holds.
 fn ages_hold_after_stops_in_turn(keepers: Duration, sources: Duration) -> bool {
+    ages_hold_beside_a_lone_keeper(|world| {
+        for (node, span) in [("s-k1", keepers), ("s", sources)] {
+            world.stop(node, span);
+            world.run(span);
+        }
+    })
+}
+
+fn ages_hold_beside_a_lone_keeper(stops: impl Fn(&mut World)) -> bool {
     let mut world = World::new(&chain(), 1);
     ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
     world.load(50, 100, secs(3));
     KEEPERS[1..].iter().for_each(|keeper| world.kill(keeper));
-    for (node, span) in [("s-k1", keepers), ("s", sources)] {
-        world.stop(node, span);
-        world.run(span);
-    }
+    stops(&mut world);
     KEEPERS[1..].iter().for_each(|keeper| world.start(keeper));
     world.run(secs(3));
     world.start("x");
@@ -452,11 +458,58 @@ fn a_keeper_whose_own_clock_stopped_does_not_vouch_for_that_time() {
     assert!(ages_hold_after_stops_in_turn(secs(3), secs(2)));
 }
 
-/// To the two, that is the same as no stop at all.
+#[test]
+fn nor_does_one_that_stopped_for_just_as_long_as_the_source() {
+    assert!(ages_hold_after_stops_in_turn(secs(2), secs(2)));
+}
+
+#[test]
+fn nor_one_that_stopped_for_less_long_or_later() {
+    assert!(ages_hold_after_stops_in_turn(secs(1), secs(3)));
+    assert!(ages_hold_beside_a_lone_keeper(|world| {
+        for node in ["s", "s-k1"] {
+            world.stop(node, secs(2));
+            world.run(ms(2600));
+        }
+    }));
+}
+
+/// To every node, that is the same as no stop at all.
 #[test]
 #[should_panic(expected = "known bug: two stops hide each other")]
-fn nor_does_one_that_stopped_for_just_as_long_as_the_source() {
-    assert!(ages_hold_after_stops_in_turn(secs(2), secs(2)), "known bug: two stops hide each other");
+fn nor_one_that_stopped_together_with_the_source() {
+    let holds = ages_hold_beside_a_lone_keeper(|world| {
+        ["s", "s-k1"].iter().for_each(|node| world.stop(node, secs(2)));
+        world.run(secs(2));
+    });
+    assert!(holds, "known bug: two stops hide each other");
+}
+
+/// Ties from after the source's stop miss that, so the earlier ones must be mended.
+#[test]
+fn short_stops_of_the_receiver_count_beside_one_of_the_source() {
+    for (span, source_dies) in [(ms(80), false), (ms(20), false), (ms(80), true)] {
+        let mut world = World::new(&chain(), 1);
+        let waiting = world.subscribe("x", Start::Now);
+        world.run(secs(3));
+        world.publish(1, 100);
+        world.stop("s", secs(3));
+        world.run(secs(6));
+        if source_dies {
+            world.kill("s");
+        }
+        for _ in 0..25 {
+            world.stop("x", span);
+            world.run(ms(1200));
+        }
+        world.run(secs(3));
+        let x = world.subscribe("x", Start::At(1));
+        world.run(secs(1));
+        let got = &world.clients[x].batches[0];
+        assert!(got.age.unwrap().abs_diff(got.latency) < ms(200), "{:?} for {:?}", got.age, got.latency);
+        let told: Duration = world.clients[waiting].lost.iter().sum();
+        assert!(told + ms(200) > 25 * span, "batches that wait are told of only {told:?}");
+    }
 }
 
 /// No clock then spans the stop, so nothing can show it, or its length.
