@@ -81,10 +81,27 @@ there was nothing to compare, and batches that waited for a slow reader stayed t
 That costs a slow reader its waiting commands whenever a source and most of its keepers restart together, and below format 3 at every change of writer.
 While no fresh head comes at all, waiting batches keep their ages, since every outage would otherwise make them stale. A stop in that time is found when heads return.
 
-**Left.** Stops of the source and of a keeper between the same two polls cancel each other if they are about as long, and the two cannot tell that from no stop. It takes a second keeper in the head's majority, one that watched, to show it.
-That is the expected failure `nor_does_one_that_stopped_for_just_as_long_as_the_source`. In 800 runs of 25 random stops, restarts and cuts, most stops under 150 ms, three had an age too low, by 35 ms at most. The two that we traced were of this kind.
+**Stops in turn.** Stops of the source and of its only keeper cancelled each other if no poll lay between them, and without a majority polls were 10 s apart. Unequal ones did so in part: 1 s and 3 s were listed as 2.
+A source now polls when a keeper's link goes down, and again as soon as a poll has ended without a majority. That costs two small messages a second to each keeper, while the log is halted anyway.
 
-An offer that waits on its way while its publisher has had no reading for over 2 s can still look younger by one short stop. That is by reading, and has no test.
+**Short stops of a receiver added up,** which a tester found on real processes. Each head was held only against the last tie, and only a loss of over 0.1 s was mended. Current ties make up for that, but not across a stop of the source:
+after one of 3 s and 25 of 80 ms at the receiver, an age was 1.9 s too low. A head is now held against every tie that is kept, any provable loss is mended, and readers are told once the sum passes 0.1 s.
+A keeper's head is held against that keeper's earlier stamp. Going by the writer's clock there took the writer's own earlier stops for the receiver's, and left ages 4 s too high.
+Mending by only what is proved left them 23 ms too low after 25 stops, so the allowance for drift is added. The cost is a short `behind`, and a recall of unread batches, for each 0.1 s that is lost.
+
+**An offer that was dated by an old reading,** found by reading. Receivers count a short stop for what is dated up to 2 s after it, but a publisher whose replies were held up went by its last reading for longer.
+Both clients now date nothing more than 2 s past a reading. If that would cost over 0.1 s, the offer waits, and an empty request brings a new reading. Dating it early alone would have made
+every command stale that follows a stall of its own program. The cost is a round trip after such a stall, or up to 0.5 s with a source of an earlier release.
+
+**Left.** A stop of the source is still hidden by one of its only keeper at the same time, or within the half second from one poll to the next (`nor_one_that_stopped_together_with_the_source`). If they stop together, every clock that spans
+that time has stopped, so each node gets the same inputs as in a run with no stop. Only giving no age whenever a single keeper has watched would be right in both, and
+`ages_stay_tight_for_a_late_receiver_while_any_keeper_has_kept_running` demands one there. The same would then hold of two keepers that stop with the source.
+In 800 runs of 25 random stops, restarts and cuts, before these last fixes, three had an age too low, by 35 ms at most.
+
+Ages are also still too high after many restarts of keepers under jitter (`nor_more_in_all_than_one_answer_can_have`), since a stop could hide in it at each. A new run had only two or three answers to take the quickest from.
+While one is young and answers jitter, the source now polls every 50 ms, which is 40 polls for each restart. After 52 restarts with 20, 100 and 300 ms of jitter, a command from before the last 16 was up to
+0.27, 1.6 and 1.9 s too high in virtual time, and is now 0.06, 0.3 and 0.7 s (8 seeds each). Taking off the rest is what made ages too low above. The tester's case on real processes was not run again.
+
 Sources and receivers of earlier releases lack these fixes, and below format 3 only the earlier ties count.
 
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.

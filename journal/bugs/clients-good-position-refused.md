@@ -21,13 +21,30 @@ came back and passed it before its first fresh head came, and the reader began a
 as it has passed the position too. But no reader can have had a batch that the source took after the reader subscribed. So when the log reaches a position that
 has waited, the receiver fetches the batch before it, and refuses the position if that is younger than the subscription. Ages are upper bounds, so this refuses no good one.
 
+That left two more, both found by testers. An age runs from the handing over, so batches that had waited in a publisher through the outage looked old enough. And only a
+position beyond a keeper's fresh head was doubted: at a receiver that was cut off, the head plus 100 was taken, and 99 batches were skipped.
+
+Now every position is doubted that the log is not seen to reach within 0.1 s, unless it has a history, which shows the same. The 0.1 s also keeps a short stop of the receiver's clock from
+refusing a good one. And a writer's fresh heads say where the log stood when its epoch began or its latest halt ended, and when that was (`heads/resumption.rs`). A position
+beyond that, and given before then, is refused. The time is never later than the writer's last confirmation, as another writer may have committed more since.
+
 ## Cost
 
-While no source writes, a position that is wrong waits too. A good one that has waited takes one more fetch, and at most the life of a request.
+While no source writes, a position that is wrong waits too. A good one that is doubted takes a fresh head and one more fetch, and 3 s at most. Its batches are fetched meanwhile, as they may be about to expire.
+From topology format 3 a writer's fresh head is about 32 bytes longer. The two numbers go as stops that df1fb0e passes over, since it rejects a head with a new field.
 
-A wrong one is still taken, as it would be by subscribing a moment later, if the batch before it was handed to its publisher before the reader subscribed,
-or has no age in that time. From topology format 4 its history is still checked.
+## What is left
+
+A wrong position with no history is still taken if the batch before it was handed over before the reader subscribed, or has no age, and the writer's latest halt does not cover it. That takes a receiver that is
+cut off while the source pushes back, or through two halts, a halt in which the source's clock stood still, or a source below format 3.
+The receiver then hears the same as for a good position, since nothing records when each batch was committed. Refusing both would end subscribers that did nothing wrong, which was the first bug here.
+A time of commit for each flight would cure it. That is a new field in every stored header, which only format 4 could have, and there a saved position has its history already.
+
+## What was not enough
+
+How far the keepers have stored would bound a good position, but only where a majority answers during the outage, and only with a new field.
 
 ## Tests
 
-`keepers_that_lack_the_last_commits_leave_a_position_to_the_writer` and `a_position_that_only_later_batches_reach_is_refused`, in `crates/order/tests/delivery/subscriptions.rs`.
+In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the two after it.
+`and_if_those_had_waited_for_a_source_that_pushed_back` is the expected failure.

@@ -11,7 +11,11 @@ so one that comes after the last tie has lapsed makes its subscriptions behind t
 **Cost.** A short `behind` after each stop that is found or cannot be ruled out, which below format 3 includes a change of writer.
 Where nonces take a second more than the topology's delays allow for, ties lapse, and a busy stream goes between `live` and `behind` about once a second.
 
-**Left.** While nothing arrives at all, `silent` is still due by the stopped clock, so it comes up to 3.5 s after the resume. A batch that arrives after the last tie's lapse is not delivered as live.
-Only a shorter silence for all could end that, as nothing shows the stop. The expected failure is `a_receiver_that_resumes_cut_off_is_not_live_for_long`.
+**A receiver that resumed cut off** stayed `live` for up to 3.5 s, where df1fb0e promised 2. Nothing shows such a stop, so it looks like any cut. Every subscription is now `behind` once nothing that the source
+provably signed within a tie's life has come, and `silent` at 3.5 s as before. A shorter silence for all would have had readers fail safe at each takeover.
 
-**Tests.** `what_was_missed_over_a_stop_and_a_cut_does_not_come_as_live` and `a_reader_is_behind_from_when_a_stop_is_found_until_it_has_caught_up`, in `order/tests/delivery/stopped_clocks.rs`.
+**Cost of that.** An outage is told as `behind` 1.5 s before `silent`, and one of 2 to 3.5 s, which used to pass unseen, as a short `behind`. Four tests that list every state gained that one.
+`falling_behind` no longer counts a subscription that lacks nothing.
+
+**Tests.** `what_was_missed_over_a_stop_and_a_cut_does_not_come_as_live`, `a_reader_is_behind_from_when_a_stop_is_found_until_it_has_caught_up` and `a_receiver_that_resumes_cut_off_is_not_live_for_long`,
+in `order/tests/delivery/stopped_clocks.rs`.

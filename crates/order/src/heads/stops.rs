@@ -18,6 +18,10 @@ pub(crate) const MAX_STOPS: usize = 4;
 /// A keeper's first answers may be slow, also after an absence. For this long, which spans a few polls, it takes the others' word where theirs is tighter.
 /// From then on it goes by its own clock, since another may stop together with the source.
 const YOUTH: Duration = Duration::from_secs(2);
+/// Forty polls in that time leave a small part of the jitter, and are still a few kilobytes.
+const YOUNG_POLL_GAP: Duration = Duration::from_millis(50);
+/// Less than this is worn away by the allowance for drift within a youth.
+const LEAST_JITTER: Duration = Duration::from_millis(2);
 
 /// One run of a keeper, or a part of one between stops of its clock.
 #[derive(Clone, Copy)]
@@ -34,6 +38,8 @@ struct Run {
     /// When its [`YOUTH`] ends.
     settled: Time,
     offset: Offset,
+    /// Whether its latest answer was slower than its quickest by over [`LEAST_JITTER`].
+    jitters: bool,
 }
 
 /// A source's stops.
@@ -83,6 +89,7 @@ impl Stops {
                 last,
                 settled: now + YOUTH,
                 offset,
+                jitters: false,
             });
         }
         let run = &mut self.runs[place];
@@ -94,6 +101,7 @@ impl Stops {
         let between = self.found.iter().filter(|stop| run.last < stop.before && stop.before <= started);
         run.offset.explain(between.map(|stop| stop.lost).filter(|&lost| lost < Duration::MAX).sum());
         (run.last, run.ended) = (started, false);
+        run.jitters = stamp.within() > run.offset.transit + LEAST_JITTER;
         let is_young = started < run.settled;
         if is_young {
             run.offset.mark(now);
@@ -111,6 +119,13 @@ impl Stops {
         self.hand_on();
         self.runs.retain(|run| !run.ended || watched.is_some_and(|watched| run.since > watched));
         known.is_none() && self.watched.is_some()
+    }
+
+    /// How soon to poll again. A young run takes over the jitter of the quickest answers in its youth, so it needs many.
+    pub fn poll_gap(&self, now: Time) -> Duration {
+        let running = || self.runs.iter().filter(|run| !run.ended);
+        let is_loose = running().any(|run| now < run.settled) && running().any(|run| run.jitters);
+        if is_loose { YOUNG_POLL_GAP } else { WATCH }
     }
 
     /// Tells young runs what the others make of the time before their answers.

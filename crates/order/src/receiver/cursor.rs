@@ -28,11 +28,13 @@ const SATED: Duration = Duration::from_millis(50);
 /// How many batches are fetched for it before its client has shown its pace.
 const LEAST_AHEAD: u64 = 16;
 
-/// A subscription that has begun.
+/// A subscription whose start is known.
 pub(super) struct Cursor {
     pub ticket: Ticket,
     /// Whose share of the links its requests take.
     pub owner: Owner,
+    /// Whether its client has been told so. Until then it is only fetched for.
+    pub begun: bool,
     /// The next number to deliver.
     pub position: Seq,
     /// The log's up to there, as far as it is known.
@@ -65,16 +67,11 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    pub fn begin(
-        ticket: Ticket,
-        owner: Owner,
-        (position, history): (Seq, History),
-        credit: u32,
-        out: &mut Outbox,
-    ) -> Self {
-        let cursor = Self {
+    pub fn new(ticket: Ticket, owner: Owner, (position, history): (Seq, History), credit: u32) -> Self {
+        Self {
             ticket,
             owner,
+            begun: false,
             position,
             history,
             forked: false,
@@ -91,9 +88,12 @@ impl Cursor {
             ageless: None,
             moved: None,
             run: 0,
-        };
-        cursor.send_with_history(Delivery::Begin(position), out);
-        cursor
+        }
+    }
+
+    pub fn begin(&mut self, out: &mut Outbox) {
+        self.begun = true;
+        self.send_with_history(Delivery::Begin(self.position), out);
     }
 
     /// Delivers what it can, and returns the gaps that it passed.
@@ -281,7 +281,7 @@ mod tests {
     }
 
     fn live() -> Cursor {
-        let mut cursor = Cursor::begin(0, Owner::Node, (1, 0), 1, &mut Outbox::new(Lane::Mesh));
+        let mut cursor = Cursor::new(0, Owner::Node, (1, 0), 1);
         assert_eq!(told(&mut cursor, 0, 10), ["until 3500", "Live"]);
         cursor
     }

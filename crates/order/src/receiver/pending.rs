@@ -1,7 +1,7 @@
 //! A subscription whose start is not known yet, and whether a position lay beyond the head when it was given.
 
 use rankcast_wire::{
-    History, Outbox, Seq, Time,
+    History, Seq, Time,
     api::{Start, Ticket},
 };
 
@@ -37,8 +37,8 @@ impl Pending {
         Self { ticket, owner, from, credit, nonce, awaits_writer, made, answered, reached, previous, halted }
     }
 
-    pub fn begin(&self, position: (Seq, History), out: &mut Outbox) -> Cursor {
-        Cursor::begin(self.ticket, self.owner, position, self.credit, out)
+    pub fn cursor(&self, position: (Seq, History)) -> Cursor {
+        Cursor::new(self.ticket, self.owner, position, self.credit)
     }
 
     pub fn seq(&self) -> Option<Seq> {

@@ -85,7 +85,7 @@ impl Subscriptions {
                 Start::Oldest if horizon.oldest() == head.extent.next => (head.extent.next, history),
                 // The mark may be from a later head than this.
                 Start::Oldest => (horizon.oldest(), along(history.max(horizon.history_at_expiry()))),
-                // `advance` starts it.
+                // `start_positions` starts it.
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
                     pending.answer(head);
                     self.pending.push(pending);
@@ -107,8 +107,44 @@ impl Subscriptions {
                     continue;
                 }
             };
-            self.cursors.push(pending.begin(position, out));
+            let mut cursor = pending.cursor(position);
+            cursor.begin(out);
+            self.cursors.push(cursor);
         }
+    }
+
+    /// Starts or ends those whose positions the log has reached. Anything signed shows that, however old it is.
+    pub fn start_positions(
+        &mut self,
+        horizon: &Horizon,
+        clock: &Clock,
+        fetcher: &mut Fetcher<Seq>,
+        out: &mut Outbox,
+    ) {
+        self.pending.retain_mut(|pending| {
+            let Some(seq) = pending.seq().filter(|&seq| seq <= horizon.next) else { return true };
+            let was_ahead = pending.was_ahead(seq, horizon, clock, out.now);
+            if pending.reached.is_none() {
+                pending.reached = Some(out.now);
+                // It is fetched for even while in doubt, as its batches may be about to expire.
+                self.cursors.push(pending.cursor((seq, pending.history())));
+                if was_ahead.is_none() && pending.previous.is_none() {
+                    fetcher.want(seq - 1, Owner::Node, out.now + ASK_LIFE);
+                }
+            }
+            let Some(was_ahead) = was_ahead else { return true };
+            if was_ahead {
+                let reason = format!(
+                    "position {seq} was beyond the head when it was given, and would skip batches: \
+                     check that the position is from this stream and this deployment"
+                );
+                fail(pending.ticket, reason, out);
+                self.cursors.retain(|cursor| cursor.owner != pending.owner);
+                fetcher.release(pending.owner, ..);
+            }
+            self.cursors.iter_mut().filter(|it| it.owner == pending.owner).for_each(|it| it.begin(out));
+            false
+        });
     }
 
     /// The log has gone back to `next`, and its writer goes on from there.
@@ -137,6 +173,7 @@ impl Subscriptions {
             );
             out.event(Event::Alarm { kind: "log_diverged".into(), detail: reason.clone() });
             fail(ticket, reason, out);
+            self.pending.retain(|pending| pending.owner != owner);
             fetcher.release(owner, ..);
         }
     }
@@ -179,23 +216,7 @@ impl Subscriptions {
         routes: &Routes,
         out: &mut Outbox,
     ) {
-        // Anything signed shows that the log has reached a position, however old it is.
-        self.pending.retain(|pending| {
-            let Some(seq) = pending.seq().filter(|&seq| seq <= horizon.next) else { return true };
-            match pending.was_ahead(seq, horizon, clock, out.now) {
-                None => return true,
-                Some(false) => self.cursors.push(pending.begin((seq, pending.history()), out)),
-                Some(true) => {
-                    let reason = format!(
-                        "position {seq} was beyond the head when it was given, and would skip batches: \
-                         check that the position is from this stream and this deployment"
-                    );
-                    fail(pending.ticket, reason, out);
-                }
-            }
-            false
-        });
-        for cursor in &mut self.cursors {
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.begun) {
             for (seqs, cause) in cursor.advance(&self.store, fetcher, horizon, clock, out) {
                 if cause == GapCause::Expired {
                     self.seen.insert(seqs.clone());
@@ -227,17 +248,6 @@ impl Subscriptions {
     /// Whether batches from the live feed would only be evicted.
     pub fn overflows(&self) -> bool {
         self.overflows
-    }
-
-    /// Wants the batch before each position that is in doubt, once the log has reached it.
-    pub fn fetch_previous(&mut self, horizon: &Horizon, fetcher: &mut Fetcher<Seq>, now: Time) {
-        for pending in self.pending.iter_mut().filter(|pending| pending.reached.is_none()) {
-            let Some(seq) = pending.seq().filter(|&seq| seq <= horizon.next) else { continue };
-            pending.reached = Some(now);
-            if pending.previous.is_none() {
-                fetcher.want(seq - 1, Owner::Node, now + ASK_LIFE);
-            }
-        }
     }
 
     /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes.

@@ -629,3 +629,51 @@ fn a_receiver_that_resumes_cut_off_is_not_live_for_long() {
     assert_eq!(world.clients[x].state(), StreamState::Silent);
     assert!(early != StreamState::Live, "live for over 2 s after a stop");
 }
+
+/// How much too high a late receiver's age is, after 52 restarts of keepers whose links add up to `jitter` each way.
+/// The source has a `stop` before each.
+fn excess_after_restarts(seed: u64, jitter: Duration, stop: Duration) -> Duration {
+    let mut world = World::new(&chain(), seed);
+    world.run(secs(3));
+    for (restarts, keeper) in KEEPERS.iter().cycle().take(52).enumerate() {
+        world.stop("s", stop);
+        world.run(stop);
+        world.start(keeper);
+        for _ in 0..200 {
+            for node in KEEPERS.into_iter().chain(["s"]) {
+                let delay = jitter.mul_f64(world.rng.random());
+                world.liars.insert(world.id(node), Liar::Delays(delay));
+            }
+            world.run(ms(10));
+        }
+        if restarts == 35 {
+            world.publish(1, 100);
+        }
+    }
+    world.liars.clear();
+    world.run(secs(3));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(3));
+    let got = &world.clients[x].batches[0];
+    got.age.map_or(Duration::MAX, |age| age.saturating_sub(got.latency))
+}
+
+#[test]
+fn restarts_of_keepers_add_little_of_their_links_jitter_to_a_late_receivers_ages() {
+    for seed in 0..3 {
+        assert!(excess_after_restarts(seed, ms(20), ms(0)) < ms(100));
+        assert!(excess_after_restarts(seed, ms(300), ms(0)) < secs(1));
+        // No age is too low either.
+        excess_after_restarts(seed, ms(20), ms(50));
+        excess_after_restarts(seed, ms(300), ms(50));
+    }
+}
+
+/// A stop could hide in what is left of it at each restart.
+#[test]
+#[should_panic(expected = "known bug: jitter adds up")]
+fn nor_more_in_all_than_one_answer_can_have() {
+    let excess = (0..3).map(|seed| excess_after_restarts(seed, ms(300), ms(0))).max();
+    assert!(excess < Some(ms(300)), "known bug: jitter adds up to {excess:?}");
+}
