@@ -34,8 +34,9 @@ class Reading:
         self._changed = changed
         # With several streams, once a receiver has shown that none is misspelt, a deletion must not end it.
         self._several, self._accepted = len(cursors) > 1, False
-        # How many more receivers may turn it away before it is back at one that it left of its own accord.
-        self._detours = 0
+        # How many receivers have turned it away in a row. One may only have missed a topology.
+        self._refusals = 0
+        self._warned = False
         self._intake: Intake | None = None
         self._open_at = 0.0
         self._notices: deque[Event] = deque()
@@ -57,13 +58,19 @@ class Reading:
             return self._notice() if self._notices else self._read(batches)
         except Unavailable as error:
             self._lose(error)
+            # This one may take it when it is back, unless nothing shows that any would.
+            if self._accepted:
+                self._refusals = 0
         except Refused as error:
-            if not self._detours or (self._intake and self._intake.replied):
+            if self._refusals >= self._receivers.others or (self._intake and self._intake.replied):
                 self._silence([it for it in self._cursors.values() if it.state])
                 self.close()
                 raise
-            _log.warning("%s; trying the next receiver", error)
-            self._lose(error)
+            self._refusals += 1
+            self._go_to_next()
+            if not self._warned:
+                self._warned = True
+                _log.warning("%s; trying the next receiver", error)
         except BaseException:
             # Any call here could be cut short by a second signal.
             self._interrupted = True
@@ -102,7 +109,7 @@ class Reading:
         intake = self._intake
         while event := intake.poll(batches, self._all_live):
             self._receivers.served()
-            self._detours = 0
+            self._refusals, self._warned = 0, False
             if cursor := self._cursors.get(event.stream):
                 if news := cursor.advance(event):
                     return news
@@ -126,18 +133,14 @@ class Reading:
         dry = [stream for stream in silent if due and not intake.holds(stream)]
         stream = next((stream for stream in due if stream in dry), None)
         if stream and len(dry) == len(self._cursors):
-            self._try_others()
+            self._go_to_next()
         elif stream:
             split = Reading(self._receivers.copy(), [silent[stream]], self._headers, self._changed)
             split._several = split._accepted = True
-            split._try_others()
+            split._go_to_next()
             intake.left.append(stream)
             del self._cursors[stream]
             adopt(split)
-
-    def _try_others(self) -> None:
-        self._detours = self._receivers.others
-        self._go_to_next()
 
     def _go_to_next(self) -> None:
         self._open_at = clock_us() + self._receivers.failed() * 1e6
@@ -146,7 +149,6 @@ class Reading:
     def _lose(self, cause: Exception | str) -> None:
         # First, as the leases go with the call, and nothing else would end `live`.
         is_news = self._silence(list(self._cursors.values()))
-        self._detours = max(0, self._detours - 1)
         self._go_to_next()
         self._interrupted = False
         if is_news:

@@ -24,8 +24,10 @@ pub(super) struct Reading {
     several: bool,
     /// Whether a receiver has taken the subscription, so that no stream is misspelt.
     accepted: bool,
-    /// How many more receivers may turn it away before it is back at one that it left of its own accord.
-    detours: usize,
+    /// How many receivers have turned it away in a row. One may only have missed a topology, so it takes them all.
+    refusals: usize,
+    /// Whether a refusal has been logged since it was last taken.
+    warned: bool,
     call: Call,
     /// Events of the subscriber's own making.
     notices: VecDeque<Event>,
@@ -55,7 +57,8 @@ impl Reading {
             headers: false,
             as_of: Duration::ZERO,
             accepted: false,
-            detours: 0,
+            refusals: 0,
+            warned: false,
             call: Call::Due(Instant::now()),
             notices: VecDeque::new(),
         }
@@ -79,10 +82,19 @@ impl Reading {
             match read {
                 Ok(Some(event)) => return Ok(Step::Event(event)),
                 Ok(None) => {}
-                Err(Error::Unavailable(reason)) => self.lost(&reason),
-                Err(error) if self.detours > 0 && matches!(self.call, Call::Opening(_)) => {
-                    tracing::warn!("{error}; trying the next receiver");
-                    self.lost(&error.to_string());
+                Err(Error::Unavailable(reason)) => {
+                    // This one may take it when it is back, unless nothing shows that any would.
+                    self.refusals = if self.accepted { 0 } else { self.refusals };
+                    self.lost(&reason);
+                }
+                Err(error)
+                    if self.refusals < self.receivers.others() && matches!(self.call, Call::Opening(_)) =>
+                {
+                    if !std::mem::replace(&mut self.warned, true) {
+                        tracing::warn!("{error}; trying the next receiver");
+                    }
+                    self.refusals += 1;
+                    self.try_next();
                 }
                 Err(error) => {
                     // The leases go with the call, and a caller may read on.
@@ -115,7 +127,7 @@ impl Reading {
     async fn read(&mut self, batches: bool) -> Result<Option<Event>, Error> {
         if let Call::Opening(opening) = &mut self.call {
             self.call = Call::Open(Box::new(opening.await?));
-            (self.accepted, self.detours) = (true, 0);
+            (self.accepted, self.refusals, self.warned) = (true, 0, false);
         }
         let Call::Open(intake) = &mut self.call else { return Ok(None) };
         let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
@@ -163,25 +175,23 @@ impl Reading {
         let is_due = |cursor: &Cursor| intake.replied() >= cursor.stirred + STAY && is_dry(cursor);
         let index = self.cursors.iter().position(is_due).filter(|_| self.receivers.others() > 0)?;
         if self.cursors.iter().all(is_dry) {
-            self.try_others();
+            self.try_next();
             return None;
         }
         let cursor = self.cursors.remove(index);
         intake.leave(cursor.start.stream());
         let alone = Self::new(self.receivers.clone(), vec![cursor]);
         let mut split = Self { headers: self.headers, several: true, accepted: true, ..alone };
-        split.try_others();
+        split.try_next();
         Some(split)
     }
 
-    fn try_others(&mut self) {
+    fn try_next(&mut self) {
         self.call = Call::Due(Instant::now() + self.receivers.failed());
-        self.detours = self.receivers.others();
     }
 
     fn lost(&mut self, reason: &str) {
-        self.call = Call::Due(Instant::now() + self.receivers.failed());
-        self.detours = self.detours.saturating_sub(1);
+        self.try_next();
         for notice in self.cursors.iter_mut().filter_map(silence) {
             tracing::warn!(stream = notice.stream, "{reason}; trying again");
             self.notices.push_back(notice);

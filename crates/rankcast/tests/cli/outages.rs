@@ -122,6 +122,24 @@ async fn a_fallback_that_refuses_does_not_end_a_subscriber_whose_source_is_away(
 }
 
 #[tokio::test]
+async fn nor_one_whose_receiver_is_away() {
+    let mut grid = Grid::new();
+    grid.write("receiver-2/node.toml", "name = 'receiver-2'\n[api]\nsubscribe = []");
+    grid.start_all();
+    let mut subscriber = live(&grid, ["receiver-2", "receiver-1"], &["north"]).await;
+    grid.kill("receiver-1");
+    while next(&mut subscriber).await != SILENT {}
+    let event = timeout(Duration::from_secs(1), subscriber.next()).await;
+    assert!(event.is_err(), "{event:?}");
+    // Nothing shows that any receiver would take a new one.
+    let mut new = Subscriber::new(grid.endpoints(BOTH), [Start::Oldest("north".into())]);
+    timeout(PATIENCE, async { while new.next().await.is_ok() {} }).await.unwrap();
+    grid.start("receiver-1");
+    send(&grid, "source-1", "back");
+    assert_eq!(up_to_batch(&mut subscriber).await, ["back"]);
+}
+
+#[tokio::test]
 async fn a_subscriber_that_reads_on_after_a_refusal_is_not_left_live() {
     let grid = Grid::running();
     // It leads to receiver-1, and gives the stream another name in each reply that has a batch.

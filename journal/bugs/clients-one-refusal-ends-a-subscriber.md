@@ -1,0 +1,13 @@
+# One receiver's refusal ended a subscriber that listed others
+
+**How it showed.** Found by a tester, on real processes. A subscriber listed three receivers, and the second was cut off while its stream was renamed. When the first died, the second said that it takes no such stream.
+The subscriber exited after 80 of 279 batches, and never tried the third.
+
+**Cause.** A refusal at the opening was forgiven only after a move that the subscriber had made of its own accord.
+
+**Fix,** in both clients. It is final once every listed receiver has given one in a row. One that cannot be reached starts the count again, as it may take the subscription when it is back.
+For a subscriber that no receiver has taken yet it does not, so a misspelt stream is still an error while a receiver is down.
+
+**Cost.** A subscriber that was taken once, and that all others now refuse, is `silent` with a warning for as long as one listed receiver is away. A new one's error is that of the last receiver that it tried.
+
+**Tests.** `nor_one_whose_receiver_is_away` in `rankcast/tests/cli/outages.rs`, and its twin in Python's `test_outages.py`.
