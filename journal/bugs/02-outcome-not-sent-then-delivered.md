@@ -48,7 +48,11 @@ whose `open` had yet to come.
 
 A client never publishes if it checks after every opening, names no instance, and has a first offer that is undated or older than the
 check. Its error says what to change. No source can serve it and keep the answer true: if its bytes lead to a commit, so do the same bytes
-from two programs behind a proxy, one that checks and one whose offer stalled. Sparing only its second try has the same flaw, one try later.
+from two programs behind a proxy, one that checks and one whose offer stalled. That holds for any rule, since such a client echoes nothing that the source has said: all that it sends
+but the checks could have been sent before them by a program that is now dead.
+
+Sparing only its second try was built. The client then published, and `nor_after_a_second_such_check` had its offer committed after the answer. Keeping the refused offer, and committing it when the same
+instance opens again, would come before the next check. It was not built: that opening may have stalled too, and our own clients would then be exposed.
 The halt was chosen over the wrong answer. No released client or command does this, as each checks once.
 `a_client_that_names_no_instance_and_dates_no_offer_may_check_at_every_opening` is an expected failure.
 
@@ -73,7 +77,7 @@ instance, and checks once, may have to reconnect once.
 other side. The hole has
 `an_offer_from_before_a_fencing_is_not_sent_when_its_source_is_the_writer_again`, in virtual time. A test on real processes, which
 paused the source with its queue full, passed 5 times of 5 without the fix, and was dropped.
-The proxy has `nor_after_a_check_that_names_no_instance_and_shares_its_connection` and
+The proxy has `nor_after_a_check_that_names_no_instance_and_shares_its_connection`, the one after it, and
 `an_offer_that_may_be_older_than_such_a_check_takes_a_new_call`. The table's tests are in the service's `connection.rs` and `sessions.rs`.
 
 ## What was not enough

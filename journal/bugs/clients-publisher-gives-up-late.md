@@ -18,15 +18,27 @@ had pushed back for that long. `--timeout 10s` now takes 10.01 s.
 
 A batch that is on offer when the time is up is in doubt, where a few more seconds might have settled it.
 
-## What is left
+## Short timeouts
 
-The first try is never cut short, since a source that pushes back serves. So a timeout under 3 s may be overrun, and may leave no time
-for a standby. `so_does_one_with_a_short_timeout` is an expected failure in Rust and in Python.
+A timeout under 3 s was still overrun, and left no time for a standby: for 2 s, a source without keepers sent the same bytes as one that pushes back, and a paused one took 3 s to notice.
 
-No change to the clients alone can cure it. For 2 s, a source without keepers sends the same bytes as one that pushes back, and
-`a_source_that_pushes_back_is_not_taken_for_a_lost_one` rightly demands that even a timeout of zero waits for that. A source could say when it
-pushes back, which would be a new field. Even it cannot tell lost keepers from far ones in less than a few round trips. That was not built.
+A publisher now takes a quiet source for lost within its timeout, or half of that if it lists another. It passes that on as `patience_ms`, and the source ends a call that it owes an answer once no majority
+of its keepers has confirmed it for so long. Keepers do that ten times a second however far they are, so neither distance nor a queue looks like a loss.
+
+The least is 1 s, since a sound source sends only twice a second and the log gives a keeper as long. So a timeout under 1 s takes about 1.1 s. Zero keeps its meaning, which is no second try.
+
+The cost is that a publisher with a short timeout now gives up on a stall that it used to sit out, and with a standby listed, one of under 6 s moves on sooner. A source of an earlier release still takes 2 s to say that it has no keepers.
+
+## It also gave up on a source that served
+
+Found by a tester, on real processes. After one reset of its connection, `publish` of a long file at 10 batches a second ended at 68 committed, while the source went on to deliver 324.
+The new call's opening waited behind the publisher's own 256 earlier offers, and that wait counted against the timeout.
+
+A source now says that it is `busy` when it owes a call an answer and has committed something since its last pause, also before `opened` if the call sets `progress`. A call's time up to then does not count.
+It is not set back to zero, or a batch that is refused at every try would wait for ever. Nor would the keepers' word do, which a log on full disks still gets.
+
+The cost is three new fields in the API, and a counter, `confirmations`. With a source of an earlier release the bug stays.
 
 ## Tests
 
-`a_publisher_gives_up_on_time_when_its_source_has_no_keepers`, in Rust and in Python.
+`a_publisher_gives_up_on_time_when_its_source_has_no_keepers` and the three after it, in Rust and in Python.

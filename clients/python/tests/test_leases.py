@@ -32,8 +32,8 @@ def subscribe(endpoint: Path) -> Iterator[Subscriber]:
 
 
 @pytest.fixture
-def hold(mesh: Mesh) -> Iterator[threading.Event]:
-    """Serves `held.sock`, which leads to receiver-1. While it is set, only pings are answered."""
+def hold(mesh: Mesh, request: pytest.FixtureRequest) -> Iterator[threading.Event]:
+    """Serves `held.sock`, which leads to receiver-1 by default. While it is set, only pings are answered."""
     holding, folder = threading.Event(), os.open(mesh.root, os.O_PATH)
     short = f"/proc/self/fd/{folder}"
 
@@ -60,7 +60,7 @@ def hold(mesh: Mesh) -> Iterator[threading.Event]:
         socket.create_server(f"{short}/held.sock", family=socket.AF_UNIX) as listener,
         socket.socket(socket.AF_UNIX) as node,
     ):
-        node.connect(f"{short}/receiver-1/api.sock")
+        node.connect(f"{short}/{getattr(request, 'param', 'receiver-1')}/api.sock")
         os.close(folder)
         threading.Thread(target=replies, args=[listener, node], daemon=True).start()
         yield holding
@@ -83,6 +83,19 @@ def test_replies_that_are_held_up_keep_nothing_live(mesh: Mesh, hold: threading.
         hold.clear()
         least, batch = time.monotonic() - committed, next(subscriber)
         assert isinstance(batch, Batch) and batch.stale and batch.age and batch.age >= least
+
+
+@pytest.mark.parametrize("hold", ["source-1"], indirect=True)
+def test_a_publisher_dates_no_batch_by_an_old_reading(mesh: Mesh, hold: threading.Event) -> None:
+    """A short stop of the source's clock since that reading would be missing from the batch's age."""
+    with subscribe(mesh / "receiver-1") as subscriber, Publisher("test", [mesh / "held.sock"]) as publisher:
+        hold.set()
+        time.sleep(2.5)
+        receipt = publisher.send(b"command")
+        threading.Timer(1, subscriber.close).start()
+        early = [event for event in subscriber if isinstance(event, Batch)]
+        hold.clear()
+        assert (early, receipt.result()) == ([], 1)
 
 
 def test_a_reader_that_is_away_for_longer_than_a_lease_stays_live(mesh: Mesh) -> None:

@@ -1,6 +1,7 @@
 """A subscriber is told of every silence, and one stream's trouble is not another's."""
 
 import contextlib
+import signal
 import subprocess
 import threading
 import time
@@ -22,7 +23,11 @@ from rankcast import (
     State,
     StateChange,
     Subscriber,
+    Unavailable,
+    Unknown,
 )
+from rankcast import rankcast_pb2 as pb
+from rankcast._publisher import _Call
 
 PATIENCE = 60
 two_streams = pytest.mark.parametrize("mesh", [["--streams", "2"]], indirect=True)
@@ -127,7 +132,6 @@ def test_a_publisher_gives_up_on_time_when_its_source_has_no_keepers(mesh: Mesh)
         assert 4.4 < time.monotonic() - began < 6
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known bug: a short timeout is overrun")
 def test_so_does_one_with_a_short_timeout(mesh: Mesh) -> None:
     send(mesh, "source-1", b"first")
     with Publisher("test", [mesh / "source-1"], give_up_after=0.5) as publisher:
@@ -136,6 +140,69 @@ def test_so_does_one_with_a_short_timeout(mesh: Mesh) -> None:
         with pytest.raises(Error):
             publisher.send(b"second").result()
         assert time.monotonic() - began < 1.5
+
+
+def test_a_short_timeout_leaves_time_for_a_standby(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    with Publisher("short", [mesh / "source-1", mesh / "standby-1"], give_up_after=2.8) as publisher:
+        subprocess.run([RANKCAST, "takeover", mesh / "standby-1"], check=True)
+        send(mesh, "standby-1", b"second")
+        mesh.nodes["source-1"].send_signal(signal.SIGSTOP)
+        assert publisher.send(b"third").result() == 3
+
+
+@pytest.mark.parametrize("mesh", [["--rate", "20"]], indirect=True)
+def test_a_publisher_that_reconnects_waits_behind_its_own_offers(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    with Publisher("bulk", [mesh / "source-1"], give_up_after=4) as publisher:
+        receipts = [publisher.send(bytes(48_000)) for _ in range(180)]
+        receipts[40].result()
+        assert publisher._call
+        publisher._call.close()
+        assert receipts[-1].result() == 181
+
+
+def test_a_fallback_that_refuses_does_not_end_a_subscriber_whose_receiver_is_away(mesh: Mesh) -> None:
+    mesh.kill("receiver-2")
+    (mesh / "receiver-2/node.toml").write_text("name = 'receiver-2'\n[api]\nsubscribe = []")
+    mesh.start("receiver-2")
+    with subscribe(mesh, ["receiver-2", "receiver-1"], Oldest("north")) as subscriber:
+        await_live(subscriber, "north")
+        send(mesh, "source-1", b"first")
+        assert up_to_batch(subscriber)[0] == b"first"
+        mesh.kill("receiver-1")
+        # Nothing shows that any receiver would take a new one.
+        with subscribe(mesh, ["receiver-1", "receiver-2"], Oldest("north")) as new, pytest.raises(Error):
+            list(new)
+        send(mesh, "source-1", b"back")
+        read = list[bytes]()
+        reader = threading.Thread(target=lambda: read.append(up_to_batch(subscriber)[0]))
+        reader.start()
+        time.sleep(1)
+        mesh.start("receiver-1")
+        reader.join()
+        assert read == [b"back"]
+
+
+def test_no_batch_is_offered_again_once_the_log_may_have_forgotten_it(
+    mesh: Mesh, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    true_reply = _Call.reply
+
+    def forgetful(call: _Call) -> pb.PublishReply:
+        """The answer is lost, and a thousand other temporary ids go by."""
+        reply = true_reply(call)
+        if reply.outcomes and not lost:
+            lost.append(reply)
+            raise Unavailable("cut off")
+        if reply.HasField("opened") and lost:
+            reply.opened.request, reply.opened.forgotten_below = 0, reply.opened.next
+        return reply
+
+    lost = list[pb.PublishReply]()
+    monkeypatch.setattr(_Call, "reply", forgetful)
+    with Publisher("tmp~a", [mesh / "source-1"]) as publisher, pytest.raises(Unknown, match="forgotten"):
+        publisher.send(b"command").result()
 
 
 def test_a_position_from_now_or_after_a_gap_has_a_history(mesh: Mesh) -> None:

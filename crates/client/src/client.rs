@@ -1,5 +1,7 @@
 //! Single calls to one node.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_stream::{Stream, StreamExt, wrappers::ReceiverStream};
@@ -7,6 +9,7 @@ use tonic::{Code, transport::Channel};
 
 use crate::{
     Endpoint, Error,
+    endpoint::TO_NOTICE,
     proto::{self, outcome, rankcast_client::RankcastClient},
 };
 
@@ -57,8 +60,14 @@ impl From<proto::Outcome> for Outcome {
 impl Client {
     /// Connects, with no retry.
     pub async fn connect(endpoint: &Endpoint) -> Result<Self, Error> {
-        let mut client =
-            Self(RankcastClient::new(endpoint.connect().await?).max_decoding_message_size(MAX_REPLY_BYTES));
+        Self::connect_with(endpoint, TO_NOTICE).await
+    }
+
+    pub(crate) async fn connect_with(endpoint: &Endpoint, to_notice: Duration) -> Result<Self, Error> {
+        let mut client = Self(
+            RankcastClient::new(endpoint.connect(to_notice).await?)
+                .max_decoding_message_size(MAX_REPLY_BYTES),
+        );
         // Under TLS 1.3, a client learns only from its first call that its certificate was rejected.
         if let Endpoint::Remote(..) = endpoint
             && let Err(Error::Unavailable(cause)) = client.describe().await

@@ -11,6 +11,10 @@ use rustix::time::{ClockId, clock_gettime};
 pub const INTERVAL: Duration = Duration::from_millis(500);
 /// Readings count for two rounds of at least this long. With [`INTERVAL`], a stop misleads for under 2 s.
 const ROUND: Duration = Duration::from_millis(750);
+/// Receivers count a short stop of a source's clock in the ages of what is dated up to this long after it.
+const READING_LIFE: Duration = Duration::from_secs(2);
+/// The most that a date is put back to stay within that. For more, a new reading is worth a round trip.
+const MOST_BACKDATED: Duration = Duration::from_millis(100);
 /// Two machines' clocks are taken to drift apart by at most one part in this many.
 const DRIFT: u32 = 5_000;
 
@@ -84,8 +88,23 @@ impl PeerClock {
     /// The least microseconds that the peer's clock shows when ours shows `time`.
     pub fn at_least(&self, time: Duration) -> u64 {
         let [last, this] = self.best.map(|reading| reading.at_least(time));
-        u64::try_from(last.max(this).as_micros()).unwrap_or(u64::MAX)
+        micros(last.max(this))
     }
+
+    /// The same for an offer, by no reading that is too old for it.
+    pub(crate) fn date(&self, made: Duration) -> u64 {
+        let [last, this] = self.best.map(|reading| reading.at_least(made).min(reading.shown + READING_LIFE));
+        micros(last.max(this))
+    }
+
+    /// Whether that is close enough.
+    pub(crate) fn can_date(&self, made: Duration) -> bool {
+        self.at_least(made) - self.date(made) <= micros(MOST_BACKDATED)
+    }
+}
+
+fn micros(time: Duration) -> u64 {
+    u64::try_from(time.as_micros()).unwrap_or(u64::MAX)
 }
 
 #[cfg(test)]
@@ -102,6 +121,16 @@ mod tests {
         assert_eq!([ms(5_000), ms(15_000)].map(|time| peer.at_least(time)), [54_999_000, 64_999_000]);
         peer.hear(61_000_000, ms(15_000));
         assert_eq!(peer.at_least(ms(15_000)), 64_999_000);
+    }
+
+    #[test]
+    fn an_offer_is_dated_at_most_2_s_after_a_reading() {
+        let mut source = PeerClock::new(0, ms(0));
+        assert_eq!((source.date(ms(2050)), source.can_date(ms(2050))), (2_000_000, true));
+        assert!(!source.can_date(ms(5000)));
+        // Its clock has stood still for 80 ms.
+        source.hear(4_920_000, ms(5000));
+        assert_eq!((source.date(ms(5000)), source.can_date(ms(5000))), (4_920_000, true));
     }
 
     #[test]

@@ -18,10 +18,12 @@ use crate::{
     watched::Watched,
 };
 
+/// How long it takes to notice a node that is paused or cut off, unless a publisher is in a hurry.
+pub(crate) const TO_NOTICE: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Pings keep a sound connection from falling quiet. Their answers may wait behind a slow line's data, so they have
 /// no time limit that matters: [`Watched`] notices a node that is paused or cut off.
-const PING_INTERVAL: Duration = Duration::from_secs(1);
+const PINGS_TO_NOTICE: u32 = 3;
 const PING_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Where a node listens.
@@ -59,7 +61,8 @@ impl Endpoint {
         Self::Local(path.into())
     }
 
-    pub(crate) async fn connect(&self) -> Result<Channel, Error> {
+    /// The connection fails once nothing has come for `to_notice`.
+    pub(crate) async fn connect(&self, to_notice: Duration) -> Result<Channel, Error> {
         let unusable = |error: transport::Error| {
             Error::Refused(format!(
                 "cannot use {self}: {}; check the address and the PEM files",
@@ -69,8 +72,8 @@ impl Endpoint {
         let connected = match self {
             Self::Local(path) => {
                 let path = path.clone();
-                let connector = tower::service_fn(move |_| connect_socket(path.clone()));
-                tuned(transport::Endpoint::from_static("http://localhost"))
+                let connector = tower::service_fn(move |_| connect_socket(path.clone(), to_notice));
+                tuned(transport::Endpoint::from_static("http://localhost"), to_notice)
                     .connect_with_connector(connector)
                     .await
             }
@@ -81,9 +84,11 @@ impl Endpoint {
                 let mut tcp = HttpConnector::new();
                 tcp.enforce_http(false);
                 tcp.set_nodelay(true);
-                tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-                let connector = tcp.map_response(|stream| TokioIo::new(Watched::new(stream.into_inner())));
-                let endpoint = tuned(endpoint).tls_config(tls.timeout(CONNECT_TIMEOUT)).map_err(unusable)?;
+                tcp.set_connect_timeout(Some(to_notice));
+                let connector = tcp
+                    .map_response(move |stream| TokioIo::new(Watched::new(stream.into_inner(), to_notice)));
+                let endpoint =
+                    tuned(endpoint, to_notice).tls_config(tls.timeout(CONNECT_TIMEOUT)).map_err(unusable)?;
                 endpoint.connect_with_connector(connector).await
             }
         };
@@ -110,22 +115,22 @@ impl fmt::Display for Endpoint {
     }
 }
 
-fn tuned(endpoint: transport::Endpoint) -> transport::Endpoint {
+fn tuned(endpoint: transport::Endpoint, to_notice: Duration) -> transport::Endpoint {
     endpoint
         .initial_stream_window_size(CALL_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_BYTES)
-        .http2_keep_alive_interval(PING_INTERVAL)
+        .http2_keep_alive_interval(to_notice / PINGS_TO_NOTICE)
         .keep_alive_timeout(PING_TIMEOUT)
         .keep_alive_while_idle(true)
 }
 
-async fn connect_socket(path: PathBuf) -> io::Result<TokioIo<Watched<UnixStream>>> {
+async fn connect_socket(path: PathBuf, to_notice: Duration) -> io::Result<TokioIo<Watched<UnixStream>>> {
     let socket = if Path::is_dir(&path) { path.join(SOCKET_FILE) } else { path };
     let stream = UnixStream::connect(&ShortPath::new(&socket)?).await?;
     // The usual buffer holds four batches, and on a busy machine each refill waits for two threads to be run.
     rustix::net::sockopt::set_socket_send_buffer_size(&stream, CALL_WINDOW as usize)?;
-    Ok(TokioIo::new(Watched::new(stream)))
+    Ok(TokioIo::new(Watched::new(stream, to_notice)))
 }
 
 /// Takes endpoints in turn, and pauses after each round in which none served.

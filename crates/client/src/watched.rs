@@ -15,20 +15,19 @@ use tokio::{
 
 /// The quiet is counted in ticks, so that a stop of this process, which sends no pings either, counts as one.
 const TICK: Duration = Duration::from_millis(100);
-/// A node that is paused or cut off is noticed within 3 s.
-const QUIET_TICKS: u32 = 30;
 
 pub(crate) struct Watched<S> {
     stream: S,
     ticks: Interval,
-    quiet: u32,
+    quiet: Duration,
+    limit: Duration,
 }
 
 impl<S> Watched<S> {
-    pub(crate) fn new(stream: S) -> Self {
+    pub(crate) fn new(stream: S, limit: Duration) -> Self {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        Self { stream, ticks, quiet: 0 }
+        Self { stream, ticks, quiet: Duration::ZERO, limit }
     }
 }
 
@@ -39,14 +38,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(context, buffer) {
-            self.quiet = 0;
+            self.quiet = Duration::ZERO;
             return Poll::Ready(read);
         }
-        while self.quiet < QUIET_TICKS {
+        while self.quiet < self.limit {
             ready!(self.ticks.poll_tick(context));
-            self.quiet += 1;
+            self.quiet += TICK;
         }
-        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "nothing came from it for 3 s")))
+        let problem = format!("nothing came from it for {} s", self.limit.as_secs_f64());
+        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, problem)))
     }
 }
 

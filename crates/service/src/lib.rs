@@ -7,6 +7,7 @@ mod calls;
 mod connection;
 mod lanes;
 mod listen;
+mod progress;
 mod publish;
 mod respites;
 mod sessions;

@@ -1,15 +1,9 @@
 //! The `Publish` call, and questions about a publisher.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use futures_util::{
-    StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
-use rankcast_client::{
-    clock,
-    proto::{self, outcome},
-};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use rankcast_client::proto::{self, outcome};
 use rankcast_node::{Handle, now};
 use rankcast_wire::{
     Counter, Epoch, Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER,
@@ -17,14 +11,14 @@ use rankcast_wire::{
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
     batch_hash, loaded_gap,
 };
-use tokio::time::timeout;
 use tonic::{Status, Streaming};
 
 use crate::{
     bundle::bundled,
     connection::Connection,
     lanes::{ask, failure, own_stream, submit},
-    sessions::Sessions,
+    progress::{Owed, Replies, with_progress},
+    sessions::{Session, Sessions},
 };
 
 // The client stands alone, so it has copies of these.
@@ -38,8 +32,6 @@ const MAX_OUTSTANDING: usize = 256;
 /// How many times a publisher should send its offers while a flight gathers.
 const BUNDLES_A_FLIGHT: u32 = 4;
 
-type Replies = BoxStream<'static, Result<proto::PublishReply, Status>>;
-
 pub async fn open(
     node: &Handle,
     sessions: &Sessions,
@@ -51,11 +43,30 @@ pub async fn open(
     let mut open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
     let publisher = Publisher::new(node, open.publisher.take().unwrap_or_default())?;
     may_open(&publisher.id).inspect_err(|_| sessions.respites.put_out(&publisher.id))?;
-    let offers = stream::iter([Ok(offers)]).chain(requests.map_ok(|request| request.offers));
+    let owed = Owed::new();
+    let (first, asked) = (Some(offers).filter(|offers| !offers.is_empty()), Arc::clone(&owed));
+    let offers = stream::iter(first.map(Ok)).chain(requests.map_ok(|request| request.offers));
+    let offers = offers.inspect_ok(move |offers| asked.asked(offers.len()));
     let (offers, reading) =
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
     let session = sessions.enter(&publisher.id, &open, connection, reading)?;
-    let entered = Arc::clone(&session);
+    let replies = answer(publisher, session, offers);
+    let replies = if open.progress { stream::once(replies).try_flatten().boxed() } else { replies.await? };
+    let patience = open.patience_ms.map(|ms| Duration::from_millis(ms.into()));
+    Ok(if open.clock || open.progress {
+        with_progress(replies, node.clone(), owed, patience)
+    } else {
+        replies
+    })
+}
+
+/// Finds where the publisher's numbering stands, and returns that and the outcomes of its offers.
+async fn answer(
+    publisher: Publisher,
+    session: Arc<Session>,
+    offers: impl Stream<Item = Result<proto::Offer, Status>> + Send + 'static,
+) -> Result<Replies, Status> {
+    let (node, entered) = (publisher.node.clone(), Arc::clone(&session));
     let offers = offers.map(move |offer: Result<_, Status>| entered.admit(offer?));
     let numbering = publisher.numbering().await?;
     let check_date = date_check(node.clone());
@@ -74,8 +85,7 @@ pub async fn open(
         .map_ok(|outcomes| proto::PublishReply { outcomes, ..Default::default() });
     let end =
         stream::iter([session]).filter_map(|session| async move { session.ended.get().cloned().map(Err) });
-    let replies = stream::iter([Ok(opened)]).chain(replies).chain(end).boxed();
-    Ok(if open.clock { with_clock(replies) } else { replies })
+    Ok(stream::iter([Ok(opened)]).chain(replies).chain(end).boxed())
 }
 
 /// A publisher dates offers by earlier readings of the source's clock. If that has stopped since, they would look
@@ -87,15 +97,6 @@ fn date_check(node: Handle) -> impl Fn(proto::Offer) -> Result<proto::Offer, Sta
         true => Err(Status::unavailable("the source's clock may have stood still")),
         false => Ok(offer),
     }
-}
-
-/// Adds the source's clock to each reply, and fills pauses with empty ones.
-fn with_clock(replies: Replies) -> Replies {
-    let next = |mut replies: Replies| async {
-        let reply = timeout(clock::INTERVAL, replies.next()).await.unwrap_or(Some(Ok(Default::default())))?;
-        Some((reply.map(|reply| proto::PublishReply { clock_us: Some(now().0), ..reply }), replies))
-    };
-    stream::unfold(replies, next).boxed()
 }
 
 /// Checks that the payloads are all that their publisher has committed.

@@ -46,6 +46,7 @@ counters! {
     // The log.
     Acknowledged "acknowledged" "Batches acknowledged to publishers",
     Flights "flights" "Flights that this source closed",
+    Confirmations "confirmations" "Times that a majority of the keepers confirmed this source as the writer, or committed for it",
     TurnedAway "turned_away" "Requests refused for a full queue, a gap in their numbers, or want of a writer",
     Resent "resent" "Log entries that a keeper lacked after they were sent to it",
     Copied "copied" "Log entries that this keeper copied from its peers",

@@ -7,6 +7,10 @@ INTERVAL_US = 500_000
 """How often each end of a call sends a reading of its clock."""
 # Readings count for two rounds of at least this long. With that interval, a stop misleads for under 2 s.
 _ROUND_US = 750_000
+# Receivers count a short stop of a source's clock in the ages of what is dated up to this long after it.
+_READING_LIFE_US = 2_000_000
+# The most that a date is put back to stay within that. For more, a new reading is worth a round trip.
+_MOST_BACKDATED_US = 100_000
 # Two machines' clocks are taken to drift apart by at most one part in this many.
 _DRIFT = 5_000
 
@@ -53,3 +57,8 @@ class PeerClock:
         """The least that the peer's clock shows when ours shows `at`."""
         last, this = self._best
         return max(0, _at_least(last, at), _at_least(this, at))
+
+    def date(self, made: int) -> int | None:
+        """The same for an offer, by no reading that is too old for it. None if that takes a new reading."""
+        date = max(0, *(min(_at_least(it, made), it[0] + _READING_LIFE_US) for it in self._best))
+        return date if self.at_least(made) - date <= _MOST_BACKDATED_US else None

@@ -20,13 +20,10 @@ _Reply = TypeVar("_Reply", bound=Message)
 _SERVICE = "/rankcast.v1.Rankcast/"
 _MAX_SOCKET_PATH = 107
 _WORTH_RETRYING = {"UNAVAILABLE", "UNKNOWN", "CANCELLED", "INTERNAL", "DEADLINE_EXCEEDED"}
+TO_NOTICE_MS = 3000
+"""How long it takes to notice a node that is paused or cut off, unless a publisher is in a hurry."""
 _OPTIONS = [
-    # Notice a node that is paused or cut off within a few seconds.
-    ("grpc.keepalive_time_ms", 1000),
-    ("grpc.keepalive_timeout_ms", 2000),
-    ("grpc.http2.ping_timeout_ms", 2000),
     ("grpc.http2.max_pings_without_data", 0),
-    ("grpc.min_reconnect_backoff_ms", 3000),
     # A fixed window bounds what a stalled reader holds.
     ("grpc.http2.bdp_probe", 0),
     ("grpc.http2.lookahead_bytes", 2 << 20),
@@ -86,8 +83,15 @@ class Owner:
 class Connection:
     """Calls to one node, which fail with this package's errors. Only `stream` is not for the main thread."""
 
-    def __init__(self, endpoint: Endpoint) -> None:
+    def __init__(self, endpoint: Endpoint, to_notice_ms: int = TO_NOTICE_MS) -> None:
         self._endpoint = endpoint
+        self._options = [
+            *_OPTIONS,
+            ("grpc.keepalive_time_ms", to_notice_ms // 3),
+            ("grpc.keepalive_timeout_ms", to_notice_ms * 2 // 3),
+            ("grpc.http2.ping_timeout_ms", to_notice_ms * 2 // 3),
+            ("grpc.min_reconnect_backoff_ms", to_notice_ms),
+        ]
         self._folder: int | None = None
         self._owner = Owner()
         self._channel = shielded(self._connect)
@@ -96,8 +100,8 @@ class Connection:
         endpoint = self._endpoint
         if isinstance(endpoint, Remote):
             pem = [Path(file).read_bytes() for file in (endpoint.ca, endpoint.key, endpoint.certificate)]
-            return grpc.secure_channel(endpoint.address, grpc.ssl_channel_credentials(*pem), _OPTIONS)
-        options = [*_OPTIONS, ("grpc.default_authority", "localhost")]
+            return grpc.secure_channel(endpoint.address, grpc.ssl_channel_credentials(*pem), self._options)
+        options = [*self._options, ("grpc.default_authority", "localhost")]
         return grpc.insecure_channel(f"unix:{quote(self._socket(Path(endpoint)))}", options)
 
     def _socket(self, path: Path) -> bytes:
@@ -172,8 +176,8 @@ class Rotation:
     def copy(self) -> "Rotation":
         return Rotation(self._endpoints)
 
-    def connect(self) -> Connection:
-        return Connection(self._endpoints[0])
+    def connect(self, to_notice_ms: int = TO_NOTICE_MS) -> Connection:
+        return Connection(self._endpoints[0], to_notice_ms)
 
     def served(self) -> None:
         self._failures = 0

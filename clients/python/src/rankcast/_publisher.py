@@ -19,18 +19,21 @@ from typing import Self
 from . import rankcast_pb2 as pb
 from ._client import read_outcome
 from ._clock import PeerClock, clock_us
-from ._endpoint import Connection, Endpoint, Owner, Rotation
+from ._endpoint import TO_NOTICE_MS, Connection, Endpoint, Owner, Rotation
 from ._errors import NotSent, Refused, Unavailable, Unknown, unexpected
 from ._receipt import Callbacks, Receipt
 from ._threads import Condition, Cue, shielded, start_thread
 
 MAX_BATCH_BYTES = 49_152
 
-# How long a source may owe an answer before the next one is tried. A busy source is slow to answer,
-# so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
+# How long a source may owe an answer, and not say that it is busy, before the next one is tried. Earlier
+# releases never say so, so this only catches one that hangs. Pings catch a lost one, and one
+# without keepers says so.
 _PATIENCE = 30
-# How long it may take to notice that a source is lost or has no keepers. Before that, one served.
-_TO_NOTICE_US = 3_000_000
+# A sound source, or its keepers, may be quiet for nearly this long on a busy machine.
+_LEAST_TO_NOTICE_MS = 1000
+# After this long, a source says by itself that it has no keepers, and which are missing.
+_SOURCES_PATIENCE_MS = 2000
 _BUNDLE_BYTES = 512 << 10
 # So many of the largest batches fit in a request.
 _REQUEST_BATCHES = 20
@@ -51,31 +54,46 @@ class _Pending:
 class _Call:
     """One `Publish` call. It cuts itself off when an answer is overdue, or no time is left."""
 
-    def __init__(self, connection: Connection, opening: pb.Open, time_left: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        opening: pb.Open,
+        time_left: Callable[[], float],
+        excuse: Callable[[int], None],
+    ) -> None:
+        """`excuse` is told when the source says that it is busy, and when this call began."""
+        self._excuse, self._began_us = excuse, clock_us()
         self._connection = connection
         self._time_left = time_left
-        self._offers: queue.SimpleQueue[pb.Offer | None] = queue.SimpleQueue()
-        self._replies = connection.stream("Publish", self._requests(opening), pb.PublishReply)
-        self._sent, self._answered = 1, 0
-        self._overdue = False
+        self._offers: queue.SimpleQueue[_Pending | None] = queue.SimpleQueue()
+        self._sent, self._answered, self._busy = 1, 0, 0
+        self._overdue = self._ended = False
         # A source of release 0.3.0 does not show its clock.
         self._source_clock: PeerClock | None = None
-        self._closed = Cue()
+        self._closed, self._heard = Cue(), Cue()
+        self._replies = connection.stream("Publish", self._requests(opening), pb.PublishReply)
         start_thread("watch", self._watch)
 
     def send(self, pending: _Pending) -> None:
-        offer = pb.Offer()
-        offer.CopyFrom(pending.offer)
-        if self._source_clock:
-            offer.made_us = self._source_clock.at_least(pending.made_us)
         self._sent += 1
-        self._offers.put(offer)
+        self._offers.put(pending)
 
     def _requests(self, opening: pb.Open) -> Iterator[pb.PublishRequest]:
         """Bundles the offers that are waiting, since a message costs far more than its contents."""
         yield pb.PublishRequest(open=opening)
-        offers, size = [], 0
-        for offer in iter(self._offers.get, None):
+        offers, size = list[pb.Offer](), 0
+        for pending in iter(self._offers.get, None):
+            offer = pb.Offer()
+            offer.CopyFrom(pending.offer)
+            if source := self._source_clock:
+                if source.date(pending.made_us) is None:
+                    # A request with no offers asks for a reading.
+                    yield pb.PublishRequest()
+                while (made_us := source.date(pending.made_us)) is None:
+                    if self._ended:
+                        return
+                    self._heard.take()
+                offer.made_us = made_us
             offers.append(offer)
             size += offer.ByteSize()
             if size >= _BUNDLE_BYTES or self._offers.empty():
@@ -95,19 +113,25 @@ class _Call:
             self._source_clock.hear(reply.clock_us, clock_us())
         elif reply.HasField("clock_us"):
             self._source_clock = PeerClock(reply.clock_us, clock_us())
+        self._heard.give()
+        if reply.busy:
+            self._busy += 1
+            self._excuse(self._began_us)
         return reply
 
     def close(self) -> None:
         self._closed.give()
 
     def _watch(self) -> None:
-        answered, since = 0, time.monotonic()
+        progress, since = 0, time.monotonic()
         while not self._overdue and (left := self._time_left()) > 0:
             if self._closed.take(min(left, _PATIENCE / 10)):
                 break
-            if self._answered == self._sent or self._answered != answered:
-                answered, since = self._answered, time.monotonic()
+            if self._answered == self._sent or self._answered + self._busy != progress:
+                progress, since = self._answered + self._busy, time.monotonic()
             self._overdue = time.monotonic() - since > _PATIENCE
+        self._ended = True
+        self._heard.give()
         self._offers.put(None)
         self._connection.close()
 
@@ -123,11 +147,21 @@ class Publisher:
     def __init__(
         self, id: str, sources: Iterable[Endpoint], *, window: int = 256, give_up_after: float = 30
     ) -> None:
-        self._opening = pb.Open(publisher=pb.Publisher(id=id), instance=secrets.randbits(64), clock=True)
         self._sources = Rotation(sources)
+        # A quiet source is taken for lost in time to try another, if there is one. A limit of zero only rules
+        # out a second try.
+        share_ms = give_up_after * 1000 / (2 if self._sources.others else 1) or TO_NOTICE_MS
+        self._to_notice_ms = int(min(max(share_ms, _LEAST_TO_NOTICE_MS), TO_NOTICE_MS))
+        self._opening = pb.Open(
+            publisher=pb.Publisher(id=id),
+            instance=secrets.randbits(64),
+            clock=True,
+            progress=True,
+            patience_ms=self._to_notice_ms if self._to_notice_ms < _SOURCES_PATIENCE_MS else None,
+        )
         self._window = max(1, window)
         self._give_up_after = give_up_after
-        # When it started, or last had a batch committed.
+        # When it started, or last saw a source serve.
         self._progressed_us = clock_us()
         # While the opening or a batch waits for a source that serves: when it gives up, and the latest cause.
         self._failing: tuple[float, Unavailable] | None = None
@@ -136,6 +170,8 @@ class Publisher:
         self._owner.check_threads()
         self._lock = Condition()
         self._pending: deque[_Pending] = deque()
+        # Nothing that is on offer has a lower number in the stream.
+        self._least_seq = 0
         self._ended: str | None = None
         # The call that takes offers, and the latest, which may still be opening.
         self._call: _Call | None = None
@@ -250,15 +286,27 @@ class Publisher:
         while True:
             try:
                 with contextlib.ExitStack() as on_failure:
-                    self._latest = call = _Call(self._sources.connect(), self._opening, self._time_left)
+                    connection = self._sources.connect(self._to_notice_ms)
+                    self._latest = call = _Call(connection, self._opening, self._time_left, self._excuse)
                     on_failure.callback(call.close)
                     if self._ended is not None and not self._pending:
                         raise Unavailable(self._ended)
-                    last_request = call.reply().opened.request
+                    while not (reply := call.reply()).HasField("opened"):
+                        pass
+                    self._check_remembered(reply.opened)
                     on_failure.pop_all()
-                    return call, last_request
+                    return call, reply.opened.request
             except Unavailable as error:
                 self._back_off(error)
+
+    def _check_remembered(self, opened: pb.LastRequest) -> None:
+        """The log forgets idle temporary ids, and would take a retry under one for a new batch."""
+        with self._lock:
+            if not self._pending or not self._pending[0].in_doubt:
+                self._least_seq = opened.next
+            elif self._least_seq < opened.forgotten_below:
+                id = self._opening.publisher.id
+                raise Refused(f"the log has forgotten {id!r}, so a retry might be sent twice")
 
     def _back_off(self, error: Unavailable) -> None:
         """Waits before the next source is tried, or raises `error` if trying is of no use."""
@@ -269,7 +317,8 @@ class Publisher:
                 # The last try was cut short, and has less to say than the one before.
                 raise self._failing[1]
             made_us = self._pending[0].made_us if self._pending else 0
-            since_us = max(made_us, self._progressed_us, clock_us() - _TO_NOTICE_US)
+            # Any earlier wait than it takes to notice a failure was for a source that served.
+            since_us = max(made_us, self._progressed_us, clock_us() - TO_NOTICE_MS * 1000)
             self._failing = (
                 self._failing[0] if self._failing else since_us / 1e6 + self._give_up_after,
                 error,
@@ -280,6 +329,12 @@ class Publisher:
             self._warned = True
             _log.warning("%s; trying again", error)
         time.sleep(max(0, min(self._sources.failed(), self._time_left())))
+
+    def _excuse(self, called_us: int) -> None:
+        """The source has served through this call so far, so that time does not count."""
+        since_us, self._progressed_us = max(self._progressed_us, called_us), clock_us()
+        if self._failing:
+            self._failing = self._failing[0] + (self._progressed_us - since_us) / 1e6, self._failing[1]
 
     def _time_left(self) -> float:
         failing = self._failing
@@ -369,6 +424,7 @@ class Publisher:
             self._lock.notify_all()
         self._progressed_us, self._failing, self._warned = clock_us(), None, False
         self._opening.returns_after = outcome.request
+        self._least_seq = self._least_seq if seq is None else seq + 1
         self._sources.served()
         receipt.set_result(seq)
 

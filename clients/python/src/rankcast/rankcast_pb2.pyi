@@ -52,16 +52,20 @@ class PublishRequest(_message.Message):
     def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., offers: _Optional[_Iterable[_Union[Offer, _Mapping]]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ("publisher", "instance", "clock", "returns_after")
+    __slots__ = ("publisher", "instance", "clock", "returns_after", "progress", "patience_ms")
     PUBLISHER_FIELD_NUMBER: _ClassVar[int]
     INSTANCE_FIELD_NUMBER: _ClassVar[int]
     CLOCK_FIELD_NUMBER: _ClassVar[int]
     RETURNS_AFTER_FIELD_NUMBER: _ClassVar[int]
+    PROGRESS_FIELD_NUMBER: _ClassVar[int]
+    PATIENCE_MS_FIELD_NUMBER: _ClassVar[int]
     publisher: Publisher
     instance: int
     clock: bool
     returns_after: int
-    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., instance: _Optional[int] = ..., clock: bool = ..., returns_after: _Optional[int] = ...) -> None: ...
+    progress: bool
+    patience_ms: int
+    def __init__(self, publisher: _Optional[_Union[Publisher, _Mapping]] = ..., instance: _Optional[int] = ..., clock: bool = ..., returns_after: _Optional[int] = ..., progress: bool = ..., patience_ms: _Optional[int] = ...) -> None: ...
 
 class Offer(_message.Message):
     __slots__ = ("request", "payload", "valid_for_ms", "made_us")
@@ -76,16 +80,18 @@ class Offer(_message.Message):
     def __init__(self, request: _Optional[int] = ..., payload: _Optional[bytes] = ..., valid_for_ms: _Optional[int] = ..., made_us: _Optional[int] = ...) -> None: ...
 
 class PublishReply(_message.Message):
-    __slots__ = ("opened", "outcomes", "bundle_us", "clock_us")
+    __slots__ = ("opened", "outcomes", "bundle_us", "clock_us", "busy")
     OPENED_FIELD_NUMBER: _ClassVar[int]
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     BUNDLE_US_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
+    BUSY_FIELD_NUMBER: _ClassVar[int]
     opened: LastRequest
     outcomes: _containers.RepeatedCompositeFieldContainer[Outcome]
     bundle_us: int
     clock_us: int
-    def __init__(self, opened: _Optional[_Union[LastRequest, _Mapping]] = ..., outcomes: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ..., bundle_us: _Optional[int] = ..., clock_us: _Optional[int] = ...) -> None: ...
+    busy: bool
+    def __init__(self, opened: _Optional[_Union[LastRequest, _Mapping]] = ..., outcomes: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ..., bundle_us: _Optional[int] = ..., clock_us: _Optional[int] = ..., busy: bool = ...) -> None: ...
 
 class LastRequest(_message.Message):
     __slots__ = ("request", "next", "forgotten_below")

@@ -29,6 +29,7 @@ pub(super) struct Call {
     outcomes: std::vec::IntoIter<proto::Outcome>,
     /// A source of release 0.3.0 does not show its clock.
     source_clock: Option<PeerClock>,
+    asked_for_clock: bool,
     bundle: Vec<proto::Offer>,
     bundle_bytes: usize,
     /// The time between bundles that the source asks for, and when the next may leave.
@@ -36,33 +37,49 @@ pub(super) struct Call {
     due: Instant,
 }
 
+/// What a source says.
+pub(super) enum Heard {
+    Opened,
+    /// That of the oldest offer.
+    Outcome(proto::Outcome),
+    /// It owes an answer, and commits other batches meanwhile.
+    Busy,
+    Clock,
+}
+
 impl Call {
-    pub(super) async fn open(mut client: Client, open: proto::Open) -> Result<Self, Error> {
+    /// Makes the call, which takes no offer until it has [`Heard::Opened`].
+    pub(super) async fn start(mut client: Client, open: proto::Open) -> Result<Self, Error> {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let _ = requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() });
         let call = client.0.publish(UnboundedReceiverStream::new(outgoing)).await?;
-        let mut replies = call.into_inner();
-        let first = replies::next(&mut replies).await?;
-        let opened = first.opened.ok_or_else(|| Error::unexpected("no answer to `open`"))?;
-        let gap = Duration::from_micros(first.bundle_us.into());
-        let gap = if gap < LEAST_GAP { Duration::ZERO } else { gap.min(MOST_GAP) };
         Ok(Self {
-            opened,
+            opened: Default::default(),
             requests,
-            replies,
+            replies: call.into_inner(),
             outcomes: Vec::new().into_iter(),
-            source_clock: first.clock_us.map(|shown| PeerClock::new(shown, clock::now())),
+            source_clock: None,
+            asked_for_clock: false,
             bundle: Vec::new(),
             bundle_bytes: 0,
-            gap,
+            gap: Duration::ZERO,
             due: Instant::now(),
         })
+    }
+
+    /// Whether the source's clock has been read lately enough to date this batch. If not, it asks for a reading.
+    pub(super) fn can_date(&mut self, pending: &Pending) -> bool {
+        let can = self.source_clock.is_none_or(|source| source.can_date(pending.made));
+        if !std::mem::replace(&mut self.asked_for_clock, !can) && !can {
+            let _ = self.requests.send(Default::default());
+        }
+        can
     }
 
     /// Adds a batch to the bundle.
     pub(super) fn offer(&mut self, pending: &mut Pending) {
         pending.in_doubt += 1;
-        let made_us = self.source_clock.map(|source| source.at_least(pending.made));
+        let made_us = self.source_clock.map(|source| source.date(pending.made));
         self.bundle.push(proto::Offer { made_us, ..pending.offer.clone() });
         self.bundle_bytes += pending.offer.payload.len() + OFFER_BYTES;
         if self.bundle_bytes >= BUNDLE_BYTES {
@@ -86,17 +103,24 @@ impl Call {
             .send(proto::PublishRequest { open: None, offers: std::mem::take(&mut self.bundle) });
     }
 
-    /// The outcome of the oldest offer. This is cancel safe.
-    pub(super) async fn outcome(&mut self) -> Result<proto::Outcome, Error> {
-        loop {
-            if let Some(outcome) = self.outcomes.next() {
-                return Ok(outcome);
-            }
+    /// The next thing that the source says. This is cancel safe.
+    pub(super) async fn hear(&mut self) -> Result<Heard, Error> {
+        if self.outcomes.len() == 0 {
             let reply = replies::next(&mut self.replies).await?;
-            if let Some((source, shown)) = self.source_clock.as_mut().zip(reply.clock_us) {
-                source.hear(shown, clock::now());
+            if let Some(shown) = reply.clock_us {
+                let now = clock::now();
+                self.source_clock.get_or_insert(PeerClock::new(shown, now)).hear(shown, now);
+            }
+            if let Some(opened) = reply.opened {
+                let gap = Duration::from_micros(reply.bundle_us.into());
+                (self.opened, self.gap) =
+                    (opened, if gap < LEAST_GAP { Duration::ZERO } else { gap.min(MOST_GAP) });
+                return Ok(Heard::Opened);
+            } else if reply.busy {
+                return Ok(Heard::Busy);
             }
             self.outcomes = reply.outcomes.into_iter();
         }
+        Ok(self.outcomes.next().map_or(Heard::Clock, Heard::Outcome))
     }
 }

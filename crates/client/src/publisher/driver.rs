@@ -9,17 +9,27 @@ use std::{
 
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
-use super::{Committed, Pending, call::Call, random};
-use crate::{Client, Error, Outcome, clock, endpoint::Rotation, proto};
+use super::{
+    Committed, Pending,
+    call::{Call, Heard},
+    random,
+};
+use crate::{
+    Client, Error, Outcome, clock,
+    endpoint::{Rotation, TO_NOTICE},
+    proto,
+};
 
-/// How long a source may owe an answer before the next one is tried. A busy source is slow to answer,
-/// so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
+/// How long a source may owe an answer, and not say that it is busy, before the next one is tried. Earlier releases
+/// never say so, so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// How long it may take to notice that a source is lost or has no keepers. Any wait before that was for one that served.
-const TO_NOTICE: Duration = Duration::from_secs(3);
+/// A sound source, or its keepers, may be quiet for nearly this long on a busy machine.
+const LEAST_TO_NOTICE: Duration = Duration::from_secs(1);
+/// After this long, a source says by itself that it has no keepers, and which are missing.
+const SOURCES_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Driver {
     pub(super) sources: Rotation,
@@ -34,8 +44,10 @@ pub(super) struct Driver {
     committed: Option<u64>,
     /// Nothing that is on offer has a lower number in the stream.
     least_seq: u64,
-    /// When it started, or last had a batch committed, on [`clock::now`].
+    /// When it started, or last saw a source serve, on [`clock::now`].
     progressed: Duration,
+    /// When it began its latest call.
+    called: Duration,
     /// While the opening or a batch waits for a source that serves: when it gives up, and the latest cause.
     failing: Option<(Duration, Error)>,
     warned: bool,
@@ -60,6 +72,7 @@ impl Driver {
             committed: None,
             least_seq: 0,
             progressed: clock::now(),
+            called: clock::now(),
             failing: None,
             warned: false,
         }
@@ -68,15 +81,7 @@ impl Driver {
     /// Tries the sources in turn until one is the writer.
     pub(super) async fn open(&mut self) -> Result<Call, Error> {
         let call = loop {
-            let source = self.sources.current()?;
-            let open = proto::Open {
-                publisher: Some(self.publisher.clone()),
-                instance: self.instance,
-                clock: true,
-                returns_after: self.committed,
-            };
-            let open = async { Call::open(Client::connect(source).await?, open).await };
-            match self.in_time(open).await {
+            match self.call().await {
                 Ok(call) => break call,
                 Err(error) => self.back_off(error).await?,
             }
@@ -97,6 +102,33 @@ impl Driver {
             (self.failing, self.warned) = (None, false);
         }
         Ok(call)
+    }
+
+    /// Opens a call at the current source.
+    async fn call(&mut self) -> Result<Call, Error> {
+        self.called = clock::now();
+        let (source, to_notice) = (self.sources.current()?, self.to_notice());
+        let open = proto::Open {
+            publisher: Some(self.publisher.clone()),
+            instance: self.instance,
+            clock: true,
+            returns_after: self.committed,
+            progress: true,
+            patience_ms: (to_notice < SOURCES_PATIENCE).then_some(to_notice.as_millis() as u32),
+        };
+        let start = async { Call::start(Client::connect_with(source, to_notice).await?, open).await };
+        let mut call = timeout(self.patience(), start).await.map_err(|_| self.no_answer())??;
+        match self.answer(&mut call).await? {
+            None => Ok(call),
+            Some(_) => Err(Error::unexpected("no answer to `open`")),
+        }
+    }
+
+    /// How soon to take a quiet source for lost: in time to try another, if there is one. A limit of zero only rules
+    /// out a second try.
+    fn to_notice(&self) -> Duration {
+        let share = self.give_up_after / if self.sources.others() > 0 { 2 } else { 1 };
+        if share.is_zero() { TO_NOTICE } else { share.clamp(LEAST_TO_NOTICE, TO_NOTICE) }
     }
 
     /// Runs until the publisher is dropped and its batches are settled, or until it gives up.
@@ -137,6 +169,7 @@ impl Driver {
             self.queue.is_closed() && self.queue.is_empty()
         } else {
             let made = self.offered.front().map_or(Duration::ZERO, |oldest| oldest.made);
+            // Any wait before the last `TO_NOTICE` was for a source that served.
             let since = made.max(self.progressed).max(clock::now().saturating_sub(TO_NOTICE));
             let end = self.failing.take().map_or(since.saturating_add(self.give_up_after), |(end, _)| end);
             self.failing = Some((end, error.clone()));
@@ -168,19 +201,49 @@ impl Driver {
         }
     }
 
-    async fn in_time<T>(&self, answer: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        timeout(self.patience(), answer).await.map_err(|_| self.no_answer())?
+    /// The source has served through this call so far, so that time does not count. Returns when an answer is now due.
+    fn excuse(&mut self) -> Instant {
+        let since = std::mem::replace(&mut self.progressed, clock::now()).max(self.called);
+        if let Some((end, _)) = &mut self.failing {
+            *end = end.saturating_add(self.progressed.saturating_sub(since));
+        }
+        Instant::now() + self.patience()
+    }
+
+    /// The next outcome, or `None` for the call's opening.
+    async fn answer(&mut self, call: &mut Call) -> Result<Option<proto::Outcome>, Error> {
+        let mut due = Instant::now() + self.patience();
+        loop {
+            match timeout_at(due, call.hear()).await.map_err(|_| self.no_answer())?? {
+                Heard::Opened => return Ok(None),
+                Heard::Outcome(outcome) => return Ok(Some(outcome)),
+                Heard::Busy => due = self.excuse(),
+                Heard::Clock => {}
+            }
+        }
+    }
+
+    async fn outcome(&mut self, call: &mut Call) -> Result<proto::Outcome, Error> {
+        self.answer(call).await?.ok_or_else(|| Error::unexpected("a second answer to `open`"))
     }
 
     async fn exchange(&mut self, mut call: Call) -> Result<(), Error> {
         self.probe(&mut call).await?;
         self.repeat(&mut call).await?;
-        self.offered.iter_mut().for_each(|pending| call.offer(pending));
-        self.highest = self.highest.max(self.offered.back().map(|pending| pending.offer.request));
+        // How many of the last in `offered` have yet to be offered in this call.
+        let mut held = self.offered.len();
         let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
         let mut more = true;
         let mut overdue = std::pin::pin!(sleep(self.patience()));
         while more || !self.offered.is_empty() {
+            let first_held = self.offered.len().saturating_sub(held);
+            for pending in self.offered.range_mut(first_held..) {
+                if !call.can_date(pending) {
+                    break;
+                }
+                call.offer(pending);
+                (held, self.highest) = (held - 1, self.highest.max(Some(pending.offer.request)));
+            }
             // What is queued already joins the bundle.
             let due = self.queue.is_empty().then(|| call.send_if_due()).flatten();
             if let Some(due) = due.filter(|&due| due != bundle_due.deadline()) {
@@ -188,23 +251,26 @@ impl Driver {
             }
             tokio::select! {
                 biased;
-                outcome = call.outcome() => {
-                    let settled = self.settle(outcome?);
-                    // Its number may be another program's, and then those behind it were next in turn.
-                    if matches!(settled, Err(Error::Refused(_))) && self.offered.len() > 1 {
-                        self.offered[0].in_doubt += 1;
+                heard = call.hear() => match heard? {
+                    Heard::Busy => overdue.as_mut().reset(self.excuse()),
+                    Heard::Opened | Heard::Clock => {}
+                    Heard::Outcome(outcome) => {
+                        let settled = self.settle(outcome);
+                        // Its number may be another program's, and then those behind it were next in turn.
+                        if matches!(settled, Err(Error::Refused(_))) && self.offered.len() > 1 {
+                            self.offered[0].in_doubt += 1;
+                        }
+                        settled?;
+                        overdue.as_mut().reset(Instant::now() + PATIENCE);
                     }
-                    settled?;
-                    overdue.as_mut().reset(Instant::now() + PATIENCE);
-                }
+                },
                 pending = self.queue.recv(), if more => match pending {
-                    Some(mut pending) => {
+                    Some(pending) => {
                         if self.offered.is_empty() {
                             overdue.as_mut().reset(Instant::now() + PATIENCE);
                         }
-                        self.highest = Some(pending.offer.request);
-                        call.offer(&mut pending);
                         self.offered.push_back(pending);
+                        held += 1;
                     }
                     None => more = false,
                 },
@@ -223,7 +289,7 @@ impl Driver {
         let Some(last) = last else { return Ok(()) };
         call.offer(last);
         call.send();
-        match self.in_time(call.outcome()).await?.into() {
+        match self.outcome(call).await?.into() {
             Outcome::Committed(_) => Ok(()),
             Outcome::NotSent { retry: false, .. } => Err(self.shared_id()),
             Outcome::NotSent { reason, .. } | Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
@@ -240,7 +306,7 @@ impl Driver {
             call.send();
         }
         for _ in 0..count {
-            let outcome = self.in_time(call.outcome()).await?;
+            let outcome = self.outcome(call).await?;
             self.settle(outcome)?;
         }
         Ok(())

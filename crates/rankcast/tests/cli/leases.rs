@@ -50,11 +50,11 @@ async fn comes_aged(subscriber: &mut Subscriber, committed: Instant) {
     }
 }
 
-/// Serves `held.sock`, which leads to receiver-1. While the flag is set it holds back replies, but not
+/// Serves `held.sock`, which leads to a node. While the flag is set it holds back replies, but not
 /// the answers to pings, so no timeout of the connection's can stand in for a lease.
-fn hold_replies(grid: &Grid) -> watch::Sender<bool> {
+fn hold_replies(grid: &Grid, node: &str) -> watch::Sender<bool> {
     let [near, far] =
-        ["held.sock", "receiver-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
+        ["held.sock", &format!("{node}/api.sock")].map(|name| ShortPath::new(&grid.path(name)).unwrap());
     let (listener, (hold, holding)) = (UnixListener::bind(&near).unwrap(), watch::channel(false));
     tokio::spawn(async move {
         let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
@@ -105,7 +105,7 @@ async fn a_receiver_that_is_paused_just_before_it_would_report_a_silence() {
 #[tokio::test]
 async fn replies_that_are_held_up_keep_nothing_live_and_make_nothing_young() {
     let mut grid = Grid::running();
-    let hold = hold_replies(&grid);
+    let hold = hold_replies(&grid, "receiver-1");
     let mut subscriber =
         Subscriber::new([Endpoint::local(grid.path("held.sock"))], [Start::Oldest("north".into())]);
     reaches(&mut subscriber, LIVE).await;
@@ -123,10 +123,29 @@ async fn replies_that_are_held_up_keep_nothing_live_and_make_nothing_young() {
     comes_aged(&mut subscriber, committed).await;
 }
 
+/// A short stop of the source's clock since the last reading would be missing from the batch's age.
+#[tokio::test]
+async fn a_publisher_dates_no_batch_by_an_old_reading() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let hold = hold_replies(&grid, "source-1");
+    let publisher = Publisher::builder("test", [Endpoint::local(grid.path("held.sock"))]);
+    let mut publisher = publisher.open().await.unwrap();
+    let mut subscriber = Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Now("north".into())]);
+    reaches(&mut subscriber, LIVE).await;
+    hold.send(true).unwrap();
+    sleep(Duration::from_millis(2500)).await;
+    let receipt = publisher.send("command".into(), None).await.unwrap();
+    let arrives = async { while !matches!(next(&mut subscriber).await, Kind::Batch(_)) {} };
+    assert!(timeout(Duration::from_secs(1), arrives).await.is_err(), "it was sent with no new reading");
+    hold.send(false).unwrap();
+    assert_eq!(receipt.await.unwrap().seq, Some(2));
+}
+
 #[tokio::test]
 async fn the_command_ends_live_by_itself() {
     let grid = Grid::running();
-    let hold = hold_replies(&grid);
+    let hold = hold_replies(&grid, "receiver-1");
     let mut command = grid.spawn("subscribe held.sock --stream north --from oldest --format json");
     let lines = BufReader::new(command.0.stdout.take().unwrap()).lines();
     let mut events = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());

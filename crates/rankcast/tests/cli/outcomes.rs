@@ -21,7 +21,7 @@ use tokio::{
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Code, Status, Streaming, transport::Channel};
 
-use crate::grid::{Grid, PATIENCE};
+use crate::grid::{Grid, PATIENCE, noise};
 
 /// A connection for plain gRPC.
 pub async fn channel(grid: &Grid, socket: &str) -> Channel {
@@ -172,6 +172,21 @@ async fn nor_after_a_check_that_names_no_instance_and_shares_its_connection() {
     assert_eq!(client(&grid).await.last_request("", "shared").await.unwrap(), 0, "it is committed");
 }
 
+/// To the source these are the same bytes as from one program that checks at every opening, which it therefore cannot serve.
+#[tokio::test]
+async fn nor_after_a_second_such_check() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let mut proxy = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    for _ in 0..2 {
+        let publisher = Some(proto::Publisher { id: "shared".into(), ..Default::default() });
+        let nothing = tokio_stream::once(proto::CheckSentRequest { publisher, ..Default::default() });
+        _ = stalled(proxy.clone(), "shared", Come::Open, async { proxy.check_sent(nothing).await.unwrap() })
+            .await;
+    }
+    assert_eq!(client(&grid).await.last_request("", "shared").await.unwrap(), 0, "it is committed");
+}
+
 /// A call of a client that names no instance in its checks, and makes them on the same connection.
 struct OlderCall {
     stub: RankcastClient<Channel>,
@@ -189,7 +204,7 @@ impl OlderCall {
     async fn open(mut stub: RankcastClient<Channel>) -> Self {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let open =
-            proto::Open { publisher: Self::publisher(), instance: 7, clock: true, returns_after: None };
+            proto::Open { publisher: Self::publisher(), instance: 7, clock: true, ..Default::default() };
         requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() }).unwrap();
         let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
         let clocks = (replies.message().await.unwrap().unwrap().clock_us.unwrap(), Instant::now());
@@ -358,7 +373,6 @@ async fn a_publisher_gives_up_on_time_when_its_source_has_no_keepers() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a short timeout is overrun")]
 async fn so_does_one_with_a_short_timeout() {
     let mut grid = Grid::running();
     grid.publish("first");
@@ -367,7 +381,50 @@ async fn so_does_one_with_a_short_timeout() {
     grid.kill("keeper-1 keeper-2 keeper-3");
     let began = Instant::now();
     publisher.send("second".into(), None).await.unwrap().await.unwrap_err();
-    assert!(began.elapsed() < Duration::from_millis(1500), "known bug: a short timeout is overrun");
+    assert!(began.elapsed() < Duration::from_millis(1500), "a short timeout is overrun");
+}
+
+#[tokio::test]
+async fn a_short_timeout_leaves_time_for_a_standby() {
+    let grid = Grid::running();
+    grid.publish("first");
+    let publisher = Publisher::builder("test", grid.endpoints(["source-1", "standby-1"]));
+    let mut publisher = publisher.give_up_after(Duration::from_millis(2800)).open().await.unwrap();
+    grid.ok("takeover standby-1");
+    grid.pipe("publish standby-1 --timeout 50s", b"second");
+    grid.node("source-1").signal(Signal::STOP);
+    assert_eq!(publisher.send("third".into(), None).await.unwrap().await.unwrap().seq, Some(3));
+}
+
+#[tokio::test]
+async fn a_publisher_that_reconnects_waits_behind_its_own_offers_for_longer_than_its_timeout() {
+    let mut grid = Grid::with_rate(20);
+    grid.start_all();
+    grid.publish("first");
+    let [near, far] = ["proxy", "source-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
+    let (listener, (reset, mut resets)) = (UnixListener::bind(&near).unwrap(), mpsc::unbounded_channel());
+    tokio::spawn(async move {
+        while let (Ok((mut client, _)), Ok(mut source)) =
+            (listener.accept().await, UnixStream::connect(&far).await)
+        {
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional(&mut client, &mut source) => {}
+                Some(()) = resets.recv() => {}
+            }
+        }
+    });
+    let publisher =
+        Publisher::builder("test", grid.endpoints(["proxy"])).give_up_after(Duration::from_secs(4));
+    let (mut publisher, mut receipts) = (publisher.open().await.unwrap(), Vec::new());
+    for _ in 0..180 {
+        receipts.push(publisher.send(noise(48_000).into(), None).await.unwrap());
+    }
+    for (place, receipt) in receipts.into_iter().enumerate() {
+        receipt.await.unwrap();
+        if place == 40 {
+            reset.send(()).unwrap();
+        }
+    }
 }
 
 #[tokio::test]
