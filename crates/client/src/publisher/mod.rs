@@ -31,7 +31,7 @@ pub struct PublisherBuilder {
 }
 
 impl PublisherBuilder {
-    /// Names the stream, which only a source of several needs.
+    /// Makes opening fail unless the source serves this stream.
     #[must_use]
     pub fn stream(mut self, stream: impl Into<String>) -> Self {
         self.publisher.stream = stream.into();
