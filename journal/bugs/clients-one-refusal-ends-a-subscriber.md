@@ -11,3 +11,11 @@ For a subscriber that no receiver has taken yet it does not, so a misspelt strea
 **Cost.** A subscriber that was taken once, and that all others now refuse, is `silent` with a warning for as long as one listed receiver is away. A new one's error is that of the last receiver that it tried.
 
 **Tests.** `nor_one_whose_receiver_is_away` in `rankcast/tests/cli/outages.rs`, and its twin in Python's `test_outages.py`.
+
+## A full receiver did too
+
+A tester cut 140 subscribers off from their receiver for 5 s. Their old calls still held places when they returned, and 24 exited for good, as the stream had its 256 subscriptions.
+That refusal is now `UNAVAILABLE`, which clients of every release retry. So one subscriber too many is `silent`, with a warning, and no longer fails. An embedded feed is still refused.
+
+The receiver sends no pings, since a subscriber may stall for any time. The place of one whose machine is gone for good is free only once TCP gives up.
+The test is `a_subscriber_waits_for_a_place_at_a_receiver_that_is_full`.

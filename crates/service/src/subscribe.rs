@@ -18,7 +18,7 @@ use rankcast_client::{
 };
 use rankcast_embed::{Delivery, Event, Feed, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
-use rankcast_wire::encode;
+use rankcast_wire::{api::NO_ROOM, encode};
 use tonic::{Status, Streaming};
 
 use crate::bundle::BUNDLE_BYTES;
@@ -166,6 +166,8 @@ fn read_start(start: proto::Start) -> Result<(String, Start), Status> {
 
 fn status(error: rankcast_embed::Error) -> Status {
     match error {
+        // Calls that their clients have given up in an outage hold their places until the connections are closed.
+        rankcast_embed::Error::Refused(reason) if reason.starts_with(NO_ROOM) => Status::unavailable(reason),
         rankcast_embed::Error::Refused(reason) => Status::failed_precondition(reason),
         other => Status::unavailable(other.to_string()),
     }

@@ -11,6 +11,9 @@ use crate::{Batch, Epoch, Seq, Time};
 /// Ties replies to their request or subscription. The runtime picks it.
 pub type Ticket = u64;
 
+/// How the refusal of one subscription too many starts. It is the only one that is worth another try.
+pub const NO_ROOM: &str = "this stream has no room for another subscription";
+
 /// A client's request.
 #[derive(Clone, Debug)]
 pub enum Request {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use rankcast_wire::{
     Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, along,
-    api::{Answer, GapCause, Reply, Start, Ticket},
+    api::{Answer, GapCause, NO_ROOM, Reply, Start, Ticket},
 };
 
 use super::{clock::Clock, cursor::Cursor, horizon::Horizon, pending::Pending, seen::Seen};
@@ -44,11 +44,7 @@ impl Subscriptions {
         } else if let Some(owner) = free {
             self.pending.push(Pending::new(ticket, owner, from, credit, nonce, out.now));
         } else {
-            fail(
-                ticket,
-                format!("this stream already has {MAX_SUBSCRIPTIONS} subscriptions: end one first"),
-                out,
-            );
+            fail(ticket, format!("{NO_ROOM}, as it has {MAX_SUBSCRIPTIONS}: end one first"), out);
         }
     }
 

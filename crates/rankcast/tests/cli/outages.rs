@@ -140,6 +140,22 @@ async fn nor_one_whose_receiver_is_away() {
 }
 
 #[tokio::test]
+async fn a_subscriber_waits_for_a_place_at_a_receiver_that_is_full() {
+    let grid = Grid::running();
+    let mut others = Vec::new();
+    for _ in 0..256 {
+        let mut other = Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]);
+        while !matches!(next(&mut other).await, Kind::Begin { .. }) {}
+        others.push(other);
+    }
+    let mut late = Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())]);
+    assert_eq!(next(&mut late).await, SILENT);
+    drop(others);
+    send(&grid, "source-1", "room");
+    assert_eq!(up_to_batch(&mut late).await, ["room"]);
+}
+
+#[tokio::test]
 async fn a_subscriber_that_reads_on_after_a_refusal_is_not_left_live() {
     let grid = Grid::running();
     // It leads to receiver-1, and gives the stream another name in each reply that has a batch.
