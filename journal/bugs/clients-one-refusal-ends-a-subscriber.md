@@ -17,5 +17,8 @@ For a subscriber that no receiver has taken yet it does not, so a misspelt strea
 A tester cut 140 subscribers off from their receiver for 5 s. Their old calls still held places when they returned, and 24 exited for good, as the stream had its 256 subscriptions.
 That refusal is now `UNAVAILABLE`, which clients of every release retry. So one subscriber too many is `silent`, with a warning, and no longer fails. An embedded feed is still refused.
 
+Its test showed that the Rust client never gave a place back. A call that was dropped went on sending its clock, and so stayed open until its program ended: at each
+dropped `Subscriber`, and each move to another receiver. Its requests now end with it.
+
 The receiver sends no pings, since a subscriber may stall for any time. The place of one whose machine is gone for good is free only once TCP gives up.
 The test is `a_subscriber_waits_for_a_place_at_a_receiver_that_is_full`.
