@@ -188,7 +188,7 @@ pub enum GapCause {
 pub enum StreamState {
     /// The source is heard, and the subscription is current.
     Live,
-    /// The source is heard, and the subscription is catching up.
+    /// The subscription is catching up, or the source has been quiet for about 2 s.
     Behind,
     /// Nothing provably recent has come from the source.
     Silent,
