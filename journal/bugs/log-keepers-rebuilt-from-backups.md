@@ -10,12 +10,14 @@ Both sides acknowledged number 3, with no order and no alarm, in 3 runs of 3. Fi
 **Fix.** Each synced group has a tag of the keeper's key and one of its addresses. A keeper that gets new ones while it runs stores the new tag. One that starts on another tag counts its disk as lost, so most of them together need an order.
 
 **What that broke,** found by a tester. Keepers that stopped between saving a rotation and their next sync, or were given its version by hand, counted their own disks as lost. A tag under any key in the folder now passes.
+Another tester mistyped two keepers' keys in a version, and they tagged their disks with keys that they had never held. The tag now has the key in use.
 
 **A hole,** found by the same tester. A backup from an earlier release has no tag, and passed. Every keeper has run a later release before format 4 is set, so from then on such a disk counts as lost.
 
-**Cost.** 5 bytes in each synced group. It takes an order, which keeps every batch, if most keepers get new addresses or fresh keys while they are stopped, or stop between saving a new address and their next sync.
+**Cost.** 5 bytes in each synced group. It takes an order, which keeps every batch, if most keepers get new addresses or fresh keys while they are stopped, stop between saving a new address and their next sync, or are stopped while a mistyped address is mended.
+The address is that of a keeper's first link, so changing that alone is enough. So is a disk that stayed full from its upgrade until a start under format 4, as it has no tag.
 
 **What no fix can reach.** A copy that is started at the old address, with the old key in its folder, is in all that it holds and hears the keeper itself after a cut. So is one with no tag, below format 4.
 Both are disks that went back in time (bug 15): any witness stops the source, and from format 4 subscribers are told by their histories.
 
-**Tests.** `nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one` and the three after it in `log/tests/sim/regrouping.rs`.
+**Tests.** `nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one` and the four after it in `log/tests/sim/regrouping.rs`.

@@ -21,6 +21,7 @@ Found by a tester, on real processes.
 **Cause.** Only an id with nothing in the log since the restart was taken to have lost any.
 
 **Fix.** Once a log has been restarted, a request that is not in it is `unknown`. The log cannot know how far an id had got, nor whether an id that it first sees afterwards had been used before.
+At first that also took a stream that began in a later era for a restarted one, as a tester found.
 
 **Cost.** `outcome` never says "not sent" on such a stream again. Offering the request again is still safe, and refusals of offers are as before.
 

@@ -42,7 +42,7 @@ pub fn is_uncapped(link: &Link) -> bool {
 }
 
 /// A node's key with each of its addresses, in few enough bytes for every synced group. None is 0.
-fn tags(mesh: &Mesh, node: NodeId, key: Option<PublicKey>) -> impl Iterator<Item = u32> {
+fn tags(mesh: &Mesh, node: NodeId, key: PublicKey) -> impl Iterator<Item = u32> {
     let ends = mesh.neighbours(node).iter().flat_map(|far| &mesh.links[&far.link].ends);
     let own = ends.filter(move |end| end.node == node);
     own.map(move |end| crc32fast::hash(&encode(&(key, end.address))).max(1))
@@ -61,6 +61,8 @@ pub struct Group {
     /// it out holds one of them, so all together can tell.
     pub ordered_for_all: bool,
     pub sightings: Sightings,
+    /// The key that this node uses. A version may list one that it lacks.
+    key: PublicKey,
     /// See [`State::owner`].
     own_tag: u32,
     /// The [`tags`] that its disk may have had when it started. It may have stopped before it stored a new key's.
@@ -74,8 +76,8 @@ impl Group {
     pub fn new(identity: &Identity, id: StreamId) -> Self {
         let mesh = identity.mesh.clone();
         let stream = mesh.streams.get(&id).expect("a lane's stream is in its topology").clone();
-        let (me, key) = (identity.node, mesh.key(identity.node));
-        let keys = identity.held_keys.iter().copied().map(Some).chain([key]);
+        let (me, key) = (identity.node, identity.key.public());
+        let keys = identity.held_keys.iter().copied().chain([key]);
         // Earlier releases stored none. Every keeper has run a later one before format 4, so such a disk is a backup.
         let untagged = (mesh.format < Format::Four).then_some(0);
         let first_tags = keys.flat_map(|key| tags(&mesh, me, key)).chain(untagged).collect();
@@ -88,6 +90,7 @@ impl Group {
             stream,
             mesh,
             sightings: Sightings::default(),
+            key,
             own_tag,
             first_tags,
             up: BTreeMap::new(),
@@ -108,10 +111,14 @@ impl Group {
             self.ordered = step <= 1 && (raised || (self.ordered && same));
             self.ordered_for_all = same && ((step == 2 && raised) || (step <= 1 && self.ordered_for_all));
             self.stream = stream.clone();
-            self.own_tag = tags(&mesh, self.me, mesh.key(self.me)).next().unwrap_or(0);
             self.mesh = mesh;
+            self.set_key(self.key);
             self.sightings.keep_only(&self.stream.keepers);
         }
+    }
+
+    pub fn set_key(&mut self, key: PublicKey) {
+        (self.key, self.own_tag) = (key, tags(&self.mesh, self.me, key).next().unwrap_or(0));
     }
 
     pub fn set_link(&mut self, link: LinkId, up: bool, now: Time) {
@@ -133,8 +140,7 @@ impl Group {
 
     /// Whether a disk with this tag was written here. A version may have come before the disk was read.
     pub fn owns(&self, tag: u32) -> bool {
-        self.first_tags.contains(&tag)
-            || tags(&self.mesh, self.me, self.mesh.key(self.me)).any(|own| own == tag)
+        self.first_tags.contains(&tag) || tags(&self.mesh, self.me, self.key).any(|own| own == tag)
     }
 
     /// How many keepers are a majority.

@@ -318,8 +318,9 @@ impl Writer {
         }
         self.candidacy.until = out.now + self.candidacy.span;
         ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
+        let is_restarted = era(epoch) > self.group.mesh.first_era(self.group.id);
         let (pipeline, register) =
-            (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts));
+            (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts, is_restarted));
         let branch = branch_after(history, may_be_put_back);
         self.role =
             Role::Leading(Box::new(Lead { pipeline, register, boarding: None, branch, may_be_put_back }));

@@ -266,7 +266,7 @@ fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
         Standing::Logged(known) => committed(known.map(|(seq, _)| seq)),
         Standing::Forgotten => unknown(forgotten(request)),
         // An id that has gone on since may have got further before.
-        _ if !register.ledger.voids.is_empty() => {
+        _ if register.is_restarted => {
             unknown("it is not in the log, but a restart of the log may have lost it".into())
         }
         _ if register.ledger.displaced_by(publisher).is_some() => {

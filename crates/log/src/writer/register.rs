@@ -25,14 +25,16 @@ pub enum Standing {
 /// The ledger, and receipts for the latest batches.
 pub struct Register {
     pub ledger: Ledger,
+    /// The log is past its first era.
+    pub is_restarted: bool,
     receipts: BTreeMap<(String, u64), (Seq, [u8; 8])>,
     order: VecDeque<(String, u64)>,
 }
 
 impl Register {
     /// Goes on from a ledger and its latest batches, newest first.
-    pub fn new(ledger: Ledger, receipts: Vec<(Seq, Receipt)>) -> Self {
-        let mut register = Self { ledger, receipts: BTreeMap::new(), order: VecDeque::new() };
+    pub fn new(ledger: Ledger, receipts: Vec<(Seq, Receipt)>, is_restarted: bool) -> Self {
+        let mut register = Self { ledger, is_restarted, receipts: BTreeMap::new(), order: VecDeque::new() };
         receipts.into_iter().rev().for_each(|(seq, receipt)| register.remember(seq, receipt));
         register
     }

@@ -9,7 +9,7 @@ use rankcast_wire::{
 
 use crate::{
     publisher::{Load, publish},
-    world::{KEEPER, RETENTION, SOURCE, STANDBY, TWIN, World, ms},
+    world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, TWIN, World, ms},
 };
 
 fn outcome(answer: Answer) -> Outcome {
@@ -87,6 +87,18 @@ fn a_request_that_a_restart_of_the_log_has_lost_stays_unknown_though_its_id_goes
     world.checker.may_repeat = true;
     assert!(matches!(offer(world, SOURCE, publish("p", 1)), Outcome::Committed(_)));
     assert!(matches!(enquire(world, "p", 3), Outcome::Unknown { .. }));
+}
+
+#[test]
+fn but_a_stream_that_only_began_in_a_later_era_has_lost_none() {
+    let world = &mut World::new(1, 3);
+    world.amend(|topology| {
+        topology.streams.get_mut(&STREAM).unwrap().era = 1;
+        topology.additions.first_eras.insert(STREAM, 1);
+    });
+    world.run(ms(2000));
+    offer(world, SOURCE, publish("p", 1));
+    assert_not_sent(enquire(world, "p", 2), "not in the log", true);
 }
 
 #[test]

@@ -382,6 +382,22 @@ fn so_do_those_that_were_stopped_through_a_rotation_and_still_hold_their_former_
 }
 
 #[test]
+fn a_version_that_lists_keys_which_they_never_held_takes_no_disk_from_them() {
+    let (world, load) = &mut busy(3);
+    let nodes = world.mesh.nodes.clone();
+    let mistyped = [KEEPER, KEEPER + 1].map(|host| world.hosts[host].node);
+    world.amend(|topology| {
+        let [a, b] = mistyped.map(|node| nodes[&node].key);
+        mistyped.iter().zip([b, a]).for_each(|(node, key)| topology.nodes.get_mut(node).unwrap().key = key);
+    });
+    world.run(ms(500));
+    [KEEPER, KEEPER + 1].into_iter().for_each(|host| world.kill(host));
+    world.sign(|topology| topology.nodes = nodes);
+    hand_over(world, &[SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2]);
+    assert!(flows(world, load));
+}
+
+#[test]
 fn disks_from_an_earlier_release_count_only_below_format_four() {
     for format in [Format::Three, Format::Four] {
         let (world, load) = &mut busy(3);

@@ -390,7 +390,8 @@ impl World {
     }
 
     fn handle(&mut self, host: usize, input: Input) {
-        let Host { process: Some(process), mesh, disk, run, started, fast_ppm, .. } = &mut self.hosts[host]
+        let Host { process: Some(process), name, mesh, disk, run, started, fast_ppm, .. } =
+            &mut self.hosts[host]
         else {
             return;
         };
@@ -439,7 +440,10 @@ impl World {
                 *mesh = newer.clone();
                 match process {
                     Process::Writer(writer) => writer.set_mesh(newer, out),
-                    Process::Keeper(keeper) => keeper.set_mesh(newer, out),
+                    Process::Keeper(keeper) => {
+                        keeper.set_key(Sample::key(name).public());
+                        keeper.set_mesh(newer, out);
+                    }
                 }
             }
             _ => {}

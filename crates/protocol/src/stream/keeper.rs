@@ -49,7 +49,10 @@ impl Machine for Keeper {
                 self.log.link(link, up, io);
                 self.order.link(link, up, io);
             }
-            Input::Key(key) => self.order.set_key(*key),
+            Input::Key(key) => {
+                self.log.set_key(key.public());
+                self.order.set_key(*key);
+            }
             Input::Topology(mesh) => {
                 self.log.set_mesh(mesh.clone(), io);
                 self.order.set_mesh(mesh, io);
