@@ -21,7 +21,7 @@ pub(super) struct Pending {
     pub nonce: u64,
     /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
     pub awaits_writer: bool,
-    made: Time,
+    pub made: Time,
     /// Whether a fresh head has come since, and the log had reached its position by then.
     pub answered: bool,
     /// When the log was found to have reached its position, and when the source took the batch before.

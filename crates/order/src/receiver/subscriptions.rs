@@ -17,6 +17,18 @@ use crate::{
 
 const MAX_SUBSCRIPTIONS: usize = 256;
 
+/// The position of the oldest batch, given a head that reaches it.
+fn oldest(head: &Head, horizon: &Horizon) -> (Seq, History) {
+    let history = head.history.unwrap_or_default();
+    match horizon.oldest() {
+        // Nothing comes before the first, and a void number may be that of a lost batch, which follows no log.
+        seq if seq == 1 || horizon.is_void(seq) => (seq, 0),
+        seq if seq == head.extent.next => (seq, history),
+        // The mark may be from a later head than this.
+        seq => (seq, along(history.max(horizon.history_at_expiry()))),
+    }
+}
+
 /// Every subscription to one stream.
 #[derive(Default)]
 pub(super) struct Subscriptions {
@@ -74,13 +86,7 @@ impl Subscriptions {
         for mut pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             let position = match pending.from {
                 Start::Now => (head.extent.next, history),
-                // Nothing comes before the first, and a void number may be that of a lost batch, which follows no log.
-                Start::Oldest if horizon.oldest() == 1 || horizon.is_void(horizon.oldest()) => {
-                    (horizon.oldest(), 0)
-                }
-                Start::Oldest if horizon.oldest() == head.extent.next => (head.extent.next, history),
-                // The mark may be from a later head than this.
-                Start::Oldest => (horizon.oldest(), along(history.max(horizon.history_at_expiry()))),
+                Start::Oldest => oldest(head, horizon),
                 // `start_positions` starts it.
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
                     pending.answer(head);
@@ -141,6 +147,19 @@ impl Subscriptions {
             self.cursors.iter_mut().filter(|it| it.owner == pending.owner).for_each(|it| it.begin(out));
             false
         });
+    }
+
+    /// Starts those at `oldest` that no fresh head has come for. Batches expire also while too few keepers count for one,
+    /// and a mark that is out of date costs only a notice.
+    pub fn heartbeat(&mut self, head: &Head, horizon: &Horizon, out: &mut Outbox) {
+        let is_due = |pending: &mut Pending| {
+            matches!(pending.from, Start::Oldest)
+                && pending.made + ASK_LIFE <= out.now
+                && horizon.oldest() <= head.extent.next
+        };
+        for pending in Vec::from_iter(self.pending.extract_if(.., is_due)) {
+            self.cursors.push_mut(pending.cursor(oldest(head, horizon))).begin(out);
+        }
     }
 
     /// The log has gone back to `next`, and its writer goes on from there.

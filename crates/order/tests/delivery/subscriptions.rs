@@ -60,6 +60,19 @@ fn keepers_that_lack_the_last_commits_leave_a_position_to_the_writer() {
 }
 
 #[test]
+fn oldest_does_not_wait_for_a_majority_while_batches_expire() {
+    let mut world = World::new(&chain(), 1);
+    world.load(100, 100, secs(1));
+    world.stuck.insert(world.id("s-k2"), (world.log.extent.clone(), false));
+    ["s", "s-k3"].iter().for_each(|name| world.kill(name));
+    world.run(secs(3));
+    let [oldest, now] = [Start::Oldest, Start::Now].map(|from| world.subscribe("x", from));
+    world.run(secs(8));
+    assert_eq!([oldest, now].map(|client| world.clients[client].begin), [Some(1), None]);
+    world.assert_complete(oldest);
+}
+
+#[test]
 fn a_position_that_only_later_batches_reach_is_refused() {
     for loss in [0.0, 1.0] {
         let mut world = World::new(&chain(), 1);
