@@ -13,6 +13,7 @@ field, argument or name are left out. `checker/` changed only in comments.
 | `a_stale_keeper_alone_starts_and_fails_nothing` | It also kills `y`, whose true heartbeat now reaches `x`. That rightly lets a position begin, but nothing checked `now` beside it | A second test leaves `y` running: the position begins, `now` does not, and neither fails |
 | `hosts_merge_their_records_although_one_is_killed_and_started_again` | Waiting for the ports replaced a second's sleep, which a busy machine outlasted. That could shorten the outage | It does both |
 | `a_second_liar_is_named_while_the_shortest_way_round_it_is_down` | It ran only with quarantine off, where it still needs an inquiry | It runs both ways |
+| the seeded `lane`, `topology` and `disk` fuzzers (3d3feba) | They start from more inputs, up to twice as many, and kept their counts of cases. So each old input got fewer changes | 6,000, 4,000 and 700 cases, for 3,000, 2,000 and 500 (93baa51). The checks are the same, and `topology` has more. Each seed now draws another case |
 
 Which seeds fail moves from build to build, so those two expected failures try up to 512, and stop at the first.
 
@@ -24,6 +25,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `a_client_that_names_no_instance_may_check_what_it_sent…` (b473664) | Its offer is dated, and is made after the check | The undated form sends the same bytes as the proxy's stalled offer, which must not be committed ([bug 2](bugs/02-outcome-not-sent-then-delivered.md)). It is now an expected failure |
 | `a_stream_is_not_taken_to_three_keepers_of_which_one_died…` (da4f4cf) | It waits for `apply` to allow the cure, which had to be at once | A keeper that does not count is now refused until the monitor misses the other two, in 8 s. Without that, one with a failed disk got through, which a new step checks |
 | `no_position_is_kept_for_the_reader_of_a_tcp_socket` (841506e) | Deleted, with the refusal that it tested | The refusal stopped programs that followed df1fb0e's manual ([bug 3](bugs/03-subscribe-repeats-and-drops.md)). The skip that it prevented is an expected failure |
+| three tests in `catch_up.rs` and `freshness.rs` that list every state, and `a_lease_counts_from_the_signing…` (8cad539) | An outage is now `behind` before it is `silent`. The last had to stay `live` 2 s after a signing, and now only 1.999 s | [A stop of the receiver's clock](bugs/delivery-live-while-behind-after-a-stop.md) looks like any cut. Each list is still exact, with the same loads and times, and `silent` is due as soon |
 
 ## As strict
 
@@ -58,6 +60,17 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | the simulator's network and keys | A datagram for another link's address arrives there, or is lost, where the simulator panicked. A node takes up its previous key | The runtime does both |
 | `fade-to-a-trickle.toml`, `slow-start-under-seconds-of-jitter.toml` | 48 seeds for 8, and 256 for 96 | They fail less often: 2 or 3 seeds of 16, and 3 of 96. The old seeds still come first, with the same load and words |
 | other scenarios that left `failing/` | Comments | Seeds, loads and limits are the same |
+| `slow-start-under-seconds-of-jitter.toml` | It left `failing/` | All 256 seeds must hold |
+| `long-bursts-on-a-long-trunk.toml`, `slow-repair-on-a-long-uneven-chain.toml` | Comments | The same seeds. At f26b6bd the first fails in 5 of its 32, and the second first at seed 8 |
+| `a_position_between_expired_batches_and_the_next…`, `so_it_does_if_that_key_is_revoked` | They lost their marks, and share their steps with other tests | The same steps. The first also checks the error and the alarm, and the second has four cases for one |
+| `a_node_needs_what_its_store_can_come_to_hold` | It no longer demands that `doctor` says nothing of a keeper's memory | A new test demands that keeper's verdict, at two retention times |
+| `a_lease_ends_with_no_word_from_the_lane` | It first takes a `behind`, which a reader of notices alone is now told | The old assertions follow, at the same times |
+| `a_fork_fails_apply_and_is_healed_by_a_merge` | It also reads the merge's warning | One more assertion |
+| `the_hold_follows_how_late_packets_come` | Its packets have times, at the pace of its earlier ones | The hold must still fall to 0 within as many packets |
+| `carry/tests/live/net.rs` | Relays are told that their links are up, as a child that never appeared now counts as away | The runtime tells them too |
+| the log's `world.rs`, again | Reads can hang, a keeper can be of an earlier release, and signing records new keepers | The first two are off in old tests, and draw nothing. Real signing does the third |
+| `order/tests/delivery/world.rs`, the simulator's links, and the proxies that hold replies | A writer can halt, a batch can be dated, a queue can have any depth, and a proxy can lead to a source | Each defaults to what it was |
+| `ages_hold_after_stops_in_turn` | Its steps are shared with new tests | The same steps, seed and assertion |
 
 ## Eased, because the test was wrong
 
