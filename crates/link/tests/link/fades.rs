@@ -109,6 +109,18 @@ fn messages_take_the_feeds_room_within_three_round_trips_of_a_trickles_end() {
 }
 
 #[test]
+fn so_they_do_if_the_feed_has_just_come_back_and_drowned_the_link_again() {
+    let mut pair = faded_to_a_trickle();
+    trickle(&mut pair, 200);
+    pair.ends[0].link.gate().take_shed();
+    assert!((0..50).any(|_| feed(&mut pair, 1) > 0));
+    pair.line[0] = None;
+    trickle(&mut pair, 21);
+    let (arrived, _) = trickle(&mut pair, 10);
+    assert!(arrived > 1_000, "{arrived} kB");
+}
+
+#[test]
 fn a_sender_that_seldom_gets_a_processor_makes_up_for_the_gaps_that_it_missed() {
     // A packet takes 4 ms. Two in each turn would be 130 kB a second.
     let mut pair = far();
