@@ -180,7 +180,9 @@ impl Yielding {
     /// Starts afresh once the feed is paused. What was lost beside it says nothing of the room without it.
     fn follow_pause(&mut self, now: Instant) {
         if self.gate.drowned.swap(false, Relaxed) {
+            let widening = self.widening.afresh(self.path());
             self.forget_cuts();
+            self.widening = widening;
             self.loss.dismiss(now);
             self.resize(FIRST);
             (self.drowned, self.limit, self.filled_at, self.delivered) = (true, None, None, 0.0);
@@ -384,7 +386,7 @@ impl Controller for Yielding {
 
     fn on_mtu_update(&mut self, mtu: u16) {
         if std::mem::replace(&mut self.mtu, mtu) != mtu {
-            self.widening = Widening::default();
+            self.widening = self.widening.afresh(self.path());
         }
     }
 

@@ -59,6 +59,12 @@ pub(super) struct Widening {
 }
 
 impl Widening {
+    /// Forgets the samples, which may be from before a fade. Those of a trickle stay, as it may end before it is timed again.
+    pub(super) fn afresh(&self, base: Duration) -> Self {
+        let is_trickle = self.least[0].is_some_and(|least| least >= base + LONGEST_SPELL / SPELL);
+        if is_trickle { self.clone() } else { Self::default() }
+    }
+
     /// Takes a full packet's round trip, the path's least, and the `most` that crossing the bottleneck can add, which
     /// tells it from a queue. Returns whether the path has become four times as wide.
     pub(super) fn sample(
