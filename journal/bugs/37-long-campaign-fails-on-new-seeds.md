@@ -44,3 +44,7 @@ for the retention time, so the rest expire. The faded links are reported `lossy`
 
 **Cause.** The relay fetched each batch in about 0.3 s. Its faded links down then delivered next to nothing for 4.5 s, and held up
 heartbeats too. That is the cause of [the deep fades](38-deep-fades.md), whose fix cured it: 9 seeds of 9 held, where 6 of 6 had failed.
+
+**What is left.** On c816336, seed 5195 lost 6. The direct link had a queue, so eight requests took the receiver's other uplink, where they waited behind other receivers' for over 2 s. Later
+batches came first by the direct link, and the receiver was killed before it could deliver them. That seed holds on later builds by chance. With the load cut to 16 s, 0 of 236 new seeds failed.
+Choosing among queued links by how long each has lately taken did not help: 146 expired in the mean of 36 seeds, against 145, and two of them lost owed batches.

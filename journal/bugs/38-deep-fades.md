@@ -52,10 +52,22 @@ second, on a link that declares and loses 10 to 30% in runs of 30 to 200, that t
 Before, 6 of the first 8 lost 9 to 49. Now those that fail lose 4 to 19. A window's worth of answers that are no longer wanted is still queued when the fade ends, and goes first.
 `path_mtu` takes longer to be raised on such a path, as on one that is declared slow.
 
+Traces of those seeds showed two more causes.
+
+| cause | fix | seeds that lose owed batches, from 950,000 on |
+| --- | --- | --- |
+| | none | 11 of 40 |
+| Some 60 stale answers were queued, and nothing was asked for until the marker behind the last of them had come, 3.5 s after the fade. | Each frees its place as it comes. | 8 of 32 |
+| | It also earns a place, as a wanted one does, unless the link is suspended. | 13 of 96 |
+| The feed came back to stand in for repair, and its pause, or QUIC's fallback, wiped the timing that shows the fade's end. | The timing stays if a packet took 20 ms or more to cross. | 5 of 96 |
+
+Of four traced that still fail, two had a pause begin within a second of the fade's end, which started the window afresh. One took the fade for over 2 s early, and overshot. One found the end a round late.
+Going back to the declared window once a link's queue outlasts the real round trip left 5 of 96 too. Neither a pause that outlasts a short loss nor one for a single bad report showed in any trace. They were not changed.
+
 **What is left.** The end of a fade shows only if a full packet took 1 ms to cross, so at 12 Mbit/s or less, and not through a policer. Otherwise the window still needs about six round trips more.
 At 120 kbit/s a few seeds still lose some: `scenarios/failing/fade-to-a-trickle.toml`.
 
 **Cost.** Nothing changes on the wire, and only the sender needs the new build. A link that loses 60% of its frames for any reason is without its feed for 3 s and four round trips, even if it mends sooner, and repair stands in.
 On a slow path that has been found full, a message may wait for one packet's gap.
 
-**Tests.** `crates/link/tests/link/fades.rs`, `scenarios/deep-fade-on-a-far-trunk.toml` and `scenarios/long-fade-on-a-trunk.toml`.
+**Tests.** `crates/link/tests/link/fades.rs`, `stale_answers_make_room_as_they_come_and_junk_makes_none`, `scenarios/deep-fade-on-a-far-trunk.toml` and `scenarios/long-fade-on-a-trunk.toml`.

@@ -1,6 +1,6 @@
 # Losses and late namings under queues of seconds and on starved hosts
 
-The shared queue's causes are fixed. **Those on starved hosts are open,** and not traced.
+The shared queue's causes are fixed. **Those on starved hosts are open.**
 
 **How it shows.** The second checker's runs F and G on overloaded hosts, and J on shared cores, lost batches and named a liar late: see [starved nodes](../starved-nodes.md). Those runs have not been repeated.
 In the simulator a shared queue of seconds loses hundreds of owed batches, and receivers with 0.07% of a core name a liar after about 25 s. About 200 runs with starved nodes and at most 15% loss lost no owed batch. Relays at 2.5% of a core whose receivers' links lose 40% lose about 27,000 of 40,500. Whether F and G had the same cause is not known.
@@ -37,6 +37,21 @@ were still 40 packets. Moving them at each probe that won changed nothing. Patie
 
 **Cost.** On a way that is longer than declared, a node that lags asks for up to 12 s of the stream at once, within 48 MB. So it does while no nonce is answered for any other reason.
 Messages yield less to a level queue that others cause. Nothing changes on the wire.
+
+**Starved relays.** In `scenarios/failing/starved-relays-and-lossy-links.toml` nonces lapse at the relays, so the way passes for long, and each receiver asks for up to 12 s of the stream. The relays spend their
+time on fetching that, from each other too, and answers come far out of order. These were tried, on its first seed. None cures it, and none is built.
+
+| build | delivered, of 40,500 | owed and lost |
+| --- | --- | --- |
+| as it is | 9,604 | 30,896 |
+| among links with a queue, the one that has lately been quickest | 12,153 | 23,488 |
+| the declared window, once a link's queue outlasts the real round trip by 3 s | 12,018 | 23,528 |
+| both | 14,398 | 16,021 |
+| windows follow the real round trip only near expiry, which undoes a fix for the shared queue | 14,670 | 2,140 |
+| they never do | 17,746 | 5,532 |
+| that, and repairs are frames | 17,562 | 14,994 |
+
+So the longer windows make starved hosts worse, and are not the only cause.
 
 **What is left.** Streams of 20 MB/s or more are repaired by frames, whose windows still follow only near expiry. A link that has just overflowed, or whose frames are most of its traffic, learns of others' delay
 only at 8 packets. A link that never carried the feed starts at 40 packets, however long it is.
