@@ -53,6 +53,15 @@ time on fetching that, from each other too, and answers come far out of order. T
 
 So the longer windows make starved hosts worse, and are not the only cause.
 
+**Heavy streams.** `scenarios/failing/shared-queue-under-a-heavy-stream.toml` declares 21.6 MB/s, and sends what the first scenario does. Two cures were tried, and neither is built: each
+loses more on starved relays, where nothing was lost. That run was the starved scenario with no loss on links, and a declared rate of 450.
+
+| build | seeds of 4 that lose owed batches in the queue | expired below starved relays, of 40,500 |
+| --- | --- | --- |
+| as it is | 3, which lose 16 to 608 | 0 |
+| windows of frames follow the real round trip from a lag of 3 s too | 0 | 7,034 |
+| that, and messages take over on a way that is 0.5 s longer than declared | 0 | 9,741 |
+
 **What is left.** Streams of 20 MB/s or more are repaired by frames, whose windows still follow only near expiry. A link that has just overflowed, or whose frames are most of its traffic, learns of others' delay
 only at 8 packets. A link that never carried the feed starts at 40 packets, however long it is.
 
