@@ -37,6 +37,9 @@ The new call's opening waited behind the publisher's own 256 earlier offers, and
 A source now says that it is `busy` when it owes a call an answer and has committed something since its last pause, also before `opened` if the call sets `progress`. A call's time up to then does not count.
 It is not set back to zero, or a batch that is refused at every try would wait for ever. Nor would the keepers' word do, which a log on full disks still gets.
 
+At first those early replies held the source's clock too, and a tester had a stale command pass for fresh, 2 times of 3. The source stopped for 2 s while the opening waited, which ends no call, and the publisher went by
+a reading from before. No reading now goes out before `opened` (`a_call_shows_no_clock_before_it_has_opened`).
+
 The cost is three new fields in the API, and a counter, `confirmations`. With a source of an earlier release the bug stays.
 
 ## Tests

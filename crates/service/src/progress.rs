@@ -57,9 +57,9 @@ impl Owed {
     }
 }
 
-/// Adds the source's clock to each reply, and fills pauses with replies that say whether the source is `busy`.
+/// Adds the source's clock to each reply from the opening on, and fills pauses with replies that say whether the source is `busy`.
 pub fn with_progress(replies: Replies, node: Handle, owed: Arc<Owed>, patience: Option<Duration>) -> Replies {
-    let call = Call { committed: node.counters()[Counter::Acknowledged], replies, node, owed };
+    let call = Call { committed: node.counters()[Counter::Acknowledged], replies, node, owed, opened: false };
     let unconfirmed = Box::pin(unconfirmed(call.node.clone(), Arc::clone(&call.owed), patience));
     let next = stream::unfold(Some((call, unconfirmed)), |state| async {
         let (mut call, mut unconfirmed) = state?;
@@ -78,6 +78,8 @@ struct Call {
     owed: Arc<Owed>,
     /// How many batches the source had committed at the last pause.
     committed: u64,
+    /// Only a stop of the clock after the opening ends the call, so no reading may go out before it.
+    opened: bool,
 }
 
 impl Call {
@@ -91,7 +93,8 @@ impl Call {
                 Ok(proto::PublishReply { busy: self.committed > before && self.owed.any(), ..Default::default() })
             }
         };
-        Some(reply.map(|reply| proto::PublishReply { clock_us: Some(now().0), ..reply }))
+        self.opened |= reply.as_ref().is_ok_and(|reply| reply.opened.is_some());
+        Some(reply.map(|reply| proto::PublishReply { clock_us: self.opened.then(|| now().0), ..reply }))
     }
 }
 

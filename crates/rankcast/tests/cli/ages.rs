@@ -40,3 +40,17 @@ async fn a_call_takes_no_dated_offer_after_a_time_in_which_no_keeper_watched_the
     };
     assert_eq!((end.code(), end.message().contains("clock")), (Code::Unavailable, true), "{end}");
 }
+
+/// A stop of the clock until then ends no call, so an offer that was dated by such a reading would look young.
+#[tokio::test]
+async fn a_call_shows_no_clock_before_it_has_opened() {
+    let mut grid = Grid::running();
+    grid.publish("first");
+    grid.kill("keeper-1 keeper-2");
+    let publisher = Some(proto::Publisher { id: "dated".into(), ..Default::default() });
+    let open = Some(proto::Open { publisher, clock: true, progress: true, ..Default::default() });
+    let requests = tokio_stream::once(proto::PublishRequest { open, offers: Vec::new() });
+    let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    let mut replies = stub.publish(requests).await.unwrap().into_inner();
+    assert_eq!(replies.message().await.unwrap(), Some(proto::PublishReply::default()));
+}
