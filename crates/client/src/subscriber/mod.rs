@@ -39,6 +39,16 @@ impl Subscriber {
         Self { readings, as_of: clock::boot_time() }
     }
 
+    /// Adds streams that its receivers may not take. They have a call of their own, and are silent while that is refused.
+    #[must_use]
+    pub fn also(mut self, starts: impl IntoIterator<Item = Start>) -> Self {
+        let first = self.readings.iter().map(|reading| reading.cursors.len()).sum();
+        for (place, start) in (first..).zip(starts) {
+            self.readings.push(self.readings[0].optional(Cursor::new(place, start)));
+        }
+        self
+    }
+
     /// Sets whether batches come with their signed headers.
     // Off by default, as the receiver has checked each batch, and a header adds bytes to each. Turn it on for
     // an archive that a third party can check later. The gain was not measured, and has no journal entry.

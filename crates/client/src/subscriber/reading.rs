@@ -26,6 +26,8 @@ pub(super) struct Reading {
     accepted: bool,
     /// How many receivers have turned it away in a row. One may only have missed a topology, so it takes them all.
     refusals: usize,
+    /// Whether it goes on even then.
+    is_optional: bool,
     /// Whether a refusal has been logged since it was last taken.
     warned: bool,
     call: Call,
@@ -58,10 +60,17 @@ impl Reading {
             as_of: Duration::ZERO,
             accepted: false,
             refusals: 0,
+            is_optional: false,
             warned: false,
             call: Call::Due(Instant::now()),
             notices: VecDeque::new(),
         }
+    }
+
+    /// One for another stream at the same receivers, which no refusal to open ends.
+    pub fn optional(&self, cursor: Cursor) -> Self {
+        let alone = Self::new(self.receivers.clone(), vec![cursor]);
+        Self { headers: self.headers, several: true, accepted: true, is_optional: true, ..alone }
     }
 
     /// The next notice, or else if `batches`, the next batch or gap. This is cancel safe.
@@ -88,7 +97,8 @@ impl Reading {
                     self.lost(&reason);
                 }
                 Err(error)
-                    if self.refusals < self.receivers.others() && matches!(self.call, Call::Opening(_)) =>
+                    if (self.is_optional || self.refusals < self.receivers.others())
+                        && matches!(self.call, Call::Opening(_)) =>
                 {
                     if !std::mem::replace(&mut self.warned, true) {
                         tracing::warn!("{error}; trying the next receiver");

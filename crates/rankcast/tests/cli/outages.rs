@@ -139,6 +139,18 @@ async fn nor_one_whose_receiver_is_away() {
     assert_eq!(up_to_batch(&mut subscriber).await, ["back"]);
 }
 
+/// A receiver of an earlier release refuses a whole call for a stream that it does not take, as any does for this one.
+#[tokio::test]
+async fn an_added_stream_that_is_refused_is_silent_and_the_other_goes_on() {
+    let grid = Grid::running();
+    let refused = Start::At("0123456789abcdef0123456789abcdef/south/1".parse().unwrap());
+    let mut subscriber =
+        Subscriber::new(grid.endpoints(BOTH), [Start::Oldest("north".into())]).also([refused]);
+    while timeout(PATIENCE, subscriber.next()).await.unwrap().unwrap().stream != "south" {}
+    send(&grid, "source-1", "first");
+    assert_eq!(up_to_batch(&mut subscriber).await.last().unwrap(), "first");
+}
+
 #[tokio::test]
 async fn a_subscriber_waits_for_a_place_at_a_receiver_that_is_full() {
     let grid = Grid::running();

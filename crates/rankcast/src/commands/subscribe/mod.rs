@@ -82,17 +82,18 @@ pub fn run(args: Args) -> Result<()> {
         stop::signal(|| "stopped while a write was stuck, so the next start may repeat some batches".into())?;
     block_on(async {
         let mut stop = std::pin::pin!(stop);
-        let streams = match &args.from {
-            _ if !args.streams.is_empty() => args.streams.clone(),
-            Some(Origin::At(position)) => vec![position.stream.clone()],
+        let (streams, others) = match &args.from {
+            _ if !args.streams.is_empty() => (args.streams.clone(), Vec::new()),
+            Some(Origin::At(position)) => (vec![position.stream.clone()], Vec::new()),
             _ => tokio::select! {
                 streams = streams_taken(&receivers, saved.as_ref()) => streams?,
                 () = &mut stop => return Ok(()),
             },
         };
-        let starts = streams.into_iter().map(|stream| start(stream, saved.as_ref(), args.from.as_ref()));
-        let starts = starts.collect::<Result<Vec<_>>>()?;
-        let subscriber = Subscriber::new(receivers, starts).headers(args.output.headers);
+        let [starts, others] = [streams, others].map(|streams| -> Result<Vec<_>> {
+            streams.into_iter().map(|stream| start(stream, saved.as_ref(), args.from.as_ref())).collect()
+        });
+        let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.output.headers);
         follow(subscriber, Output::new(&args.output)?, saved, args.count.unwrap_or(u64::MAX), stop).await
     })
 }
@@ -189,8 +190,11 @@ async fn pump(
     Ok(Ok(()))
 }
 
-/// Asks the first receiver that answers. A fallback may take fewer, so the streams that were read before are added to its.
-async fn streams_taken(receivers: &[Endpoint], saved: Option<&PositionFile>) -> Result<Vec<String>> {
+/// Asks the first receiver that answers. A fallback may take fewer, so the streams that were read before come beside its.
+async fn streams_taken(
+    receivers: &[Endpoint],
+    saved: Option<&PositionFile>,
+) -> Result<(Vec<String>, Vec<String>)> {
     let mut failures = Vec::new();
     for receiver in receivers {
         match async { Client::connect(receiver).await?.describe().await }.await {
@@ -198,7 +202,7 @@ async fn streams_taken(receivers: &[Endpoint], saved: Option<&PositionFile>) -> 
                 ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
                 let saved = saved.filter(|_| !failures.is_empty());
                 let others = saved.map(|file| file.streams_other_than(&node.streams)).unwrap_or_default();
-                return Ok([node.streams, others].concat());
+                return Ok((node.streams, others));
             }
             Err(error) => failures.push(error.to_string()),
         }
