@@ -7,6 +7,7 @@ The subscriber exited after 80 of 279 batches, and never tried the third.
 
 **Fix,** in both clients. It is final once every listed receiver has given one in a row. One that cannot be reached starts the count again, as it may take the subscription when it is back.
 For a subscriber that no receiver has taken yet it does not, so a misspelt stream is still an error while a receiver is down.
+At first Python started the count again only at an event, which a cut-off receiver of df1fb0e never sends, so a tester's subscriber ended at its second visit to one that refused. Any reply now does.
 
 **Cost.** A subscriber that was taken once, and that all others now refuse, is `silent` with a warning for as long as one listed receiver is away. A new one's error is that of the last receiver that it tried.
 

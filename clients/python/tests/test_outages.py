@@ -5,7 +5,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import pytest
 from conftest import RANKCAST, Mesh
@@ -27,6 +27,7 @@ from rankcast import (
     Unknown,
 )
 from rankcast import rankcast_pb2 as pb
+from rankcast._intake import Intake
 from rankcast._publisher import _Call
 
 PATIENCE = 60
@@ -182,6 +183,27 @@ def test_a_fallback_that_refuses_does_not_end_a_subscriber_whose_receiver_is_awa
         mesh.start("receiver-1")
         reader.join()
         assert read == [b"back"]
+
+
+def test_nor_one_whose_receiver_takes_it_and_tells_it_nothing(
+    mesh: Mesh, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One of an earlier release does so while it is cut off."""
+    mesh.kill("receiver-2")
+    (mesh / "receiver-2/node.toml").write_text("name = 'receiver-2'\n[api]\nsubscribe = []")
+    mesh.start("receiver-2")
+    true_poll = Intake.poll
+
+    def drop_events(intake: Intake, batches: bool, live: Callable[[], bool]) -> None:
+        while true_poll(intake, batches, live):
+            pass
+
+    monkeypatch.setattr(Intake, "poll", drop_events)
+    monkeypatch.setattr(Intake, "holds", lambda *_: False)
+    monkeypatch.setattr("rankcast._reading._STAY_US", 200_000)
+    with subscribe(mesh, ["receiver-1", "receiver-2"], Oldest("north")) as subscriber:
+        threading.Timer(7, subscriber.close).start()
+        assert list(subscriber) == [StateChange("north", State.SILENT)]
 
 
 def test_no_batch_is_offered_again_once_the_log_may_have_forgotten_it(

@@ -85,7 +85,8 @@ class Reading:
 
     def close(self) -> None:
         if intake := self._intake:
-            self._accepted |= intake.replied > 0
+            if intake.replied:
+                self._accepted, self._refusals, self._warned = True, 0, False
             intake.close()
             self._intake = None
 
@@ -109,7 +110,6 @@ class Reading:
         intake = self._intake
         while event := intake.poll(batches, self._all_live):
             self._receivers.served()
-            self._refusals, self._warned = 0, False
             if cursor := self._cursors.get(event.stream):
                 if news := cursor.advance(event):
                     return news
