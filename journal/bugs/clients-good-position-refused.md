@@ -40,6 +40,9 @@ cut off while the source pushes back, or through two halts, a halt in which the 
 The receiver then hears the same as for a good position, since nothing records when each batch was committed. Refusing both would end subscribers that did nothing wrong, which was the first bug here.
 A time of commit for each flight would cure it. That is a new field in every stored header, which only format 4 could have, and there a saved position has its history already.
 
+A tester showed it on real processes, 2 times of 2: behind a queue, with the receiver cut off for 4 s, a position 60 beyond the head was taken. Fresh heads could list a few earlier times
+with the log's end at each, in place of one halt. That would narrow it to the time between two of them, in any format from 3, and has not been tried.
+
 ## What was not enough
 
 How far the keepers have stored would bound a good position, but only where a majority answers during the outage, and only with a new field.
