@@ -71,6 +71,8 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | the log's `world.rs`, again | Reads can hang, a keeper can be of an earlier release, and signing records new keepers | The first two are off in old tests, and draw nothing. Real signing does the third |
 | `order/tests/delivery/world.rs`, the simulator's links, and the proxies that hold replies | A writer can halt, a batch can be dated, a queue can have any depth, and a proxy can lead to a source | Each defaults to what it was |
 | `ages_hold_after_stops_in_turn` | Its steps are shared with new tests | The same steps, seed and assertion |
+| `fade-to-a-trickle.toml`, again | 128 seeds for 48, as about one in twenty now fails | The old seeds still come first, with the same load and words |
+| the log's `world.rs`, once more (e66515e) | A keeper is told its key before each new topology | The key is the host's own, as at its start. No limit or time moved |
 
 ## Eased, because the test was wrong
 
