@@ -31,9 +31,13 @@ In the simulator, with three receivers beyond the trunk, a queue of 2 s, and 150
 | are dead, one of them behind a further relay | 2,761 to 3,231. With only the rest, 2,523 to 3,878 | 0 |
 | have subscribers that read, that stall, or that begin at `now` after the cut | 0 | not run |
 
+**A hole in the fix.** Any subscription ended the rest. So a health check that read one batch every 2 or 3 s put the feed back each time, and the neighbour lost 224 to 996. Repair now serves a subscription for its first 3 s.
+
+**What is left.** A neighbour that restarts every 9 s has no rest to remember. Beside one, two seeds of three lost 55 and 237. Readers that keep coming for just over 3 s should do the same, which was not run.
+
 **Not built.** An idle receiver could fetch as if it had a subscriber, but a stream that nobody reads would then take half of the trunk. It could always go without the feed, but would then never audit.
 
 **Cost.** After it has missed 3 s, as in any outage that long, an idle receiver audits nothing of that stream for one to two minutes, and its relay decodes and keeps the stream. A subscription that begins then gets its first
-batches by repair. A relay whose children are all away sends two small messages a second, and does not judge its own feed. Earlier releases take that word for "current", so both relays need the new build, as the idle receiver does.
+3 s by repair. A relay whose children are all away sends two small messages a second, and does not judge its own feed. Earlier releases take that word for "current", so both relays need the new build, as the idle receiver does.
 
 **Tests.** `crates/sim/tests/mesh/trunks.rs`, `a_receiver_with_no_subscriber_rests_from_a_feed_that_it_missed_and_takes_it_again`, and on real processes `crates/rankcast/tests/hosts/test_trunks.py`, which lost 46 to 213 batches in 4 runs of 4.

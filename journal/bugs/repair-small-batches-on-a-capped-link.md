@@ -9,6 +9,11 @@ With no fault, 3,051 of 9,500 batches expired while the link was under 15% used.
 
 **Fix.** It is counted in the mean size of recent answers, with 500 B for headers, where that is less than declared.
 
-**Cost.** When large batches follow a run of small ones, what has been asked for by then queues for longer than half a second, as on a link whose capacity is not declared. Nothing changes on the wire.
+**A hole in the fix.** A tester sent a job of 300 full batches among the small ones, during a cut. All were asked for at once, and queued for longer than the retention time, so 779 and 1,365 commands
+that came 4 s or more after the job expired, where none had before. A window now holds no more full batches than the link carries in a round trip and a quarter of the retention time.
 
-**Test.** `repair_keeps_up_with_batches_that_are_far_smaller_than_declared`.
+**Cost.** When large batches follow a run of small ones, they may queue for that quarter. Nothing changes on the wire.
+
+**What is left.** That bound is 65 batches a round trip on the link above. On one that is much narrower or longer, it is still less than such a stream needs. Declaring `batch_bytes` truly lifts it.
+
+**Tests.** `repair_keeps_up_with_batches_that_are_far_smaller_than_declared` and `a_job_of_full_batches_among_small_ones_costs_none_of_those_that_come_after_it`.

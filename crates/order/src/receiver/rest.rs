@@ -12,6 +12,8 @@ use crate::routes::Routes;
 
 /// A receiver that has missed this much of the stream is not current. By then it has reported an uplink that withholds.
 const MISSED: Duration = Duration::from_secs(3);
+/// A health check has left by then. Each would otherwise fill a narrow link for seconds, with a feed that it hardly reads.
+const STAYED: Duration = Duration::from_secs(3);
 /// A rest lasts one to two of these. Each try can fill a narrow link for several seconds, which must be a small part of the time.
 const PERIOD: Duration = Duration::from_secs(60);
 
@@ -20,11 +22,15 @@ pub(super) struct Rest {
     until: Time,
     /// The first number that it could have had, since it began or last rested.
     from: Option<Seq>,
+    /// Since when it has had a subscription.
+    read_since: Option<Time>,
 }
 
 impl Rest {
-    pub fn lasts(&self, now: Time) -> bool {
-        now < self.until
+    /// Whether it goes without the feed, given whether it `is_read`. Repair serves a subscription until that has stayed.
+    pub fn lasts(&mut self, is_read: bool, now: Time) -> bool {
+        self.read_since = self.read_since.or(Some(now)).filter(|_| is_read);
+        now < self.until && self.read_since.is_none_or(|since| now < since + STAYED)
     }
 
     /// Looks back at a heartbeat, given how many batches the receiver has `missed` from a number on.
@@ -35,14 +41,14 @@ impl Rest {
         routes: &Routes,
         out: &Outbox,
     ) {
-        if self.lasts(out.now) {
+        if out.now < self.until {
             return;
         }
         let from = self.from.get_or_insert(horizon.next);
         if missed(horizon.oldest().max(*from)) > routes.batches_in(MISSED) {
             // Receivers' wall clocks mostly agree, so all that share a link try at once, and not one after another.
             let gone = Duration::from_micros(out.wall % PERIOD.as_micros() as u64);
-            *self = Self { until: out.now + (2 * PERIOD - gone), from: None };
+            *self = Self { until: out.now + (2 * PERIOD - gone), ..Self::default() };
         }
     }
 }

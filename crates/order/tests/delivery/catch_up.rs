@@ -403,14 +403,18 @@ fn a_receiver_with_no_subscriber_rests_from_a_feed_that_it_missed_and_takes_it_a
     assert_eq!(world.counter("x", Counter::Requested), 0);
 
     let client = world.subscribe("x", Start::Now);
-    world.load(20, 100, ms(500));
+    world.load(20, 100, secs(2));
+    assert!(!world.wants_live("x") && world.clients[client].batches.len() >= 30, "it may only be passing");
+    world.load(20, 100, ms(1500));
     assert!(world.wants_live("x") && !world.wants_live("y"));
     for _ in 0..2 {
         world.load(20, 100, secs(80));
         assert!(world.wants_live("y"));
     }
     assert_eq!(world.counter("y", Counter::FellBehind), 1);
-    assert!(world.clients[client].slowest(0) < ms(500));
+    // Repair learns of a batch from the next heartbeat.
+    let [at_first, later] = [0, 70].map(|skip| world.clients[client].slowest(skip));
+    assert!(at_first < ms(1100) && later < ms(50), "{at_first:?}, then {later:?}");
 }
 
 /// The link holds 5 batches a second of the declared 48,000 B, and hundreds of those that are sent.
@@ -427,4 +431,28 @@ fn repair_keeps_up_with_batches_that_are_far_smaller_than_declared() {
         world.run(secs(2));
         world.assert_complete(client);
     }
+}
+
+/// The job takes the link 58 s, so its end must expire.
+#[test]
+fn a_job_of_full_batches_among_small_ones_costs_none_of_those_that_come_after_it() {
+    let mut sample = chain();
+    let link = sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap();
+    (link.capacity_mbit, link.delay_ms) = (Some(Capacity::Both(2.0)), 100.0);
+    let mut world = World::new(&sample, 1);
+    world.live.cut.extend([world.id("x"), world.id("y")]);
+    let client = world.subscribe("x", Start::At(1));
+    world.load(90, 100, secs(10));
+    world.set_cut("b--x", true);
+    world.load(100, 48_000, secs(3));
+    world.set_cut("b--x", false);
+    world.load(90, 100, secs(4));
+    let after = world.log.extent.next;
+    world.load(90, 100, secs(80));
+    let client = &world.clients[client];
+    assert!(
+        client.next > after && client.gaps.iter().all(|(seqs, _)| seqs.end <= after),
+        "{:?}",
+        client.gaps
+    );
 }

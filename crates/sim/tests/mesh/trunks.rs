@@ -113,10 +113,14 @@ impl Trunk {
         self.block(false);
     }
 
-    /// The trunk has room to make up the cut in 15 s. What `x` lacks beyond the cut's worth is on its way to expiring.
     fn assert_keeps_up(mut self) {
         self.cut();
         self.load(60);
+        self.assert_kept_up();
+    }
+
+    /// The trunk has room to make up the cut in 15 s. What `x` lacks beyond the cut's worth is on its way to expiring.
+    fn assert_kept_up(&self) {
         let lag = (self.offered - self.delivered) / RATE;
         assert!(self.expired == 0 && lag < 15, "{} expired, and it lags by {lag} s", self.expired);
     }
@@ -145,4 +149,17 @@ fn or_have_been_since_before_it_started() {
     ["y", "z", "b", "c"].into_iter().for_each(|name| trunk.world.kill(trunk.id(name)));
     ["b", "c"].into_iter().for_each(|name| trunk.world.start(trunk.id(name)));
     trunk.assert_keeps_up();
+}
+
+#[test]
+fn so_does_a_receiver_that_is_only_polled() {
+    let mut trunk = Trunk::new(&["s"]);
+    trunk.cut();
+    for _ in 0..30 {
+        trunk.subscribe("y", Start::Now);
+        trunk.load(1);
+        trunk.request("y", Request::Unsubscribe { ticket: 0 });
+        trunk.load(1);
+    }
+    trunk.assert_kept_up();
 }
