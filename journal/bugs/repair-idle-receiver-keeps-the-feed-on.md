@@ -33,7 +33,7 @@ In the simulator, with three receivers beyond the trunk, a queue of 2 s, and 150
 
 **A hole in the fix.** Any subscription ended the rest. So a health check that read one batch every 2 or 3 s put the feed back each time, and the neighbour lost 224 to 996. Repair now serves a subscription for its first 3 s.
 
-**What is left.** A neighbour that restarts every 9 s has no rest to remember. Beside one, two seeds of three lost 55 and 237. Readers that keep coming for just over 3 s should do the same, which was not run.
+**What is left.** A neighbour that restarts every 9 s has no rest to remember. Beside one, two seeds of three lost 55 and 237. `so_does_one_that_keeps_restarting` shows that, as an expected failure. Readers that keep coming for just over 3 s should do the same, which was not run.
 
 **Not built.** An idle receiver could fetch as if it had a subscriber, but a stream that nobody reads would then take half of the trunk. It could always go without the feed, but would then never audit.
 

@@ -163,3 +163,20 @@ fn so_does_a_receiver_that_is_only_polled() {
     }
     trunk.assert_kept_up();
 }
+
+#[test]
+#[should_panic(expected = "known bug: each restart brings the feed back")]
+fn so_does_one_that_keeps_restarting() {
+    let mut trunk = Trunk::new(&["s"]);
+    trunk.cut();
+    for _ in 0..20 {
+        trunk.world.kill(trunk.id("y"));
+        trunk.world.start(trunk.id("y"));
+        trunk.load(6);
+    }
+    assert!(
+        trunk.expired == 0,
+        "known bug: each restart brings the feed back, and {} expired",
+        trunk.expired
+    );
+}
