@@ -34,9 +34,9 @@ that receiver's link for the feed while any receiver wanted it. So once the rece
 8 Mbit/s, for a stream of 3.8. With that put right all 16 hold, within 3.1 s, and the test runs them all. It still fails if cancels
 free their places (48 expired), or if each subscription is a new owner (18.6 s).
 
-**What is left.** In 64 runs with the reader at another receiver nothing expired. But beside one that leaves every 5 s, two hops below the
-narrow link, the slowest batch takes 5 to 7 s, and took 12.8 s in seed 12, where the test allows 10 s.
-`a_reader_that_leaves_every_five_seconds_holds_up_no_other_for_long` shows that, as an expected failure.
+**A wait of over 10 s.** Beside a reader that leaves every 5 s, two hops below the narrow link, the slowest batch took over 12 s in some seeds. Only a cancel began a new turn, so
+the reader's lower numbers went first for the whole of each stay. For 6 s after a cancel, a neighbour's requests now go in the order that they came. The slowest takes 5.3 to 7.8 s in the 16 seeds of
+`a_reader_that_leaves_every_five_seconds_holds_up_no_other_for_long`. A reader that stays for longer still goes first after those 6 s.
 
 **Tests.** `crates/order/tests/delivery/cancelling.rs`. Four fail without the fix. Two are controls, and
 `requests_that_were_cancelled_in_time_hold_up_no_later_repair` guards against the fixed wait.

@@ -47,7 +47,7 @@ pub(super) struct Waiter {
     pub owner: Owner,
     /// When it stops waiting.
     pub until: Time,
-    /// How many requests the owner had cancelled when it began to wait. Its line is sorted by that, and then by key. The
+    /// The owner's turn when it began to wait, which its cancels advance. Its line is sorted by that, and then by key. The
     /// lowest keys expire first, but by key alone a reader of old batches that keeps starting again would starve the rest.
     pub turn: u64,
 }

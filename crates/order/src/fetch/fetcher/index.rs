@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::RangeBounds};
 
 use rankcast_topology::LinkId;
-use rankcast_wire::Budget;
+use rankcast_wire::{Budget, Time};
 
 use super::{Account, Fetcher};
 use crate::fetch::{
@@ -25,7 +25,8 @@ impl<K: Key> Fetcher<K> {
     pub(super) fn account(&mut self, owner: Owner) -> &mut Account<K> {
         let new = || Account {
             wanted: 0,
-            cancels: 0,
+            turn: 0,
+            in_turn_until: Time(0),
             ready: BTreeSet::new(),
             probes: Budget::new(PROBES, PROBE_BURST),
         };
