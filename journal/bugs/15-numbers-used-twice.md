@@ -48,6 +48,10 @@ No position of a fixed size closes that. Take a log that ends at 2 after a cold 
 The log is the same in both, and with the wall clock put back so is the order of times. So the position must say which 2 it took, and the log may end at any of its earlier branches.
 Keeping the tags of the last few would move the limit, and not remove it. Failing whenever it cannot be told is the tag's rule, which ended sound subscriptions.
 
+**A witness further on,** found by a tester on real processes. The source's own relay had restarted, and heard the new source first. It then dropped the witness's heartbeat as out of date, so the source never learnt of it.
+A relay now passes on an earlier heartbeat that reaches further than any that it has (`so_does_a_witness_further_on_that_is_heard_after_the_source`). A batch that is offered before that still gets a used number,
+as the source waits only for its own relays: the expected failure `even_if_a_batch_is_offered_before_that`. Waiting 3 s at every cold start would narrow that, and was not tried.
+
 **Cost.** A byte in each promise. 17 bytes in each header, 12 in each head, and 9 in a keeper's answer to a poll. A gap has a new field. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
 
 **What no fix can reach.** A source with no witness in reach still gives a number a second content. It cannot be told from one whose deployment has just had a power cut, and whose relay is dead.

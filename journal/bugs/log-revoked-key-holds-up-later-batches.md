@@ -20,6 +20,8 @@ The writer takes the mark from keepers' reports. It needs no memory of the old k
 **Cost.** One read for each epoch and version, in a deployment that has ever revoked a key. Such a loss is told as an expiry, and sooner than `retention_s`. A receiver still delivers what it holds.
 
 **What is left.** Where sound batches lie before the revoked ones, later batches wait until those expire, which is `retention_s` after the takeover. A notice for a range in the middle would need a new kind of void, in the ledger and in heads.
-Below format 4 a topology does not say which keys are revoked, so nothing changes there. Both are expected failures.
+A tester showed that this also loses sound batches. Those that were acknowledged within about 2 s of the earlier ones expire with them, and a subscription that is not its receiver's foremost has fetched few of them: 245 on real processes,
+and 178 of 296 in `nor_do_they_expire_with_those_that_they_waited_behind`. No fix has been tried. The writer would have to learn where the revoked flights end, and stop the log's clock there.
+Below format 4 a topology does not say which keys are revoked, so nothing changes there. All are expected failures.
 
 **Tests.** `sim/tests/mesh/revoking.rs`.

@@ -382,6 +382,24 @@ fn so_do_those_that_were_stopped_through_a_rotation_and_still_hold_their_former_
 }
 
 #[test]
+#[should_panic(expected = "known bug: it takes an order")]
+fn and_those_that_were_stopped_through_a_move() {
+    let (world, load) = &mut busy(3);
+    for host in [KEEPER, KEEPER + 1] {
+        world.cut_power(host);
+        readdress(world, host);
+    }
+    let all = [SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2];
+    hand_over(world, &all);
+    let goes_on = flows(world, load);
+    let acknowledged = *world.checker.released.last_key_value().unwrap().0;
+    order_on(world, &all, |stream| stream.era += 1);
+    assert!(flows(world, load));
+    assert!(world.extent(SOURCE).unwrap().voids.iter().all(|void| void.start > acknowledged));
+    assert!(goes_on, "known bug: it takes an order");
+}
+
+#[test]
 fn a_version_that_lists_keys_which_they_never_held_takes_no_disk_from_them() {
     let (world, load) = &mut busy(3);
     let nodes = world.mesh.nodes.clone();

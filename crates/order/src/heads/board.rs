@@ -71,6 +71,17 @@ impl Board {
                 // The signer's serials may have gone back, so it must learn where they had got to.
                 send(held, [link], routes, out);
             }
+            // An earlier heartbeat that reaches further shows that the log has gone back in time.
+            let next = claimed.extent.next;
+            if claimed.clock.is_some() && self.furthest.as_ref().is_some_and(|held| held.extent.next < next) {
+                let former = |_| Head::verify_former(&signed, &routes.mesh, routes.stream);
+                let check = || Head::verify(signed.clone(), &routes.mesh, routes.stream).or_else(former);
+                if claimed.serial > 0
+                    && let Some(head) = self.forgeries.check(link, out, check)
+                {
+                    self.take_former(link, head, routes, out);
+                }
+            }
             return None;
         }
         let head = self.forgeries.check(link, out, || {
@@ -117,7 +128,7 @@ impl Board {
         Some(head)
     }
 
-    /// Passes on a heartbeat under a former key, if it reaches further than any here.
+    /// Passes on an earlier heartbeat, maybe under a former key, if it reaches further than any here.
     fn take_former(&mut self, link: LinkId, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
         if self.furthest.as_ref().is_none_or(|held| held.extent.next < head.extent.next) {
             pass_on(&head, link, routes, out);

@@ -193,6 +193,32 @@ fn a_relay_that_is_heard_late_still_keeps_a_number_from_being_used_twice() {
 }
 
 #[test]
+fn so_does_a_witness_further_on_that_is_heard_after_the_source() {
+    let mut grid = Grid::put_back();
+    grid.world.pause(grid.id("x"));
+    grid.restart(&["r"]);
+    grid.restart(&LOG);
+    grid.wait(300);
+    grid.world.resume(grid.id("x"));
+    grid.wait(3000);
+    grid.publish("new");
+    assert!(grid.committed == [1, 2] && grid.diverged, "{:?}", grid.committed);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a number is used twice")]
+fn even_if_a_batch_is_offered_before_that() {
+    let mut grid = Grid::put_back();
+    grid.world.pause(grid.id("x"));
+    grid.restart(&["r"]);
+    grid.restart(&LOG);
+    grid.publish("new");
+    grid.world.resume(grid.id("x"));
+    grid.wait(3000);
+    assert_eq!(grid.committed, [1, 2], "known bug: a number is used twice");
+}
+
+#[test]
 fn a_dead_relay_halts_nothing_and_a_subscriber_is_told_when_it_is_back() {
     for later in [&[][..], &["newer"], &["newer", "newest"]] {
         let mut grid = Grid::put_back();

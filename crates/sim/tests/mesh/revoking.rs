@@ -50,20 +50,24 @@ impl Grid {
         self.wait(2000);
     }
 
+    fn offer(&mut self, source: &str, request: u64) {
+        let publish = Publish {
+            publisher: "p".into(),
+            request,
+            resumes: false,
+            epoch: None,
+            made: None,
+            valid_for_ms: None,
+            payload: "open".into(),
+        };
+        self.world.request(self.id(source), STREAM, Request::Publish { ticket: 1, publish });
+    }
+
     /// Has two batches committed.
     fn publish(&mut self, source: &str) {
         for _ in 0..2 {
             let request = self.committed + 1;
-            let publish = Publish {
-                publisher: "p".into(),
-                request,
-                resumes: false,
-                epoch: None,
-                made: None,
-                valid_for_ms: None,
-                payload: "open".into(),
-            };
-            self.world.request(self.id(source), STREAM, Request::Publish { ticket: 1, publish });
+            self.offer(source, request);
             self.wait(200);
             assert_eq!(self.committed, request);
         }
@@ -105,6 +109,7 @@ impl Grid {
         while let Some(happening) = self.world.run_until(limit) {
             let Happening::Reply(_, reply) = happening else { continue };
             match reply.answer {
+                Answer::Delivery(_) if reply.ticket != 0 => {}
                 Answer::Delivery(Delivery::Batch { batch, .. }) => self.got.push(batch.seq()),
                 Answer::Delivery(Delivery::Gap { seqs, .. }) => self.gaps.push(seqs),
                 Answer::Outcome(Outcome::Committed(Some(seq))) => self.committed = seq,
@@ -202,4 +207,33 @@ fn later_batches_do_not_wait_for_that() {
     let grid = revoked_between_sound_batches();
     assert_eq!(grid.got[..2], [1, 2]);
     assert_eq!(grid.got, [1, 2, 5, 6], "known bug: they wait for the earlier ones to expire");
+}
+
+#[test]
+#[should_panic(expected = "known bug: sound batches expire")]
+fn nor_do_they_expire_with_those_that_they_waited_behind() {
+    let lost = [false, true].map(|revokes| {
+        let mut grid = Grid::new(Format::Four);
+        for (writer, successor) in [("s", "t"), ("t", "s")] {
+            grid.publish(writer);
+            grid.world.request(grid.id(successor), STREAM, Request::Takeover { ticket: 2 });
+            grid.wait(100);
+        }
+        for request in 5..=300 {
+            grid.offer("s", request);
+            grid.wait(10);
+        }
+        grid.rotate("t", revokes);
+        grid.restart(&["r", "x"]);
+        // Only the foremost subscription is fetched for far ahead.
+        for (ticket, from) in [(4, Start::Now), (0, Start::At(1))] {
+            grid.world.request(grid.id("x"), STREAM, Request::Subscribe { ticket, from, credit: u32::MAX });
+            grid.wait(1000);
+        }
+        grid.wait(grid.mesh.retention.as_millis() as u64 + 5000);
+        assert_eq!(grid.got.len() + grid.lost().len(), 300);
+        grid.lost()
+    });
+    assert!(lost[0].is_empty());
+    assert!(lost[1] == [3, 4], "known bug: sound batches expire, {} of them", lost[1].len() - 2);
 }
