@@ -13,6 +13,9 @@ Another tester showed that the count alone is too little for a short job: of 16,
 A short job behind a node that has restarted since is left: `nor_that_of_a_short_job_through_relays_that_have_restarted_since`. A heartbeat does not say how fast its batches came, and
 taking the highest rate there is would lift every quota whenever a stream had run a little above its rate.
 
+A third tester found the same behind a relay that was cut off while the rate went up and down again, and so never saw it: 3,381 and 4,532 of 16,000 expired.
+Format 4 could record a stream's highest rate in the topology, which would cure both. That has not been tried.
+
 **Cost.** None at a steady rate.
 
 **Test.** `a_lower_rate_does_not_slow_the_repair_of_what_came_before_it`, in `order/tests/delivery/catch_up.rs`.
