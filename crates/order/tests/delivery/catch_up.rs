@@ -456,3 +456,16 @@ fn a_job_of_full_batches_among_small_ones_costs_none_of_those_that_come_after_it
         client.gaps
     );
 }
+
+#[test]
+fn small_batches_keep_up_though_a_round_trip_holds_more_than_could_queue_if_they_were_full() {
+    let mut sample = chain();
+    let link = sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap();
+    (link.capacity_mbit, link.delay_ms) = (Some(Capacity::Both(1.0)), 300.0);
+    let mut world = World::new(&sample, 1);
+    world.live.cut.extend([world.id("x"), world.id("y")]);
+    let client = world.subscribe("x", Start::At(1));
+    world.load(95, 100, secs(60));
+    world.run(secs(3));
+    world.assert_complete(client);
+}
