@@ -26,6 +26,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `a_stream_is_not_taken_to_three_keepers_of_which_one_died…` (da4f4cf) | It waits for `apply` to allow the cure, which had to be at once | A keeper that does not count is now refused until the monitor misses the other two, in 8 s. Without that, one with a failed disk got through, which a new step checks |
 | `no_position_is_kept_for_the_reader_of_a_tcp_socket` (841506e) | Deleted, with the refusal that it tested | The refusal stopped programs that followed df1fb0e's manual ([bug 3](bugs/03-subscribe-repeats-and-drops.md)). The skip that it prevented is an expected failure |
 | three tests in `catch_up.rs` and `freshness.rs` that list every state, and `a_lease_counts_from_the_signing…` (8cad539) | An outage is now `behind` before it is `silent`. The last had to stay `live` 2 s after a signing, and now only 1.999 s | [A stop of the receiver's clock](bugs/delivery-live-while-behind-after-a-stop.md) looks like any cut. Each list is still exact, with the same loads and times, and `silent` is due as soon |
+| `a_receiver_with_no_subscriber_rests_from_a_feed…` (3dca407) | A new subscriber's first 70 batches may take 1.1 s, where all had to come within 0.5 s. The feed must be back after 3.5 s, not 0.5 s, so the load runs 3 s longer. The seed is the same | The old test was not wrong: this is the cost of a fix. A feed that came back at once let health checks [cost a neighbour its batches](bugs/repair-idle-receiver-keeps-the-feed-on.md), so repair now serves the first 3 s, and waits for heartbeats. Later batches must come within 50 ms, and 30 in the first 2 s. No test keeps the old limit |
 
 ## As strict
 
@@ -73,6 +74,8 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `ages_hold_after_stops_in_turn` | Its steps are shared with new tests | The same steps, seed and assertion |
 | `fade-to-a-trickle.toml`, again | 128 seeds for 48, as about one in twenty now fails | The old seeds still come first, with the same load and words |
 | the log's `world.rs`, once more (e66515e) | A keeper is told its key before each new topology | The key is the host's own, as at its start. No limit or time moved |
+| `a_reader_that_leaves_every_five_seconds…` (d417ae4) | It lost its mark | The same 16 seeds, and the same 10 s |
+| helpers in `trunks.rs` (3dca407) and `revoking.rs` (4469caa) | Each is split for a new test. The second ignores deliveries to other tickets than 0 | The same steps, times and assertions. Old tests subscribe only with ticket 0 |
 
 ## Eased, because the test was wrong
 
