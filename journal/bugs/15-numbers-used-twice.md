@@ -63,3 +63,6 @@ If its topology went back too, the same nodes get the same order on the same dis
 in the midst of a disaster, or lapse by a wall clock, which a restore may put back. Neither was built. That is the expected failure `even_if_the_keepers_topology_was_put_back_too`. Subscribers are told by their histories.
 
 **Tests.** `sim/tests/mesh/put_back.rs`, and `a_source_notices_the_loss_of_every_keepers_disk_however_soon_after_a_restart_of_the_log` in `log/tests/sim/restoring.rs`.
+
+**A late witness, again.** A tester reran the case that 4469caa was for, and it still fails, 2 times of 2. The source commits before the witness is heard, which is the expected failure `even_if_a_batch_is_offered_before_that`.
+And if it has by then used as many numbers as were lost, the relay drops the witness's heartbeat as no further than its own, so the source raises no alarm. Comparing histories there has not been tried.

@@ -19,3 +19,5 @@ provably signed within a tie's life has come, and `silent` at 3.5 s as before. A
 
 **Tests.** `what_was_missed_over_a_stop_and_a_cut_does_not_come_as_live`, `a_reader_is_behind_from_when_a_stop_is_found_until_it_has_caught_up` and `a_receiver_that_resumes_cut_off_is_not_live_for_long`,
 in `order/tests/delivery/stopped_clocks.rs`.
+
+A tester measured what 8cad539 costs, in one run on real processes. An idle stream behind 300 ms of delay and 10% loss went `behind` ten times a minute, and never before.
