@@ -21,7 +21,9 @@ pub(super) struct Pending {
     pub nonce: u64,
     /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
     pub awaits_writer: bool,
-    pub made: Time,
+    made: Time,
+    /// When the first heartbeat came since. Before that it may have been cut off, and no fresh head was due.
+    pub first_beat: Option<Time>,
     /// Whether a fresh head has come since, and the log had reached its position by then.
     pub answered: bool,
     /// When the log was found to have reached its position, and when the source took the batch before.
@@ -33,8 +35,21 @@ pub(super) struct Pending {
 
 impl Pending {
     pub fn new(ticket: Ticket, owner: Owner, from: Start, credit: u32, nonce: u64, made: Time) -> Self {
-        let (awaits_writer, answered, reached, previous, halted) = Default::default();
-        Self { ticket, owner, from, credit, nonce, awaits_writer, made, answered, reached, previous, halted }
+        let (awaits_writer, answered, reached, previous, halted, first_beat) = Default::default();
+        Self {
+            ticket,
+            owner,
+            from,
+            credit,
+            nonce,
+            awaits_writer,
+            made,
+            first_beat,
+            answered,
+            reached,
+            previous,
+            halted,
+        }
     }
 
     pub fn cursor(&self, position: (Seq, History)) -> Cursor {

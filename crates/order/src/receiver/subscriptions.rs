@@ -154,7 +154,7 @@ impl Subscriptions {
     pub fn heartbeat(&mut self, head: &Head, horizon: &Horizon, out: &mut Outbox) {
         let is_due = |pending: &mut Pending| {
             matches!(pending.from, Start::Oldest)
-                && pending.made + ASK_LIFE <= out.now
+                && *pending.first_beat.get_or_insert(out.now) + ASK_LIFE <= out.now
                 && horizon.oldest() <= head.extent.next
         };
         for pending in Vec::from_iter(self.pending.extract_if(.., is_due)) {

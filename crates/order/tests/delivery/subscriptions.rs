@@ -73,6 +73,23 @@ fn oldest_does_not_wait_for_a_majority_while_batches_expire() {
 }
 
 #[test]
+fn nor_does_it_begin_on_an_old_heartbeat_as_its_link_comes_up() {
+    let mut world = World::new(&chain(), 1);
+    world.load(10, 100, secs(1));
+    ["a--b", "b--x"].iter().for_each(|link| world.set_cut(link, true));
+    world.kill("x");
+    world.load(10, 100, secs(55));
+    world.start("x");
+    let client = world.subscribe("x", Start::Oldest);
+    world.run(secs(5));
+    world.set_cut("b--x", false);
+    world.run(ms(500));
+    world.set_cut("a--b", false);
+    world.run(secs(5));
+    assert!(world.clients[client].begin > Some(100), "{:?}", world.clients[client].begin);
+}
+
+#[test]
 fn a_position_that_only_later_batches_reach_is_refused() {
     for loss in [0.0, 1.0] {
         let mut world = World::new(&chain(), 1);
