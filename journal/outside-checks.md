@@ -110,6 +110,24 @@ The last column has the commits that answer them, which the judges did not test 
 | A relay stayed cut off | Its upstream moved while its own receiver was up | aabaeec |
 | A takeover took twice as long | Keepers' links had 1 Mbit/s or less, since ff3e516 | none |
 
+### From 49a2cd8 on
+
+The same judges ran on 7 cores of a busy host, with seeds from 920000. None saw wrong bytes.
+
+| commit | runs that held | acknowledged, delivered | what broke |
+| --- | --- | --- | --- |
+| 49a2cd8 | 44 of 47 | not added up | 920010: an age was too low after many short stops (820861c). 920012 and 920045 were put down to the recorder's own timeout, and not run again |
+| 7999dc9 | 46 of 47 | 125,574, 1,097,013 | 925045: 268 expired behind long, lossy links. It held four times on spare cores, and failed on old and new builds with six runs at once |
+| 4469caa | 44 of 47 | 128,438, 1,076,446 | 927006: ages were 0.2 s too low for 2.7 s after a receiver's clock had stopped, where the manual allows 2 s. 927011: 22 expired at a prompt reader and 862 at a roaming one, under surges and 35 topologies, on nodes that looked starved. 927021: `ReceiverBehind` came 6 s after the judge's window |
+
+Each of the last three held in one more run, which proves nothing about its cause. None is traced.
+On 49a2cd8, run F, a shorter J, a replaced gateway, 15,000 small batches a second under faults, and 200 s of overload held too. G named a liar after 5.98 s, which is a known issue.
+
+**Not checked:** the full load, runs C and I, real power cuts, real snapshots of memory, and the two fixes after 4469caa, on which only their own cases were run.
+
+Testers made about 60 finds beside these. Each bug's file in `bugs/` has its own. About a third were holes or regressions in fixes that were less than an hour old,
+most of them in keepers' tags, in `subscribe`, and in windows for small batches.
+
 ## Release 0.1.0
 
 Runs A to D held. The others did not.
