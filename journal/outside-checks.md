@@ -125,7 +125,7 @@ On 49a2cd8, run F, a shorter J, a replaced gateway, 15,000 small batches a secon
 
 **Not checked:** the full load, runs C and I, real power cuts, real snapshots of memory, and the two fixes after 4469caa, on which only their own cases were run.
 
-Testers made about 60 finds beside these. Each bug's file in `bugs/` has its own. About a third were holes or regressions in fixes that were less than an hour old,
+Testers made about 60 finds beside these. Each bug's file in `bugs/` has its own. Nearly half were holes or regressions in the fixes that came after 49a2cd8,
 most of them in keepers' tags, in `subscribe`, and in windows for small batches.
 
 ## Release 0.1.0
