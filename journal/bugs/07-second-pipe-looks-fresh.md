@@ -32,7 +32,7 @@ Found by a tester, on real processes. `publish` gave up in an outage, and a loop
 What an unnamed pipe holds at the start now counts from the earlier of its two times. On the kernel tested they never change, so that is when it was made. Older kernels give its last read, which is too late only for
 bytes that an earlier reader left behind when it was pushed back. The cost is that a fresh command which is written just as `publish` restarts looks as old as the pipe.
 Those times are on the wall clock, as another tester showed. One that lies ahead now counts as the machine's start, but a smaller step back still takes that much off.
-The tests are `so_do_those_that_lay_there_at_the_start` and its neighbours, in `input.rs`.
+The tests are `so_do_those_that_lay_there_at_the_start` and its neighbours, in `input.rs`. That step, and a socket, are expected failures there.
 
 A named pipe's times were measured too, and not used:
 

@@ -155,6 +155,40 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug: it looks fresh")]
+    fn and_those_that_lay_in_a_socket() {
+        let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        assert!(ages_before_the_start(OwnedFd::from(reader).into(), writer), "known bug: it looks fresh");
+    }
+
+    /// Longer than a busy machine holds a test up, and shorter than it has run.
+    const LAIN: Duration = Duration::from_secs(20);
+
+    /// How old a byte counts that has lain in a pipe for [`LAIN`], if the wall clock has since gone back by `step`.
+    fn age_after_a_step_back(step: Duration) -> Duration {
+        let (reader, mut writer) = io::pipe().unwrap();
+        let reader = File::from(OwnedFd::from(reader));
+        writer.write_all(b"x").unwrap();
+        let made = std::time::SystemTime::now() - LAIN + step;
+        reader.set_times(std::fs::FileTimes::new().set_accessed(made).set_modified(made)).unwrap();
+        let mut input = Input::new(reader, clock::now()).unwrap();
+        input.read_exact(&mut [0]).unwrap();
+        clock::now() - input.written(0)
+    }
+
+    #[test]
+    fn a_pipe_whose_times_lie_ahead_is_of_any_age() {
+        assert!(age_after_a_step_back(Duration::ZERO) > LAIN * 9 / 10);
+        assert!(age_after_a_step_back(LAIN * 10) > LAIN * 9 / 10);
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug: it looks younger")]
+    fn a_smaller_step_back_makes_none_younger() {
+        assert!(age_after_a_step_back(LAIN * 19 / 20) > LAIN * 9 / 10, "known bug: it looks younger");
+    }
+
+    #[test]
     fn an_old_pipe_that_is_empty_at_the_start_ages_nothing() {
         let (reader, mut writer) = io::pipe().unwrap();
         thread::sleep(2 * LOOK);
