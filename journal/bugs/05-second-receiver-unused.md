@@ -25,7 +25,7 @@ it.
 ## Tests
 
 `a_subscriber_leaves_a_receiver_that_is_cut_off` in Rust and Python,
-`one_stream_moves_to_another_receiver_and_the_other_is_not_disturbed`, `a_dead_source_does_not_disturb_another_stream` and
+`one_stream_moves_to_another_receiver_and_the_other_is_not_disturbed`, Python's `test_a_dead_source_does_not_disturb_another_stream` and
 `a_fallback_that_refuses_does_not_end_a_subscriber_whose_source_is_away`.
 
 ## What was not enough

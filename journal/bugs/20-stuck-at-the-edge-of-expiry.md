@@ -25,8 +25,8 @@ heartbeats come, the feed comes back. The case now loses 669, of which about 300
 | grow the window with each refusal | frames' windows and the upper bound would not follow, and refusals also come from a narrow trunk |
 | bring the feed back sooner, or keep it on | on a faded link one batch takes seconds, and the feed drowns it |
 
-**What is left.** A nonce lives for 3 s, so a way whose undeclared round trip is longer is never timed. Its receiver is `silent`,
-and only the feed helps it. A sole uplink that lets one repair through every few seconds still keeps the feed off, but that
+**What is left.** A nonce lives for 3 s, so a receiver whose undeclared round trip is longer is `silent`. Its repair
+[has since been mended](39-queues-of-seconds-and-starved-hosts.md). A sole uplink that lets one repair through every few seconds still keeps the feed off, but that
 uplink could as well withhold the feed.
 
 **Cost.** Where neither repair nor the feed gets through, the feed is tried for 3 s in every 12.

@@ -65,5 +65,5 @@ loses more on starved relays, where nothing was lost. That run was the starved s
 **What is left.** Streams of 20 MB/s or more are repaired by frames, whose windows still follow only near expiry. A link that has just overflowed, or whose frames are most of its traffic, learns of others' delay
 only at 8 packets. A link that never carried the feed starts at 40 packets, however long it is.
 
-**Tests.** `scenarios/shared-queue-of-seconds.toml`, the two of `a_queue_of_seconds_` in `crates/link`, and `crates/order/tests/delivery/expiry_edge.rs`.
+**Tests.** `scenarios/shared-queue-of-seconds.toml`, the two `a_queue_of_seconds_…` in `crates/link`, and `crates/order/tests/delivery/expiry_edge.rs`.
 `scenarios/failing/starved-receivers-name-a-liar.toml` and `starved-relays-and-lossy-links.toml` show what is open.

@@ -9,4 +9,4 @@ Clients give up after 30 s, which is less than any `retention_s`.
 
 **Cost.** After a late retry keepers hold up to 30 s more, which the room that the manual asks for covers.
 
-**Tests.** The last three in `log/tests/sim/expiring.rs`.
+**Tests.** `a_batch_whose_first_answer_was_lost_has_thirty_seconds_after_the_retry` and the two after it, in `log/tests/sim/expiring.rs`.
