@@ -31,4 +31,4 @@ dropped 186,000 requests and answers instead of 60,000, and receivers' `unverifi
 **Left.** Where no relay decodes (quarantine is off, the format is below 4, or the first liar's child gets less than rank n), a second liar escapes by being the only way and dropping requests,
 or by lying briefly at a rank that is common already. A relay whose emissions are wider than 2n holds them for less than the round trip at the full declared rate.
 
-**Tests.** `scenarios/second-liar*.toml`, of which the `unquarantined` ones test inquiries, and `crates/sim/tests/mesh/second_liars.rs`, which has the expected failure.
+**Tests.** `scenarios/second-liar*.toml`, of which the `unquarantined` ones test inquiries, and `crates/sim/tests/mesh/second_liars.rs`, which has the expected failures `so_it_is_with_quarantine_off` and `and_below_format_four`.

@@ -43,6 +43,8 @@ A time of commit for each flight would cure it. That is a new field in every sto
 A tester showed it on real processes, 2 times of 2: behind a queue, with the receiver cut off for 4 s, a position 60 beyond the head was taken. Fresh heads could list a few earlier times
 with the log's end at each, in place of one halt. That would narrow it to the time between two of them, in any format from 3, and has not been tried.
 
+The expected failures for two halts and for a source below format 3 are `a_position_that_waiting_batches_pass_is_refused_though_another_halt_follows` and `so_it_is_below_format_three`.
+
 ## What was not enough
 
 How far the keepers have stored would bound a good position, but only where a majority answers during the outage, and only with a new field.

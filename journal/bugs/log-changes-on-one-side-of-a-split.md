@@ -28,10 +28,12 @@ Both were found by reading, and then shown in virtual time.
 
 **All new.** Once every keeper had been replaced out of the others' reach, the new ones took the stream for new, and with no witness numbers began again at 1.
 A topology of format 4 now lists the keepers that have joined or taken new keys since the era was given, and if that is all of them, empty ones need an order. A deployment whose keepers all change before its first start needs one too.
+Below format 4 nothing records them: the expected failure `keepers_that_are_all_new_begin_no_second_log_below_format_four`.
 Keepers that all lose their disks under their old keys, with no witness, are exactly a deployment at its first start, so nothing can stop that.
 
 **Of an earlier release.** Such a keeper merges with no regard to the stored list, and its peers took its counting as proof that the log had been handed on. They now apply the rule themselves, to the whole disks that they hear,
 unless a majority counts already. What earlier releases do among themselves is out of reach: a majority of them goes on, and one that has refilled an empty disk passes it off as whole.
+The expected failure is `two_older_keepers_of_five_are_no_majority_for_going_to_three_and_replacing_the_third`, which `.ci/upgrade` runs.
 
 ## Holes, all found by a tester on real processes
 
@@ -47,12 +49,13 @@ Machines that were rebuilt under their old keys, with no new version, did the sa
 That fails if the third keeper did not hear them between the order and their loss, or has restarted since. Take keepers a, b and c, where c sees the order come. In one run a and b lost their disks before it, and start empty with its version.
 In another they carry it out beyond a cut, lose their disks with their source, and start empty with its version. All that is left is the same in both, and the first is what orders are for.
 We tried letting an empty keeper begin an era only if it saw the order come. That closed the second run, and halted the first: 2 of the random tests in `chaos.rs` failed. Subscribers are told by their histories (bug 15).
+The expected failure is `nor_those_that_lose_their_disks_unheard_after_an_order`.
 
 **An order that skipped a version.** After a `topology sign` that was never applied, `log restart` went from version 1 to 3, reported success and was ignored. Keepers cannot tell that from a version that they missed,
 in which others may have been given the log. So the command now refuses, and says to apply first. df1fb0e carried it out.
 Keepers also skipped an order's version when another followed within 40 ms, or behind a cut. They now take an order across one skipped version, if the keepers and their keys are the same at both ends and all of them answer.
 Letting a bare majority do so was tried. But keepers can move to another stream and back, so the skipped version may have given the order to three of five, and a number got two contents.
-With a keeper away, or two versions skipped, it takes another order: the expected failure `a_bare_majority_carries_it_out_if_that_version_did_not`.
+With a keeper away, or two versions skipped, it takes another order: the expected failure `a_bare_majority_carries_it_out_if_that_version_did_not`, and for a merge `a_merge_that_brings_several_orders_halts_nothing`.
 A second attempt let the topology say that the keepers had not changed since the order. That test then passed, but `or_as_one_of_them_may_have_carried_it_out_before_its_folder_was_put_back` began an era twice, so it was dropped.
 In one run a is dead, and b and c skip the order's version. In the other a and b carry it out, a dies, b's folder is put back, and b and c skip it. They hold and hear the same in both.
 With no skipped version the same doubt is borne (bug 15), or no order would work. But each later version would add to the time in which a restore repeats numbers, and the cure here is only a second order.

@@ -23,6 +23,7 @@ While that fails too, or no read has ended for 5 s, it reports that it cannot se
 | stop the clock for one `retention_s` at most | A longer fault would lose the batches after all. |
 
 A disk that serves its newest frames, as from the kernel's cache, and fails older ones for a while, passes for damaged. Until it recovers, it answers every read just as one whose older blocks are gone for good.
+The expected failure is `or_in_which_they_read_only_what_they_wrote_last`.
 
 **Two more,** found by a tester on real processes. A keeper whose writes failed ran the clock itself while its peers were merely down, and 200 of 200 batches expired that it had never held.
 And a majority of an empty keeper and one that lagged ran the source's clock while the only holder was down, which cost 356 of 1,000.

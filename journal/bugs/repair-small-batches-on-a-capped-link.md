@@ -16,5 +16,6 @@ that came 4 s or more after the job expired, where none had before. A window now
 
 **A hole in that.** On a link of 1 Mbit/s and 300 ms the bound was 32 batches a round trip, and another tester lost 1,705 of 7,125 in plain use. So it is never less than the stream brings in two declared round trips
 (`small_batches_keep_up_though_a_round_trip_holds_more_than_could_queue_if_they_were_full`). On such a link a job of full batches then queues for longer than that quarter: that tester lost 2,587 later commands so, and 3,953 without the floor. No window suits both, since a request does not say how large its answer will be.
+The expected failure is `a_job_of_full_batches_costs_no_later_ones_on_a_very_narrow_and_long_link`.
 
 **Tests.** `repair_keeps_up_with_batches_that_are_far_smaller_than_declared` and `a_job_of_full_batches_among_small_ones_costs_none_of_those_that_come_after_it`.

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Gives these hosts the newest topology. A keeper's lane runs only while that lists it.
-fn hand_over(world: &mut World, hosts: &[usize]) {
+pub fn hand_over(world: &mut World, hosts: &[usize]) {
     for &host in hosts {
         let runs = host < KEEPER || world.keepers().contains(&host);
         if !runs {
@@ -30,19 +30,19 @@ fn hand_over(world: &mut World, hosts: &[usize]) {
 }
 
 /// Signs a version that reaches only one side.
-fn order_on(world: &mut World, side: &[usize], change: impl FnOnce(&mut Stream)) {
+pub fn order_on(world: &mut World, side: &[usize], change: impl FnOnce(&mut Stream)) {
     world.sign(|topology| change(topology.streams.get_mut(&STREAM).unwrap()));
     hand_over(world, side);
 }
 
 /// The same, for one that lists these keepers.
-fn regroup_on(world: &mut World, side: &[usize], keepers: &[usize]) {
+pub fn regroup_on(world: &mut World, side: &[usize], keepers: &[usize]) {
     let keepers = keepers.iter().map(|&host| world.hosts[host].node).collect();
     order_on(world, side, |stream| stream.keepers = keepers);
     world.run(ms(1500));
 }
 
-fn keepers<const N: usize>() -> [usize; N] {
+pub fn keepers<const N: usize>() -> [usize; N] {
     std::array::from_fn(|keeper| KEEPER + keeper)
 }
 
@@ -79,7 +79,7 @@ fn two_of_five_are_no_majority_for_going_to_three_and_then_replacing_or_refillin
 }
 
 /// A stream with three keepers, and three spares that have empty disks.
-fn with_three_spares() -> (World, Load) {
+pub fn with_three_spares() -> (World, Load) {
     let (mut world, mut load) = busy(5);
     load.finish(&mut world);
     let all = everyone(&world);
@@ -307,14 +307,14 @@ fn keepers_that_are_rebuilt_under_new_keys_need_an_order_of_their_own() {
 }
 
 /// Signs a version in which a host has a new key.
-fn rekey(world: &mut World, host: usize) {
+pub fn rekey(world: &mut World, host: usize) {
     world.hosts[host].name += "-new";
     let (node, key) = (world.hosts[host].node, Sample::key(&world.hosts[host].name).public());
     world.sign(|topology| topology.nodes.get_mut(&node).unwrap().key = key);
 }
 
 /// The same for a new address.
-fn readdress(world: &mut World, host: usize) {
+pub fn readdress(world: &mut World, host: usize) {
     let node = world.hosts[host].node;
     world.sign(|topology| {
         let ends = topology.links.values_mut().flat_map(|link| &mut link.ends).filter(|end| end.node == node);

@@ -60,10 +60,29 @@ pub struct Host {
     pub disk_free: Time,
     /// While this is set, a keeper's disk fails every read, and still takes writes.
     pub failing_reads: bool,
+    /// While this is set, it fails the reads of all that this earlier copy of it holds.
+    pub unreadable: Option<MemoryDisk>,
+    /// Whether it has no room even for a file's name.
+    pub refuses_empty_files: bool,
     /// Until this time its reads hang.
     pub reads_free: Time,
     /// Like a keeper of a release before 0.4.0, it neither reads nor writes what follows a bequest in gossip.
     pub is_of_earlier_release: bool,
+}
+
+impl Host {
+    /// Whether a keeper's disk fails an operation that it would otherwise carry out.
+    fn refuses(&mut self, op: &disk::Op) -> bool {
+        match (op, &mut self.unreadable) {
+            (disk::Op::Append { parts, .. }, _) => self.refuses_empty_files && parts.is_empty(),
+            (disk::Op::Read { file, offset, .. }, Some(copy)) => {
+                let op = disk::Op::Read { file: file.clone(), offset: *offset, len: 1 };
+                let read = copy.apply(disk::Request { token: 0, op }).result;
+                matches!(read, Ok(disk::Outcome::Read(byte)) if !byte.is_empty())
+            }
+            _ => false,
+        }
+    }
 }
 
 enum Input {
@@ -155,6 +174,8 @@ impl World {
             started: Time(0),
             disk_free: Time(0),
             failing_reads: false,
+            unreadable: None,
+            refuses_empty_files: false,
             reads_free: Time(0),
             is_of_earlier_release: false,
         };
@@ -390,6 +411,7 @@ impl World {
     }
 
     fn handle(&mut self, host: usize, input: Input) {
+        let refused = matches!(&input, Input::Disk(_, request) if self.hosts[host].refuses(&request.op));
         let Host { process: Some(process), name, mesh, disk, run, started, fast_ppm, .. } =
             &mut self.hosts[host]
         else {
@@ -422,7 +444,11 @@ impl World {
             (Process::Keeper(keeper), Input::Read(seqs)) => served = keeper.read(0, seqs, out),
             (Process::Keeper(keeper), Input::Disk(of, request)) if of == *run => {
                 let is_read = matches!(request.op, disk::Op::Read { .. });
-                let mut done = disk.apply(request);
+                let mut done = if refused {
+                    disk::Done { token: request.token, result: Err("Input/output error".into()) }
+                } else {
+                    disk.apply(request)
+                };
                 if is_read {
                     if self.hosts[host].failing_reads {
                         done.result = Err("Input/output error".into());

@@ -7,7 +7,7 @@ use rankcast_lab::{
     scenario::{Amount, Liar, LieKind},
 };
 use rankcast_protocol::Input;
-use rankcast_topology::{Role, Sample};
+use rankcast_topology::{Format, Role, Sample};
 use rankcast_wire::{Counter, Event, Topic};
 
 use crate::{hostile::Deaf, rig::Always, tamper::*};
@@ -85,6 +85,15 @@ fn so_it_is_with_quarantine_off() {
         second_liar_is_named(&unquarantined(two_liars()), true, &[]),
         "known bug: the second liar is not named"
     );
+}
+
+#[test]
+#[should_panic(expected = "known bug: the second liar is not named")]
+fn and_below_format_four() {
+    let mut sample = two_liars();
+    sample.draft.format = Some(Format::Three);
+    assert!(second_liar_is_named(&sample, false, &[]));
+    assert!(second_liar_is_named(&sample, true, &[]), "known bug: the second liar is not named");
 }
 
 #[test]

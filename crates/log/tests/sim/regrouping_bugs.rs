@@ -1,0 +1,147 @@
+//! Changes of keepers that still begin a second log, or halt the first. See "Known bugs" in `docs/testing.md`.
+
+use rankcast_topology::Format;
+use rankcast_wire::{Seq, era_start};
+
+use crate::{
+    checker::Checker,
+    keeping::{busy, flows},
+    regrouping::{hand_over, keepers, order_on, readdress, regroup_on, rekey, with_three_spares},
+    restoring::{offer, split, take_over},
+    world::{KEEPER, SOURCE, STANDBY, World, ms},
+};
+
+const ALL: [usize; 5] = [SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2];
+
+/// The number that a new batch gets at this source. The checker would fail first if it is a used one, so it forgets them.
+fn next_number(world: &mut World, source: usize) -> Option<Seq> {
+    world.checker = Checker::default();
+    offer(world, source, "q", 1)
+}
+
+/// Replaces the keepers one by one, by spares that reach none of them. The source loses its disk.
+fn first_number_on_new_keepers(format: Format) -> Option<Seq> {
+    let [_, b, c, d, e, f] = keepers();
+    let (world, _) = &mut with_three_spares();
+    assert!(world.checker.released.contains_key(&1));
+    ALL.into_iter().for_each(|host| world.kill(host));
+    world.sign(|topology| topology.format = format);
+    for three in [[d, b, c], [d, e, c], [d, e, f]] {
+        regroup_on(world, &[d, e, f], &three);
+    }
+    world.wipe(SOURCE);
+    hand_over(world, &[SOURCE]);
+    world.run(ms(4000));
+    next_number(world, SOURCE)
+}
+
+#[test]
+#[should_panic(expected = "known bug: number 1 is used again")]
+fn keepers_that_are_all_new_begin_no_second_log_below_format_four() {
+    assert_eq!(first_number_on_new_keepers(Format::Four), None);
+    assert_ne!(first_number_on_new_keepers(Format::Three), Some(1), "known bug: number 1 is used again");
+}
+
+/// The source and two keepers commit a batch beyond a split. On this side those two are restored from earlier backups.
+fn reuses_a_number_on_restored_keepers(new_keys: bool) -> bool {
+    let [a, b] = keepers();
+    let (world, load) = &mut busy(3);
+    load.finish(world);
+    let backups = [a, b].map(|host| (host, world.hosts[host].disk.clone()));
+    split(world, &[SOURCE, a, b]);
+    let seq = offer(world, SOURCE, "p", 1).unwrap();
+    world.kill(SOURCE);
+    for (host, backup) in backups {
+        world.kill(host);
+        world.hosts[host].disk = backup;
+        if new_keys {
+            rekey(world, host);
+        }
+    }
+    world.run(ms(10));
+    world.cut.clear();
+    hand_over(world, &ALL[1..]);
+    take_over(world);
+    next_number(world, STANDBY) == Some(seq)
+}
+
+#[test]
+#[should_panic(expected = "known bug: a number is used twice")]
+fn nor_do_those_that_are_restored_across_a_split_under_their_old_keys_and_addresses() {
+    assert!(!reuses_a_number_on_restored_keepers(true));
+    assert!(!reuses_a_number_on_restored_keepers(false), "known bug: a number is used twice");
+}
+
+/// Two keepers carry an order out beyond a split, and then lose their disks. The third saw the order come.
+fn begins_the_era_again(third_hears_them_first: bool) -> bool {
+    let [a, b, c] = keepers();
+    let (world, load) = &mut busy(3);
+    load.finish(world);
+    world.kill(SOURCE);
+    if !third_hears_them_first {
+        split(world, &[STANDBY, c]);
+    }
+    order_on(world, &ALL[1..], |stream| stream.era += 1);
+    world.run(ms(2000));
+    split(world, &[STANDBY, c]);
+    hand_over(world, &[SOURCE]);
+    world.run(ms(2000));
+    assert_eq!(offer(world, SOURCE, "p", 1), Some(era_start(1)));
+    world.kill(SOURCE);
+    [a, b].into_iter().for_each(|host| world.wipe(host));
+    world.run(ms(10));
+    world.cut.clear();
+    hand_over(world, &[a, b]);
+    world.run(ms(2000));
+    take_over(world);
+    next_number(world, STANDBY) == Some(era_start(1))
+}
+
+#[test]
+#[should_panic(expected = "known bug: a number is used twice")]
+fn nor_those_that_lose_their_disks_unheard_after_an_order() {
+    assert!(!begins_the_era_again(true));
+    assert!(!begins_the_era_again(false), "known bug: a number is used twice");
+}
+
+/// A side with no keepers gives these orders. The version that merges the two sides then reaches a sound stream.
+fn flows_after_a_merge(orders: usize) -> bool {
+    let (world, load) = &mut busy(3);
+    (0..orders).for_each(|_| order_on(world, &[], |stream| stream.era += 1));
+    order_on(world, &ALL, |_| {});
+    flows(world, load)
+}
+
+#[test]
+#[should_panic(expected = "known bug: it halts")]
+fn a_merge_that_brings_several_orders_halts_nothing() {
+    assert!(flows_after_a_merge(1));
+    assert!(flows_after_a_merge(2), "known bug: it halts");
+}
+
+/// Two running keepers get new addresses, and lose power just after they have saved that version.
+fn flows_after_a_move_and_a_power_cut(logs_sync_first: bool) -> bool {
+    let (world, load) = &mut busy(3);
+    let moved = keepers::<2>();
+    for host in moved {
+        readdress(world, host);
+        if !logs_sync_first {
+            world.hosts[host].disk_free = world.now + ms(500);
+        }
+    }
+    hand_over(world, &ALL);
+    world.run(ms(200));
+    for host in moved {
+        assert_eq!(world.hosts[host].mesh.version, world.mesh.version);
+        world.cut_power(host);
+        world.start(host);
+    }
+    flows(world, load)
+}
+
+#[test]
+#[should_panic(expected = "known bug: it halts")]
+fn nor_does_a_power_cut_just_as_most_keepers_get_new_addresses() {
+    assert!(flows_after_a_move_and_a_power_cut(true));
+    assert!(flows_after_a_move_and_a_power_cut(false), "known bug: it halts");
+}
