@@ -3,8 +3,9 @@
 import os
 import stat
 import tomllib
+from pathlib import Path
 
-from grid import LOG, eventually, read_only, within
+from grid import LOG, eventually, read_only, sh, within
 
 
 def segments(grid, keeper):
@@ -104,3 +105,30 @@ def test_a_position_is_saved_on_a_disk_that_has_filled(grid):
     full = ["unshare", "--mount", "sh", "-c", script, "sh"]
     assert grid.run(*subscribe, "small/at", under=full).stdout == "second"
     assert grid.run(*subscribe, "at").stdout == "third"
+
+
+def test_no_position_is_saved_past_output_that_failed_to_reach_its_disk(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    shim = grid / "shim.so"
+    sh(f"cc -shared -fPIC -o '{shim}' '{Path(__file__).with_name('fail_a_sync.c')}'")
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--position", "at")
+    failing = ["sh", "-c", f"LD_PRELOAD='{shim}' exec \"$@\" > out", "sh"]
+    assert "Input/output error" in grid.run(*subscribe, under=["timeout", "60", *failing]).stderr
+    grid.publish("second")
+    assert grid.ok(*subscribe, "--count", "1") == "first"
+
+
+def test_a_run_that_inherits_its_output_after_a_full_disk_leaves_no_hole(grid):
+    grid.init()
+    grid.start()
+    lines = [letter * 3000 for letter in "ab"]
+    for line in lines:
+        grid.publish(line)
+    script = """mkdir small && mount -t tmpfs -o size=4k none small
+        { "$@" --count 2; mount -o remount,size=1m small; "$@" --count 1 --format lines; } > small/out
+        cat small/out"""
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--position", "at")
+    done = grid.run(*subscribe, under=["unshare", "--mount", "sh", "-c", script, "sh"])
+    assert "No space left" in done.stderr and done.stdout.splitlines() == lines

@@ -1,6 +1,8 @@
 //! Work on a disk, one piece at a time and on another thread, so that a disk that stalls holds back no state.
 
-use anyhow::Result;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Result, bail};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 pub type Work = Box<dyn FnOnce() -> Result<()> + Send>;
@@ -24,5 +26,24 @@ impl Disk {
         let result = work.await;
         self.0 = None;
         result?
+    }
+}
+
+/// The syncs of one output. Linux reports a failed write to the disk once and then forgets it, so this remembers.
+#[derive(Default)]
+pub struct Syncs {
+    failure: Arc<OnceLock<anyhow::Error>>,
+}
+
+impl Syncs {
+    pub fn next(&self, sync: Work) -> Work {
+        let failure = self.failure.clone();
+        Box::new(move || {
+            if let Err(error) = sync() {
+                _ = failure.set(error);
+            }
+            let Some(error) = failure.get() else { return Ok(()) };
+            bail!("the output did not reach its disk, so the position stays where it was: {error}")
+        })
     }
 }

@@ -19,6 +19,8 @@ const TOGETHER: usize = 64;
 
 pub struct Files {
     folder: PathBuf,
+    /// Open from the start, or it would not be told of a failure that another program's sync heard of first.
+    opened: Arc<File>,
     waiting: Vec<(String, Batch)>,
     /// How many batches it has been given, and has written.
     pub given: u64,
@@ -27,8 +29,9 @@ pub struct Files {
 
 impl Files {
     pub fn new(folder: &Path) -> Result<Self> {
-        fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-        Ok(Self { folder: folder.into(), waiting: Vec::new(), given: 0, written: Arc::default() })
+        let opened = fs::create_dir_all(folder).and_then(|()| File::open(folder));
+        let opened = opened.with_context(|| format!("cannot make {}", folder.display()))?.into();
+        Ok(Self { folder: folder.into(), opened, waiting: Vec::new(), given: 0, written: Arc::default() })
     }
 
     pub fn add(&mut self, stream: &str, batch: &Batch) {
@@ -63,8 +66,8 @@ impl Files {
 
     /// The work that makes what was written outlast a power cut.
     pub fn sync(&self) -> Work {
-        let folder = self.folder.clone();
-        Box::new(move || Ok(rustix::fs::syncfs(File::open(folder)?)?))
+        let folder = self.opened.clone();
+        Box::new(move || Ok(rustix::fs::syncfs(folder)?))
     }
 }
 

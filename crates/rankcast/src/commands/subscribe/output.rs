@@ -12,7 +12,11 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use rankcast_client::{Event, GapCause, Kind};
 use serde_json::{Value, json};
 
-use super::{disk::Work, files::Files, spout::Spout};
+use super::{
+    disk::{Syncs, Work},
+    files::Files,
+    spout::Spout,
+};
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
@@ -59,6 +63,7 @@ pub struct Output<'a> {
     args: &'a OutputArgs,
     pub stdout: Spout,
     pub files: Option<Files>,
+    syncs: Syncs,
 }
 
 impl<'a> Output<'a> {
@@ -66,7 +71,7 @@ impl<'a> Output<'a> {
         let has_room = args.out.is_some() || args.format == Format::Json;
         ensure!(has_room || !args.headers, "--headers needs --out or --format json");
         let files = args.out.as_deref().map(Files::new).transpose()?;
-        Ok(Self { args, stdout: Spout::new()?, files })
+        Ok(Self { args, stdout: Spout::new()?, files, syncs: Syncs::default() })
     }
 
     /// A batch's age held at `as_of`. If it is the `only` one, it cannot be confused with another.
@@ -132,7 +137,7 @@ impl<'a> Output<'a> {
 
     /// The work that makes what was flushed outlast a power cut, unless it went to a pipe.
     pub fn sync(&self) -> Work {
-        self.files.as_ref().map_or_else(|| self.stdout.sync(), Files::sync)
+        self.syncs.next(self.files.as_ref().map_or_else(|| self.stdout.sync(), Files::sync))
     }
 }
 

@@ -257,6 +257,8 @@ impl End {
         let len = self.file.metadata()?.len();
         if bytes > 0 && self.kind.is_file() && (&self.file).stream_position()? == len {
             self.file.set_len(len.saturating_sub(bytes))?;
+            // The next run may inherit this offset.
+            (&self.file).seek(io::SeekFrom::End(0))?;
         }
         Ok(())
     }
