@@ -20,7 +20,7 @@ use bytes::Bytes;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed};
 use rankcast_topology::{Hash, LinkId, Mesh, NodeId, StreamId};
-use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time};
+use rankcast_wire::{Counter, FlightHeader, Identity, Outbox, Seq, Time, era_of, era_start};
 
 pub use self::window::FlightId;
 use self::{
@@ -316,7 +316,9 @@ impl Gate {
     /// Notes that the log has committed everything below `next`, and expects it of the links that `owe` it.
     pub fn committed(&mut self, next: Seq, owe: impl Fn(LinkId) -> bool, now: Time) {
         self.lateness.committed(next, now);
-        let news = self.committed.map_or(0, |known| next.saturating_sub(known).min(MAX_EXPECTED));
+        // The numbers that a new era leaps over were never sent.
+        let known = self.committed.map_or(next, |known| known.max(era_start(era_of(next))));
+        let news = next.saturating_sub(known).min(MAX_EXPECTED);
         self.committed = self.committed.max(Some(next));
         if self.window.newest_routes().all(|route| route.feeds.is_empty()) {
             self.tallies.unplanned += news;

@@ -126,3 +126,17 @@ fn tallies_show_which_link_withholds() {
     let enough = |name| (net.node(name).tallies().enough, net.node(name).tallies().expected);
     assert_eq!([enough("b"), enough("c"), enough("x")], [(10, 10), (6, 10), (6, 10)]);
 }
+
+#[test]
+fn no_link_owes_the_numbers_that_a_new_era_leaps_over() {
+    let mut net = Net::new(CHAIN);
+    net.publish(1, &[48_000; 2]);
+    net.settle();
+    for next in [3, rankcast_wire::era_start(1), rankcast_wire::era_start(2) + 5] {
+        net.with("x", |part, out| {
+            let Part::Receiver(collector) = part else { unreachable!() };
+            collector.committed(next, out.now);
+        });
+    }
+    assert_eq!(net.node("x").tallies().expected, 5);
+}
