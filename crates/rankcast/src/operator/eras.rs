@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use rankcast_topology::{Mesh, PublicKey, StreamId, Topology};
+use rankcast_topology::{Format, Mesh, PublicKey, StreamId, Topology};
 
 use super::Desk;
 
@@ -69,6 +69,21 @@ pub fn check_merge(merged: &Topology, sides: [&Topology; 2]) -> Result<()> {
              that side's keepers. Or, to give up the batches that only they hold, set `era = {}`",
             stream.name,
             u32::from(era) + 1
+        );
+    }
+    Ok(())
+}
+
+/// Refuses to drop a stream whose numbers could then be given again. Below format 3, a name comes back in the era of
+/// the version's number.
+pub fn check_dropped(before: &Topology, next: &Topology) -> Result<()> {
+    for stream in before.streams.values().filter(|stream| next.stream_named(&stream.name).is_none()) {
+        ensure!(
+            next.format >= Format::Three || u64::from(stream.era) < next.version,
+            "stream {}: only `format = 3` or later can record that it reached era {}. Raise the format before you \
+             delete or rename it",
+            stream.name,
+            stream.era
         );
     }
     Ok(())

@@ -119,6 +119,7 @@ impl Desk {
         }
         let signed = self.draft()?.sign(previous.as_ref(), &folder::read_key(&key)?);
         let signed = signed.map_err(|mistake| mistake.locate(&self.text))?;
+        self.signed.iter().chain(other).try_for_each(|before| eras::check_dropped(before, &signed))?;
         if let Some(other) = other {
             self.compile(Some(other))?;
             self.signed.iter().try_for_each(|own| eras::check_merge(&signed, [own, other]))?;

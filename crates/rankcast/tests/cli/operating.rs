@@ -244,6 +244,27 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
 }
 
 #[test]
+fn no_format_forgets_the_era_of_a_stream_that_is_renamed_after_a_leap() {
+    let grid = Grid::new();
+    fs::remove_file(grid.path("topology.signed")).unwrap();
+    fs::remove_dir_all(grid.path("history")).unwrap();
+    grid.edit("topology.toml", "\nt = 4", "\nt = 4\nformat = 2");
+    grid.ok("topology sign");
+    second_desk(&grid);
+    grid.edit("topology.toml", "era = 0", "era = 13");
+    grid.ok("topology sign");
+    grid.edit("bob/topology.toml", "name = \"north\"", "name = \"east\"");
+    grid.ok("topology sign bob");
+    grid.fails("topology sign bob --merge topology.signed", "reached era 13");
+
+    grid.edit("topology.toml", "name = \"north\"", "name = \"east\"");
+    grid.edit("topology.toml", "era = 13", "era = 0");
+    grid.fails("topology sign", "reached era 13");
+    grid.edit("topology.toml", "format = 2", "format = 3");
+    grid.ok("topology sign");
+}
+
+#[test]
 fn a_damaged_version_in_the_history_holds_up_no_order() {
     let grid = Grid::running();
     grid.edit("topology.toml", "\nt = 4", "\nt = 3");
