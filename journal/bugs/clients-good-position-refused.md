@@ -25,31 +25,39 @@ That left two more, both found by testers. An age runs from the handing over, so
 position beyond a keeper's fresh head was doubted: at a receiver that was cut off, the head plus 100 was taken, and 99 batches were skipped.
 
 Now every position is doubted that the log is not seen to reach within 0.1 s, unless it has a history, which shows the same. The 0.1 s also keeps a short stop of the receiver's clock from
-refusing a good one. And a writer's fresh heads say where the log stood when its epoch began or its latest halt ended, and when that was (`heads/resumption.rs`). A position
+refusing a good one. And a writer's fresh heads say where the log stood when its epoch began or its latest halt ended, and when that was (`heads/milestones.rs`). A position
 beyond that, and given before then, is refused. The time is never later than the writer's last confirmation, as another writer may have committed more since.
+
+That left one behind a queue, which a tester showed on real processes 2 times of 2: with the receiver cut off for 4 s, a position 60 beyond the head was taken. There was no halt, and the batches were old.
+A writer now remembers when its log moved on, to 0.1 s, for the batches that it keeps. A receiver puts a doubted position into its nonce, and the fresh head says when the log was last short of that.
+
+It also refused a good position, which was found by reading. Keepers serve a batch once they have its commit mark, and the writer counts it only once it has their answers. If those were held up, the halt
+seemed to end before a batch that readers already had. All these times now go by when the writer sent the mark.
 
 ## Cost
 
 While no source writes, a position that is wrong waits too. A good one that is doubted takes a fresh head and one more fetch, and 3 s at most. Its batches are fetched meanwhile, as they may be about to expire.
 From topology format 3 a writer's fresh head is about 32 bytes longer. The two numbers go as stops that df1fb0e passes over, since it rejects a head with a new field.
+A head that answers a question has 32 more for it. Such a nonce has 72 random bits, and not 128. Different positions at one receiver are asked about in turn, a round trip each, and one that has had no turn in 3 s is judged without.
+A writer holds 160 bytes for each second of `retention_s`.
 
 ## What is left
 
-A wrong position with no history is still taken if the batch before it was handed over before the reader subscribed, or has no age, and the writer's latest halt does not cover it. That takes a receiver that is
-cut off while the source pushes back, or through two halts, a halt in which the source's clock stood still, or a source below format 3.
-The receiver then hears the same as for a good position, since nothing records when each batch was committed. Refusing both would end subscribers that did nothing wrong, which was the first bug here.
+A wrong position with no history is still taken if the batch before it was handed over before the reader subscribed, or has no age, and the writer that committed it has ended before the receiver could ask.
+So it is below format 3, or with a source of an earlier release. The receiver then hears the same as for a good position, and refusing both would end subscribers that did nothing wrong, which was the first bug here.
 A time of commit for each flight would cure it. That is a new field in every stored header, which only format 4 could have, and there a saved position has its history already.
 
-A tester showed it on real processes, 2 times of 2: behind a queue, with the receiver cut off for 4 s, a position 60 beyond the head was taken. Fresh heads could list a few earlier times
-with the log's end at each, in place of one halt. That would narrow it to the time between two of them, in any format from 3, and has not been tried.
+One that the log reaches within 0.2 s and a nonce's way to the source is taken too, as the clocks are tied no closer.
 
-The expected failures for two halts and for a source below format 3 are `a_position_that_waiting_batches_pass_is_refused_though_another_halt_follows` and `so_it_is_below_format_three`.
+In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts.
 
 ## What was not enough
 
 How far the keepers have stored would bound a good position, but only where a majority answers during the outage, and only with a new field.
 
+A few earlier times in every fresh head were weighed, and not built. Eight would add 250 bytes to each, and leave half of a long cut uncovered.
+
 ## Tests
 
-In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the two after it.
-`and_if_those_had_waited_for_a_source_that_pushed_back` is the expected failure.
+In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the four after it.
+`or_if_the_writer_has_changed_since` is the expected failure. Also `crates/sim/tests/mesh/positions.rs`.

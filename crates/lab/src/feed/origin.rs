@@ -57,8 +57,13 @@ impl Origin {
 
     /// Does what is due, and returns what the relay gets.
     pub fn advance(&mut self) -> Vec<Input> {
-        let writing =
-            Writing { epoch: EPOCH, extent: self.extent.clone(), history: 0, confirmed: self.out.now };
+        let writing = Writing {
+            epoch: EPOCH,
+            extent: self.extent.clone(),
+            history: 0,
+            marked: self.extent.next,
+            confirmed: self.out.now,
+        };
         self.source.set_writing(Some(writing), &mut self.out);
         let mut for_relay = Vec::new();
         while !self.out.actions.is_empty() {

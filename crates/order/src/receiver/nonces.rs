@@ -6,12 +6,15 @@
 use std::time::Duration;
 
 use rankcast_topology::{NodeId, Role};
-use rankcast_wire::{Entropy, Time};
+use rankcast_wire::{Entropy, Seq, Time};
 
 use crate::{
     Head, Nonce,
     fetch::ASK_LIFE,
-    heads::timing::{MAX_SHIFT, RENEWAL},
+    heads::{
+        ask_about,
+        timing::{MAX_SHIFT, RENEWAL},
+    },
     routes::Routes,
 };
 
@@ -68,8 +71,8 @@ impl Nonces {
         self.open.iter().any(|drawn| drawn.number >= number && now < drawn.at + ASK_LIFE)
     }
 
-    /// A new nonce, unless too many are open.
-    pub fn draw(&mut self, entropy: &mut Entropy, now: Time) -> Option<Nonce> {
+    /// A new nonce, unless too many are open. It asks about any `position` that is in doubt.
+    pub fn draw(&mut self, position: Option<Seq>, entropy: &mut Entropy, now: Time) -> Option<Nonce> {
         self.next_tie = now + RENEWAL;
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
@@ -81,6 +84,7 @@ impl Nonces {
             .update(&entropy.draw().to_le_bytes())
             .finalize_xof()
             .fill(&mut nonce);
+        position.into_iter().for_each(|position| ask_about(&mut nonce, position));
         self.open.push(Drawn { nonce, number: self.drawn, at: now });
         self.drawn += 1;
         Some(nonce)

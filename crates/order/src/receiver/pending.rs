@@ -9,7 +9,7 @@ use super::{clock::Clock, cursor::Cursor, horizon::Horizon};
 use crate::{
     Head, Reading,
     fetch::{ASK_LIFE, Owner},
-    heads::{LEAST_STOP, Resumption},
+    heads::{LEAST_STOP, Milestone, asked_about},
 };
 
 pub(super) struct Pending {
@@ -25,17 +25,20 @@ pub(super) struct Pending {
     /// When the first heartbeat came since. Before that it may have been cut off, and no fresh head was due.
     pub first_beat: Option<Time>,
     /// Whether a fresh head has come since, and the log had reached its position by then.
-    pub answered: bool,
+    answered: bool,
+    /// Whether that head, or another, has also told all that its signer can about the position.
+    pub settled: bool,
     /// When the log was found to have reached its position, and when the source took the batch before.
     pub reached: Option<Time>,
     pub previous: Option<Reading>,
-    /// The end of a halt in which the log had not reached it.
-    halted: Option<Reading>,
+    /// The latest time at which the log is known not to have reached it.
+    short_until: Option<Reading>,
 }
 
 impl Pending {
     pub fn new(ticket: Ticket, owner: Owner, from: Start, credit: u32, nonce: u64, made: Time) -> Self {
-        let (awaits_writer, answered, reached, previous, halted, first_beat) = Default::default();
+        let (awaits_writer, answered, settled, reached, previous, short_until, first_beat) =
+            Default::default();
         Self {
             ticket,
             owner,
@@ -46,9 +49,10 @@ impl Pending {
             made,
             first_beat,
             answered,
+            settled,
             reached,
             previous,
-            halted,
+            short_until,
         }
     }
 
@@ -68,12 +72,19 @@ impl Pending {
         if let Start::After { history, .. } = self.from { history } else { 0 }
     }
 
+    /// Its position, until the writer has said when the log reached that. A history needs no such word.
+    pub fn question(&self) -> Option<Seq> {
+        self.seq().filter(|_| self.history() == 0 && !self.settled)
+    }
+
     /// Takes a fresh head for a later nonce, once the log has reached its position.
     pub fn answer(&mut self, head: &Head) {
         self.answered |= head.clock.is_some() || !self.awaits_writer;
-        let short = Resumption::of(head).filter(|halt| Some(halt.next) < self.seq());
-        let halted = head.clock.zip(short).map(|(clock, halt)| Reading { time: halt.until, ..clock });
-        self.halted = halted.or(self.halted);
+        let is_asked = |seq| head.nonces.iter().any(|nonce| asked_about(nonce, seq) == Some(seq));
+        self.settled |= self.answered && (head.clock.is_none() || self.question().is_none_or(is_asked));
+        let short = Milestone::of(head).filter(|it| Some(it.next) < self.seq()).map(|it| it.until).max();
+        let until = head.clock.zip(short).map(|(clock, time)| Reading { time, ..clock });
+        self.short_until = until.max(self.short_until);
     }
 
     /// Whether the log, which has reached its position `seq`, did so only after it was made. Its reader then cannot have
@@ -88,12 +99,12 @@ impl Pending {
             return Some(false);
         }
         let age = |reading: Option<Reading>| clock.age(reading?, now);
-        let ages = [self.previous, self.halted].map(age);
+        let ages = [self.previous, self.short_until].map(age);
         if self.answered && ages.iter().flatten().any(|&age| made + age < now) {
             return Some(true);
         }
         let is_ageless =
             self.previous.is_some_and(|it| !clock.may_tie(it.epoch) || now >= clock.silent_from());
-        (self.answered && (ages[0].is_some() || is_ageless) || now >= reached + ASK_LIFE).then_some(false)
+        (self.settled && (ages[0].is_some() || is_ageless) || now >= reached + ASK_LIFE).then_some(false)
     }
 }

@@ -77,7 +77,13 @@ impl Subscriptions {
 
     /// The number that a nonce needs at least, to start every subscription that waits.
     pub fn awaited_nonce(&self) -> Option<u64> {
-        self.pending.iter().rfind(|it| !it.awaits_writer && !it.answered).map(|pending| pending.nonce)
+        self.pending.iter().rfind(|it| !it.awaits_writer && !it.settled).map(|pending| pending.nonce)
+    }
+
+    /// The position that the next nonce asks about. Those that the log has reached go first, as they cannot wait long.
+    pub fn question(&self) -> Option<Seq> {
+        let open = self.pending.iter().filter(|pending| pending.question().is_some());
+        open.min_by_key(|pending| pending.reached.unwrap_or(Time::NEVER))?.question()
     }
 
     /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.

@@ -43,10 +43,9 @@ fn is_refused(format: Format, halts: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a position beyond the head is taken")]
 fn a_position_that_waiting_batches_pass_is_refused_though_another_halt_follows() {
     assert!(is_refused(Format::NEWEST, 1));
-    assert!(is_refused(Format::NEWEST, 2), "known bug: a position beyond the head is taken");
+    assert!(is_refused(Format::NEWEST, 2));
 }
 
 #[test]

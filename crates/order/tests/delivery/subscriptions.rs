@@ -170,11 +170,54 @@ fn so_is_one_that_later_batches_pass_while_its_receiver_is_cut_off() {
     assert_eq!([0, 1, 10].map(|beyond| is_refused_after_a_cut(beyond, ms(0))), [false, true, true]);
 }
 
-/// Nothing records when each batch was committed, so the receiver hears the same as for a good position.
+#[test]
+fn and_if_those_had_waited_for_a_source_that_pushed_back() {
+    assert_eq!([0, 1, 10].map(|beyond| is_refused_after_a_cut(beyond, secs(2))), [false, true, true]);
+}
+
+/// Gives positions at a receiver that is cut off, while a queue of old batches is worked off at 20 a second. `meanwhile`
+/// follows once the log has passed them all.
+fn refused_behind_a_queue<const N: usize>(beyond: [i64; N], meanwhile: fn(&mut World)) -> [bool; N] {
+    let mut world = World::new(&chain(), 1);
+    world.run(secs(5));
+    let (x, made) = (world.id("x"), world.now);
+    let work_off = |world: &mut World, batches| {
+        for _ in 0..batches {
+            world.publish_dated(1, 100, made, made);
+            world.run(ms(50));
+        }
+    };
+    world.set_cut("b--x", true);
+    world.live.cut.insert(x);
+    work_off(&mut world, 40);
+    let next = world.log.extent.next;
+    let clients = beyond.map(|beyond| world.subscribe("x", Start::At(next.strict_add_signed(beyond))));
+    work_off(&mut world, 400);
+    meanwhile(&mut world);
+    world.set_cut("b--x", false);
+    world.run(secs(2));
+    clients.map(|client| {
+        let client = &world.clients[client];
+        assert_ne!(client.begin.is_some(), client.failed.is_some());
+        client.begin.is_none()
+    })
+}
+
+#[test]
+fn however_long_the_cut_and_however_many_ask_at_once() {
+    let refused = refused_behind_a_queue([300, -30, 6, 0, 60, -1, 6], |_| ());
+    assert_eq!(refused, [true, false, true, false, true, false, true]);
+}
+
+/// Only the writer's memory holds when each batch was committed, so the receiver hears the same as for a good position.
 #[test]
 #[should_panic(expected = "known bug: a position beyond the head is taken")]
-fn and_if_those_had_waited_for_a_source_that_pushed_back() {
-    assert!(is_refused_after_a_cut(10, secs(2)), "known bug: a position beyond the head is taken");
+fn or_if_the_writer_has_changed_since() {
+    let refused = refused_behind_a_queue([60], |world| {
+        world.start("s");
+        world.run(secs(3));
+    });
+    assert!(refused[0], "known bug: a position beyond the head is taken");
 }
 
 #[test]

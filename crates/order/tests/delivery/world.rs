@@ -349,6 +349,7 @@ impl World {
                     epoch: self.log.epoch,
                     extent: self.log.extent.clone(),
                     history: 0,
+                    marked: self.log.extent.next,
                     confirmed: out.now,
                 };
                 source.set_writing(Some(writing), out);

@@ -9,6 +9,7 @@ mod junk;
 mod known_bugs;
 mod monitoring;
 mod parts;
+mod positions;
 mod put_back;
 mod reinstating;
 mod revoking;
