@@ -48,3 +48,4 @@ heartbeats too. That is the cause of [the deep fades](38-deep-fades.md), whose f
 **What is left.** On c816336, seed 5195 lost 6. The direct link had a queue, so eight requests took the receiver's other uplink, where they waited behind other receivers' for over 2 s. Later
 batches came first by the direct link, and the receiver was killed before it could deliver them. That seed holds on later builds by chance. With the load cut to 16 s, 0 of 236 new seeds failed.
 Choosing among queued links by how long each has lately taken did not help: 146 expired in the mean of 36 seeds, against 145, and two of them lost owed batches.
+The expected failure is `scenarios/failing/kill-while-requests-wait-on-a-second-uplink.toml`, which loses 3 to 15 owed batches in 12 seeds of 64. With no second uplink none does, and with no other receiver 1.

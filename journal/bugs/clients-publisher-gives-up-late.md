@@ -45,3 +45,4 @@ The cost is three new fields in the API, and a counter, `confirmations`. With a 
 ## Tests
 
 `a_publisher_gives_up_on_time_when_its_source_has_no_keepers` and the three after it, in Rust and in Python.
+The expected failures are `test_and_one_whose_timeout_is_far_under_a_second`, in Python, and `a_publisher_gives_up_on_time_when_an_older_source_has_no_keepers`, which `.ci/upgrade` runs.

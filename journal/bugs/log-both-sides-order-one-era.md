@@ -21,7 +21,7 @@ Its twin was `sign --merge`, which kept the higher era with whichever keepers th
 
 None was measured.
 
-**What is left.** If both sides leap, they meet in one case of 64. Below format 4 an order is also given the next era if the desk's `history/` lacks the change.
+**What is left.** If both sides leap, they meet in one case of 64: the expected failure `so_they_do_if_each_has_changed_its_keepers`. Below format 4 an order is also given the next era if the desk's `history/` lacks the change.
 No rule removes the first. Two sides that cannot talk each know only their own keys, and there are more sets of keys than eras. Subscribers are still told by their histories.
 
 **Cost.** A restart after any change of keepers in its era uses about 40 of the 65,535 eras.

@@ -9,3 +9,4 @@ Found by a tester, on real processes.
 **What was done.** `doctor` counts 300 B a batch at a keeper, and the manual says so. That is no bound. One would need the index on disk, which was not tried.
 
 **Test.** `a_keeper_needs_more_than_was_seen_with_a_long_retention`, in `node/src/doctor/memory.rs`.
+The expected failure is `a_keeper_stays_within_its_memory_at_a_retention_of_an_hour`. It weighs a keeper after 12 and 24 s, and extends that growth to the hour.

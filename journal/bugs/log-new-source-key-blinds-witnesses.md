@@ -29,6 +29,6 @@ since it started, and before its first batch. An order empties the list.
 | a relay's word, with no signature | One liar could halt a stream after every power cut. |
 
 **Cost.** Whoever holds a source's revoked key, and a node in the mesh, can stop the stream once, when a source opens an epoch after a keeper's restart. An order ends that for good. About 35 bytes of topology for each such key.
-Below format 4 nothing records the key, so it is as before.
+Below format 4 nothing records the key, so it is as before: the expected failure `a_source_learns_what_its_revoked_key_committed_below_format_four`.
 
 **Tests.** `a_source_that_is_set_up_anew_learns_what_its_former_key_committed` and the next in `sim/tests/mesh/put_back.rs`, and `a_thief_with_a_revoked_key_stops_no_stream_that_runs_and_none_after_an_order` in `log/tests/sim/vouching.rs`.

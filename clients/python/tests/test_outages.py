@@ -143,6 +143,17 @@ def test_so_does_one_with_a_short_timeout(mesh: Mesh) -> None:
         assert time.monotonic() - began < 1.5
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: it waits for 1 s at least")
+def test_and_one_whose_timeout_is_far_under_a_second(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"first")
+    with Publisher("test", [mesh / "source-1"], give_up_after=0.3) as publisher:
+        mesh.kill("keeper-1", "keeper-2", "keeper-3")
+        began = time.monotonic()
+        with pytest.raises(Error):
+            publisher.send(b"second").result()
+        assert time.monotonic() - began < 2 * 0.3
+
+
 def test_a_short_timeout_leaves_time_for_a_standby(mesh: Mesh) -> None:
     send(mesh, "source-1", b"first")
     with Publisher("short", [mesh / "source-1", mesh / "standby-1"], give_up_after=2.8) as publisher:

@@ -20,3 +20,4 @@ mod silence;
 mod stops;
 mod stored;
 mod upgrade;
+mod upgrade_bugs;

@@ -1,6 +1,6 @@
 //! Changing a running mesh.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use crate::grid::{Grid, NODES, copy, eventually};
 
@@ -241,6 +241,26 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     assert_eq!(era(&grid), ours + 1);
     grid.edit("bob/topology.toml", "era = 1", &format!("era = {}", ours + 2));
     grid.ok(merge);
+}
+
+/// Each side gives a keeper another key. Among 65 such sides two must meet, if there are only 64 eras to leap to.
+#[test]
+#[should_panic(expected = "known bug: two sides order the same era")]
+fn so_they_do_if_each_has_changed_its_keepers() {
+    const SIDES: usize = 65;
+    let grid = Grid::new();
+    grid.edit("topology.toml", "era = 0", "era = 1");
+    let (draft, old) = (grid.read("topology.toml"), grid.ok("keygen show keeper-1"));
+    let era_of = |side| {
+        let key = grid.ok(&format!("keygen node side-{side}"));
+        grid.write("topology.toml", draft.replace(old.trim(), key.trim()));
+        let refusal = grid.run("topology sign", b"").err;
+        let era = refusal.split_once("Set `era = ").and_then(|(_, rest)| rest.split('`').next());
+        era.expect(&refusal).parse::<u16>().unwrap()
+    };
+    let eras = BTreeSet::from_iter((0..SIDES).map(era_of));
+    assert!(eras.len() > 1, "keys choose no era");
+    assert_eq!(eras.len(), SIDES, "known bug: two sides order the same era");
 }
 
 #[test]

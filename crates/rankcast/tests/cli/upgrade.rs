@@ -13,7 +13,7 @@ const NEWEST: &str = "format = 4\n";
 const BATCHES: usize = 10;
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
 
-fn released() -> PathBuf {
+pub fn released() -> PathBuf {
     env::var_os("RANKCAST_RELEASED").expect("RANKCAST_RELEASED names a release's binary").into()
 }
 

@@ -11,6 +11,7 @@ mod monitoring;
 mod parts;
 mod positions;
 mod put_back;
+mod rebuilt;
 mod reinstating;
 mod revoking;
 mod rewiring;
