@@ -26,3 +26,17 @@ At first that also took a stream that began in a later era for a restarted one, 
 **Cost.** `outcome` never says "not sent" on such a stream again. Offering the request again is still safe, and refusals of offers are as before.
 
 **Test.** `a_request_that_a_restart_of_the_log_has_lost_stays_unknown_though_its_id_goes_on`.
+
+## So was one that a deleted stream had delivered
+
+Found by a tester, on real processes. df1fb0e said `unknown`.
+
+**How it showed.** A stream was renamed and renamed back. `outcome` called a request "not sent" that its subscribers had got, and it was sent again.
+
+**Cause.** The correction above took a stream in its first era to have lost nothing. But a caller names only the stream, and one that begins past era 0 may follow another of that name.
+
+**Fix.** That correction is undone: past era 0, what is not in the log is `unknown`. A stream under a name that is new, in era 0, still says "not sent", which is true of it.
+
+**Cost.** Once any stream has been deleted, new ones never say "not sent" to `outcome`.
+
+**Test.** `so_does_one_that_a_deleted_stream_of_the_same_name_may_have_delivered`. It replaces one that demanded "not sent" after the same steps, and passed before.

@@ -25,7 +25,7 @@ pub enum Standing {
 /// The ledger, and receipts for the latest batches.
 pub struct Register {
     pub ledger: Ledger,
-    /// The log is past its first era.
+    /// The log is past era 0: it has been restarted, or may follow a deleted stream of the same name.
     pub is_restarted: bool,
     receipts: BTreeMap<(String, u64), (Seq, [u8; 8])>,
     order: VecDeque<(String, u64)>,

@@ -90,7 +90,7 @@ fn a_request_that_a_restart_of_the_log_has_lost_stays_unknown_though_its_id_goes
 }
 
 #[test]
-fn but_a_stream_that_only_began_in_a_later_era_has_lost_none() {
+fn so_does_one_that_a_deleted_stream_of_the_same_name_may_have_delivered() {
     let world = &mut World::new(1, 3);
     world.amend(|topology| {
         topology.streams.get_mut(&STREAM).unwrap().era = 1;
@@ -98,7 +98,7 @@ fn but_a_stream_that_only_began_in_a_later_era_has_lost_none() {
     });
     world.run(ms(2000));
     offer(world, SOURCE, publish("p", 1));
-    assert_not_sent(enquire(world, "p", 2), "not in the log", true);
+    assert!(matches!(enquire(world, "p", 2), Outcome::Unknown { .. }));
 }
 
 #[test]
