@@ -151,7 +151,7 @@ pub enum Message {
     Append,
     /// Source to keeper: a commit mark, which is also its heartbeat.
     Mark(Mark, Bequest),
-    /// Keeper to source, after each sync and at each beat.
+    /// Keeper to source, after each sync and at each beat. After its [`Trailer`] may come where withheld flights end.
     Report(Report),
     /// Keeper to keeper, at each beat. A [`Bequest`] may follow, and only then a [`Trailer`] and the holders.
     /// The default state says only that the sender runs, and has been unable to write since it started.

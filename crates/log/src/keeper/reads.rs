@@ -12,7 +12,7 @@ use rankcast_wire::{
     disk::{Done, Op, Outcome},
 };
 
-use super::{Served, replica::Replica};
+use super::{Served, replica::Replica, revoked::Vetting};
 use crate::{
     entry::{Body, Entry, assemble},
     epoch::Position,
@@ -32,7 +32,7 @@ const COPYING_READS: usize = 2;
 pub enum Reader {
     /// The caller of `Keeper::read`, by its ticket.
     Repair(u64),
-    /// See [`Replica::vet_oldest`].
+    /// See [`Replica::vet`].
     Vetting,
     /// A peer, with the message that the entries will follow, and its label if it goes in pieces.
     Peer { peer: NodeId, message: Bytes, label: Option<Position> },
@@ -116,13 +116,15 @@ impl Replica {
         let (reader, places) = self.reads.finish(done.token, out)?;
         let sound = self.check(&places, done.result, group, out);
         match reader {
-            Reader::Repair(ticket) => Some(Served { ticket, flights: flights(sound, group, out) }),
+            Reader::Repair(ticket) => {
+                Some(Served { ticket, flights: flights(sound, &mut self.vetting, group, out) })
+            }
             Reader::Vetting => {
                 let flight = sound.into_iter().find_map(|Stored { entry, .. }| match entry.body {
                     Body::Flight(header) => Some((entry.at, header)),
                     Body::Open(_) => None,
                 });
-                self.judge_oldest(flight, group);
+                self.judge(flight, group);
                 None
             }
             Reader::Peer { peer, message, label } => {
@@ -179,7 +181,7 @@ impl Replica {
 }
 
 /// The flights among `stored`, up to the first that the topology does not vouch for.
-fn flights(stored: Vec<Stored>, group: &mut Group, out: &mut Outbox) -> Vec<Flight> {
+fn flights(stored: Vec<Stored>, vetting: &mut Vetting, group: &mut Group, out: &mut Outbox) -> Vec<Flight> {
     let signed = stored.into_iter().filter_map(|Stored { entry, payloads, .. }| match entry.body {
         Body::Flight(header) => Some((header, payloads)),
         Body::Open(_) => None,
@@ -187,6 +189,7 @@ fn flights(stored: Vec<Stored>, group: &mut Group, out: &mut Outbox) -> Vec<Flig
     let verify = |(header, payloads)| match FlightHeader::verify(header, &group.mesh, group.id) {
         Ok(header) => assemble(header, payloads),
         Err(why) => {
+            vetting.has_withheld = true;
             group.alarm(
                 "flight_unverifiable",
                 format!("a stored flight is withheld, as {why}. Was its key revoked?"),

@@ -11,7 +11,9 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_topology::NodeId;
 use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, decode, disk};
 
-use super::{Served, catch_up::CatchUp, doubt::LEASE, merge::Merge, probe::Probe, reads::Reads};
+use super::{
+    Served, catch_up::CatchUp, doubt::LEASE, merge::Merge, probe::Probe, reads::Reads, revoked::Vetting,
+};
 use crate::{
     entry::{Body, Entry},
     epoch::{Fence, Position, era},
@@ -102,8 +104,7 @@ pub struct Replica {
     pub lingering: VecDeque<(Time, Seq)>,
     /// The rank of its bequest at the last beat.
     pub aged: Option<(Epoch, Time)>,
-    /// The epoch whose key has been checked, or is being, and against which version's revocations.
-    pub vetted: Option<(Epoch, u64)>,
+    pub vetting: Vetting,
 }
 
 impl Replica {
@@ -153,7 +154,7 @@ impl Replica {
             // A keeper that keeps restarting would otherwise never see the end of a wait.
             lingering: [(now, oldest)].into(),
             aged: None,
-            vetted: None,
+            vetting: Vetting::default(),
         }
     }
 
@@ -418,7 +419,7 @@ impl Replica {
         }
         self.store.sum_towards(self.commit);
         self.expire(group, out);
-        self.vet_oldest(group, out);
+        self.vet(group, out);
         self.give_up_damage(group, out);
         self.drop_damaged_end(group, out);
         self.explain_merge(group, out);
@@ -542,7 +543,11 @@ impl Replica {
             Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial, withholds }),
             trailer,
         );
-        if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }
+        match self.vetting.withheld_to {
+            _ if hurry => group.hurry(to, &report, out),
+            Some(end) => group.send(to, &(report, end), out),
+            None => group.send(to, &report, out),
+        }
     }
 
     fn report_to_holder(&mut self, group: &Group, out: &mut Outbox) {

@@ -3,7 +3,7 @@
 //! never gains on real time.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -43,6 +43,8 @@ pub struct Expiry {
     due: Seq,
     /// Until each time, nothing expires from its number on.
     holds: BTreeMap<Time, Seq>,
+    /// The numbers at which the mark will wait. See [`Expiry::pause_at`].
+    pauses: BTreeSet<Seq>,
     /// What the log's clock showed, and when.
     set: (Time, Time),
     /// When it stops, unless the epoch has opened. Until then no retry can be answered.
@@ -108,19 +110,29 @@ impl Expiry {
         let (first, owed) = (self.due.max(self.oldest()), OWED.min(retention * 6 / 7));
         let until = self.clock(now) + owed;
         if seq.is_none_or(|seq| seq >= first) {
-            let held = self
-                .holds
-                .entry(Time(until.0.next_multiple_of(GRAIN.as_micros() as u64)))
-                .or_insert(Seq::MAX);
-            *held = seq.unwrap_or(first).min(*held);
+            self.hold(seq.unwrap_or(first), until);
         }
         if let Some(seq) = seq.filter(|&seq| seq >= first) {
-            let earliest = Time(until.0.saturating_sub(retention.as_micros() as u64));
-            self.handed
-                .0
-                .iter_mut()
-                .filter(|(_, next)| *next > seq)
-                .for_each(|(at, _)| *at = earliest.max(*at));
+            self.hand_on_hold(seq, until, retention);
+        }
+    }
+
+    fn hold(&mut self, seq: Seq, until: Time) {
+        let held = self.holds.entry(Time(until.0.next_multiple_of(GRAIN.as_micros() as u64))).or_insert(seq);
+        *held = seq.min(*held);
+    }
+
+    /// Has later writers keep `seq`, and all after it, until then.
+    fn hand_on_hold(&mut self, seq: Seq, until: Time, retention: Duration) {
+        let earliest = Time(until.0.saturating_sub(retention.as_micros() as u64));
+        self.handed.0.iter_mut().filter(|(_, next)| *next > seq).for_each(|(at, _)| *at = earliest.max(*at));
+    }
+
+    /// Notes that keepers withhold the flights just below `end`. Subscribers cannot pass those until they have expired,
+    /// and then need time for the sound ones after them.
+    pub fn pause_at(&mut self, end: Seq) {
+        if end > self.oldest {
+            self.pauses.insert(end);
         }
     }
 
@@ -131,7 +143,14 @@ impl Expiry {
             self.due = self.due.max(next);
         }
         self.holds.retain(|&until, _| until > clock);
-        self.inherit(self.holds.values().copied().fold(self.due, Seq::min));
+        self.inherit(self.holds.values().chain(&self.pauses).copied().fold(self.due, Seq::min));
+        if self.pauses.contains(&self.oldest) {
+            // The withheld flights may have gone a grain late, and subscribers have that much more to make up.
+            let until = clock + OWED + retention / HANDED_GRAINS;
+            self.hold(self.oldest, until);
+            self.hand_on_hold(self.oldest, until, retention);
+        }
+        self.pauses.retain(|&end| end > self.oldest);
         self.handed.0.retain(|&(_, next)| next > self.oldest);
     }
 }

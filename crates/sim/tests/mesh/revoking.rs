@@ -209,31 +209,59 @@ fn later_batches_do_not_wait_for_that() {
     assert_eq!(grid.got, [1, 2, 5, 6], "known bug: they wait for the earlier ones to expire");
 }
 
+/// Has `s` and `t` write two batches each, as many `times`, and then `s` 296 at once. Then gives `t` a new key, and
+/// subscribes from the first.
+fn waiting_behind(format: Format, revokes: bool, times: u64) -> Grid {
+    let mut grid = Grid::new(format);
+    for (writer, successor) in [("s", "t"), ("t", "s")].repeat(times as usize) {
+        grid.publish(writer);
+        grid.world.request(grid.id(successor), STREAM, Request::Takeover { ticket: 2 });
+        grid.wait(100);
+    }
+    for request in (4 * times + 1..).take(296) {
+        grid.offer("s", request);
+        grid.wait(10);
+    }
+    grid.rotate("t", revokes);
+    grid.restart(&["r", "x"]);
+    // Only the foremost subscription is fetched for far ahead.
+    for (ticket, from) in [(4, Start::Now), (0, Start::At(1))] {
+        grid.world.request(grid.id("x"), STREAM, Request::Subscribe { ticket, from, credit: u32::MAX });
+        grid.wait(1000);
+    }
+    grid
+}
+
 #[test]
-#[should_panic(expected = "known bug: sound batches expire")]
 fn nor_do_they_expire_with_those_that_they_waited_behind() {
-    let lost = [false, true].map(|revokes| {
-        let mut grid = Grid::new(Format::Four);
-        for (writer, successor) in [("s", "t"), ("t", "s")] {
-            grid.publish(writer);
-            grid.world.request(grid.id(successor), STREAM, Request::Takeover { ticket: 2 });
-            grid.wait(100);
-        }
-        for request in 5..=300 {
-            grid.offer("s", request);
-            grid.wait(10);
-        }
-        grid.rotate("t", revokes);
-        grid.restart(&["r", "x"]);
-        // Only the foremost subscription is fetched for far ahead.
-        for (ticket, from) in [(4, Start::Now), (0, Start::At(1))] {
-            grid.world.request(grid.id("x"), STREAM, Request::Subscribe { ticket, from, credit: u32::MAX });
-            grid.wait(1000);
-        }
+    for (format, revokes, lost) in
+        [(Format::Four, false, &[][..]), (Format::Four, true, &[3, 4]), (Format::Three, true, &[3, 4])]
+    {
+        let mut grid = waiting_behind(format, revokes, 1);
         grid.wait(grid.mesh.retention.as_millis() as u64 + 5000);
         assert_eq!(grid.got.len() + grid.lost().len(), 300);
-        grid.lost()
-    });
-    assert!(lost[0].is_empty());
-    assert!(lost[1] == [3, 4], "known bug: sound batches expire, {} of them", lost[1].len() - 2);
+        assert_eq!(grid.lost(), lost, "{format:?}");
+    }
+}
+
+#[test]
+fn nor_behind_a_second_run_of_revoked_ones() {
+    let mut grid = waiting_behind(Format::Four, true, 2);
+    grid.wait(grid.mesh.retention.as_millis() as u64 + 40_000);
+    assert_eq!((grid.lost(), grid.got.len()), (vec![3, 4, 7, 8], 300));
+}
+
+#[test]
+fn they_outlive_the_writer_that_kept_them_and_expire_however_often_it_restarts() {
+    for (restarts, kept) in [(5, true), (30, false)] {
+        let mut grid = waiting_behind(Format::Four, true, 1);
+        while grid.gaps.is_empty() {
+            grid.wait(100);
+        }
+        (0..restarts).for_each(|_| grid.restart(&["s"]));
+        (grid.got, grid.gaps) = (Vec::new(), Vec::new());
+        grid.subscribe();
+        assert_eq!(grid.lost().len(), if kept { 4 } else { 300 }, "{restarts} restarts");
+        assert_eq!(grid.got.len() + grid.lost().len(), 300);
+    }
 }
