@@ -32,7 +32,7 @@ impl Topology {
             turnover.revoked_signers.extend(signers.filter(|&(_, key)| self.is_revoked(key)));
             (turnover != unchanged && self.format >= Format::Four).then_some((id, turnover))
         };
-        self.additions.past.turnover = self.streams.iter().filter_map(of).collect();
+        self.additions.past.streams.turnover = self.streams.iter().filter_map(of).collect();
     }
 
     /// Whether a keeper has joined a stream, or taken a new key, in its present era. Only format 4 records that.
@@ -53,7 +53,7 @@ impl Topology {
 
     fn turnover(&self, id: StreamId) -> Option<&Turnover> {
         let era = self.streams.get(&id)?.era;
-        self.additions.past.turnover.get(&id).filter(|turnover| turnover.era == era)
+        self.additions.past.streams.turnover.get(&id).filter(|turnover| turnover.era == era)
     }
 }
 

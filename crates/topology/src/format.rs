@@ -64,9 +64,19 @@ pub struct Past {
     pub former_operators: BTreeSet<PublicKey>,
     /// The latest versions that it was made from, each with a hash of its contents.
     pub ancestors: BTreeSet<(u64, Hash)>,
-    /// The streams whose members have changed within their present eras.
+    /// How its streams have changed.
     #[serde(skip_serializing_if = "is_default", deserialize_with = "default_at_end")]
+    pub streams: StreamsPast,
+}
+
+/// The end of a [`Past`]. Only a last field can be left out, so each further one needs a level of its own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamsPast {
+    /// The streams whose members have changed within their present eras.
     pub turnover: BTreeMap<StreamId, Turnover>,
+    /// The streams that have declared a higher rate than they do now, each with the highest.
+    #[serde(skip_serializing_if = "is_default", deserialize_with = "default_at_end")]
+    pub rates: BTreeMap<StreamId, u32>,
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(fields: &T) -> bool {

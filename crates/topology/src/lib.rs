@@ -20,7 +20,7 @@ mod validate;
 pub use decoding::take_decoded;
 pub use draft::Draft;
 pub use era::Turnover;
-pub use format::{Additions, Format, Past};
+pub use format::{Additions, Format, Past, StreamsPast};
 pub use handover::all_operators;
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};

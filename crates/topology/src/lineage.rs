@@ -41,6 +41,8 @@ pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[P
         past.former_operators = handover::all_operators(previous).filter(is_former).collect();
         let ancestors = previous.additions.past.ancestors.iter().copied().chain([previous.as_ancestor()]);
         past.ancestors = ancestors.rev().take(MAX_ANCESTORS).collect();
+        let highest = topology.streams.keys().map(|&id| (id, previous.highest_rate(id)));
+        past.streams.rates = highest.filter(|(id, rate)| *rate > topology.streams[id].rate).collect();
     }
     topology.additions.past = past;
 }
@@ -98,6 +100,12 @@ impl Topology {
         earlier.format < Format::Four && (!goes_back || used_up >= REVOCATION_IDS)
     }
 
+    /// The highest rate that a stream has declared. Below format 4, only its present one is known.
+    pub fn highest_rate(&self, id: StreamId) -> u32 {
+        let former = self.additions.past.streams.rates.get(&id).copied();
+        former.max(self.streams.get(&id).map(|stream| stream.rate)).unwrap_or(0)
+    }
+
     /// Whether this version was made from `earlier`, if it remembers that far back.
     pub fn was_made_from(&self, earlier: &Self) -> Option<bool> {
         let ancestors = &self.additions.past.ancestors;
@@ -137,6 +145,8 @@ impl Topology {
         base.format = self.format.max(other.format);
         let (past, theirs) = (&mut base.additions.past, &other.additions.past);
         past.revoked.extend(&theirs.revoked);
+        let highest = |&id| (id, self.highest_rate(id).max(other.highest_rate(id)));
+        past.streams.rates = base.streams.keys().map(highest).collect();
         past.former_operators.extend(handover::all_operators(other));
         past.ancestors.extend(theirs.ancestors.iter().copied().chain([self, other].map(Self::as_ancestor)));
         base

@@ -268,3 +268,21 @@ fn new_keepers_and_revoked_sources_are_remembered_until_the_next_era() {
     let mesh = edited.after(&mesh);
     assert!(!mesh.has_only_new_keepers(stream) && mesh.revoked_signers(stream).next().is_none());
 }
+
+#[test]
+fn a_streams_highest_rate_is_remembered_through_later_versions_and_merges() {
+    let at = |rate, previous: &Mesh| {
+        let mut edited = sample();
+        edited.draft.streams[0].rate = rate;
+        read(&edited.after(previous))
+    };
+    let first = at(50, &sample().mesh());
+    let id = first.stream_named("north").unwrap();
+    let lowered = at(70, &at(8000, &first));
+    let later = at(70, &lowered);
+    assert!(later.says_the_same_as(&lowered));
+    let merged =
+        sample().draft.sign(Some(&at(60, &first).merged_with(&later)), &Sample::key("operator")).unwrap();
+    assert_eq!([&lowered, &later, &merged].map(|mesh| mesh.highest_rate(id)), [8000; 3]);
+    assert_eq!(at(9000, &later).highest_rate(id), 9000);
+}

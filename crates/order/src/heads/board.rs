@@ -108,7 +108,7 @@ impl Board {
             }
         };
         routes.heard(link, distance, true, out.now);
-        routes.note_log(&head.extent);
+        routes.note_log(&head.extent, out.now);
         if head.clock.is_some()
             && self.furthest.as_ref().is_none_or(|held| held.extent.next <= head.extent.next)
         {

@@ -1,6 +1,6 @@
 //! Receivers that are far behind.
 
-use rankcast_topology::{Sample, draft::Capacity};
+use rankcast_topology::{Format, Sample, draft::Capacity};
 use rankcast_wire::{
     Counter,
     api::{GapCause, Request, Start, StreamState},
@@ -354,8 +354,9 @@ fn a_stall_further_up_costs_no_more_than_its_own_time() {
 }
 
 /// While a receiver is cut off: sends 1,500 batches a second for `job` seconds, pauses, and lowers the rate.
-fn lower_the_rate(job: u64, pause: u64, relays_restart: bool) {
+fn lower_the_rate(format: Format, job: u64, pause: u64, relays_restart: bool) {
     let mut sample = chain();
+    sample.draft.format = Some(format);
     (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (2000, 200);
     let mut world = World::new(&sample, 1);
     let client = world.subscribe("x", Start::At(1));
@@ -380,15 +381,68 @@ fn lower_the_rate(job: u64, pause: u64, relays_restart: bool) {
 
 #[test]
 fn a_lower_rate_does_not_slow_the_repair_of_what_came_before_it() {
-    lower_the_rate(25, 0, false);
-    lower_the_rate(25, 0, true);
-    lower_the_rate(4, 34, false);
+    for format in [Format::Three, Format::Four] {
+        lower_the_rate(format, 25, 0, false);
+        lower_the_rate(format, 25, 0, true);
+        lower_the_rate(format, 4, 34, false);
+    }
+}
+
+#[test]
+fn nor_that_of_a_short_job_through_relays_that_have_restarted_since() {
+    lower_the_rate(Format::Four, 4, 34, true);
 }
 
 #[test]
 #[should_panic(expected = "known bug: batches expire")]
-fn nor_that_of_a_short_job_through_relays_that_have_restarted_since() {
-    lower_the_rate(4, 34, true);
+fn nor_through_those_below_format_four() {
+    lower_the_rate(Format::Three, 4, 34, true);
+}
+
+/// The same short job, but the rate is raised for it. Relay `b` and what lies beyond get only the last version, and
+/// then `restarted` restart before the way is whole again.
+fn raise_and_lower_the_rate(format: Format, restarted: &[&str]) {
+    let mut sample = chain();
+    sample.draft.format = Some(format);
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 200);
+    let mut world = World::new(&sample, 1);
+    let client = world.subscribe("x", Start::At(1));
+    world.run(secs(1));
+    world.set_cut("a--b", true);
+    world.live.cut.extend([world.id("x"), world.id("y")]);
+    let mut declare = |world: &mut World, rate, missed: &[&str]| {
+        sample.draft.streams[0].rate = rate;
+        world.mesh = sample.after(&world.mesh);
+        let told = world.mesh.nodes.iter().filter(|(_, node)| !missed.contains(&node.name.as_str()));
+        for node in Vec::from_iter(told.map(|(&id, _)| id)) {
+            world.input(node, Input::Mesh(world.mesh.clone()));
+        }
+    };
+    declare(&mut world, 2000, &["b", "x", "y"]);
+    world.load(1500, 100, secs(4));
+    world.run(secs(33));
+    declare(&mut world, 50, &[]);
+    for node in restarted {
+        world.kill(node);
+        world.start(node);
+    }
+    world.run(secs(1));
+    world.set_cut("a--b", false);
+    world.run(secs(45));
+    assert!(world.clients[client].gaps.is_empty(), "known bug: batches expire");
+    world.assert_complete(client);
+}
+
+#[test]
+fn nor_through_nodes_that_never_saw_the_higher_rate() {
+    raise_and_lower_the_rate(Format::Four, &[]);
+    raise_and_lower_the_rate(Format::Four, &["b"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: batches expire")]
+fn nor_through_such_nodes_below_format_four() {
+    raise_and_lower_the_rate(Format::Three, &[]);
 }
 
 #[test]
