@@ -26,6 +26,9 @@ pub struct Terms {
     pub peer: PublicKey,
     /// Whether this end starts the handshake.
     pub dials: bool,
+    /// Whether this end is a source. What one signs is lost if its key has been revoked, so it must not pass for its
+    /// next key while it still signs with the last.
+    pub at_source: bool,
     /// Whether it joins a keeper to a source or another keeper.
     pub carries_log: bool,
     /// Whether it leads to a receiver that takes so few batches that a close watch would wake it more often
@@ -76,6 +79,7 @@ impl Terms {
             far: far.address,
             peer: topology.key(far.node)?,
             dials: node < far.node,
+            at_source: topology.nodes.get(&node).is_some_and(|node| node.role == Role::Source),
             carries_log: [near, far].into_iter().all(|end| {
                 topology
                     .nodes

@@ -16,8 +16,9 @@ use quinn_proto::{
 use super::{
     Arrival, Connection, Keyring,
     ids::{ID_BYTES, MarkedIds},
-    numbering::Numbered,
-    tls, transport,
+    numbering::{Handshake, Numbered},
+    tls::{self, LinkKeys},
+    transport,
 };
 use crate::{Gate, MAX_BATCH_BYTES, Terms};
 
@@ -43,6 +44,7 @@ const NO_PROTOCOL: u8 = 120;
 pub(crate) struct Endpoint {
     quic: quinn_proto::Endpoint,
     far: SocketAddr,
+    keys: Arc<LinkKeys>,
     /// For the end that dials: its settings, and the name that it asks for.
     dialer: Option<(ClientConfig, String)>,
     attempts: Vec<Connection>,
@@ -70,9 +72,9 @@ impl Endpoint {
         config.grease_quic_bit(false).rng_seed(Some(seed));
         config.cid_generator(|| Box::new(MarkedIds));
         config.max_udp_payload_size(terms.max_datagram as u16).expect("a topology's MTUs are at least 1280");
-        let transport = transport::config(terms, gate);
+        let (transport, shown) = (transport::config(terms, gate), LinkKeys::new(keys));
         let dialer = terms.dials.then(|| {
-            let mut client = ClientConfig::new(Arc::new(Numbered(tls::client(terms, keys).into())));
+            let mut client = ClientConfig::new(Arc::new(Numbered(tls::client(terms, shown.clone()).into())));
             client.transport_config(transport.clone());
             (client, tls::hint(&terms.peer))
         });
@@ -84,6 +86,7 @@ impl Endpoint {
         Self {
             quic: quinn_proto::Endpoint::new(Arc::new(config), server, false, None),
             far: terms.far,
+            keys: shown,
             dialer,
             attempts: Vec::new(),
             next_attempt: None,
@@ -174,6 +177,11 @@ impl Endpoint {
             self.abandon();
         }
         finished
+    }
+
+    /// Whether that one knows this end by another key than the one in use.
+    pub(crate) fn showed_spare_key(&self, finished: &Connection) -> bool {
+        self.keys.showed_spare(Handshake::of(&finished.quic).and_then(|handshake| handshake.server_name))
     }
 
     /// Forgets the handshakes in progress.

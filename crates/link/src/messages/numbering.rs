@@ -39,6 +39,8 @@ pub(super) struct Numbering {
 pub(super) struct Handshake {
     pub(super) numbering: Numbering,
     pub(super) protocol: Vec<u8>,
+    /// The name that the dialer asked for. Only the other end has it.
+    pub(super) server_name: Option<String>,
 }
 
 impl Handshake {
@@ -163,8 +165,8 @@ impl Session for Sharing {
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
-        let protocol = self.tls.handshake_data()?.downcast::<HandshakeData>().ok()?.protocol?;
-        Some(Box::new(Handshake { numbering: self.numbering.clone()?, protocol }))
+        let HandshakeData { protocol, server_name, .. } = *self.tls.handshake_data()?.downcast().ok()?;
+        Some(Box::new(Handshake { numbering: self.numbering.clone()?, protocol: protocol?, server_name }))
     }
 
     fn initial_keys(&self, id: &ConnectionId, side: Side) -> Keys {

@@ -4,7 +4,7 @@
 //! certificate authority. So a node that is changing its key can show whichever one a neighbour's
 //! version of the topology lists, and the two can still pass that version on.
 
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rankcast_topology::{LinkId, PublicKey, SecretKey};
@@ -45,8 +45,8 @@ struct Held {
 }
 
 impl Keyring {
-    /// Replaces the keys, for handshakes from now on. A neighbour that expects none of them is
-    /// shown the first.
+    /// Replaces the keys, for handshakes from now on. The first is the one in use, and is shown to a
+    /// neighbour that expects none of them.
     pub fn set<'a>(&self, keys: impl IntoIterator<Item = &'a SecretKey>) {
         let hold = |secret: &SecretKey| {
             let der = Zeroizing::new([&PKCS8_PREFIX[..], secret.seed()].concat());
@@ -61,8 +61,33 @@ impl Keyring {
 
     fn pick(&self, wanted: &[u8]) -> Option<Arc<CertifiedKey>> {
         let keys = self.0.read().unwrap_or_else(PoisonError::into_inner);
-        let held = keys.iter().find(|held| wanted.ends_with(held.hint.as_bytes())).or(keys.first());
-        held.map(|held| held.key.clone())
+        keys.get(place(&keys, wanted)).map(|held| held.key.clone())
+    }
+}
+
+/// Which of `keys` a neighbour is shown.
+fn place(keys: &[Held], wanted: &[u8]) -> usize {
+    keys.iter().position(|held| wanted.ends_with(held.hint.as_bytes())).unwrap_or(0)
+}
+
+/// A node's keys, as one link shows them.
+#[derive(Debug)]
+pub(super) struct LinkKeys {
+    keys: Keyring,
+    /// Which key the neighbour last asked this end for, if it dials. A dialer finishes on the answer that asks.
+    asked: Mutex<Vec<u8>>,
+}
+
+impl LinkKeys {
+    pub(super) fn new(keys: &Keyring) -> Arc<Self> {
+        Arc::new(Self { keys: keys.clone(), asked: Mutex::default() })
+    }
+
+    /// Whether the handshake that has just finished showed another key than the one in use.
+    pub(super) fn showed_spare(&self, server_name: Option<String>) -> bool {
+        let asked = self.asked.lock().unwrap_or_else(PoisonError::into_inner);
+        let keys = self.keys.0.read().unwrap_or_else(PoisonError::into_inner);
+        place(&keys, server_name.as_ref().map_or(&asked, |name| name.as_bytes())) > 0
     }
 }
 
@@ -76,9 +101,11 @@ impl ResolvesServerCert for Keyring {
     }
 }
 
-impl ResolvesClientCert for Keyring {
+impl ResolvesClientCert for LinkKeys {
     fn resolve(&self, hints: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
-        self.pick(hints.first().copied().unwrap_or_default())
+        let wanted = hints.first().copied().unwrap_or_default();
+        *self.asked.lock().unwrap_or_else(PoisonError::into_inner) = wanted.to_vec();
+        self.keys.pick(wanted)
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -118,14 +145,14 @@ fn provider() -> Arc<CryptoProvider> {
 
 const SUPPORTED: &str = "the provider has TLS 1.3 with AES-128-GCM";
 
-pub(super) fn client(terms: &Terms, keys: &Keyring) -> QuicClientConfig {
+pub(super) fn client(terms: &Terms, keys: Arc<LinkKeys>) -> QuicClientConfig {
     let provider = provider();
     let mut config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])
         .expect(SUPPORTED)
         .dangerous()
         .with_custom_certificate_verifier(Pinned::new(terms, &provider))
-        .with_client_cert_resolver(Arc::new(keys.clone()));
+        .with_client_cert_resolver(keys);
     config.alpn_protocols = protocols(terms);
     config.resumption = Resumption::disabled();
     config.try_into().expect(SUPPORTED)

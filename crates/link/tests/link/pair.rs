@@ -31,6 +31,8 @@ pub struct End {
     pub messages: Vec<(Time, Lane, Topic, Bytes)>,
     pub refusals: Vec<&'static str>,
     pub too_narrow: bool,
+    /// Whether its last session was only for topologies.
+    pub is_former: bool,
     pub paused: bool,
     /// How long datagrams wait for it once they have arrived.
     pub lag: Duration,
@@ -52,6 +54,7 @@ impl End {
             messages,
             refusals,
             too_narrow: false,
+            is_former: false,
             paused: false,
             lag: Duration::ZERO,
             sent,
@@ -80,6 +83,7 @@ impl End {
         while let Some(event) = self.link.event() {
             match event {
                 Event::Up(session) => {
+                    self.is_former = session.is_former;
                     self.channel = Some(Channel::new(session, self.link.gate().clone()));
                     self.changes.push((now, true));
                 }

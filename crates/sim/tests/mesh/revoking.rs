@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use rankcast_protocol::machine;
-use rankcast_sim::{Happening, World};
+use rankcast_sim::{Conditions, Happening, World};
 use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
 use rankcast_wire::{
     Lane,
@@ -263,5 +263,36 @@ fn they_outlive_the_writer_that_kept_them_and_expire_however_often_it_restarts()
         grid.subscribe();
         assert_eq!(grid.lost().len(), if kept { 4 } else { 300 }, "{restarts} restarts");
         assert_eq!(grid.got.len() + grid.lost().len(), 300);
+    }
+}
+
+#[test]
+fn a_source_that_was_away_has_nothing_committed_under_the_key_that_was_revoked_meanwhile() {
+    for format in [Format::Three, Format::Four] {
+        let mut grid = Grid::new(format);
+        let source = grid.id("s");
+        let links = grid.mesh.neighbours(source).to_vec();
+        let set_cut = |grid: &mut Grid, blocked| {
+            for (link, from) in links.iter().flat_map(|far| [(far.link, far.node), (far.link, source)]) {
+                let narrow = Conditions { blocked, capacity: Some(2_000_000), ..Conditions::default() };
+                grid.world.set_conditions(link, from, narrow);
+            }
+        };
+        set_cut(&mut grid, true);
+        // It signs this one, which no keeper gets.
+        grid.offer("s", 1);
+        grid.wait(5000);
+        // A large version takes a while to reach it.
+        grid.sample = (0..300).fold(grid.sample, |sample, at| sample.receiver(&format!("x{at}"), &["r"]));
+        grid.rotate("s", true);
+        grid.wait(2000);
+        set_cut(&mut grid, false);
+        for _ in 0..250 {
+            grid.offer("s", 1);
+            grid.wait(20);
+        }
+        assert_eq!(grid.committed, 1);
+        grid.subscribe();
+        assert_eq!((grid.lost(), grid.got), (vec![], vec![1]), "{format:?}");
     }
 }
