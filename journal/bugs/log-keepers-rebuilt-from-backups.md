@@ -17,6 +17,9 @@ Another tester mistyped two keepers' keys in a version, and they tagged their di
 **Cost.** 5 bytes in each synced group. It takes an order, which keeps every batch, if most keepers get new addresses or fresh keys while they are stopped, stop between saving a new address and their next sync, or are stopped while a mistyped address is mended.
 The address is that of a keeper's first link, so changing that alone is enough. So is a disk that stayed full from its upgrade until a start under format 4, as it has no tag.
 
+That halt cannot be cured at the keepers. One that was stopped and moved has the same disk, keys and topology as a copy of its backup at the new address, and hears the same peers if the original is beyond a split.
+A mark of a clean stop is in any backup that was taken during one. Only an operator knows that the original has stopped for good, and the order says so.
+
 **What no fix can reach.** A copy that is started at the old address, with the old key in its folder, is in all that it holds and hears the keeper itself after a cut. So is one with no tag, below format 4.
 Both are disks that went back in time (bug 15): any witness stops the source, and from format 4 subscribers are told by their histories.
 

@@ -19,9 +19,25 @@ The writer takes the mark from keepers' reports. It needs no memory of the old k
 
 **Cost.** One read for each epoch and version, in a deployment that has ever revoked a key. Such a loss is told as an expiry, and sooner than `retention_s`. A receiver still delivers what it holds.
 
-**What is left.** Where sound batches lie before the revoked ones, later batches wait until those expire, which is `retention_s` after the takeover. A notice for a range in the middle would need a new kind of void, in the ledger and in heads.
-A tester showed that this also loses sound batches. Those that were acknowledged within about 2 s of the earlier ones expire with them, and a subscription that is not its receiver's foremost has fetched few of them: 245 on real processes,
-and 178 of 296 in `nor_do_they_expire_with_those_that_they_waited_behind`. No fix has been tried. The writer would have to learn where the revoked flights end, and stop the log's clock there.
-Below format 4 a topology does not say which keys are revoked, so nothing changes there. All are expected failures.
+## Sound batches expired with those that they waited behind
+
+Found by a tester, on real processes.
+
+**How it showed.** Where sound batches lie before the revoked ones, as after a takeover, later batches wait until those expire. Those that were acknowledged within about 2 s of the earlier ones expired with them,
+and a subscription that is not its receiver's foremost had fetched few of them: 166 and 245 on real processes, and 178 of 296 in `nor_do_they_expire_with_those_that_they_waited_behind`.
+
+**Fix.** A keeper now reads one flight of every unexpired epoch. Its reports say where the first run of withheld flights ends, if a sound one follows. The writer's mark stops at that number, and stays for 30 s and a sixteenth of `retention_s`.
+That is the hold that a retry gets, so the next writer inherits it, and restarts do not renew it. To keep batches longer is safe whatever the reason that a flight fails to verify. So it also works below format 4, once the keeper has had to withhold one.
+
+| option | why not |
+| --- | --- |
+| fetch far ahead for a subscription that waits | The backlog may not fit in the store, and requests for a long revoked run fill the window. |
+| pause at the end of each withheld epoch | A source that restarted often would add 30 s for each run. |
+| report a run that no sound flight follows | A keeper that lacks the newest key would report a new end at every commit, and nothing would expire. |
+
+**Cost.** Each such run keeps the log about 33 s longer, once, and a subscriber waits that much longer behind a second run. A report ends with a number meanwhile, which earlier releases ignore.
+
+**What is left.** Later batches still wait, until `retention_s` after the takeover, or below format 4 after the last revoked batch. A notice for a range in the middle would need a new kind of void, in the ledger and in heads. Both are expected failures.
+By reading, there is no pause if the mark passes the run while full keepers run the clock, or within a few beats of a restart of the writer and all keepers together.
 
 **Tests.** `sim/tests/mesh/revoking.rs`.
