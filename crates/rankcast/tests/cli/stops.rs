@@ -44,6 +44,50 @@ fn a_batch_that_is_not_text_stops_it_after_those_before() {
     }
 }
 
+/// A file after a run in this format has had a signal, `half` has been added, and another run has written one batch.
+fn after_a_cut_write(format: &str, signal: Signal, half: &[u8]) -> Vec<u8> {
+    let grid = Grid::running();
+    let open = || File::options().append(true).create(true).open(grid.path("out")).unwrap();
+    let run = |flags| {
+        let mut command = grid.command(&format!("{SUBSCRIBE} --format {format}{flags}"));
+        Running(command.stdout(open()).spawn().unwrap())
+    };
+    grid.publish("a");
+    let mut first = run("");
+    eventually("the position", || grid.path("at").exists() && grid.read("at").trim().ends_with("/2"));
+    first.signal(signal);
+    first.wait();
+    open().write_all(half).unwrap();
+    grid.publish("bb");
+    run(" --count 1").wait();
+    std::fs::read(grid.path("out")).unwrap()
+}
+
+#[test]
+fn half_a_line_that_a_crash_has_left_is_joined_to_no_batch() {
+    assert_eq!(after_a_cut_write("lines", Signal::KILL, b"b"), b"a\nbb\n");
+    assert_eq!(after_a_cut_write("lines", Signal::TERM, b"a user's: "), b"a\na user's: bb\n");
+}
+
+#[test]
+#[should_panic(expected = "known bug: half a frame stays")]
+fn nor_is_half_a_frame() {
+    let written = after_a_cut_write("framed", Signal::KILL, b"\0\0\0\x02b");
+    assert_eq!(written, b"\0\0\0\x01a\0\0\0\x02bb", "known bug: half a frame stays");
+}
+
+#[test]
+fn a_position_that_is_a_link_is_kept_where_it_leads() {
+    let grid = Grid::running();
+    for word in ["a", "b", "c"] {
+        grid.publish(word);
+        // The first leads to no file yet.
+        std::os::unix::fs::symlink("kept", grid.path("at")).unwrap();
+        assert_eq!(grid.ok(&format!("{SUBSCRIBE} --count 1")), word);
+        std::fs::remove_file(grid.path("at")).unwrap();
+    }
+}
+
 #[test]
 fn a_reader_that_goes_is_given_what_it_had_not_read() {
     let grid = Grid::running();
@@ -343,4 +387,14 @@ fn a_start_at_a_fallback_that_takes_fewer_streams_leaves_out_none_that_was_read_
     grid.start("receiver-1");
     south(&grid, b"second\n");
     eventually("the other", || grid.read("out").contains("second"));
+}
+
+#[test]
+fn a_start_at_a_fallback_that_takes_more_streams_needs_no_position_for_those() {
+    let mut grid = crate::outages::two_streams();
+    grid.publish("a");
+    grid.publish("b");
+    grid.ok(&format!("{SUBSCRIBE} --stream north --count 1"));
+    grid.kill("receiver-1");
+    assert_eq!(grid.ok("subscribe receiver-1 --fallback receiver-2 --position at --count 1"), "b");
 }

@@ -6,6 +6,7 @@ mod output;
 mod positions;
 mod socket;
 mod spout;
+mod tail;
 
 use std::{path::PathBuf, str::FromStr, time::Duration};
 
@@ -78,6 +79,9 @@ impl FromStr for Origin {
 pub fn run(args: Args) -> Result<()> {
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
     let saved = args.position.as_deref().map(PositionFile::open).transpose()?;
+    if let Some(file) = &saved {
+        file.take_over_output(args.output.writes_lines(args.count == Some(1)));
+    }
     let stop =
         stop::signal(|| "stopped while a write was stuck, so the next start may repeat some batches".into())?;
     block_on(async {
@@ -86,7 +90,7 @@ pub fn run(args: Args) -> Result<()> {
             _ if !args.streams.is_empty() => (args.streams.clone(), Vec::new()),
             Some(Origin::At(position)) => (vec![position.stream.clone()], Vec::new()),
             _ => tokio::select! {
-                streams = streams_taken(&receivers, saved.as_ref()) => streams?,
+                streams = streams_taken(&receivers, saved.as_ref(), args.from.is_some()) => streams?,
                 () = &mut stop => return Ok(()),
             },
         };
@@ -191,9 +195,11 @@ async fn pump(
 }
 
 /// Asks the first receiver that answers. A fallback may take fewer, so the streams that were read before come beside its.
+/// It may take more too, which are read only if it `can_begin` them.
 async fn streams_taken(
     receivers: &[Endpoint],
     saved: Option<&PositionFile>,
+    can_begin: bool,
 ) -> Result<(Vec<String>, Vec<String>)> {
     let mut failures = Vec::new();
     for receiver in receivers {
@@ -202,7 +208,13 @@ async fn streams_taken(
                 ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
                 let saved = saved.filter(|_| !failures.is_empty());
                 let others = saved.map(|file| file.streams_other_than(&node.streams)).unwrap_or_default();
-                return Ok((node.streams, others));
+                let mut streams = node.streams;
+                if let Some(file) =
+                    saved.filter(|file| !can_begin && streams.iter().any(|it| file.get(it).is_some()))
+                {
+                    streams.retain(|stream| file.get(stream).is_some());
+                }
+                return Ok((streams, others));
             }
             Err(error) => failures.push(error.to_string()),
         }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    fs::File,
+    fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
@@ -12,7 +12,7 @@ use rankcast_client::Position;
 use rankcast_node::folder;
 use rankcast_topology::text;
 
-use super::disk::Work;
+use super::{disk::Work, tail};
 
 pub struct PositionFile {
     path: PathBuf,
@@ -21,15 +21,19 @@ pub struct PositionFile {
     unsaved: bool,
     /// Positions that hold once so many bytes of the output have been taken.
     ahead: VecDeque<(u64, Position)>,
-    /// Two subscribers would overwrite each other's progress.
-    _lock: File,
+    /// Two subscribers would overwrite each other's progress. It also holds the note on the output's [`tail`].
+    lock: File,
 }
 
 impl PositionFile {
     /// A file that does not exist yet holds no positions.
     pub fn open(path: &Path) -> Result<Self> {
+        // A save replaces the file, and must not replace a link to it.
+        let linked = |target| path.canonicalize().unwrap_or_else(|_| path.with_file_name(target));
+        let path = &fs::read_link(path).map_or_else(|_| path.into(), linked);
         let name = path.display();
-        let lock = File::create(path.with_added_extension("lock"))
+        let lock = (File::options().read(true).write(true).create(true).truncate(false))
+            .open(path.with_added_extension("lock"))
             .with_context(|| format!("cannot write beside {name}"))?;
         lock.try_lock().with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
@@ -45,7 +49,17 @@ impl PositionFile {
         let mut saved: Vec<_> = spellings.into_values().collect();
         saved.sort_by_key(|position| position.next);
         let positions = saved.into_iter().map(|position| (key(&position.stream), position)).collect();
-        Ok(Self { path: path.into(), positions, unsaved: false, ahead: VecDeque::new(), _lock: lock })
+        Ok(Self { path: path.into(), positions, unsaved: false, ahead: VecDeque::new(), lock })
+    }
+
+    /// Mends what a crash has left of the output, and lets the next run do so if this one writes `lines`.
+    pub fn take_over_output(&self, lines: bool) {
+        let mended = tail::mend(&self.lock);
+        let noted = tail::end(&self.lock).and_then(|()| if lines { tail::begin(&self.lock) } else { Ok(()) });
+        // Commands must still flow, as on a full disk.
+        if let Err(error) = mended.and(noted) {
+            tracing::warn!("a crash may leave half a line in the output: {error}");
+        }
     }
 
     pub fn get(&self, stream: &str) -> Option<&Position> {
@@ -93,6 +107,12 @@ impl PositionFile {
     /// Has the next save write the positions, as the last may have failed.
     pub fn doubt(&mut self) {
         self.unsaved |= !self.positions.is_empty();
+    }
+}
+
+impl Drop for PositionFile {
+    fn drop(&mut self) {
+        _ = tail::end(&self.lock);
     }
 }
 
