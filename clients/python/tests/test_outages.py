@@ -122,6 +122,28 @@ def test_a_deleted_stream_is_silent_and_the_other_goes_on(mesh: Mesh) -> None:
         assert up_to_batch(subscriber) == (b"second", ["north"])
 
 
+@two_streams
+def test_a_publisher_passes_over_a_source_of_another_stream(mesh: Mesh) -> None:
+    # Both are writers from now on.
+    send(mesh, "source-1", b"north")
+    send(mesh, "source-2", b"south")
+    sources = [mesh / "source-1", mesh / "source-2"]
+    with (
+        Publisher("patient", sources, give_up_after=PATIENCE) as patient,
+        Publisher("hasty", sources, give_up_after=5) as hasty,
+    ):
+        mesh.kill("source-1")
+        waiting = patient.send(b"second")
+        with pytest.raises(Error):
+            hasty.send(b"stray").result()
+        with pytest.raises(Error, match="sends stream south"):
+            Publisher("named", sources, stream="north")
+        mesh.start("source-1")
+        assert waiting.result() == 2
+    with subscribe(mesh, ["receiver-1"], Oldest("north")) as subscriber:
+        assert [up_to_batch(subscriber)[0] for _ in range(2)] == [b"north", b"second"]
+
+
 def test_a_publisher_gives_up_on_time_when_its_source_has_no_keepers(mesh: Mesh) -> None:
     send(mesh, "source-1", b"first")
     # Each try takes 2 s to fail, so counting from the first and looking only at each would take 8 s.

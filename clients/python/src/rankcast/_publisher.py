@@ -142,10 +142,18 @@ class Publisher:
     `id` is lasting, and one program at a time may use it. Up to `window` batches may await their
     acknowledgement. If no source serves it for `give_up_after`, a batch fails, and so do all after it:
     the stream never holds a later batch without the earlier ones. Make a new publisher to go on.
+
+    It sends on no stream but `stream`, which by default is that of the first source that answers.
     """
 
     def __init__(
-        self, id: str, sources: Iterable[Endpoint], *, window: int = 256, give_up_after: float = 30
+        self,
+        id: str,
+        sources: Iterable[Endpoint],
+        *,
+        stream: str = "",
+        window: int = 256,
+        give_up_after: float = 30,
     ) -> None:
         self._sources = Rotation(sources)
         # A quiet source is taken for lost in time to try another, if there is one. A limit of zero only rules
@@ -153,7 +161,7 @@ class Publisher:
         share_ms = give_up_after * 1000 / (2 if self._sources.others else 1) or TO_NOTICE_MS
         self._to_notice_ms = int(min(max(share_ms, _LEAST_TO_NOTICE_MS), TO_NOTICE_MS))
         self._opening = pb.Open(
-            publisher=pb.Publisher(id=id),
+            publisher=pb.Publisher(stream=stream, id=id),
             instance=secrets.randbits(64),
             clock=True,
             progress=True,
@@ -287,17 +295,40 @@ class Publisher:
             try:
                 with contextlib.ExitStack() as on_failure:
                     connection = self._sources.connect(self._to_notice_ms)
+                    if not self._opening.publisher.stream:
+                        on_failure.callback(connection.close)
+                        self._opening.publisher.stream = self._stream_of(connection)
+                        # From here on, the call closes it.
+                        on_failure.pop_all()
                     self._latest = call = _Call(connection, self._opening, self._time_left, self._excuse)
                     on_failure.callback(call.close)
                     if self._ended is not None and not self._pending:
                         raise Unavailable(self._ended)
-                    while not (reply := call.reply()).HasField("opened"):
-                        pass
-                    self._check_remembered(reply.opened)
+                    opened = self._opened(call)
+                    self._check_remembered(opened)
                     on_failure.pop_all()
-                    return call, reply.opened.request
+                    return call, opened.request
             except Unavailable as error:
                 self._back_off(error)
+
+    def _opened(self, call: _Call) -> pb.LastRequest:
+        try:
+            while not (reply := call.reply()).HasField("opened"):
+                pass
+        except Refused as error:
+            # A source that has left the stream is passed over, like one that is lost.
+            if self._opening.HasField("returns_after"):
+                with contextlib.closing(self._sources.connect(self._to_notice_ms)) as connection:
+                    if self._stream_of(connection).lower() != self._opening.publisher.stream.lower():
+                        raise Unavailable(str(error)) from None
+            raise
+        return reply.opened
+
+    def _stream_of(self, connection: Connection) -> str:
+        """The name of the stream that a node sends, which is empty if it is no source."""
+        patience = min(_PATIENCE, self._time_left())
+        node = connection.call("Describe", pb.DescribeRequest(), pb.Description, patience)
+        return node.streams[0] if node.role == "source" and node.streams else ""
 
     def _check_remembered(self, opened: pb.LastRequest) -> None:
         """The log forgets idle temporary ids, and would take a retry under one for a new batch."""

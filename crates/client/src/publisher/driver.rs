@@ -9,7 +9,7 @@ use std::{
 
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{
@@ -33,7 +33,8 @@ const SOURCES_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Driver {
     pub(super) sources: Rotation,
-    publisher: proto::Publisher,
+    /// Unless the stream was given, it is that of the first source that answers.
+    pub(super) publisher: proto::Publisher,
     pub(super) instance: u64,
     give_up_after: Duration,
     queue: mpsc::UnboundedReceiver<Pending>,
@@ -107,7 +108,32 @@ impl Driver {
     /// Opens a call at the current source.
     async fn call(&mut self) -> Result<Call, Error> {
         self.called = clock::now();
-        let (source, to_notice) = (self.sources.current()?, self.to_notice());
+        let (source, to_notice) = (self.sources.current()?.clone(), self.to_notice());
+        let due = Instant::now() + self.patience();
+        let connected = timeout_at(due, Client::connect_with(&source, to_notice)).await;
+        let mut client = connected.map_err(|_| self.no_answer())??;
+        if self.publisher.stream.is_empty() {
+            self.publisher.stream = self.stream_of(&mut client, due).await?;
+        }
+        match self.open_at(client.clone(), due).await {
+            // A source that has left the stream is passed over, like one that is lost.
+            Err(Error::Refused(reason)) if self.highest.is_some() => {
+                let stream = self.stream_of(&mut client, due).await?;
+                let stays = stream.to_lowercase() == self.publisher.stream.to_lowercase();
+                Err(if stays { Error::Refused(reason) } else { Error::Unavailable(reason) })
+            }
+            call => call,
+        }
+    }
+
+    /// The name of the stream that a node sends, which is empty if it is no source.
+    async fn stream_of(&self, client: &mut Client, due: Instant) -> Result<String, Error> {
+        let node = timeout_at(due, client.describe()).await.map_err(|_| self.no_answer())??;
+        Ok(node.streams.into_iter().next().filter(|_| node.role == "source").unwrap_or_default())
+    }
+
+    async fn open_at(&mut self, client: Client, due: Instant) -> Result<Call, Error> {
+        let to_notice = self.to_notice();
         let open = proto::Open {
             publisher: Some(self.publisher.clone()),
             instance: self.instance,
@@ -116,8 +142,7 @@ impl Driver {
             progress: true,
             patience_ms: (to_notice < SOURCES_PATIENCE).then_some(to_notice.as_millis() as u32),
         };
-        let start = async { Call::start(Client::connect_with(source, to_notice).await?, open).await };
-        let mut call = timeout(self.patience(), start).await.map_err(|_| self.no_answer())??;
+        let mut call = timeout_at(due, Call::start(client, open)).await.map_err(|_| self.no_answer())??;
         match self.answer(&mut call).await? {
             None => Ok(call),
             Some(_) => Err(Error::unexpected("no answer to `open`")),

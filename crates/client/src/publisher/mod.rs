@@ -31,7 +31,8 @@ pub struct PublisherBuilder {
 }
 
 impl PublisherBuilder {
-    /// Makes opening fail unless the source serves this stream.
+    /// Makes opening fail unless the source serves this stream. By default a publisher keeps to the stream of the
+    /// first source that answers.
     #[must_use]
     pub fn stream(mut self, stream: impl Into<String>) -> Self {
         self.publisher.stream = stream.into();
@@ -55,13 +56,13 @@ impl PublisherBuilder {
     pub async fn open(self) -> Result<Publisher, Error> {
         let (queue, offers) = mpsc::unbounded_channel();
         let ended = Arc::new(OnceLock::new());
-        let mut driver = Driver::new(self.sources, self.publisher.clone(), self.give_up_after, offers);
+        let mut driver = Driver::new(self.sources, self.publisher, self.give_up_after, offers);
         let call = driver.open().await?;
         let (last_request, source) = (call.opened.request, driver.sources.current()?.clone());
-        let instance = driver.instance;
+        let (name, instance) = (driver.publisher.clone(), driver.instance);
         tokio::spawn(driver.run(call, Arc::clone(&ended)));
         let window = Arc::new(Semaphore::new(self.window));
-        Ok(Publisher { queue, window, last_request, ended, source, name: self.publisher, instance })
+        Ok(Publisher { queue, window, last_request, ended, source, name, instance })
     }
 }
 

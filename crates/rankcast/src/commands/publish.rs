@@ -49,6 +49,9 @@ pub struct Args {
     // wherever the stream has one. The gain was not measured, and has no journal entry.
     #[arg(long, value_name = "NODE")]
     standby: Vec<String>,
+    /// Send on no stream but this [default: that of the first source that answers]
+    #[arg(long, value_name = "NAME")]
+    stream: Option<String>,
     /// How to cut each input into batches
     #[arg(long, value_enum, default_value_t = Framing::Whole, ignore_case = true)]
     format: Framing,
@@ -150,6 +153,7 @@ async fn open(
         Some(id) => Publisher::builder(id, sources),
         None => Publisher::temporary(sources),
     };
+    let publisher = publisher.stream(args.stream.clone().unwrap_or_default());
     let publisher = publisher.give_up_after(args.timeout).open().await?;
     if args.resume {
         skip_sent(&publisher, input).await?;

@@ -66,6 +66,25 @@ fn send(grid: &Grid, source: &str, payload: &str) {
 }
 
 #[tokio::test]
+async fn a_publisher_passes_over_a_source_of_another_stream() {
+    let mut grid = two_streams();
+    let open = |id| Publisher::builder(id, grid.endpoints(["source-1", "source-2"]));
+    // Both are writers from now on.
+    send(&grid, "source-1", "north");
+    send(&grid, "source-2", "south");
+    let mut patient = open("patient").give_up_after(Duration::MAX).open().await.unwrap();
+    let mut hasty = open("hasty").give_up_after(Duration::from_secs(5)).open().await.unwrap();
+    grid.kill("source-1");
+    let waiting = patient.send("second".into(), None).await.unwrap();
+    hasty.send("stray".into(), None).await.unwrap().await.unwrap_err();
+    let named = grid.run("publish source-1 --standby source-2 --stream north", b"stray");
+    assert!(!named.status.success());
+    grid.start("source-1");
+    assert_eq!(waiting.await.unwrap().seq, Some(2));
+    assert_eq!(grid.ok("subscribe receiver-1 --stream north --from oldest --count 2"), "north\nsecond\n");
+}
+
+#[tokio::test]
 async fn a_subscription_that_starts_during_an_outage_is_silent() {
     let mut grid = Grid::running();
     grid.kill("relay-1 relay-2 receiver-2");
