@@ -6,18 +6,17 @@ Found by a tester, on real processes.
 
 **Cause.** A fatal signal cuts a write to a file short, as a power cut does. The next run appended to what was left.
 
-**Fix.** A run that writes only whole lines to a file notes that file and its length in the position's lock file, and clears the note as it ends. A start that finds the note cuts off what follows the last line feed.
-That batch comes again, since no position is saved past it.
+**Open.** A fix was tried and undone. In e10bb52 a run noted its output in the position's lock file, and a start that found the note cut off what followed the last line feed.
+A tester then had two subscribers append to one file. A file grows page by page within a write, so the one that restarted took the other's write for half a line, and cut it off:
+2 and 21 batches were lost in about 300 restarts, with no word. That is worse than the bug. A lock would keep subscribers apart, but no other program that appends, and Linux cannot shorten a file only if it has not grown.
 
-| not chosen | why |
+| also not chosen | why |
 | --- | --- |
 | Stop cleanly on SIGHUP | It would also stop under `nohup`, and does nothing for SIGKILL |
-| Cut any last line that has no line feed | It may be the user's, or the bare batch of a `--count 1` |
+| Begin with a line feed | The half would then pass for a shorter command |
 | Cut back to the length at the last save | That deletes whole lines that others have appended |
 | Refuse to start | Commands would expire while it waited for an operator |
 
-**Open.** `framed` and `raw` keep their half batch. Finding the last whole frame means reading from the run's start, which may be months of output. So does a file that something else has written to since the crash.
+A write that the disk loses leaves zeros in the same way, before [its batches come again](clients-failed-sync-skips-commands.md).
 
-**Cost.** One synced write at each start.
-
-**Tests.** `half_a_line_that_a_crash_has_left_is_joined_to_no_batch`, and the expected failure `nor_is_half_a_frame`.
+**Test.** The expected failure `half_a_batch_that_a_crash_has_left_is_joined_to_no_other`.

@@ -6,7 +6,6 @@ mod output;
 mod positions;
 mod socket;
 mod spout;
-mod tail;
 
 use std::{path::PathBuf, str::FromStr, time::Duration};
 
@@ -79,9 +78,6 @@ impl FromStr for Origin {
 pub fn run(args: Args) -> Result<()> {
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
     let saved = args.position.as_deref().map(PositionFile::open).transpose()?;
-    if let Some(file) = &saved {
-        file.take_over_output(args.output.writes_lines(args.count == Some(1)));
-    }
     let stop =
         stop::signal(|| "stopped while a write was stuck, so the next start may repeat some batches".into())?;
     block_on(async {

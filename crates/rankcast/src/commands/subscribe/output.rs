@@ -59,14 +59,6 @@ enum Format {
     Json,
 }
 
-impl OutputArgs {
-    /// Whether every event on standard output ends a line. The `only` batch of a run is written bare.
-    pub fn writes_lines(&self, only: bool) -> bool {
-        self.out.is_none()
-            && matches!((self.format, only), (Format::Text, false) | (Format::Lines | Format::Json, _))
-    }
-}
-
 pub struct Output<'a> {
     args: &'a OutputArgs,
     pub stdout: Spout,

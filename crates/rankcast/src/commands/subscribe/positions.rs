@@ -12,7 +12,7 @@ use rankcast_client::Position;
 use rankcast_node::folder;
 use rankcast_topology::text;
 
-use super::{disk::Work, tail};
+use super::disk::Work;
 
 pub struct PositionFile {
     path: PathBuf,
@@ -21,8 +21,8 @@ pub struct PositionFile {
     unsaved: bool,
     /// Positions that hold once so many bytes of the output have been taken.
     ahead: VecDeque<(u64, Position)>,
-    /// Two subscribers would overwrite each other's progress. It also holds the note on the output's [`tail`].
-    lock: File,
+    /// Two subscribers would overwrite each other's progress.
+    _lock: File,
 }
 
 impl PositionFile {
@@ -32,8 +32,7 @@ impl PositionFile {
         let linked = |target| path.canonicalize().unwrap_or_else(|_| path.with_file_name(target));
         let path = &fs::read_link(path).map_or_else(|_| path.into(), linked);
         let name = path.display();
-        let lock = (File::options().read(true).write(true).create(true).truncate(false))
-            .open(path.with_added_extension("lock"))
+        let lock = File::create(path.with_added_extension("lock"))
             .with_context(|| format!("cannot write beside {name}"))?;
         lock.try_lock().with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
@@ -49,17 +48,7 @@ impl PositionFile {
         let mut saved: Vec<_> = spellings.into_values().collect();
         saved.sort_by_key(|position| position.next);
         let positions = saved.into_iter().map(|position| (key(&position.stream), position)).collect();
-        Ok(Self { path: path.into(), positions, unsaved: false, ahead: VecDeque::new(), lock })
-    }
-
-    /// Mends what a crash has left of the output, and lets the next run do so if this one writes `lines`.
-    pub fn take_over_output(&self, lines: bool) {
-        let mended = tail::mend(&self.lock);
-        let noted = tail::end(&self.lock).and_then(|()| if lines { tail::begin(&self.lock) } else { Ok(()) });
-        // Commands must still flow, as on a full disk.
-        if let Err(error) = mended.and(noted) {
-            tracing::warn!("a crash may leave half a line in the output: {error}");
-        }
+        Ok(Self { path: path.into(), positions, unsaved: false, ahead: VecDeque::new(), _lock: lock })
     }
 
     pub fn get(&self, stream: &str) -> Option<&Position> {
@@ -107,12 +96,6 @@ impl PositionFile {
     /// Has the next save write the positions, as the last may have failed.
     pub fn doubt(&mut self) {
         self.unsaved |= !self.positions.is_empty();
-    }
-}
-
-impl Drop for PositionFile {
-    fn drop(&mut self) {
-        _ = tail::end(&self.lock);
     }
 }
 
