@@ -181,8 +181,9 @@ pub fn write_key(file: &Path, key: &SecretKey) -> Result<(), Error> {
     let text = Zeroizing::new(hex::encode(key.seed()));
     let write = || {
         let mut out = OpenOptions::new().write(true).create_new(true).mode(0o600).open(file)?;
-        writeln!(out, "{}", *text)?;
-        out.sync_all()?;
+        let written = writeln!(out, "{}", *text).and_then(|()| out.sync_all());
+        // Part of a key would be in the way of the next try.
+        written.inspect_err(|_| _ = fs::remove_file(file))?;
         sync_parent(file)
     };
     write().map_err(Error::file(file))

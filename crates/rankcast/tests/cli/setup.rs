@@ -92,6 +92,17 @@ fn keys_are_private_and_never_overwritten() {
 }
 
 #[test]
+fn a_key_that_cannot_be_written_is_not_in_the_way_of_the_next() {
+    let grid = Grid::empty();
+    grid.ok("keygen node spare");
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$0\" keygen rotate spare"]).arg(&grid.binary);
+    let said = String::from_utf8(limited.current_dir(grid.path("")).output().unwrap().stderr).unwrap();
+    assert!(said.contains("node.key.next") && said.contains("too large"), "{said}");
+    grid.ok("keygen rotate spare");
+}
+
+#[test]
 fn keygen_follows_no_link_out_of_a_nodes_folder() {
     for (command, link) in [("rotate", ".gitignore"), ("node", ".gitignore"), ("node", ".node.toml.new")] {
         let grid = Grid::empty();
