@@ -76,6 +76,11 @@ impl Topology {
                 return Err(format!("stream {} would use its numbers again", stream.name));
             }
         }
+        for stream in earlier.streams.values() {
+            if self.stream_named(&stream.name).is_none() && era::fresh(self) <= u64::from(stream.era) {
+                return Err(format!("stream {} could use its numbers again if it came back", stream.name));
+            }
+        }
         for (&id, stream) in self.streams.iter().filter(|&(&id, _)| !self.may_hide_a_revocation(id, earlier))
         {
             let (now, before) = (self.signers(id), earlier.signers(id));

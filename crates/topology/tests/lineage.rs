@@ -92,7 +92,13 @@ fn a_merge_descends_from_both_sides_of_any_fork() {
             file.draft.nodes.iter_mut().find(|node| node.name == "r1").unwrap().key = key("new").to_string();
             let merged = file.draft.sign(Some(&ours.merged_with(&theirs)), &Sample::key("operator")).unwrap();
             for side in [&ours, &theirs] {
-                assert_eq!((merged.version, merged.descends_from(side)), (4, Ok(())));
+                // Format 2 cannot record that a deleted stream reached era 7, so `sign` refuses such a merge too.
+                let forgets = format == Format::Two
+                    && merged.stream_named("south").is_none()
+                    && side.streams.values().any(|stream| stream.era == 7);
+                let refusal = "stream south could use its numbers again if it came back";
+                let expected = if forgets { Err(refusal.into()) } else { Ok(()) };
+                assert_eq!((merged.version, merged.descends_from(side)), (4, expected));
                 assert_eq!(merged.was_made_from(side), (format == Format::Four).then_some(true));
             }
             assert_eq!(merged.node_named("sub"), first.node_named("sub"));
@@ -285,4 +291,25 @@ fn a_streams_highest_rate_is_remembered_through_later_versions_and_merges() {
         sample().draft.sign(Some(&at(60, &first).merged_with(&later)), &Sample::key("operator")).unwrap();
     assert_eq!([&lowered, &later, &merged].map(|mesh| mesh.highest_rate(id)), [8000; 3]);
     assert_eq!(at(9000, &later).highest_rate(id), 9000);
+}
+
+#[test]
+fn a_version_that_deletes_a_stream_and_does_not_know_its_era_is_a_fork() {
+    for format in [Format::Two, Format::Three, Format::Four] {
+        let (mut both, mut one) = (sample().stream("south", &["r1"]), sample());
+        (both.draft.format, one.draft.format) = (Some(format), Some(format));
+        let first = both.mesh();
+        let deleted = one.after(&one.after(&first));
+        assert_eq!(deleted.descends_from(&first), Ok(()));
+        // The very era that the stream would come back in.
+        both.draft.streams[1].era = if format == Format::Two { 3 } else { 1 };
+        let restarted = both.after(&first);
+        let refusal = deleted.descends_from(&restarted).unwrap_err();
+        assert!(refusal.contains("stream south could use its numbers again"), "{format:?}: {refusal}");
+
+        let merged =
+            one.draft.sign(Some(&deleted.merged_with(&restarted)), &Sample::key("operator")).unwrap();
+        assert_eq!([&deleted, &restarted].map(|side| merged.descends_from(side)), [Ok(()), Ok(())]);
+        assert_eq!(one.after(&both.after(&both.after(&restarted))).descends_from(&restarted), Ok(()));
+    }
 }
