@@ -49,8 +49,6 @@ A time of commit for each flight would cure it. That is a new field in every sto
 
 One that the log reaches within 0.2 s and a nonce's way to the source is taken too, as the clocks are tied no closer.
 
-In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts.
-
 ## What was not enough
 
 How far the keepers have stored would bound a good position, but only where a majority answers during the outage, and only with a new field.
@@ -60,4 +58,5 @@ A few earlier times in every fresh head were weighed, and not built. Eight would
 ## Tests
 
 In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the four after it.
-`or_if_the_writer_has_changed_since` is the expected failure. Also `crates/sim/tests/mesh/positions.rs`.
+`or_if_the_writer_has_changed_since` is the expected failure. In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts.
+Also `crates/sim/tests/mesh/positions.rs`.

@@ -103,3 +103,15 @@ def test_a_reader_that_is_away_for_longer_than_a_lease_stays_live(mesh: Mesh) ->
         time.sleep(SILENCE + 1)
         threading.Timer(1, subscriber.close).start()
         assert list(subscriber) == []
+
+
+def test_unread_commands_have_no_age_while_their_receiver_is_cut_off(mesh: Mesh) -> None:
+    """Its clock may have stood still, which nothing would show."""
+    with subscribe(mesh / "receiver-1") as slow, subscribe(mesh / "receiver-1") as prompt:
+        with Publisher("test", [mesh / "source-1"]) as publisher:
+            publisher.send(b"command", valid_for=3600).result()
+        assert any(isinstance(event, Batch) for event in prompt)
+        mesh.kill("relay-1", "relay-2")
+        time.sleep(SILENCE)
+        batch = next(event for event in slow if isinstance(event, Batch))
+        assert (batch.age, batch.stale) == (None, True)

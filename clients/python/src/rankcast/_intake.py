@@ -120,7 +120,9 @@ class Intake:
             return news
         return self._take() if batches and self._unread and self._standings.hold(now) else None
 
-    def _take(self) -> pb.Event:
+    def _take(self) -> pb.Event | None:
+        if not self._standings.release(self._unread[0]):
+            return None
         event = self._unread.popleft()
         self._read += 1
         self._untold_bytes += _EVENT_BYTES + len(event.batch.payload)
