@@ -19,16 +19,22 @@ PATIENCE = 60
 
 
 @contextlib.contextmanager
-def subscribe(endpoint: Path) -> Iterator[Subscriber]:
-    """A live subscriber, which ends if a test hangs."""
+def subscribe(endpoint: Path, state: StateChange = LIVE) -> Iterator[Subscriber]:
+    """A subscriber that has reached this state, which ends if a test hangs."""
     with Subscriber([endpoint], [Oldest("north")]) as subscriber:
         watchdog = threading.Timer(PATIENCE, subscriber.close)
         watchdog.start()
         try:
-            assert LIVE in subscriber
+            assert state in subscriber
             yield subscriber
         finally:
             watchdog.cancel()
+
+
+def requests(client: socket.socket, node: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        while data := client.recv(4096):
+            node.sendall(data)
 
 
 @pytest.fixture
@@ -36,11 +42,6 @@ def hold(mesh: Mesh, request: pytest.FixtureRequest) -> Iterator[threading.Event
     """Serves `held.sock`, which leads to receiver-1 by default. While it is set, only pings are answered."""
     holding, folder = threading.Event(), os.open(mesh.root, os.O_PATH)
     short = f"/proc/self/fd/{folder}"
-
-    def requests(client: socket.socket, node: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            while data := client.recv(4096):
-                node.sendall(data)
 
     def replies(listener: socket.socket, node: socket.socket) -> None:
         with contextlib.suppress(OSError), listener.accept()[0] as client, node.makefile("rb") as frames:
@@ -115,3 +116,41 @@ def test_unread_commands_have_no_age_while_their_receiver_is_cut_off(mesh: Mesh)
         time.sleep(SILENCE)
         batch = next(event for event in slow if isinstance(event, Batch))
         assert (batch.age, batch.stale) == (None, True)
+
+
+@pytest.mark.parametrize("valid_for", [None, 3600])
+def test_only_a_valid_command_waits_for_its_age_on_a_slow_line_and_only_until_that_is_lost(
+    mesh: Mesh, monkeypatch: pytest.MonkeyPatch, valid_for: int | None
+) -> None:
+    job, carried, line_bytes = [bytes(48_000)] * 40, 0, 30 * 48_000
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        for batch in job:
+            publisher.send(batch, valid_for=valid_for).result()
+    with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+        next(event for event in subscriber if isinstance(event, Batch) and event.seq == len(job))
+
+    def replies(listener: socket.socket, node: socket.socket) -> None:
+        nonlocal carried
+        with contextlib.suppress(OSError), listener.accept()[0] as client:
+            threading.Thread(target=requests, args=[client, node], daemon=True).start()
+            while carried < line_bytes and (data := node.recv(10_000)):
+                carried += len(data)
+                client.sendall(data)
+                time.sleep(0.1)
+            client.shutdown(socket.SHUT_RDWR)
+
+    # A socket's path must be short.
+    monkeypatch.chdir(mesh.root)
+    with (
+        socket.create_server("slow.sock", family=socket.AF_UNIX) as listener,
+        socket.socket(socket.AF_UNIX) as node,
+    ):
+        node.connect("receiver-1/api.sock")
+        threading.Thread(target=replies, args=[listener, node], daemon=True).start()
+        with subscribe(mesh / "slow.sock", SILENT) as subscriber:
+            got = next(event for event in subscriber if isinstance(event, Batch) and event.seq == 15)
+            ended = carried >= line_bytes
+    if valid_for:
+        assert ended or not got.stale
+    else:
+        assert (got.age, ended) == (None, False)

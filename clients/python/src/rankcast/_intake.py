@@ -38,6 +38,8 @@ class Intake:
         self._untold_bytes = 0
         # When it asked for newer states, until they have come.
         self._asked = 0
+        # Whether the line is slow: earlier replies still came long after it asked, and none was prompt since.
+        self._queued = False
         self._as_of: int | None = None
         self._trip = _LONGEST_TRIP_US
         self._cue = Cue()
@@ -67,6 +69,8 @@ class Intake:
             return silence
         held_up = self._unread or self._beginnings or self._standings.have_news()
         if held_up and self._is_fresh(now) and (event := self._pop(batches, now)):
+            return event
+        if self._queued and self._standings.are_silent() and (event := self._pop_ageless(batches, now)):
             return event
         if self._untold_bytes and not self._unread and not all_live():
             self._tell()
@@ -120,6 +124,22 @@ class Intake:
             return news
         return self._take() if batches and self._unread and self._standings.hold(now) else None
 
+    def _pop_ageless(self, batches: bool, now: int) -> pb.Event | None:
+        """On a slow line the answer is behind a whole window. No state can be worse than a silence, so only
+        ages need it."""
+        if self._beginnings:
+            return self._beginnings.popleft()
+        if not (batches and self._unread):
+            return None
+        batch = self._unread[0].batch
+        if batch.HasField("age"):
+            age_us = batch.age.at_most_us + now - batch.age.as_of_us
+            # A valid command waits for its age, unless the call is lost: it may not cross again in time.
+            if not batch.stale and age_us <= batch.valid_for_ms * 1000 and not self._failure:
+                return None
+            batch.ClearField("age")
+        return self._take()
+
     def _take(self) -> pb.Event | None:
         if not self._standings.release(self._unread[0]):
             return None
@@ -170,6 +190,8 @@ class Intake:
                 self._unread.clear()
                 raise Unavailable("this machine's clock has stood still")
             self._trip = min(self._trip, max(0, now - reply.as_of_us))
+            self._queued |= reply.as_of_us < self._asked <= now - _LONGEST_TRIP_US
+            self._queued &= now > reply.as_of_us + _LONGEST_TRIP_US
             # A reply that nobody asked for does not know how long the unread have waited.
             if self._asked or not self._unread:
                 self._as_of = reply.as_of_us

@@ -94,6 +94,10 @@ class Standings:
                 return standing.tell(stream, state)
         return None
 
+    def are_silent(self) -> bool:
+        """Whether the reader takes every stream for silent."""
+        return {standing.told for standing in self._streams.values()} == {pb.STATE_SILENT}
+
     def hold(self, now: int) -> bool:
         """Whether every lease that the reader relies on still runs."""
         return now < self._first_end()

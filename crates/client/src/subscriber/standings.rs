@@ -87,6 +87,11 @@ impl Standings {
         })
     }
 
+    /// Whether the reader takes every stream for silent.
+    pub fn are_silent(&self) -> bool {
+        !self.0.is_empty() && self.0.values().all(|standing| standing.told == Some(SILENT))
+    }
+
     /// Whether every lease that the reader relies on still runs.
     pub fn hold(&self, now: Duration) -> bool {
         self.0.values().filter_map(Standing::relied_on).all(|end| now < end)

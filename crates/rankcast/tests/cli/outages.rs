@@ -1,9 +1,16 @@
 //! A subscriber is told of every silence, and one stream's trouble is not another's.
 
-use std::{future::poll_fn, time::Duration};
+use std::{
+    future::poll_fn,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use futures_util::FutureExt;
-use rankcast_client::{Endpoint, Kind, Publisher, Start, State, Subscriber, transport::ShortPath};
+use rankcast_client::{Batch, Endpoint, Kind, Publisher, Start, State, Subscriber, transport::ShortPath};
 use rankcast_embed::{Delivery, Feed, Receiver, StreamState};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -265,26 +272,67 @@ async fn nor_does_it_end_an_embedded_feed() {
     while !matches!(recv(&mut feed).await.1, Delivery::Batch { .. }) {}
 }
 
-#[tokio::test]
-async fn batches_cross_a_line_that_takes_seconds_for_each() {
-    /// About 80 kbit/s, so a batch takes longer than a lost receiver is waited for.
-    const BYTES_A_TENTH: usize = 1000;
-    let grid = Grid::running();
-    let sent = noise(48_000);
-    grid.pipe("publish source-1 --timeout 50s", &sent);
+const LINE_BYTES: usize = 30 * 48_000;
+
+/// Serves `slow.sock`, which leads to receiver-1. It counts the bytes that it has carried from there, and ends for
+/// good at `LINE_BYTES`.
+fn slow_line(grid: &Grid, bytes_a_tenth: usize) -> Arc<AtomicUsize> {
     let [near, far] =
         ["slow.sock", "receiver-1/api.sock"].map(|name| ShortPath::new(&grid.path(name)).unwrap());
-    let listener = UnixListener::bind(&near).unwrap();
+    let (listener, carried) = (UnixListener::bind(&near).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let count = carried.clone();
     tokio::spawn(async move {
         let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
         let (mut replies, mut to_node) = UnixStream::connect(&far).await.unwrap().into_split();
         tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
-        let mut buffer = [0; BYTES_A_TENTH];
-        while let Ok(len @ 1..) = replies.read(&mut buffer).await {
+        let mut buffer = vec![0; bytes_a_tenth];
+        while count.load(SeqCst) < LINE_BYTES
+            && let Ok(len @ 1..) = replies.read(&mut buffer).await
+        {
+            count.fetch_add(len, SeqCst);
             _ = to_client.write_all(&buffer[..len]).await;
             sleep(Duration::from_millis(100)).await;
         }
     });
+    carried
+}
+
+/// Batch 15 of a job that is too long for the line, and whether the line had ended by then.
+async fn over_a_slow_line(flags: &str) -> (Batch, bool) {
+    let grid = Grid::running();
+    grid.pipe(&format!("publish source-1 --format chunks --timeout 50s{flags}"), &noise(40 * 48_000));
+    grid.ok("subscribe receiver-1 --from oldest --format json --count 40");
+    let carried = slow_line(&grid, 10_000);
+    let receivers = [Endpoint::local(grid.path("slow.sock"))];
+    let mut subscriber = Subscriber::new(receivers, [Start::Oldest("north".into())]);
+    loop {
+        if let Kind::Batch(batch) = next(&mut subscriber).await
+            && batch.seq == 15
+        {
+            return (batch, carried.load(SeqCst) >= LINE_BYTES);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it() {
+    let (batch, ended) = over_a_slow_line("").await;
+    assert_eq!((batch.age, ended), (None, false));
+}
+
+#[tokio::test]
+async fn a_valid_command_waits_for_its_age_there_until_the_line_is_lost() {
+    let (batch, ended) = over_a_slow_line(" --valid-for 1h").await;
+    assert!(ended || !batch.stale);
+}
+
+#[tokio::test]
+async fn batches_cross_a_line_that_takes_seconds_for_each() {
+    let grid = Grid::running();
+    let sent = noise(48_000);
+    grid.pipe("publish source-1 --timeout 50s", &sent);
+    // About 80 kbit/s, so a batch takes longer than a lost receiver is waited for.
+    slow_line(&grid, 1000);
     // A fallback must not tempt it away either.
     let receivers = ["slow.sock", "absent"].map(|name| Endpoint::local(grid.path(name)));
     let mut subscriber = Subscriber::new(receivers, [Start::Oldest("north".into())]);
