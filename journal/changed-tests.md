@@ -8,14 +8,14 @@ field, argument or name are left out. `checker/` changed only in comments.
 | test | what changed, and why | now |
 | --- | --- | --- |
 | `heavier-loss-on-a-long-trunk.toml` | c7ad014 moved it out of `failing/`, which cut its 128 seeds to one, as the manual said to | An expected failure again ([bug 36](bugs/36-heavy-loss-on-a-long-trunk.md)). At 79f133e, 3 of the 128 lost 5, 1 and 19 owed batches. At 912251e the first is seed 141 |
-| `repair-stays-slow-after-heavy-loss.toml` | The same move cut 8 seeds to one | An expected failure again, for lateness only ([bug 37](bugs/37-long-campaign-fails-on-new-seeds.md)). At be86739, 2 of 96 ended late, seed 8 by 0.5 s. At 79f133e none did |
+| `repair-stays-slow-after-heavy-loss.toml` | The same move cut 8 seeds to one | It was an expected failure again, for lateness only ([bug 37](bugs/37-long-campaign-fails-on-new-seeds.md)). It has since left `failing/` (7f91cfb), and all 512 seeds must hold |
 | `fade-of-short-links-before-a-kill.toml` | The same move cut 24 seeds to one | All hold, and `.ci/known-bugs` runs them all |
 | `a_stale_keeper_alone_starts_and_fails_nothing` | It also kills `y`, whose true heartbeat now reaches `x`. That rightly lets a position begin, but nothing checked `now` beside it | A second test leaves `y` running: the position begins, `now` does not, and neither fails |
 | `hosts_merge_their_records_although_one_is_killed_and_started_again` | Waiting for the ports replaced a second's sleep, which a busy machine outlasted. That could shorten the outage | It does both |
 | `a_second_liar_is_named_while_the_shortest_way_round_it_is_down` | It ran only with quarantine off, where it still needs an inquiry | It runs both ways |
 | the seeded `lane`, `topology` and `disk` fuzzers (3d3feba) | They start from more inputs, up to twice as many, and kept their counts of cases. So each old input got fewer changes | 6,000, 4,000 and 700 cases, for 3,000, 2,000 and 500 (93baa51). The checks are the same, and `topology` has more. Each seed now draws another case |
 
-Which seeds fail moves from build to build, so those two expected failures try up to 512, and stop at the first.
+Which seeds fail moves from build to build, so that expected failure tries up to 512, and stops at the first.
 
 ## Weaker, as the product gave something up
 
@@ -27,6 +27,15 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `no_position_is_kept_for_the_reader_of_a_tcp_socket` (841506e) | Deleted, with the refusal that it tested | The refusal stopped programs that followed df1fb0e's manual ([bug 3](bugs/03-subscribe-repeats-and-drops.md)). The skip that it prevented is an expected failure |
 | three tests in `catch_up.rs` and `freshness.rs` that list every state, and `a_lease_counts_from_the_signing…` (8cad539) | An outage is now `behind` before it is `silent`. The last had to stay `live` 2 s after a signing, and now only 1.999 s | [A stop of the receiver's clock](bugs/delivery-live-while-behind-after-a-stop.md) looks like any cut. Each list is still exact, with the same loads and times, and `silent` is due as soon |
 | `a_receiver_with_no_subscriber_rests_from_a_feed…` (3dca407) | A new subscriber's first 70 batches may take 1.1 s, where all had to come within 0.5 s. The feed must be back after 3.5 s, not 0.5 s, so the load runs 3 s longer. The seed is the same | The old test was not wrong: this is the cost of a fix. A feed that came back at once let health checks [cost a neighbour its batches](bugs/repair-idle-receiver-keeps-the-feed-on.md), so repair now serves the first 3 s, and waits for heartbeats. Later batches must come within 50 ms, and 30 in the first 2 s. No test keeps the old limit |
+| `but_a_stream_that_only_began_in_a_later_era_has_lost_none` (31faa6d) | Renamed. After the same steps it demands `unknown`, where it demanded "not sent" | That answer was wrong for [a stream that follows one of the same name](bugs/log-out-of-turn-after-a-restart.md). df1fb0e said `unknown` too, and the new demand is as exact |
+| `a_merge_descends_from_both_sides_of_any_fork` (f8a3237) | Under format 2, a merge that deletes a stream of era 7 must be refused, where it had to be taken | Taking it [could use numbers again](bugs/topology-forks-forget-a-deleted-streams-era.md), and `sign` refuses it too. The refusal's words are checked, and every other case is as before |
+| `half_a_line_that_a_crash_has_left…`, `nor_is_half_a_frame` (15ce404) | One expected failure replaces both. It has the first one's steps, and no test shows half a frame | Their fix was undone, as it [lost other writers' batches](bugs/clients-crash-leaves-half-a-line.md). Both came with that fix, so df1fb0e had neither |
+
+## Weaker, as the manual's steps changed
+
+| test | what changed | why it stands |
+| --- | --- | --- |
+| `cli/upgrade.rs` | The last step, which must be refused while an older node is left, is to format 4 and no longer to 3. No test now raises a running mesh from 2 to 3 | An upgrade now goes straight to 4, and `apply` has one check for every format. The other steps and assertions are the same, and they run against two releases, where it was one |
 
 ## As strict
 
@@ -76,6 +85,14 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | the log's `world.rs`, once more (e66515e) | A keeper is told its key before each new topology | The key is the host's own, as at its start. No limit or time moved |
 | `a_reader_that_leaves_every_five_seconds…` (d417ae4) | It lost its mark | The same 16 seeds, and the same 10 s |
 | helpers in `trunks.rs` (3dca407) and `revoking.rs` (4469caa) | Each is split for a new test. The second ignores deliveries to other tickets than 0 | The same steps, times and assertions. Old tests subscribe only with ticket 0 |
+| `order/tests/delivery/liar.rs` | Two new liars. The one that corrupts now draws an error for a plain repair too, and does not use it | Old liars tell the same lies, of the same rank. That draw moves later random choices, and no limit moved |
+| `evidence/tests/naming/flight.rs` | A stage that must decode mixes from the true batch, but in its last generation | df1fb0e's tests have no such stage, so their flights are the same |
+| `restore` in the log's `world.rs` | The snapshot's pending disk work and link events go on, and its clock goes back to the snapshot's own, even across a restart | A restored machine does both. The one old caller has no restart between, and keeps its assertions |
+| the log's `world.rs`, `regrouping.rs` and `full.rs` (after 7f91cfb) | Disks can fail older reads or refuse an empty file. Helpers are public, and one is split | Both faults are off in old tests, and draw nothing. The same steps |
+| `lower_the_rate` in `catch_up.rs` (621a0f7) | It runs under formats 3 and 4. Its expected failure lost its mark under 4, and keeps it under 3 | The old cases ran under 4, and keep their loads and assertions |
+| `nor_do_they_expire_with_those_that_they_waited_behind` | It lost its mark, shares its steps, and also runs under format 3 | The same 300 batches and times, and the same exact losses |
+| `and_if_those_had_waited_for_a_source_that_pushed_back`, `a_position_that_waiting_batches_pass…` (c5049f6) | They lost their marks. The first also tries positions 0 and 1 beyond the head | The old cases stay |
+| the test worlds, the lab's clients and feed, and the simulator (191d710, c5049f6) | They pass on or pass over `Answer::Tied`, and fill in `Writing::marked` | No check or limit changed. The lab's readers pass over `Tied`, as they do `ClockLost` |
 
 ## Eased, because the test was wrong
 
