@@ -111,6 +111,15 @@ that time has stopped, so each node gets the same inputs as in a run with no sto
 `ages_stay_tight_for_a_late_receiver_while_any_keeper_has_kept_running` demands one there. The same would then hold of two keepers that stop with the source.
 In 800 runs of 25 random stops, restarts and cuts, before these last fixes, three had an age too low, by 35 ms at most.
 
+Four more stops go unseen. The manual gave them as limits of the design, and tests now show them. The first three tests are in `order/tests/delivery/hidden_stops.rs`, and the last is in the Python client's `test_clocks.py`.
+
+| stop | how it shows | why it stays | expected failure |
+| --- | --- | --- | --- |
+| of a source with every keeper that runs | A receiver that starts later leaves the whole stop out, from 0.3 to 10 s. One keeper that runs on is enough to find it, even of three | No clock that the receiver hears spans it | `and_if_the_other_keeper_is_dead_and_the_receiver_starts_later` |
+| of a source with the receiver | Stops of 0.3 and 0.8 s were left out in 20 runs of 20, ones of 2 s in 2 of 10, and ones of 10 s in none | A receiver counts a listed stop only from before its first tie, and leaves later ones to its own clock | `a_stop_of_the_source_with_the_receiver_counts` |
+| of a receiver, whose relay delays heads by as long from then on | Batches that wait for a reader are not told of a stop of 0.4 s, and keep their ages | No head comes before it can have been signed, so it looks like a slower way | `batches_that_wait_are_told_of_a_stop_of_the_receiver_that_a_relay_hides_behind_a_delay` |
+| of a publisher's machine, while batches wait in it | After a stop of 2 s, a batch of 2.25 s had an age of 0.35 s | Only the publisher's own clock times that wait | `test_even_if_its_machine_stops_meanwhile` |
+
 Ages are also still too high after many restarts of keepers under jitter (`nor_more_in_all_than_one_answer_can_have`), since a stop could hide in it at each. A new run had only two or three answers to take the quickest from.
 While one is young and answers jitter, the source now polls every 50 ms, which is 40 polls for each restart. After 52 restarts with 20, 100 and 300 ms of jitter, a command from before the last 16 was up to
 0.27, 1.6 and 1.9 s too high in virtual time, and is now 0.06, 0.3 and 0.7 s (8 seeds each). Taking off the rest is what made ages too low above. The tester's case on real processes was not run again.

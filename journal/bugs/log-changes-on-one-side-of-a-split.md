@@ -60,6 +60,11 @@ A second attempt let the topology say that the keepers had not changed since the
 In one run a is dead, and b and c skip the order's version. In the other a and b carry it out, a dies, b's folder is put back, and b and c skip it. They hold and hear the same in both.
 With no skipped version the same doubt is borne (bug 15), or no order would work. But each later version would add to the time in which a restore repeats numbers, and the cure here is only a second order.
 
+**The same with no keeper away,** found by drawn scenarios in virtual time. Orders for three or six streams came at one instant, each in a version of its own, and each went straight to its stream's keepers. From the third stream on they
+skipped two versions or more, and halted (3 seeds). With the orders a second apart, all three held. In a fourth seed all keepers were down at the order, took it across a skipped version, and restarted before they had carried it out.
+Only a running keeper knows that it saw an order come. Keepers that were merely down, and are given the very next version once they run, do carry it out.
+In all four the alarm asks for another order, and one more cured each halted stream. The expected failures are `nor_does_an_order_that_comes_across_two_skipped_versions` and `nor_one_that_all_keepers_hold_already_when_they_start`.
+
 **Advice that could not work.** The alarm said to list the former keepers again, but a node that was deleted comes back under a new id. It now asks for an order, which kept every batch in the test.
 
 **Tests.** `log/tests/sim/regrouping.rs`, and `an_order_is_refused_until_the_version_before_it_is_in_force` in `cli/reshaping.rs`.

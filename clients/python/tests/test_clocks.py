@@ -48,3 +48,32 @@ def test_slewing_changes_no_age(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> 
         fake(monkeypatch, lambda clock: 0 if clock == raw else (TRUE_NS(raw) - began) // 12)
 
     assert_wait_is_counted(mesh, slew)
+
+
+def assert_wait_in_a_publisher_is_counted(mesh: Mesh, disturb: Callable[[], None]) -> None:
+    """Leaves a batch in the publisher through the disturbance, as its source is down."""
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        mesh.kill("source-1")
+        receipt = publisher.send(b"waits")
+        sent = time.monotonic()
+        disturb()
+        time.sleep(2)
+        mesh.start("source-1")
+        receipt.result()
+    least = time.monotonic() - sent
+    with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+        [batch] = batches(subscriber, 1)
+    assert batch.age is None or batch.age >= least
+
+
+def test_a_wait_in_a_publisher_is_counted(mesh: Mesh) -> None:
+    assert_wait_in_a_publisher_is_counted(mesh, lambda: None)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: the batch looks younger by the stop")
+def test_even_if_its_machine_stops_meanwhile(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> None:
+    def stop() -> None:
+        began = TRUE_NS(time.CLOCK_MONOTONIC_RAW)
+        fake(monkeypatch, lambda _: min(TRUE_NS(time.CLOCK_MONOTONIC_RAW) - began, 2_000_000_000))
+
+    assert_wait_in_a_publisher_is_counted(mesh, stop)

@@ -119,6 +119,48 @@ fn a_merge_that_brings_several_orders_halts_nothing() {
     assert!(flows_after_a_merge(2), "known bug: it halts");
 }
 
+/// Whether a sound stream goes on after `order`. If it does not, one more order must start it.
+fn flows_after(order: impl FnOnce(&mut World)) -> bool {
+    let (world, load) = &mut busy(3);
+    order(world);
+    let goes_on = flows(world, load);
+    if !goes_on {
+        order_on(world, &ALL, |stream| stream.era += 1);
+        assert!(flows(world, load));
+    }
+    goes_on
+}
+
+/// Each order is a version, so those for other streams at the same moment are skipped.
+#[test]
+#[should_panic(expected = "known bug: it halts")]
+fn nor_does_an_order_that_comes_across_two_skipped_versions() {
+    let flows_across = |skipped| {
+        flows_after(|world| {
+            (0..skipped).for_each(|_| world.sign(|_| {}));
+            order_on(world, &ALL, |stream| stream.era += 1);
+        })
+    };
+    assert!(flows_across(1));
+    assert!(flows_across(2), "known bug: it halts");
+}
+
+/// Only a running keeper can see it come, and it forgets that when it restarts.
+#[test]
+#[should_panic(expected = "known bug: it halts")]
+fn nor_one_that_all_keepers_hold_already_when_they_start() {
+    let flows_if = |start_first| {
+        flows_after(|world| {
+            keepers::<3>().into_iter().for_each(|host| world.kill(host));
+            world.run(ms(100));
+            keepers::<3>().into_iter().filter(|_| start_first).for_each(|host| world.start(host));
+            order_on(world, &ALL, |stream| stream.era += 1);
+        })
+    };
+    assert!(flows_if(true));
+    assert!(flows_if(false), "known bug: it halts");
+}
+
 /// Two running keepers get new addresses, and lose power just after they have saved that version.
 fn flows_after_a_move_and_a_power_cut(logs_sync_first: bool) -> bool {
     let (world, load) = &mut busy(3);

@@ -1,7 +1,8 @@
 //! Two operators sign on either side of a cut.
 
-use rankcast_topology::{Format, Mesh, Sample};
-use rankcast_wire::{Event, api::Answer};
+use rankcast_sim::Conditions;
+use rankcast_topology::{Format, Mesh, Role, Sample};
+use rankcast_wire::{Counter, Event, api::Answer};
 
 use crate::rig::{Rig, two_paths};
 
@@ -103,4 +104,48 @@ fn a_stale_version_of_format_three_lowers_no_era() {
 #[test]
 fn a_stale_version_of_format_three_undoes_no_revocation() {
     assert!(format_three_keeps(revoking()), "a revoked key came back");
+}
+
+/// The source gets a new key on its side of a cut, while the receiver's side signs a version of its own. Returns how many
+/// batches expire, of those that are offered once the cut has healed, if the merge comes so much later.
+fn expired_before_a_merge(after_ms: u64) -> u64 {
+    let first = Sample::new().stream("s", &["a"]).link("a", "b").receiver("x", &["b"]);
+    let first = first.attach("m", Role::Monitor, &["a"]);
+    let mut rotated = first.clone();
+    let source = rotated.draft.nodes.iter_mut().find(|node| node.name == "s").unwrap();
+    source.key = Sample::key("new").public().to_string();
+    let mut rig = Rig::new(&first);
+    let cut = |rig: &mut Rig, blocked| {
+        for (from, to) in [("a", "b"), ("b", "a")] {
+            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+        }
+        rig.wait(3000);
+    };
+    cut(&mut rig, true);
+    let stale = first.after(&rig.mesh);
+    assert!(matches!(rig.apply("b", &stale), Answer::Applied(2)));
+    rig.world.prepare_key(rig.id("s"), Sample::key("new"));
+    rig.change(&rotated, "operator");
+    cut(&mut rig, false);
+
+    rig.load(1000);
+    rig.wait(after_ms);
+    assert_eq!(holders(&rig, &stale), ["b", "x"]);
+    let is_fork = |event: &Event| matches!(event, Event::Alarm { kind, .. } if kind == "topology_fork");
+    assert!(rig.events.iter().any(|(_, event)| is_fork(event)));
+    let merged = rotated.draft.sign(Some(&rig.mesh.merged_with(&stale)), &Sample::key("operator")).unwrap();
+    assert!(matches!(rig.apply("m", &merged), Answer::Applied(3)));
+    rig.wait(5000);
+    let expired = rig.world.counters(rig.id("x"))[Counter::Expired];
+    if expired == 0 {
+        rig.drain();
+    }
+    expired
+}
+
+#[test]
+#[should_panic(expected = "known bug: the far side's batches expire")]
+fn a_fork_across_a_sources_new_key_costs_no_batch_while_it_waits_for_its_merge() {
+    assert_eq!(expired_before_a_merge(30_000), 0);
+    assert_eq!(expired_before_a_merge(60_000), 0, "known bug: the far side's batches expire");
 }
