@@ -31,14 +31,17 @@ beyond that, and given before then, is refused. The time is never later than the
 That left one behind a queue, which a tester showed on real processes 2 times of 2: with the receiver cut off for 4 s, a position 60 beyond the head was taken. There was no halt, and the batches were old.
 A writer now remembers when its log moved on, to 0.1 s, for the batches that it keeps. A receiver puts a doubted position into its nonce, and the fresh head says when the log was last short of that.
 
-It also refused a good position, which was found by reading. Keepers serve a batch once they have its commit mark, and the writer counts it only once it has their answers. If those were held up, the halt
+At first (c5049f6) each position needed its own nonce, and one that had had no turn in 3 s was taken. A tester showed both on real processes 150 ms away: behind 12 good positions a wrong one was taken, 3 times of 3,
+and after a plain restart 10 readers began up to 2.7 s later than before. Now the highest is asked about first, which settles all that were given after the log had reached it, and none gives up while the writer answers.
+
+The halt's end also got a good position refused, which was found by reading. Keepers serve a batch once they have its commit mark, and the writer counts it only once it has their answers. If those were held up, the halt
 seemed to end before a batch that readers already had. All these times now go by when the writer sent the mark.
 
 ## Cost
 
 While no source writes, a position that is wrong waits too. A good one that is doubted takes a fresh head and one more fetch, and 3 s at most. Its batches are fetched meanwhile, as they may be about to expire.
 From topology format 3 a writer's fresh head is about 32 bytes longer. The two numbers go as stops that df1fb0e passes over, since it rejects a head with a new field.
-A head that answers a question has 32 more for it. Such a nonce has 72 random bits, and not 128. Different positions at one receiver are asked about in turn, a round trip each, and one that has had no turn in 3 s is judged without.
+A head that answers a question has 32 more for it. Such a nonce has 72 random bits, and not 128. A position waits a round trip for each higher one at its receiver that the log reached after it was given.
 A writer holds 160 bytes for each second of `retention_s`.
 
 ## What is left
@@ -57,6 +60,6 @@ A few earlier times in every fresh head were weighed, and not built. Eight would
 
 ## Tests
 
-In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the four after it.
+In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the six after it.
 `or_if_the_writer_has_changed_since` is the expected failure. In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts.
 Also `crates/sim/tests/mesh/positions.rs`.

@@ -28,6 +28,8 @@ pub(super) struct Pending {
     answered: bool,
     /// Whether that head, or another, has also told all that its signer can about the position.
     pub settled: bool,
+    /// When the writer last answered about another position. It waits for its turn for as long as that goes on.
+    passed_over: Option<Time>,
     /// When the log was found to have reached its position, and when the source took the batch before.
     pub reached: Option<Time>,
     pub previous: Option<Reading>,
@@ -37,7 +39,7 @@ pub(super) struct Pending {
 
 impl Pending {
     pub fn new(ticket: Ticket, owner: Owner, from: Start, credit: u32, nonce: u64, made: Time) -> Self {
-        let (awaits_writer, answered, settled, reached, previous, short_until, first_beat) =
+        let (awaits_writer, answered, settled, passed_over, reached, previous, short_until, first_beat) =
             Default::default();
         Self {
             ticket,
@@ -50,6 +52,7 @@ impl Pending {
             first_beat,
             answered,
             settled,
+            passed_over,
             reached,
             previous,
             short_until,
@@ -78,33 +81,48 @@ impl Pending {
     }
 
     /// Takes a fresh head for a later nonce, once the log has reached its position.
-    pub fn answer(&mut self, head: &Head) {
+    pub fn answer(&mut self, head: &Head, clock: &Clock, now: Time) {
         self.answered |= head.clock.is_some() || !self.awaits_writer;
-        let is_asked = |seq| head.nonces.iter().any(|nonce| asked_about(nonce, seq) == Some(seq));
-        self.settled |= self.answered && (head.clock.is_none() || self.question().is_none_or(is_asked));
-        let short = Milestone::of(head).filter(|it| Some(it.next) < self.seq()).map(|it| it.until).max();
-        let until = head.clock.zip(short).map(|(clock, time)| Reading { time, ..clock });
-        self.short_until = until.max(self.short_until);
+        let (Some(seq), Some(reading)) = (self.seq(), head.clock) else {
+            return self.settled |= self.answered;
+        };
+        let short_of = |position| {
+            let time = Milestone::of(head).filter(|it| it.next < position).map(|it| it.until).max()?;
+            Some(Reading { time, ..reading })
+        };
+        self.short_until = short_of(seq).max(self.short_until);
+        // The log reached it no later than any higher position.
+        let asked =
+            head.nonces.iter().filter_map(|nonce| asked_about(nonce, seq)).filter(|&it| it >= seq).min();
+        let is_told = |latest| latest == short_of(seq) || !self.precedes(latest, clock, now);
+        let settled = self.question().is_none() || asked.map(short_of).is_some_and(is_told);
+        if !self.settled {
+            (self.settled, self.passed_over) = (settled, (!settled).then_some(now));
+        }
+    }
+
+    /// Whether it was provably made before a reading. A stop of the local clock that is too short to find must not get a
+    /// good position refused.
+    fn precedes(&self, reading: Option<Reading>, clock: &Clock, now: Time) -> bool {
+        reading.and_then(|it| clock.age(it, now)).is_some_and(|age| self.made + LEAST_STOP + age < now)
     }
 
     /// Whether the log, which has reached its position `seq`, did so only after it was made. Its reader then cannot have
     /// had the batch before. None while that may yet be learnt.
     pub fn was_ahead(&self, seq: Seq, horizon: &Horizon, clock: &Clock, now: Time) -> Option<bool> {
-        // A stop of the local clock that is too short to find must not get a good position refused.
-        let made = self.made + LEAST_STOP;
         let reached = self.reached.unwrap_or(now);
         // The log's history will refuse a wrong one that came with its own.
         let is_vouched = self.history() != 0 && !self.awaits_writer;
-        if reached <= made || is_vouched || seq == 1 || horizon.gap(seq - 1).is_some() {
+        if reached <= self.made + LEAST_STOP || is_vouched || seq == 1 || horizon.gap(seq - 1).is_some() {
             return Some(false);
         }
-        let age = |reading: Option<Reading>| clock.age(reading?, now);
-        let ages = [self.previous, self.short_until].map(age);
-        if self.answered && ages.iter().flatten().any(|&age| made + age < now) {
+        if self.answered && [self.previous, self.short_until].iter().any(|&it| self.precedes(it, clock, now))
+        {
             return Some(true);
         }
-        let is_ageless =
-            self.previous.is_some_and(|it| !clock.may_tie(it.epoch) || now >= clock.silent_from());
-        (self.settled && (ages[0].is_some() || is_ageless) || now >= reached + ASK_LIFE).then_some(false)
+        let is_judged = self.previous.is_some_and(|it| {
+            clock.age(it, now).is_some() || !clock.may_tie(it.epoch) || now >= clock.silent_from()
+        });
+        (self.settled && is_judged || now >= self.passed_over.unwrap_or(reached) + ASK_LIFE).then_some(false)
     }
 }

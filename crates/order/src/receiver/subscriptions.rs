@@ -80,14 +80,15 @@ impl Subscriptions {
         self.pending.iter().rfind(|it| !it.awaits_writer && !it.settled).map(|pending| pending.nonce)
     }
 
-    /// The position that the next nonce asks about. Those that the log has reached go first, as they cannot wait long.
+    /// The position that the next nonce asks about. The highest that the log has reached goes first, as the answer
+    /// mostly settles all below it.
     pub fn question(&self) -> Option<Seq> {
         let open = self.pending.iter().filter(|pending| pending.question().is_some());
-        open.min_by_key(|pending| pending.reached.unwrap_or(Time::NEVER))?.question()
+        open.max_by_key(|pending| (pending.reached.is_some(), pending.seq()))?.question()
     }
 
     /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.
-    pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, out: &mut Outbox) {
+    pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, clock: &Clock, out: &mut Outbox) {
         let history = head.history.unwrap_or_default();
         for mut pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             let position = match pending.from {
@@ -95,7 +96,7 @@ impl Subscriptions {
                 Start::Oldest => oldest(head, horizon),
                 // `start_positions` starts it.
                 Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
-                    pending.answer(head);
+                    pending.answer(head, clock, out.now);
                     self.pending.push(pending);
                     continue;
                 }

@@ -1,6 +1,6 @@
 //! Where subscriptions start, and how they share a receiver.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rankcast_topology::{Format, Sample};
 use rankcast_wire::{
@@ -207,6 +207,40 @@ fn refused_behind_a_queue<const N: usize>(beyond: [i64; N], meanwhile: fn(&mut W
 fn however_long_the_cut_and_however_many_ask_at_once() {
     let refused = refused_behind_a_queue([300, -30, 6, 0, 60, -1, 6], |_| ());
     assert_eq!(refused, [true, false, true, false, true, false, true]);
+}
+
+/// Gives a position for each of `places`, counted from the head, at a far receiver that is cut off while a queue is worked off.
+/// Returns which have begun, so long after the cut.
+fn begun_in_a_crowd(places: Range<i64>, after: Duration) -> Vec<bool> {
+    let mut sample = chain();
+    sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap().delay_ms = 150.0;
+    let mut world = World::new(&sample, 1);
+    world.run(secs(5));
+    let made = world.now;
+    world.set_cut("b--x", true);
+    world.live.cut.insert(world.id("x"));
+    world.load(10, 100, secs(4));
+    let next = world.log.extent.next;
+    let clients =
+        Vec::from_iter(places.map(|place| world.subscribe("x", Start::At(next.strict_add_signed(place)))));
+    world.run(secs(1));
+    for _ in 0..40 {
+        world.publish_dated(1, 100, made, made);
+        world.run(ms(200));
+    }
+    world.set_cut("b--x", false);
+    world.run(after);
+    clients.iter().map(|&client| world.clients[client].begin.is_some()).collect()
+}
+
+#[test]
+fn good_positions_do_not_wait_for_each_other() {
+    assert_eq!(begun_in_a_crowd(-29..1, ms(1500)), [true; 30]);
+}
+
+#[test]
+fn nor_is_a_wrong_one_taken_for_having_waited() {
+    assert_eq!(begun_in_a_crowd(-29..31, secs(20)), [[true; 30], [false; 30]].concat());
 }
 
 /// Only the writer's memory holds when each batch was committed, so the receiver hears the same as for a good position.
