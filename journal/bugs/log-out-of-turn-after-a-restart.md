@@ -35,8 +35,8 @@ Found by a tester, on real processes. df1fb0e said `unknown`.
 
 **Cause.** The correction above took a stream in its first era to have lost nothing. But a caller names only the stream, and one that begins past era 0 may follow another of that name.
 
-**Fix.** That correction is undone: past era 0, what is not in the log is `unknown`. A stream under a name that is new, in era 0, still says "not sent", which is true of it.
+**Fix.** That correction is undone: past era 0, what is not in the log is `unknown`. That left a deployment's first rename, whose new name begins in era 0, as another tester showed. A caller need not name the stream, so it is `unknown` too in any stream that is newer than a deleted one.
 
 **Cost.** Once any stream has been deleted, new ones never say "not sent" to `outcome`.
 
-**Test.** `so_does_one_that_a_deleted_stream_of_the_same_name_may_have_delivered`. It replaces one that demanded "not sent" after the same steps, and passed before.
+**Tests.** `a_request_that_was_committed_before_a_rename_is_not_called_not_sent`, and `so_does_one_that_a_deleted_stream_of_the_same_name_may_have_delivered`. That replaces one that demanded "not sent" after the same steps, and passed before.

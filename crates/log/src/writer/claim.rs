@@ -318,7 +318,7 @@ impl Writer {
         }
         self.candidacy.until = out.now + self.candidacy.span;
         ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
-        let is_restarted = era(epoch) > 0;
+        let is_restarted = era(epoch) > 0 || self.group.mesh.deleted_streams().any(|id| id < self.group.id);
         let (pipeline, register) =
             (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts, is_restarted));
         let branch = branch_after(history, may_be_put_back);

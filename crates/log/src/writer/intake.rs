@@ -266,9 +266,9 @@ fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
         Standing::Logged(known) => committed(known.map(|(seq, _)| seq)),
         Standing::Forgotten => unknown(forgotten(request)),
         // An id that has gone on since may have got further before.
-        _ if register.is_restarted => {
-            unknown("it is not in the log, but it may have gone with an earlier era of this stream".into())
-        }
+        _ if register.is_restarted => unknown(
+            "it is not in the log, but it may have gone with an earlier era or name of this stream".into(),
+        ),
         _ if register.ledger.displaced_by(publisher).is_some() => {
             unknown("the log remembers only the latest publishers, and this is not one".into())
         }

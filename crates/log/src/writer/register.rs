@@ -25,7 +25,7 @@ pub enum Standing {
 /// The ledger, and receipts for the latest batches.
 pub struct Register {
     pub ledger: Ledger,
-    /// The log is past era 0: it has been restarted, or may follow a deleted stream of the same name.
+    /// The log has been restarted, or may have taken the place of a stream that was deleted or renamed.
     pub is_restarted: bool,
     receipts: BTreeMap<(String, u64), (Seq, [u8; 8])>,
     order: VecDeque<(String, u64)>,

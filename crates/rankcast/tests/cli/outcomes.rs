@@ -428,6 +428,17 @@ async fn a_publisher_that_reconnects_waits_behind_its_own_offers_for_longer_than
 }
 
 #[tokio::test]
+async fn a_request_that_was_committed_before_a_rename_is_not_called_not_sent() {
+    let grid = Grid::running();
+    grid.pipe("publish source-1 --id ems --timeout 50s", b"first");
+    grid.edit("topology.toml", "name = \"north\"", "name = \"east\"");
+    grid.ok("topology apply --yes --all --wait 50s");
+    grid.publish("second");
+    let outcome = client(&grid).await.outcome("", "ems", 1).await;
+    assert!(matches!(outcome, Ok(rankcast_client::Outcome::Unknown { .. })), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn an_idle_publisher_outlasts_an_outage() {
     const GIVE_UP: Duration = Duration::from_secs(5);
     let mut grid = Grid::running();
