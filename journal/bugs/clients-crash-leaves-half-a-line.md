@@ -20,3 +20,13 @@ A tester then had two subscribers append to one file. A file grows page by page 
 A write that the disk loses leaves zeros in the same way, before [its batches come again](clients-failed-sync-skips-commands.md).
 
 **Test.** The expected failure `half_a_batch_that_a_crash_has_left_is_joined_to_no_other`.
+
+## In a pipe
+
+Found by a tester, on real processes. A loop that restarts `subscribe` keeps one pipe, and its slow reader got a line that nobody had sent after 35 of 40 kills. A large write waited for room, half done.
+
+**Fix.** Such a write begins only once the pipe has room for all of it, or is empty. Nothing is cut off. What is left is a batch that is longer than the pipe, which only `json` writes, and the two cases that are not paced.
+
+**Cost.** A quick reader of large batches waits about 0.1 ms for each, until its pipe has been lengthened.
+
+**Test.** `a_kill_leaves_no_half_batch_in_the_pipe_of_a_slow_reader`.

@@ -12,3 +12,5 @@ By reading, `--out` also opened its folder anew for each sync, and so missed a f
 **Cost.** Such a failure repeats what was written since the last save, as a crash does.
 
 **Test.** `test_no_position_is_saved_past_output_that_failed_to_reach_its_disk`, which fails on 7f91cfb. The open folder has no test.
+
+**What the fix broke,** as a tester found. `--out` failed on a folder that can be written and not read. Only a sync fails there now: `test_batches_go_into_a_folder_that_can_only_be_written`.

@@ -64,6 +64,23 @@ fn half_a_batch_that_a_crash_has_left_is_joined_to_no_other() {
 }
 
 #[test]
+fn a_kill_leaves_no_half_batch_in_the_pipe_of_a_slow_reader() {
+    let grid = Grid::running();
+    publish(&grid, 200, 47_999);
+    for lines in [20, 33, 47] {
+        let mut subscribe = grid.spawn("subscribe receiver-1 --from oldest");
+        let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 48_000]);
+        for _ in 0..lines {
+            pipe.read_exact(&mut read).unwrap();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        subscribe.signal(Signal::KILL);
+        subscribe.wait();
+        assert_eq!(pipe.read_to_end(&mut read).unwrap() % 48_000, 0);
+    }
+}
+
+#[test]
 fn a_position_that_is_a_link_is_kept_where_it_leads() {
     let grid = Grid::running();
     for word in ["a", "b", "c"] {

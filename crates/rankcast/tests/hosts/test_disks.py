@@ -132,3 +132,14 @@ def test_a_run_that_inherits_its_output_after_a_full_disk_leaves_no_hole(grid):
     subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--position", "at")
     done = grid.run(*subscribe, under=["unshare", "--mount", "sh", "-c", script, "sh"])
     assert "No space left" in done.stderr and done.stdout.splitlines() == lines
+
+
+def test_batches_go_into_a_folder_that_can_only_be_written(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    (grid / "box").mkdir(0o333)
+    # Root would read it anyway.
+    plain = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    grid.run("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--out", "box", under=plain)
+    assert [file.read_text() for file in (grid / "box").iterdir()] == ["first"]

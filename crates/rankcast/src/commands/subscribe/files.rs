@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -9,7 +10,7 @@ use std::{
     },
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rankcast_client::Batch;
 
 use super::disk::Work;
@@ -20,7 +21,8 @@ const TOGETHER: usize = 64;
 pub struct Files {
     folder: PathBuf,
     /// Open from the start, or it would not be told of a failure that another program's sync heard of first.
-    opened: Arc<File>,
+    /// Only a sync needs that, so a folder that cannot be read will do without a position.
+    opened: Arc<io::Result<File>>,
     waiting: Vec<(String, Batch)>,
     /// How many batches it has been given, and has written.
     pub given: u64,
@@ -29,8 +31,8 @@ pub struct Files {
 
 impl Files {
     pub fn new(folder: &Path) -> Result<Self> {
-        let opened = fs::create_dir_all(folder).and_then(|()| File::open(folder));
-        let opened = opened.with_context(|| format!("cannot make {}", folder.display()))?.into();
+        fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        let opened = File::open(folder).into();
         Ok(Self { folder: folder.into(), opened, waiting: Vec::new(), given: 0, written: Arc::default() })
     }
 
@@ -67,7 +69,7 @@ impl Files {
     /// The work that makes what was written outlast a power cut.
     pub fn sync(&self) -> Work {
         let folder = self.opened.clone();
-        Box::new(move || Ok(rustix::fs::syncfs(folder)?))
+        Box::new(move || Ok(rustix::fs::syncfs((*folder).as_ref().map_err(|error| anyhow!("{error}"))?)?))
     }
 }
 

@@ -198,10 +198,10 @@ impl Spout {
         let (total, ends) = (self.total, std::mem::take(&mut self.ends));
         let write = move || {
             end.write(&bytes, &ends)?;
-            let [mut pause, longest] = LOOKS;
+            let mut pause = LOOKS[0];
             while ends_round && end.is_draining(total)? {
                 thread::sleep(pause);
-                pause = longest.min(pause + pause / 4);
+                pause = longer(pause);
             }
             Ok(bytes)
         };
@@ -219,6 +219,7 @@ impl End {
     /// Writes events that end at `ends`, up to a halt.
     fn write(&self, bytes: &[u8], ends: &[usize]) -> io::Result<()> {
         let (run, mut at) = (if self.kind.is_file() { bytes.len() } else { RUN_BYTES }, 0);
+        let mut pause = LOOKS[0];
         while at < bytes.len() && !self.halted.load(SeqCst) {
             // A stop cannot lengthen a socket as it does a pipe, so no event is begun until there is room to end it.
             if self.kind.is_socket() && !self.await_event(PollFlags::OUT, LOOKS[1])? {
@@ -227,6 +228,12 @@ impl End {
             let next = ends.partition_point(|&end| end <= at);
             let last = ends.partition_point(|&end| end <= at + run).saturating_sub(1);
             let end = ends[next.max(last)];
+            if !self.has_room(end - at)? {
+                thread::sleep(pause);
+                pause = longer(pause);
+                continue;
+            }
+            pause = LOOKS[0];
             while at < end {
                 let result = match &self.socket {
                     Some(socket) => socket.write(&self.file, &bytes[at..end]),
@@ -250,6 +257,16 @@ impl End {
             }
         }
         Ok(())
+    }
+
+    /// Whether to begin a write of `len` bytes. One that has to wait for a pipe's reader would be cut short by a kill.
+    fn has_room(&self, len: usize) -> io::Result<bool> {
+        if !self.kind.is_fifo() || len <= RUN_BYTES {
+            return Ok(true);
+        }
+        // A pipe's pages may be half empty.
+        let (written, size) = (self.written.load(SeqCst), rustix::pipe::fcntl_getpipe_size(&self.file)?);
+        Ok(2 * self.unread(written)? as usize + len + 2 * RUN_BYTES <= size || !self.is_draining(written)?)
     }
 
     /// Takes the start of an event off the end of a file, or the next run would join it to the whole event.
@@ -289,6 +306,11 @@ impl End {
         let unheeded = left >= total && self.opened.elapsed() >= FIRST_READ;
         Ok(left > 0 && !unheeded && !self.is_closed()? && !self.finishing.load(SeqCst))
     }
+}
+
+/// The time from one look at a pipe to the next.
+fn longer(pause: Duration) -> Duration {
+    LOOKS[1].min(pause + pause / 4)
 }
 
 impl Write for Spout {
