@@ -20,12 +20,19 @@ pub struct Reached {
 #[derive(Default)]
 pub(crate) struct EarlierWriters {
     reached: (Epoch, Seq),
+    /// The epoch of this run's last heartbeat, and its least serial in that.
+    own: (Option<Epoch>, u64),
     forgeries: Forgeries,
 }
 
 impl EarlierWriters {
-    /// Takes a message about heads. If it is a heartbeat that goes further than any before, and not one of the
-    /// epoch that this source `writes` in, returns what it shows.
+    /// Takes note of a heartbeat that this run has signed.
+    pub fn note_own(&mut self, epoch: Option<Epoch>, serial: u64) {
+        self.own = (epoch, if self.own.0 == epoch { self.own.1.min(serial) } else { serial });
+    }
+
+    /// Takes a message about heads. If it is a heartbeat that goes further than any before, and not this run's own in the
+    /// epoch that it `writes` in, returns what it shows.
     pub fn hear(
         &mut self,
         link: LinkId,
@@ -37,7 +44,10 @@ impl EarlierWriters {
         let HeadMessage::Beat { head, .. } = decode(bytes)? else { return None };
         let claimed = head.peek().ok()?;
         let (epoch, next) = (claimed.clock?.epoch, claimed.extent.next);
-        if Some(epoch) == writes || (epoch <= self.reached.0 && next <= self.reached.1) {
+        // Keepers that were put back grant the same epochs again.
+        let is_from_before = self.own.0 == writes && (1..self.own.1).contains(&claimed.serial);
+        let is_own = Some(epoch) == writes && claimed.signer == routes.node && !is_from_before;
+        if is_own || (epoch <= self.reached.0 && next <= self.reached.1) {
             return None;
         }
         let former = |_| Head::verify_former(&head, &routes.mesh, routes.stream);

@@ -24,9 +24,6 @@ use crate::{
 const FIRST_ATTEMPT: Duration = Duration::from_millis(500);
 /// How long a takeover is tried for.
 const TAKEOVER_TIME: Duration = Duration::from_secs(10);
-/// How long after its start a source waits for relays that may know better than the keepers. A running relay's link
-/// is up well within this, even if it is long and a handshake is lost.
-const WITNESS_TIME: Duration = Duration::from_secs(3);
 
 pub const LOST: &str = "the keepers have lost batches that were sent. Put their disks back and restart \
                         this source, or else run `rankcast log restart`";
@@ -61,7 +58,11 @@ pub struct Candidacy {
     witnessed: Witnessed,
     /// The furthest [`Writer::hearsay`] that has yet to be weighed.
     hearsay: (Epoch, Seq),
-    /// See [`Writer::awaits_relays`].
+    /// The latest epoch of which the mesh has shown a heartbeat.
+    pub shown: Epoch,
+    /// How far the mesh reaches beyond this source's relays, once that has been needed.
+    pub depth: Option<Duration>,
+    /// See [`Writer::awaits_witnesses`].
     pub waits_until: Option<Time>,
     /// The era whose log has turned out to be lost. Going on in it would use numbers again.
     lost: Option<u16>,
@@ -91,9 +92,19 @@ impl Writer {
     /// Takes proof that another run of a source opened this epoch, and committed all below `next`. Keepers
     /// whose disks have all been lost or put back notice nothing, and only others know better.
     pub fn witness(&mut self, epoch: Epoch, next: Seq, out: &mut Outbox) {
-        if self.candidacy.witnessed.raise(epoch, next, out.now) {
+        // A plan shows no number.
+        let is_shown = next > 0 && epoch > self.candidacy.shown;
+        if is_shown {
+            self.candidacy.shown = epoch;
+        }
+        if self.recall(epoch, next, out.now) || is_shown {
             self.settle(out);
         }
+    }
+
+    /// Takes the same from its own disk, which may have been put back with the keepers'. Returns whether that is news.
+    pub(super) fn recall(&mut self, epoch: Epoch, next: Seq, now: Time) -> bool {
+        self.candidacy.witnessed.raise(epoch, next, now)
     }
 
     /// Takes the same under a revoked key. A thief must not stop a stream that runs, so it counts only until the first batch
@@ -119,14 +130,6 @@ impl Writer {
     pub(super) fn used(&self) -> (Epoch, Seq) {
         let Witnessed { epoch, next, .. } = self.candidacy.witnessed;
         (epoch.max(self.epoch().unwrap_or(0)), next.max(self.acknowledged))
-    }
-
-    /// Until when a first claim waits for the relays' word, if it does. If most keepers have heard no writer since they
-    /// started, their disks may have been put back.
-    fn awaits_relays(&self, now: Time) -> Option<Time> {
-        let is_cold = || self.roll.present(&self.group, now, |report| report.echo.is_none());
-        let started = self.started.filter(|_| self.candidacy.claimed == 0 && is_cold())?;
-        Some(self.group.relays_heard_at().min(started + WITNESS_TIME)).filter(|&until| now < until)
     }
 
     /// Whether the log that it continues lacks something that was witnessed. Either a later epoch has fenced
@@ -183,7 +186,7 @@ impl Writer {
 
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
     pub(super) fn contend(&mut self, out: &mut Outbox) {
-        self.candidacy.waits_until = self.awaits_relays(out.now);
+        self.candidacy.waits_until = self.awaits_witnesses(out.now);
         self.weigh_hearsay(out.now);
         if self.epoch().is_none() && !self.roll.present_without(&self.candidacy.tried, &self.group, out.now) {
             self.candidacy.tried.clear();

@@ -9,7 +9,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 use rankcast_topology::{LinkId, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{Outbox, Seq, Time, Topic, encode, era_of};
 
-use super::HEARTBEAT;
+use super::{HEARTBEAT, overtaken::Overtaken};
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
 
 /// The beat that a heartbeat waits for if it only says that its signer is still there.
@@ -34,6 +34,7 @@ pub(super) struct Board {
     /// What that was when its key was revoked, until the log reaches as far under another. It is kept apart, as a
     /// thief's would displace all others.
     revoked: Option<Verified<Head>>,
+    overtaken: Overtaken,
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
     waiting: BTreeMap<NodeId, Time>,
     forgeries: Forgeries,
@@ -60,6 +61,7 @@ impl Board {
         routes: &mut Routes,
         out: &mut Outbox,
     ) -> Option<Verified<Head>> {
+        let mut is_news = true;
         if let Ok(claimed) = signed.peek()
             && let Some(held) = self.latest.get(&claimed.signer).filter(|held| claimed.serial <= held.serial)
         {
@@ -71,18 +73,15 @@ impl Board {
                 // The signer's serials may have gone back, so it must learn where they had got to.
                 send(held, [link], routes, out);
             }
-            // An earlier heartbeat that reaches further shows that the log has gone back in time.
-            let next = claimed.extent.next;
-            if claimed.clock.is_some() && self.furthest.as_ref().is_some_and(|held| held.extent.next < next) {
-                let former = |_| Head::verify_former(&signed, &routes.mesh, routes.stream);
-                let check = || Head::verify(signed.clone(), &routes.mesh, routes.stream).or_else(former);
-                if claimed.serial > 0
-                    && let Some(head) = self.forgeries.check(link, out, check)
-                {
-                    self.take_former(link, head, routes, out);
-                }
+            // An earlier heartbeat may show that the log has gone back in time.
+            let is_further =
+                self.furthest.as_ref().is_some_and(|held| held.extent.next < claimed.extent.next);
+            let is_missed =
+                passes_on(routes) && claimed.serial < held.serial && self.overtaken.wants(&claimed, out.now);
+            if claimed.clock.is_none() || claimed.serial == 0 || !(is_further || is_missed) {
+                return None;
             }
-            return None;
+            is_news = false;
         }
         let head = self.forgeries.check(link, out, || {
             match Head::verify(signed.clone(), &routes.mesh, routes.stream) {
@@ -97,8 +96,8 @@ impl Board {
             }
         })?;
         let head = match head {
-            Beat::Current(head) => head,
-            Beat::Former(head) => {
+            Beat::Current(head) if is_news => head,
+            Beat::Current(head) | Beat::Former(head) => {
                 self.take_former(link, head, routes, out);
                 return None;
             }
@@ -109,6 +108,7 @@ impl Board {
         };
         routes.heard(link, distance, true, out.now);
         routes.note_log(&head.extent, out.now);
+        self.overtaken.follow(&head);
         if head.clock.is_some()
             && self.furthest.as_ref().is_none_or(|held| held.extent.next <= head.extent.next)
         {
@@ -118,7 +118,7 @@ impl Board {
         let before = self.latest.insert(head.signer, head.clone());
         self.came.insert(head.signer, out.now);
         self.look(routes, out.now);
-        if routes.role != Role::Receiver && !routes.writes {
+        if passes_on(routes) {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
             send(&head, onward.map(|(link, _)| link), routes, out);
             let due = receivers_turn(&head, before.as_deref(), routes, out.now);
@@ -128,10 +128,14 @@ impl Board {
         Some(head)
     }
 
-    /// Passes on an earlier heartbeat, maybe under a former key, if it reaches further than any here.
+    /// Passes on an earlier heartbeat, maybe under a former key, if it reaches further than any here or the writer may
+    /// have missed it.
     fn take_former(&mut self, link: LinkId, head: Verified<Head>, routes: &Routes, out: &mut Outbox) {
-        if self.furthest.as_ref().is_none_or(|held| held.extent.next < head.extent.next) {
+        let is_further = self.furthest.as_ref().is_none_or(|held| held.extent.next < head.extent.next);
+        if self.overtaken.take(&head, out.now) || is_further {
             pass_on(&head, link, routes, out);
+        }
+        if is_further {
             self.furthest = Some(head);
         }
     }
@@ -250,11 +254,14 @@ impl Board {
     }
 }
 
+fn passes_on(routes: &Routes) -> bool {
+    routes.role != Role::Receiver && !routes.writes
+}
+
 /// Sends a heartbeat that only shows how far the log has reached on toward the sources.
 fn pass_on(head: &Verified<Head>, from: LinkId, routes: &Routes, out: &mut Outbox) {
-    let passes_on = routes.role != Role::Receiver && !routes.writes;
     let onward = routes.peers().filter(|&(other, peer)| other != from && peer.role != Role::Receiver);
-    send(head, onward.filter(|_| passes_on).map(|(link, _)| link), routes, out);
+    send(head, onward.filter(|_| passes_on(routes)).map(|(link, _)| link), routes, out);
 }
 
 /// When to send receivers a heartbeat that follows `before`.

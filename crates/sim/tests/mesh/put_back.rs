@@ -37,6 +37,7 @@ struct Grid {
     ended: Option<String>,
     committed: Vec<u64>,
     diverged: bool,
+    source_diverged: bool,
 }
 
 impl Grid {
@@ -52,6 +53,11 @@ impl Grid {
 
     /// The same, with something done before the disks go back.
     fn put_back_after(lost: &[&'static str], then: impl FnOnce(&mut Self)) -> Self {
+        Self::put_back_in(sample(), lost, then)
+    }
+
+    /// The same in another mesh.
+    fn put_back_in(sample: Sample, lost: &[&'static str], then: impl FnOnce(&mut Self)) -> Self {
         let behind_us = Arc::new(AtomicU64::new(0));
         let clock = Arc::clone(&behind_us);
         let machine = move |identity: &Identity, lane| {
@@ -62,7 +68,7 @@ impl Grid {
                 out.io.wall += behind;
             })
         };
-        let (mesh, mut world) = (sample().mesh(), World::new(1, Box::new(machine)));
+        let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(machine)));
         for (&id, node) in &mesh.nodes {
             world.install(id, Sample::key(&node.name), mesh.clone());
             world.start(id);
@@ -78,6 +84,7 @@ impl Grid {
             ended: None,
             committed,
             diverged: false,
+            source_diverged: false,
         };
         grid.subscribe();
         grid.wait(2000);
@@ -154,7 +161,10 @@ impl Grid {
         let limit = self.world.now() + Duration::from_millis(millis);
         while let Some(happening) = self.world.run_until(limit) {
             match happening {
-                Happening::Event(_, Event::Alarm { kind, .. }) => self.diverged |= kind == "log_diverged",
+                Happening::Event(node, Event::Alarm { kind, .. }) if kind == "log_diverged" => {
+                    self.diverged = true;
+                    self.source_diverged |= self.mesh.streams[&StreamId(0)].sources.contains(&node);
+                }
                 Happening::Event(..) => {}
                 Happening::Reply(_, reply) => match reply.answer {
                     Answer::Delivery(Delivery::Batch { batch, .. }) => {
@@ -206,7 +216,6 @@ fn so_does_a_witness_further_on_that_is_heard_after_the_source() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a number is used twice")]
 fn even_if_a_batch_is_offered_before_that() {
     let mut grid = Grid::put_back();
     grid.world.pause(grid.id("x"));
@@ -215,7 +224,122 @@ fn even_if_a_batch_is_offered_before_that() {
     grid.publish("new");
     grid.world.resume(grid.id("x"));
     grid.wait(3000);
-    assert_eq!(grid.committed, [1, 2], "known bug: a number is used twice");
+    assert!(grid.committed == [1, 2] && grid.diverged, "{:?}", grid.committed);
+}
+
+/// The relays "r" and "q" stand between the source and "x", on links of this delay.
+fn chain(delay_ms: f64) -> Sample {
+    let mut sample = Sample::new().stream("s", &["r"]).link("r", "q").receiver("x", &["q"]);
+    sample.draft.links.iter_mut().rev().take(2).for_each(|link| link.delay_ms = delay_ms);
+    sample
+}
+
+#[test]
+fn or_if_every_disk_is_empty_and_the_witness_is_far_away() {
+    let mut grid = Grid::put_back_in(chain(150.0), &["old"], |_| {});
+    for name in LOG {
+        *grid.world.disk(grid.id(name)) = Default::default();
+    }
+    grid.restart(&["r", "q"]);
+    grid.restart(&LOG);
+    grid.publish("new");
+    assert!(grid.committed == [1, 2] && grid.diverged, "{:?}", grid.committed);
+}
+
+/// The only witness is away while the source commits `texts`. The lost batch may have had an `own_epoch`, which is then
+/// granted again.
+fn with_the_witness_away(own_epoch: bool, clocks_go_back: bool, texts: &[&'static str]) -> Grid {
+    let mut grid = Grid::put_back_in(chain(1.0), &[], |grid| {
+        if own_epoch {
+            grid.restart(&["s"]);
+            grid.wait(2000);
+        }
+        grid.publish("old");
+    });
+    if clocks_go_back {
+        grid.put_clocks_back();
+    }
+    grid.world.pause(grid.id("x"));
+    grid.restart(&["r", "q"]);
+    grid.restart(&LOG);
+    grid.wait(3500);
+    texts.iter().for_each(|text| grid.publish(text));
+    assert!(grid.committed.len() == 2 + texts.len() && !grid.diverged, "{:?}", grid.committed);
+    grid
+}
+
+impl Grid {
+    /// Brings the witness back, and returns whether the source then stops and says why.
+    fn stops_for_the_witness(&mut self) -> bool {
+        self.world.resume(self.id("x"));
+        self.wait(3000);
+        let before = self.committed.len();
+        self.publish("refused");
+        self.source_diverged && self.committed.len() == before
+    }
+}
+
+#[test]
+fn a_witness_that_comes_too_late_stops_the_source_however_many_numbers_it_has_used() {
+    for (own_epoch, clocks_go_back) in [(false, false), (false, true), (true, false)] {
+        for texts in [&[][..], &["new"], &["new", "newer"]] {
+            let mut grid = with_the_witness_away(own_epoch, clocks_go_back, texts);
+            assert!(grid.stops_for_the_witness(), "{own_epoch} {clocks_go_back} {texts:?}");
+            grid.restart_log();
+            grid.publish("later");
+            assert!(grid.committed.last() > Some(&3));
+            if !texts.is_empty() {
+                grid.assert_told(&["old"]);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the source goes on")]
+fn even_if_the_source_has_restarted_since() {
+    let mut grid = with_the_witness_away(false, false, &["new"]);
+    grid.restart(&["s"]);
+    grid.wait(2000);
+    let stops = grid.stops_for_the_witness();
+    grid.assert_told(&["old"]);
+    assert!(stops, "known bug: the source goes on");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the source goes on")]
+fn or_has_the_lost_writers_epoch_and_an_earlier_wall_clock() {
+    let mut grid = with_the_witness_away(true, true, &["new"]);
+    let stops = grid.stops_for_the_witness();
+    grid.assert_told(&["old"]);
+    assert!(stops, "known bug: the source goes on");
+}
+
+#[test]
+fn a_late_witness_of_a_sound_log_stops_nothing() {
+    for restarted in [&LOG[..], &["s"], &[]] {
+        Grid::put_back_in(chain(1.0), &["old"], |grid| {
+            grid.world.pause(grid.id("x"));
+            grid.restart(restarted);
+            grid.restart(&["r", "q"]);
+            grid.wait(3500);
+            grid.publish("new");
+            assert!(!grid.stops_for_the_witness() && !grid.diverged);
+            assert_eq!(grid.committed, [1, 2, 3, 4]);
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_costs_no_long_wait_if_a_witness_is_heard() {
+    for restarted in [&[][..], &["r"]] {
+        Grid::put_back_after(&["old"], |grid| {
+            grid.restart(restarted);
+            grid.restart(&LOG);
+            grid.publish("new");
+            assert_eq!(grid.committed, [1, 2, 3]);
+        });
+    }
 }
 
 #[test]
