@@ -13,9 +13,12 @@ use rankcast_wire::{
     branch_after, era_of, era_start,
 };
 
-use super::{Lead, Role, Writer, intake::PATIENCE, pipeline::Pipeline, register::Register, roll::counts};
+use super::{
+    Lead, Role, Writer, cold_start::ColdStart, intake::PATIENCE, pipeline::Pipeline, register::Register,
+    roll::counts,
+};
 use crate::{
-    epoch::era,
+    epoch::{Fence, era},
     ledger::Step,
     message::{Bequest, Message, Promise},
 };
@@ -58,10 +61,7 @@ pub struct Candidacy {
     witnessed: Witnessed,
     /// The furthest [`Writer::hearsay`] that has yet to be weighed.
     hearsay: (Epoch, Seq),
-    /// The latest epoch of which the mesh has shown a heartbeat.
-    pub shown: Epoch,
-    /// How far the mesh reaches beyond this source's relays, once that has been needed.
-    pub depth: Option<Duration>,
+    pub cold_start: ColdStart,
     /// See [`Writer::awaits_witnesses`].
     pub waits_until: Option<Time>,
     /// The era whose log has turned out to be lost. Going on in it would use numbers again.
@@ -72,6 +72,8 @@ pub struct Candidacy {
 #[derive(Clone, Copy, Default)]
 struct Witnessed {
     epoch: Epoch,
+    /// Whose epoch that was, if a sound key says so.
+    source: Option<NodeId>,
     next: Seq,
     /// When either last rose.
     since: Time,
@@ -79,32 +81,30 @@ struct Witnessed {
 
 impl Witnessed {
     /// Returns whether that is news.
-    fn raise(&mut self, epoch: Epoch, next: Seq, now: Time) -> bool {
-        let is_news = epoch > self.epoch || next > self.next;
+    fn raise(&mut self, writer: Fence, next: Seq, now: Time) -> bool {
+        let is_news = writer.epoch > self.epoch || next > self.next;
+        if writer.epoch > self.epoch || (writer.epoch == self.epoch && self.source.is_none()) {
+            (self.epoch, self.source) = (writer.epoch, writer.source);
+        }
         if is_news {
-            *self = Self { epoch: epoch.max(self.epoch), next: next.max(self.next), since: now };
+            (self.next, self.since) = (next.max(self.next), now);
         }
         is_news
     }
 }
 
 impl Writer {
-    /// Takes proof that another run of a source opened this epoch, and committed all below `next`. Keepers
+    /// Takes proof that another run of `source` opened this epoch, and committed all below `next`. Keepers
     /// whose disks have all been lost or put back notice nothing, and only others know better.
-    pub fn witness(&mut self, epoch: Epoch, next: Seq, out: &mut Outbox) {
-        // A plan shows no number.
-        let is_shown = next > 0 && epoch > self.candidacy.shown;
-        if is_shown {
-            self.candidacy.shown = epoch;
-        }
-        if self.recall(epoch, next, out.now) || is_shown {
+    pub fn witness(&mut self, source: NodeId, epoch: Epoch, next: Seq, out: &mut Outbox) {
+        if self.candidacy.witnessed.raise(Fence { epoch, source: Some(source) }, next, out.now) {
             self.settle(out);
         }
     }
 
-    /// Takes the same from its own disk, which may have been put back with the keepers'. Returns whether that is news.
-    pub(super) fn recall(&mut self, epoch: Epoch, next: Seq, now: Time) -> bool {
-        self.candidacy.witnessed.raise(epoch, next, now)
+    /// Takes the same from its own disk.
+    pub(super) fn recall(&mut self, writer: Fence, next: Seq, now: Time) {
+        self.candidacy.witnessed.raise(writer, next, now);
     }
 
     /// Takes the same under a revoked key. A thief must not stop a stream that runs, so it counts only until the first batch
@@ -122,7 +122,7 @@ impl Writer {
         let (epoch, next) = std::mem::take(&mut self.candidacy.hearsay);
         let is_idle = lead.register.ledger.next == lead.pipeline.first;
         if lead.may_be_put_back && is_idle && era(epoch) == self.group.stream.era {
-            self.candidacy.witnessed.raise(epoch, next, now);
+            self.candidacy.witnessed.raise(Fence { epoch, source: None }, next, now);
         }
     }
 
@@ -179,9 +179,34 @@ impl Writer {
         self.group.alarm("log_diverged", LOST, out);
     }
 
+    /// The latest epoch that is known to have opened, and whose it was.
+    pub(super) fn last_writer(&self) -> Fence {
+        let Candidacy { witnessed: Witnessed { epoch, source, .. }, opened, .. } = self.candidacy;
+        if epoch > opened {
+            Fence { epoch, source }
+        } else {
+            Fence { epoch: opened, source: Some(self.group.me) }
+        }
+    }
+
     /// The source that the keepers take to be active.
-    pub(super) fn active(&self) -> Option<NodeId> {
+    fn named(&self) -> Option<NodeId> {
         self.roll.highest.source.or(self.group.stream.sources.first().copied())
+    }
+
+    /// A later writer than the one that the keepers name, as when their disks are from before its takeover.
+    fn forgotten_writer(&self) -> Option<Fence> {
+        Some(self.last_writer()).filter(|last| {
+            last.epoch > self.roll.highest.epoch
+                && era(last.epoch) <= self.group.stream.era
+                && last.source != self.named()
+                && last.source.is_some_and(|source| self.group.stream.sources.contains(&source))
+        })
+    }
+
+    /// The source that may claim with no takeover.
+    pub(super) fn active(&self) -> Option<NodeId> {
+        self.forgotten_writer().map_or(self.named(), |writer| writer.source)
     }
 
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
@@ -212,7 +237,9 @@ impl Writer {
         }
         if matches!(self.role, Role::Waiting) && self.should_claim(out.now) {
             let takeover = self.active() != Some(self.group.me);
-            let epoch = self.roll.highest.successor(claimed, self.group.stream.era, takeover);
+            // A claim beyond a forgotten writer's epoch leaves the keepers with the last word again.
+            let after = self.forgotten_writer().map_or(claimed, |writer| writer.epoch.max(claimed));
+            let epoch = self.roll.highest.successor(after, self.group.stream.era, takeover);
             // Random lengths keep two claimants from spoiling each other's attempts for ever.
             let span = FIRST_ATTEMPT * (1 << self.candidacy.failures.min(4));
             self.candidacy.span = span.mul_f64(self.rng.random_range(1.0..1.5));

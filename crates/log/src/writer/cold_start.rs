@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::{Mesh, NodeId, Role, StreamId};
-use rankcast_wire::Time;
+use rankcast_wire::{Outbox, Time};
 
 use super::Writer;
 
@@ -13,22 +13,41 @@ const WITNESS_TIME: Duration = Duration::from_secs(3);
 /// A relay that has just started needs a knock and a handshake, which take two round trips, before it is told anything.
 const CROSSINGS: u32 = 6;
 
+/// What a source knows of the witnesses beyond its own relays.
+#[derive(Default)]
+pub struct ColdStart {
+    /// How long after those relays any that runs has been heard.
+    further: Duration,
+    /// No writer's heartbeat has come yet.
+    mesh_is_silent: bool,
+}
+
 impl Writer {
+    /// Has a first claim wait for witnesses beyond this source's own relays too. The caller passes heartbeats to
+    /// [`Writer::witness`], and calls [`Writer::heard_heartbeat`].
+    pub fn with_far_witnesses(mut self) -> Self {
+        let further = CROSSINGS * depth(&self.group.mesh, self.group.me, self.group.id);
+        self.candidacy.cold_start = ColdStart { further, mesh_is_silent: true };
+        self
+    }
+
+    /// A heartbeat has come, so part of the mesh remembers an earlier writer.
+    pub fn heard_heartbeat(&mut self, out: &mut Outbox) {
+        if std::mem::take(&mut self.candidacy.cold_start.mesh_is_silent) {
+            self.settle(out);
+        }
+    }
+
     /// Until when a first claim waits for the mesh's word, if it does: while most keepers have heard no writer since they
-    /// started. A mesh that shows no heartbeat of their last epoch has restarted too, and may have a witness further on.
-    pub(super) fn awaits_witnesses(&mut self, now: Time) -> Option<Time> {
+    /// started. If they have a log of which the mesh shows nothing, that has restarted too, and a witness may be late.
+    pub(super) fn awaits_witnesses(&self, now: Time) -> Option<Time> {
         let is_cold = || self.roll.present(&self.group, now, |report| report.echo.is_none());
-        let latest = self.started? + WITNESS_TIME;
-        if now >= latest || self.candidacy.claimed != 0 || !is_cold() {
-            return None;
-        }
-        let heard_at = self.group.relays_heard_at();
-        if heard_at >= latest || self.candidacy.shown < self.roll.committed(now).epoch {
-            return Some(latest);
-        }
-        let group = &self.group;
-        let depth = *self.candidacy.depth.get_or_insert_with(|| depth(&group.mesh, group.me, group.id));
-        Some(latest.min(heard_at + CROSSINGS * depth)).filter(|&until| now < until)
+        let latest = self.started.filter(|_| self.candidacy.claimed == 0 && is_cold())? + WITNESS_TIME;
+        let ColdStart { further, mesh_is_silent } = self.candidacy.cold_start;
+        let is_unwitnessed = mesh_is_silent && self.roll.committed(now).index > 0;
+        let heard_at =
+            if is_unwitnessed { latest } else { self.group.relays_heard_at().min(latest) + further };
+        Some(heard_at.min(latest)).filter(|&until| now < until)
     }
 }
 

@@ -31,7 +31,7 @@ impl Source {
     pub fn new(me: &Identity, stream: StreamId) -> Self {
         Self {
             me: me.clone(),
-            writer: Writer::new(me, stream),
+            writer: Writer::new(me, stream).with_far_witnesses(),
             sender: Sender::new(me),
             unsent: Vec::new(),
             order: rankcast_order::Source::new(me, stream),
@@ -116,13 +116,16 @@ impl Machine for Source {
                 }
                 Topic::Head | Topic::Repair => match self.order.message(link, topic, &bytes, io) {
                     Some(reached) if reached.revoked => self.writer.hearsay(reached.epoch, reached.next, io),
-                    Some(reached) => self.writer.witness(reached.epoch, reached.next, io),
+                    Some(reached) => {
+                        self.writer.witness(reached.source, reached.epoch, reached.next, io);
+                        self.writer.heard_heartbeat(io);
+                    }
                     None => {}
                 },
                 Topic::Feed => self.sender.message(link, &bytes, io),
                 Topic::Plan => {
                     if let Some(theirs) = self.plans.message(link, &bytes, io) {
-                        self.writer.witness(theirs.plan.number.0, 0, io);
+                        self.writer.witness(theirs.plan.stages[0].node, theirs.plan.number.0, 0, io);
                     }
                 }
                 Topic::Gossip | Topic::Evidence => {}
