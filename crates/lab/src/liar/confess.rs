@@ -1,42 +1,50 @@
 //! A liar with no accomplice hides nothing: it gives auditors the packets that it signed for.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use rankcast_evidence::{
+    Cited,
     craft::Lie,
     fetch::{Found, Message, Want},
 };
 use rankcast_protocol::Input;
 use rankcast_topology::{Hash, Role};
-use rankcast_wire::{Lane, Outbox, Topic, decode, encode};
+use rankcast_wire::{Action, Lane, Outbox, Time, Topic, decode, encode};
 
 use super::Relay;
 
+/// So many of the latest lies are always given up. At the full rate they span less than a long link's round trip.
 const KEPT: usize = 64;
+/// Earlier ones are given up for this long, but only if the real relay would answer for what they replaced.
+const KEPT_FOR: Duration = Duration::from_secs(1);
 
 /// Recent lies, each with the hash of the honest statement that it replaced.
 #[derive(Default)]
 pub struct Confessions {
-    lies: VecDeque<(Lie, Hash)>,
+    lies: VecDeque<(Lie, Hash, Time)>,
+    /// What takes the place of the real relay's answer to the input in hand.
+    pending: Option<Cited>,
 }
 
 impl Confessions {
-    pub fn keep(&mut self, lie: Lie, honest: Hash) {
-        self.lies.push_front((lie, honest));
-        self.lies.truncate(KEPT);
+    pub fn keep(&mut self, lie: Lie, honest: Hash, now: Time) {
+        self.lies.push_front((lie, honest, now));
+        self.lies.truncate(self.lies.partition_point(|&(.., told)| now.since(told) < KEPT_FOR).max(KEPT));
     }
 
     /// Answers a request for altered packets. Returns any other input, for the real relay.
-    pub fn intercept(&self, input: Input, relay: &Relay, out: &mut Outbox) -> Option<Input> {
+    pub fn intercept(&mut self, input: Input, relay: &Relay, out: &mut Outbox) -> Option<Input> {
         let Input::Message { link, topic: Topic::Evidence, ref bytes } = input else { return Some(input) };
         let Some(Message::Ask(route, Want::Packets { statement, generation, slice, used })) = decode(bytes)
         else {
             return Some(input);
         };
-        let Some((lie, honest)) = self.lies.iter().find(|(lie, _)| lie.statement.hash() == statement) else {
+        let Some(at) = self.lies.iter().position(|(lie, ..)| lie.statement.hash() == statement) else {
             return Some(input);
         };
-        let Some(cited) = lie.cite(generation, &slice, &used) else {
+        let (lie, honest, _) = &self.lies[at];
+        self.pending = lie.cite(generation, &slice, &used);
+        let Some(cited) = self.pending.take_if(|_| at < KEPT) else {
             let ask = Message::Ask(route, Want::Packets { statement: *honest, generation, slice, used });
             return Some(Input::Message { link, topic: Topic::Evidence, bytes: encode(&ask) });
         };
@@ -47,5 +55,17 @@ impl Confessions {
             out,
         );
         None
+    }
+
+    /// Puts the altered packets into the real relay's answer, if it gave one.
+    pub fn amend(&mut self, actions: &mut [Action]) {
+        let Some(cited) = self.pending.take() else { return };
+        for action in actions {
+            if let Action::Message { topic: Topic::Evidence, bytes, .. } = action
+                && let Some(Message::Answer(route, _)) = decode(bytes)
+            {
+                *bytes = encode(&Message::Answer(route, Found::Packets(cited.clone())));
+            }
+        }
     }
 }

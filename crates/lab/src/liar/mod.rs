@@ -127,6 +127,7 @@ impl Machine for Lying {
         let mut answers = self.top_ups.intercept(&mut input, &mut out.io);
         if let Some(input) = self.confessions.intercept(input, &self.relay, &mut out.io) {
             self.machine.handle(input, out);
+            self.confessions.amend(&mut out.io.actions);
         }
         if let Some(stream) = self.stream {
             withhold::drop_data(&self.relay, stream, &mut out.io.actions);

@@ -147,7 +147,7 @@ impl Parcels {
             }
         }
         if !hides {
-            confessions.keep(lie, honest);
+            confessions.keep(lie, honest, out.io.now);
         }
     }
 
