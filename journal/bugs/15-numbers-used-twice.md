@@ -49,8 +49,7 @@ The log is the same in both, and with the wall clock put back so is the order of
 Keeping the tags of the last few would move the limit, and not remove it. Failing whenever it cannot be told is the tag's rule, which ended sound subscriptions.
 
 **A witness further on,** found by a tester on real processes. The source's own relay had restarted, and heard the new source first. It then dropped the witness's heartbeat as out of date, so the source never learnt of it.
-A relay now passes on an earlier heartbeat that reaches further than any that it has (`so_does_a_witness_further_on_that_is_heard_after_the_source`). A batch that is offered before that still gets a used number,
-as the source waits only for its own relays: the expected failure `even_if_a_batch_is_offered_before_that`. Waiting 3 s at every cold start would narrow that, and was not tried.
+A relay now passes on an earlier heartbeat that reaches further than any that it has (`so_does_a_witness_further_on_that_is_heard_after_the_source`). That was not enough: see the end of this file.
 
 **Cost.** A byte in each promise. 17 bytes in each header, 12 in each head, and 9 in a keeper's answer to a poll. A gap has a new field. One sync of the source's disk before an epoch's first batch. A cold start takes up to a round trip and 20 ms longer, or 3 s if one of the source's relays is dead.
 
@@ -64,5 +63,21 @@ in the midst of a disaster, or lapse by a wall clock, which a restore may put ba
 
 **Tests.** `sim/tests/mesh/put_back.rs`, and `a_source_notices_the_loss_of_every_keepers_disk_however_soon_after_a_restart_of_the_log` in `log/tests/sim/restoring.rs`.
 
-**A late witness, again.** A tester reran the case that 4469caa was for, and it still fails, 2 times of 2. The source commits before the witness is heard, which is the expected failure `even_if_a_batch_is_offered_before_that`.
-And if it has by then used as many numbers as were lost, the relay drops the witness's heartbeat as no further than its own, so the source raises no alarm. Comparing histories there has not been tried.
+**A late witness, again.** A tester reran the case that 4469caa was for, and it still failed, 2 times of 2. There were three causes.
+
+| cause | fix | test |
+| --- | --- | --- |
+| The source waited only for its own relays, which had restarted and knew nothing. | It waits for three declared round trips from them to the furthest node. If the keepers have a log and no heartbeat has come, it waits the whole 3 s. | `even_if_a_batch_is_offered_before_that`, `or_if_every_disk_is_empty_and_the_witness_is_far_away` |
+| Once the source had used as many numbers as were lost, a relay dropped the witness's heartbeat as no further than its own. | A relay passes on an overtaken heartbeat of another epoch, or from before the first that it heard in this one. It does so once, and for 20 a second at most. | `a_witness_that_comes_too_late_stops_the_source_however_many_numbers_it_has_used` |
+| Restored keepers grant the lost writer's epoch again, and the source took every heartbeat of its epoch for its own. Found by reading. | One with a serial below its first is another's. | the same |
+
+Comparing histories at the relay was the first idea. It tells only heartbeats with equal numbers apart, and the source has usually gone further. The source knows where its epoch began, so it judges.
+A lying relay gains nothing: it could always show the source any old heartbeat, and a sound log covers them all. It can end the long wait early, or use up a neighbour's 20 a second.
+
+At first the writer waited 3 s whenever it had been shown no heartbeat. Two tests of expiry then failed, which restart the log's nodes every 1.4 and 2.5 s with no mesh around them. The wait is now asked for by the source that has a mesh.
+The same would befall a real one if every relay and receiver restarted with it that often. Empty keepers get only the short wait, or every new deployment would start 3 s late.
+
+The cost is that wait at a cold start: 0.84 s with receivers 140 ms beyond the source's relay, and 3 s after a power cut of the whole mesh or with a revoked key. No message changed, and relays of earlier releases drop such heartbeats as before.
+
+Two late witnesses still stop no source, though subscribers are told. One comes after the source has opened yet another epoch (`even_if_the_source_has_restarted_since`): its log then covers the heartbeat's epoch and number,
+and keepers hand on only their last history. The other has the source's own epoch and a later serial (`or_has_the_lost_writers_epoch_and_an_earlier_wall_clock`), just as the source's own heartbeats have once its memory is restored, and that must not halt it.

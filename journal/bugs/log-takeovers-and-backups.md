@@ -18,5 +18,14 @@ Both were found by a tester, on real processes.
 
 **Cause.** Only keepers record which source is active. A source's note has the latest epoch that it knows of, and not whose that was.
 
-**Open.** No fix was built. A source could stand by when its note shows more takeovers than the keepers know of, but then any witness, and so whoever holds a former key, could keep an order from ending a halt.
-`rankcast takeover` puts it right. `a_takeover_outlasts_an_order_on_backups_from_before_it` is the expected failure.
+**Fix.** A source remembers whose the latest epoch was, from its own run, a heartbeat or a plan, and its note holds that. If that epoch is above the keepers' fence, its source is the active one.
+So the fenced source stands by, and the other claims. Any claim then goes beyond that epoch, which gives the keepers the last word again.
+
+Comparing counts of takeovers was the first idea. A standby that had been off for long could then seize a stream that had been restarted from empty disks.
+It was also feared that the holder of a former key could keep an order from ending a halt. Only a source that the topology still lists counts, never under a revoked key, and `rankcast takeover` overrules it.
+
+**Cost.** A few bytes in the note. If the forgotten writer is dead or of an earlier release, the stream needs a takeover as well as the order, and the standby raises no `log_diverged` until then.
+
+**What no fix can reach.** If every note went back too and no node has a heartbeat, nothing records the takeover. If only the other source knows, the fenced one writes until that starts, and for good if the order has come by then.
+
+**Tests.** `a_takeover_outlasts_an_order_on_backups_from_before_it` and the two after it in `log/tests/sim/restoring.rs`.
