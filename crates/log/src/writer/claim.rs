@@ -196,9 +196,10 @@ impl Writer {
 
     /// A later writer than the one that the keepers name, as when their disks are from before its takeover.
     fn forgotten_writer(&self) -> Option<Fence> {
+        let eras = self.group.mesh.first_era(self.group.id)..=self.group.stream.era;
         Some(self.last_writer()).filter(|last| {
             last.epoch > self.roll.highest.epoch
-                && era(last.epoch) <= self.group.stream.era
+                && eras.contains(&era(last.epoch))
                 && last.source != self.named()
                 && last.source.is_some_and(|source| self.group.stream.sources.contains(&source))
         })

@@ -646,3 +646,16 @@ fn so_does_taking_it_out_of_the_topology() {
     restart_log(world);
     assert_eq!(offer(world, SOURCE, "r", 1), Some(rankcast_wire::era_start(1)));
 }
+
+#[test]
+fn a_new_stream_of_the_same_name_inherits_no_takeover() {
+    let world = &mut forget_a_takeover(true);
+    world.keepers().into_iter().for_each(|host| world.wipe(host));
+    world.sign(|topology| {
+        topology.streams.values_mut().for_each(|stream| stream.era = 1);
+        topology.additions.first_eras.extend(topology.streams.keys().map(|&id| (id, 1)));
+    });
+    world.hosts.iter_mut().for_each(|host| host.mesh = world.mesh.clone());
+    start_with(world, &[SOURCE, STANDBY]);
+    assert_eq!(offer(world, SOURCE, "r", 1), Some(rankcast_wire::era_start(1)));
+}
