@@ -94,6 +94,9 @@ Recalling unread batches at each lapse was weighed, and not built. The receiver 
 A command that waits holds up the reader's other streams, for 1 s at most at each lapse. Leases have a new field, which earlier clients pass over, so what those hold is as before. A feed is woken once more each second.
 By reading, ages come back unchecked if a topology takes the stream from the receiver and gives it back, with a stop in between and the batches still unread.
 
+**A hang that it caused.** A tester's Python subscriber never reconnected if its call broke while a command of a silent stream waited for its age: the quick way through `poll` skipped the check for a lost call.
+It now falls through. The test is `test_a_command_that_awaits_its_age_hides_no_lost_call`.
+
 **Stops in turn.** Stops of the source and of its only keeper cancelled each other if no poll lay between them, and without a majority polls were 10 s apart. Unequal ones did so in part: 1 s and 3 s were listed as 2.
 A source now polls when a keeper's link goes down, and again as soon as a poll has ended without a majority. That costs two small messages a second to each keeper, while the log is halted anyway.
 

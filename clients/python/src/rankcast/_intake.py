@@ -60,8 +60,8 @@ class Intake:
         """The next beginning or state, or else if `batches`, the next batch or gap. It never waits."""
         now = clock_us()
         calm = now < self._standings.calm_until and not self._beginnings
-        if calm and batches and self._unread and self._is_fresh(now):
-            return self._take()
+        if calm and batches and self._unread and self._is_fresh(now) and (event := self._take()):
+            return event
         if self._standings.doubt(now):
             # A newer reading of the clock may be all that the lease lacks.
             self._tell()
