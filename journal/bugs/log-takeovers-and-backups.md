@@ -26,6 +26,10 @@ It was also feared that the holder of a former key could keep an order from endi
 
 **Cost.** A few bytes in the note. If the forgotten writer is dead or of an earlier release, the stream needs a takeover as well as the order, and the standby raises no `log_diverged` until then.
 
-**What no fix can reach.** If every note went back too and no node has a heartbeat, nothing records the takeover. If only the other source knows, the fenced one writes until that starts, and for good if the order has come by then.
+**A halt that this brought,** found by a tester on real processes. The writer's disk went back with the keepers', or it was of an earlier release. It went by the keepers and the fenced source by its note, so each stood by for the other, with no alarm.
+The source that remembers now raises `cannot_commit`, which asks for a takeover, and so do its refusals. The halt is the expected failure `or_better_the_order_is_enough`.
+Ending it needs a new message from one source to the other, which was not built. Letting the fenced source write after a wait would bring the first bug back whenever the other starts late.
 
-**Tests.** `a_takeover_outlasts_an_order_on_backups_from_before_it` and the two after it in `log/tests/sim/restoring.rs`.
+**What no fix can reach.** If every note went back too and no node has a heartbeat, nothing records the takeover. If only the other source knows, the fenced one writes until that starts, and for good if the order has come by then: the expected failure `a_source_that_never_heard_of_a_forgotten_takeover_stays_fenced_though_it_starts_first`.
+
+**Tests.** `a_takeover_outlasts_an_order_on_backups_from_before_it` and the rest after it in `log/tests/sim/restoring.rs`.

@@ -195,7 +195,7 @@ impl Writer {
     }
 
     /// A later writer than the one that the keepers name, as when their disks are from before its takeover.
-    fn forgotten_writer(&self) -> Option<Fence> {
+    pub(super) fn forgotten_writer(&self) -> Option<Fence> {
         let eras = self.group.mesh.first_era(self.group.id)..=self.group.stream.era;
         Some(self.last_writer()).filter(|last| {
             last.epoch > self.roll.highest.epoch

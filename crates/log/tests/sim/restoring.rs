@@ -637,8 +637,53 @@ fn if_the_forgotten_writer_is_gone_a_takeover_before_or_after_the_order_replaces
     }
 }
 
+/// Of all nodes, only the fenced source remembers the takeover, and the log is restarted.
+fn order_with_a_writer_that_has_forgotten_too() -> World {
+    let mut world = forget_a_takeover(true);
+    world.wipe(STANDBY);
+    start_with(&mut world, &[SOURCE, STANDBY]);
+    restart_log(&mut world);
+    world
+}
+
 #[test]
-fn so_does_taking_it_out_of_the_topology() {
+fn if_it_has_forgotten_too_an_alarm_asks_for_a_takeover_at_either_source() {
+    for source in [SOURCE, STANDBY] {
+        let world = &mut order_with_a_writer_that_has_forgotten_too();
+        let asks =
+            |(host, _, detail): &(_, _, String)| *host == SOURCE && detail.contains("rankcast takeover");
+        assert!(world.alarms.iter().any(|alarm| alarm.1 == "cannot_commit" && asks(alarm)));
+        world.call(source, |ticket| Ask::Takeover { ticket });
+        assert_eq!(offer(world, source, "r", 1), Some(rankcast_wire::era_start(1)));
+        world.run(ms(500));
+        world.alarms.clear();
+        world.run(ms(12_000));
+        assert!(world.alarms.is_empty(), "{:?}", world.alarms);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: each stands by for the other")]
+fn or_better_the_order_is_enough() {
+    let world = &mut order_with_a_writer_that_has_forgotten_too();
+    assert!(world.extent(SOURCE).is_none());
+    assert!(offer(world, STANDBY, "r", 1).is_some(), "known bug: each stands by for the other");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the fenced source writes")]
+fn a_source_that_never_heard_of_a_forgotten_takeover_stays_fenced_though_it_starts_first() {
+    let world = &mut forget_a_takeover(false);
+    world.keepers().into_iter().for_each(|host| world.start(host));
+    world.run(ms(2000));
+    restart_log(world);
+    start_with(world, &[SOURCE]);
+    start_with(world, &[STANDBY]);
+    assert!(world.extent(SOURCE).is_none(), "known bug: the fenced source writes");
+}
+
+#[test]
+fn a_forgotten_writer_that_is_taken_out_of_the_topology_is_not_waited_for() {
     let world = &mut forget_a_takeover(true);
     start_with(world, &[SOURCE]);
     world.order(|stream| stream.sources.truncate(1));
