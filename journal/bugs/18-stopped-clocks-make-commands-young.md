@@ -80,22 +80,17 @@ The cost is that after five stops in one run, the oldest of the four that are li
 there was nothing to compare, and batches that waited for a slow reader stayed too young by the stop's 1.5 s. Such a head now counts as a stop of unknown length: earlier ties lapse, waiting batches lose their ages, and lent ones are recalled.
 That costs a slow reader its waiting commands whenever a source and most of its keepers restart together, and below format 3 at every change of writer.
 
-**A receiver's stop before an outage.** While no fresh head came at all, waiting batches kept their ages, so that not every outage would make them stale. That left a stop in them until heads returned.
-The outside check saw it as run 927006: a receiver stopped for 1.05 s, and all keepers went down 0.2 s after it resumed. Its last tie was from before the stop, and 0.8 s loose, so ages were 0.23 s too low.
-By the record they were worked out before that tie lapsed, and waited in the feed or the client until 2.6 s after the resume. Two readers at that receiver had their last ages at the same moment, 51 batches apart.
-A tester then showed it 3 times of 3 with a cut, and with an embedded receiver: after a stop of 30 s, commands that were 33 to 45 s old passed for 3 to 15.
+**A receiver's stop before an outage, which is open.** While no fresh head comes at all, waiting batches keep their ages, and a stop is found only when heads return (`or_of_one_from_which_it_wakes_cut_off`).
+The outside check saw it as run 927006: a receiver stopped for 1.05 s, and all keepers went down 0.2 s after it resumed. Its last tie was from before the stop, so ages were 0.23 s too low.
+The record fits ages that were worked out before that tie lapsed, and waited in the feed or the client until 2.6 s after the resume: two readers at that receiver had their last ages at the same moment, 51 batches apart.
+A tester then showed it 3 times of 3 with a cut, and with an embedded receiver: after a stop of 30 s, commands that were 33 to 45 s old passed for 3 to 15. The reader is told `behind` within 2 s, and `silent` within 3.5.
 
-A subscription is now told when the last tie lapses. From then on its feed gives no ages, and leases tell clients the same of what they hold. A command that is not yet stale waits up to 1 s for a tie, as it does
-before it enters the feed, since ties lapse briefly at each death of a source. The tester's case with a cut then had none of 150 too young, where it had had 53 to 74.
+191d710 cured it, and was undone. Feeds and both clients gave no ages while no tie was current, after a wait of 1 s for one. The tester's case then had none of 150 too young, where it had had 53 to 74.
+But a cut looks the same with a stop and without. One of 2.5 s, with no stop, made a slow reader's whole backlog stale, and `subscribe` left out 861 of 1,000 commands that were valid for an hour. That is the worse bug.
 
-Recalling unread batches at each lapse was weighed, and not built. The receiver has let go of them, so a reader would lose what it held for as long as the cut lasts. Dropping their ages for good would make commands stale at every takeover.
-
-**Cost of that.** A cut looks the same with a stop and without. So in any outage of over 2 to 3 s, a slow reader's unread commands are stale until it ends, as those beyond its window always were.
-A command that waits holds up the reader's other streams, for 1 s at most at each lapse. Leases have a new field, which earlier clients pass over, so what those hold is as before. A feed is woken once more each second.
-By reading, ages come back unchecked if a topology takes the stream from the receiver and gives it back, with a stop in between and the batches still unread.
-
-**A hang that it caused.** A tester's Python subscriber never reconnected if its call broke while a command of a silent stream waited for its age: the quick way through `poll` skipped the check for a lost call.
-It now falls through. The test is `test_a_command_that_awaits_its_age_hides_no_lost_call`.
+Holding such commands until a tie returns would lose none, and was not built. Streams share one queue in a feed and in each client, so one stream's outage would hold up the others until their batches expired.
+And a subscriber does not try its next receiver while it holds anything. A cure needs a queue for each stream in all three, and a failover that drops what is held.
+Recalling unread batches at each lapse would not do: the receiver has let go of them, so a reader would lose what it held for as long as the cut lasts.
 
 **Stops in turn.** Stops of the source and of its only keeper cancelled each other if no poll lay between them, and without a majority polls were 10 s apart. Unequal ones did so in part: 1 s and 3 s were listed as 2.
 A source now polls when a keeper's link goes down, and again as soon as a poll has ended without a majority. That costs two small messages a second to each keeper, while the log is halted anyway.
@@ -132,7 +127,7 @@ Sources and receivers of earlier releases lack these fixes, and below format 3 o
 **Wrong guesses.** Never letting a stand-in's tie be tighter than the last would have kept one slow nonce in every later age. A poll every 2 s broke the test of a sparse stream's cost.
 
 **Tests.** `order/tests/delivery/stopped_clocks.rs`. All but the test of tight ages across restarts fail without the fix.
-Also `unread_commands_have_no_age_while_their_receiver_is_cut_off` for both clients, `rankcast/tests/cli/ages.rs`, `sim/tests/mesh/ages.rs`, and the unit test in `receiver/clock.rs`.
+Also `rankcast/tests/cli/ages.rs`, `sim/tests/mesh/ages.rs`, and the unit test in `receiver/clock.rs`.
 
 ## A source's first commands had no age
 

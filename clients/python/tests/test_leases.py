@@ -11,10 +11,7 @@ from pathlib import Path
 import pytest
 from conftest import Mesh
 
-from rankcast import Batch, Oldest, Publisher, State, StateChange, Subscriber, Unavailable
-from rankcast import rankcast_pb2 as pb
-from rankcast._intake import Intake
-from rankcast._threads import Cue
+from rankcast import Batch, Oldest, Publisher, State, StateChange, Subscriber
 
 LIVE, SILENT = StateChange("north", State.LIVE), StateChange("north", State.SILENT)
 SILENCE = 3.5
@@ -107,28 +104,6 @@ def test_a_reader_that_is_away_for_longer_than_a_lease_stays_live(mesh: Mesh) ->
         time.sleep(SILENCE + 1)
         threading.Timer(1, subscriber.close).start()
         assert list(subscriber) == []
-
-
-def test_unread_commands_have_no_age_while_their_receiver_is_cut_off(mesh: Mesh) -> None:
-    """Its clock may have stood still, which nothing would show."""
-    with subscribe(mesh / "receiver-1") as slow, subscribe(mesh / "receiver-1") as prompt:
-        with Publisher("test", [mesh / "source-1"]) as publisher:
-            publisher.send(b"command", valid_for=3600).result()
-        assert any(isinstance(event, Batch) for event in prompt)
-        mesh.kill("relay-1", "relay-2")
-        time.sleep(SILENCE)
-        batch = next(event for event in slow if isinstance(event, Batch))
-        assert (batch.age, batch.stale) == (None, True)
-
-
-def test_a_command_that_awaits_its_age_hides_no_lost_call() -> None:
-    intake, command = Intake(Cue()), pb.Batch(valid_for_ms=3_600_000, age=pb.Age())
-    events = [pb.Event(stream="north", state=pb.STATE_SILENT), pb.Event(stream="north", batch=command)]
-    intake._sort(pb.SubscribeReply(events=events, leases=[pb.Lease(stream="north", ages=pb.AGES_AWAITED)]))
-    assert [intake.poll(True, lambda: False) for _ in range(2)] == [events[0], None]
-    intake._fail(Unavailable("the receiver stopped"))
-    with pytest.raises(Unavailable):
-        intake.poll(True, lambda: False)
 
 
 @pytest.mark.parametrize("valid_for", [None, 3600])

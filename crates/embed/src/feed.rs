@@ -20,7 +20,7 @@ use rankcast_wire::{
 
 use crate::{
     Error,
-    queue::{Ages, Entry, Inlet, Queue, Take},
+    queue::{Entry, Inlet, Queue, Take},
 };
 
 /// The most batches of one stream that wait for the reader.
@@ -299,17 +299,9 @@ impl Feed {
         self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.lease(index)))
     }
 
-    /// For each stream, in the same order, whether the ages of its [lent](Self::poll_lend) batches hold. One who lends must
-    /// pass this on. A change wakes a reader that waits.
-    pub fn ages(&self) -> impl Iterator<Item = Ages> {
-        let now = now();
-        (0..self.streams.len()).map(move |index| self.queue.ages(index, now))
-    }
-
-    /// Ready when a lease or a tie may have ended since the queue was `polled`, the reader have fallen behind, or a missing stream be back.
-    fn poll_alarm(&mut self, polled: Time, context: &mut Context<'_>) -> Poll<()> {
-        let due = earliest([self.queue.deadline(), self.queue.ages_change(polled), self.look_again]);
-        let Some(due) = due else { return Poll::Pending };
+    /// Ready when a lease may have ended, the reader have fallen behind, or a missing stream be back.
+    fn poll_alarm(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Some(due) = earliest([self.queue.deadline(), self.look_again]) else { return Poll::Pending };
         // Renewals leave it set, so it rings early once in a few seconds.
         self.alarm.take_if(|(at, _)| *at > due);
         let (_, delay) = self.alarm.get_or_insert_with(|| (due, Delay::new(due.since(now()))));
@@ -321,10 +313,9 @@ impl Feed {
             if self.follow_topology().is_err() {
                 self.queue.interrupt();
             }
-            let polled = now();
-            match self.queue.poll_pop(take, polled, context) {
+            match self.queue.poll_pop(take, now(), context) {
                 Poll::Ready(entry) => break entry?,
-                Poll::Pending => ready!(self.poll_alarm(polled, context)),
+                Poll::Pending => ready!(self.poll_alarm(context)),
             }
         };
         (self.arrivals, self.history) = ([self.arrivals[1], arrived], history);

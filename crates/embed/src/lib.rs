@@ -24,7 +24,6 @@ mod queue;
 use std::path::Path;
 
 pub use feed::{Event, Feed, Start};
-pub use queue::Ages;
 use rankcast_node::{Folder, Handle, Hooks, Node};
 pub use rankcast_topology::DeploymentId;
 pub use rankcast_wire::{

@@ -3,7 +3,6 @@
 //! Batches and gaps wait their turn, and credit bounds them. States do not queue: the reader is told how
 //! each stream stands for it now, so it learns of a silence however much it has yet to read. A stream whose
 //! lease has ended is silent, whatever its lane said last. So is one that has no lane, or is slow to begin.
-//! Ages hold only while the lane vouches for the clock that counts the wait.
 
 use std::{
     collections::VecDeque,
@@ -15,7 +14,7 @@ use std::{
 use rankcast_node::Unavailable;
 use rankcast_wire::{
     History, Seq, Time,
-    api::{self, Answer, Delivery, GapCause, StreamState, TIE_WAIT},
+    api::{self, Answer, Delivery, GapCause, StreamState},
 };
 
 use crate::Error;
@@ -57,33 +56,9 @@ struct Standing {
     reported: Option<StreamState>,
     /// When its lease ends. Until its lane has said anything, that is when it must have.
     lease: Time,
-    /// Until when the ages of its batches hold, once its lane has given any.
-    tied: Option<Time>,
     /// It is not live until the reader has reached this turn.
     live_from: u64,
     told: Option<StreamState>,
-}
-
-impl Standing {
-    fn ages(&self, now: Time) -> Ages {
-        match self.tied {
-            Some(tied) if now >= tied + TIE_WAIT => Ages::Unknown,
-            Some(tied) if now >= tied => Ages::Awaited,
-            _ => Ages::Hold,
-        }
-    }
-}
-
-/// Whether the ages that a stream's unread batches were given are still upper bounds. A receiver that is cut off cannot tell
-/// whether its own clock has stood still.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ages {
-    /// They are.
-    Hold,
-    /// They are unknown, but may hold again within a second. A batch that would be stale for that waits.
-    Awaited,
-    /// They are unknown.
-    Unknown,
 }
 
 enum End {
@@ -118,7 +93,7 @@ impl Queue {
         if take != Take::Lend && shared.lent.is_empty() {
             shared.judge_reader(now);
         }
-        Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take, now)), &shared.ended) {
+        Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take)), &shared.ended) {
             (Some(entry), _) => Ok(entry),
             (None, Some(End::Refused(reason))) => Err(Error::Refused(reason.clone())),
             (None, Some(End::Interrupted)) => Err(Error::Interrupted),
@@ -170,18 +145,6 @@ impl Queue {
     pub fn lease(&self, stream: usize) -> Time {
         let standing = &self.lock().streams[stream];
         standing.reported.map_or(Time(0), |_| standing.lease)
-    }
-
-    pub fn ages(&self, stream: usize, now: Time) -> Ages {
-        self.lock().streams[stream].ages(now)
-    }
-
-    /// When that next changes for any stream, if the reader has anything to read.
-    pub fn ages_change(&self, now: Time) -> Option<Time> {
-        let shared = self.lock();
-        shared.unread()?;
-        let ties = shared.streams.iter().filter_map(|standing| standing.tied);
-        ties.flat_map(|tied| [tied, tied + TIE_WAIT]).filter(|&due| due > now).min()
     }
 
     /// When the reader must be told of a silence, unless a lease is renewed, or that it is behind, unless it reads.
@@ -269,17 +232,8 @@ impl Shared {
         }
     }
 
-    fn pop(&mut self, take: Take, now: Time) -> Option<Entry> {
-        let (_, next) = self.entries.front_mut().filter(|_| take != Take::Notices)?;
-        if let Delivery::Batch { batch, age: age @ Some(_), stale } = &mut next.delivery {
-            let could_go_stale = batch.info().valid_for_ms.is_some();
-            match self.streams[next.stream].ages(now) {
-                Ages::Hold => {}
-                Ages::Awaited if could_go_stale && !*stale && self.ended.is_none() => return None,
-                Ages::Awaited | Ages::Unknown => (*age, *stale) = (None, could_go_stale),
-            }
-        }
-        let (turn, entry) = self.entries.pop_front()?;
+    fn pop(&mut self, take: Take) -> Option<Entry> {
+        let (turn, entry) = self.entries.pop_front_if(|_| take != Take::Notices)?;
         self.lent.extend((take == Take::Lend).then_some((turn, entry.arrived)));
         Some(entry)
     }
@@ -335,7 +289,6 @@ impl Inlet {
             }
             Answer::History(history) => shared.streams[self.stream].history = history,
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
-            Answer::Tied(until) => shared.streams[self.stream].tied = Some(until),
             Answer::ClockLost(lost) => shared.lose(self.stream, lost),
             // A topology overtook the subscription, which then ends like one that had begun.
             Answer::Failed(reason) if reason == Unavailable::NoLane.to_string() => {}
@@ -368,10 +321,6 @@ mod tests {
     }
 
     fn batch() -> Batch {
-        command(None)
-    }
-
-    fn command(valid_for_ms: Option<u32>) -> Batch {
         let mesh = Sample::new().stream("s", &["a"]).receiver("x", &["a"]).mesh();
         let header = FlightHeader {
             deployment: mesh.deployment,
@@ -387,8 +336,15 @@ mod tests {
             lineage: None,
         };
         let (publisher, payload) = ("p".into(), "open".into());
-        let publish =
-            Publish { publisher, request: 1, resumes: false, epoch: None, valid_for_ms, made: None, payload };
+        let publish = Publish {
+            publisher,
+            request: 1,
+            resumes: false,
+            epoch: None,
+            valid_for_ms: None,
+            made: None,
+            payload,
+        };
         Flight::sign(header, vec![Hashed::new(publish)], &Sample::key("s")).batches().next().unwrap()
     }
 
@@ -515,28 +471,6 @@ mod tests {
         inlet.push(Answer::ClockLost(Duration::MAX), Time(0));
         let popped = queue.poll_pop(Take::Read, Time(0), &mut Context::from_waker(Waker::noop()));
         assert!(matches!(popped, Poll::Ready(Ok(Entry { delivery: Delivery::Batch { age: None, .. }, .. }))));
-    }
-
-    #[test]
-    fn a_command_waits_a_second_for_a_lapsed_tie_and_then_has_no_age_until_there_is_one() {
-        let (queue, lapse) = (Queue::default(), Time(2_000_000));
-        let (inlet, end) = (add(&queue), lapse + TIE_WAIT);
-        inlet.push(Answer::Lease(Time::NEVER), Time(0));
-        inlet.push(Answer::Tied(lapse), Time(0));
-        for batch in [command(Some(9000)), batch(), command(Some(9000)), command(Some(9000))] {
-            inlet.push(Answer::Delivery(Delivery::Batch { batch, age: Some(BEHIND), stale: false }), Time(0));
-        }
-        let pop = |now| match queue.poll_pop(Take::Read, now, &mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(Ok(Entry { delivery: Delivery::Batch { age, stale, .. }, .. })) => Some((age, stale)),
-            _ => None,
-        };
-        assert_eq!([Time(0), lapse, end].map(|now| queue.ages_change(now)), [Some(lapse), Some(end), None]);
-        assert_eq!(
-            [Time(lapse.0 - 1), lapse, lapse, end].map(pop),
-            [Some((Some(BEHIND), false)), Some((None, false)), None, Some((None, true))]
-        );
-        inlet.push(Answer::Tied(end + BEHIND), end);
-        assert_eq!(pop(end), Some((Some(BEHIND), false)));
     }
 
     #[test]

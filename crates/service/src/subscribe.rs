@@ -16,7 +16,7 @@ use rankcast_client::{
     proto::{self, event, gap},
     transport::EVENT_BYTES,
 };
-use rankcast_embed::{Ages, Delivery, Event, Feed, GapCause, Start, StreamState};
+use rankcast_embed::{Delivery, Event, Feed, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
 use rankcast_wire::{api::NO_ROOM, encode};
 use tonic::{Status, Streaming};
@@ -47,8 +47,8 @@ struct Call {
     requests: Fuse<Streaming<proto::SubscribeRequest>>,
     clock: PeerClock,
     window: Option<Window>,
-    /// Each stream's lease as it was last sent, if the client takes leases.
-    leases: Vec<Option<(u64, Ages)>>,
+    /// The end of each stream's lease as it was last sent, if the client takes leases.
+    leases: Vec<Option<u64>>,
     headers: bool,
     /// Whether a request waits for a reply.
     owed: bool,
@@ -95,16 +95,10 @@ impl Call {
 
     /// Each names a moment on the client's clock, so no delay on its way can lengthen it.
     fn changed_leases(&mut self) -> Vec<proto::Lease> {
-        let current = self.feed.leases().zip(self.feed.ages());
-        let changed = self.leases.iter_mut().zip(current).filter_map(|(sent, ((stream, until), ages))| {
+        let changed = self.leases.iter_mut().zip(self.feed.leases()).filter_map(|(sent, (stream, until))| {
             let until_us = self.clock.at_least(until.into());
-            let is_news = sent.replace((until_us, ages)) != Some((until_us, ages));
-            let ages = match ages {
-                Ages::Hold => proto::Ages::Hold,
-                Ages::Awaited => proto::Ages::Awaited,
-                Ages::Unknown => proto::Ages::Unknown,
-            };
-            is_news.then(|| proto::Lease { stream: stream.into(), until_us, ages: ages.into() })
+            (sent.replace(until_us) != Some(until_us))
+                .then(|| proto::Lease { stream: stream.into(), until_us })
         });
         changed.collect()
     }

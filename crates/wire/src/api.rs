@@ -14,9 +14,6 @@ pub type Ticket = u64;
 /// How the refusal of one subscription too many starts. It is the only one that is worth another try.
 pub const NO_ROOM: &str = "this stream has no room for another subscription";
 
-/// With no current tie, batches that could go stale wait this long for one: until keepers answer for a dead source.
-pub const TIE_WAIT: Duration = Duration::from_secs(1);
-
 /// A client's request.
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -141,9 +138,6 @@ pub enum Answer {
     /// A subscription's lease: its source counts as heard until this time. Past that it is silent,
     /// whether or not the lane runs to say so. It comes before any state that rests on it.
     Lease(Time),
-    /// To a subscription: the receiver's clock counts as sound until this time. From then on a stop of it may have gone unseen,
-    /// so delivered batches that still wait have no known age. It comes before any age that rests on it.
-    Tied(Time),
     /// To a subscription: the receiver's clock has stood still unnoticed. Add this to the age of any batch
     /// that has been delivered, and has waited since. [`Duration::MAX`] says that it may have, and makes those ages unknown.
     ClockLost(Duration),

@@ -60,8 +60,8 @@ class Intake:
         """The next beginning or state, or else if `batches`, the next batch or gap. It never waits."""
         now = clock_us()
         calm = now < self._standings.calm_until and not self._beginnings
-        if calm and batches and self._unread and self._is_fresh(now) and (event := self._take()):
-            return event
+        if calm and batches and self._unread and self._is_fresh(now):
+            return self._take()
         if self._standings.doubt(now):
             # A newer reading of the clock may be all that the lease lacks.
             self._tell()
@@ -140,9 +140,7 @@ class Intake:
             batch.ClearField("age")
         return self._take()
 
-    def _take(self) -> pb.Event | None:
-        if not self._standings.release(self._unread[0]):
-            return None
+    def _take(self) -> pb.Event:
         event = self._unread.popleft()
         self._read += 1
         self._untold_bytes += _EVENT_BYTES + len(event.batch.payload)

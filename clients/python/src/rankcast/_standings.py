@@ -20,7 +20,6 @@ class _Standing:
     lease: float = math.inf
     """When its lease ends. An older node gives none."""
     doubted: int | None = None
-    ages: pb.Ages = pb.AGES_HOLD
 
     def relied_on(self) -> float:
         """The lease's end, unless the reader already takes the stream for silent."""
@@ -46,17 +45,6 @@ class Standings:
 
     def renew(self, lease: pb.Lease) -> None:
         self._streams[lease.stream].lease, self.calm_until = lease.until_us, -math.inf
-        self._streams[lease.stream].ages = lease.ages
-
-    def release(self, event: pb.Event) -> bool:
-        """Whether an event may be read now. A batch loses an age that the node no longer vouches for."""
-        standing = self._streams.get(event.stream)
-        if standing and standing.ages != pb.AGES_HOLD and event.batch.HasField("age"):
-            could_go_stale = event.batch.HasField("valid_for_ms") and not event.batch.stale
-            if standing.ages == pb.AGES_AWAITED and could_go_stale:
-                return False
-            event.batch.ClearField("age")
-        return True
 
     def is_heard(self, stream: str, now: int) -> bool:
         """Whether the node has reported the stream's source as heard, under a lease that still runs."""

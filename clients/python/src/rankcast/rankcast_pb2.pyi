@@ -6,21 +6,12 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
-class Ages(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
-    __slots__ = ()
-    AGES_HOLD: _ClassVar[Ages]
-    AGES_AWAITED: _ClassVar[Ages]
-    AGES_UNKNOWN: _ClassVar[Ages]
-
 class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     STATE_UNSPECIFIED: _ClassVar[State]
     STATE_LIVE: _ClassVar[State]
     STATE_BEHIND: _ClassVar[State]
     STATE_SILENT: _ClassVar[State]
-AGES_HOLD: Ages
-AGES_AWAITED: Ages
-AGES_UNKNOWN: Ages
 STATE_UNSPECIFIED: State
 STATE_LIVE: State
 STATE_BEHIND: State
@@ -226,14 +217,12 @@ class SubscribeReply(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., as_of_us: _Optional[int] = ..., leases: _Optional[_Iterable[_Union[Lease, _Mapping]]] = ..., missing: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("stream", "until_us", "ages")
+    __slots__ = ("stream", "until_us")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     UNTIL_US_FIELD_NUMBER: _ClassVar[int]
-    AGES_FIELD_NUMBER: _ClassVar[int]
     stream: str
     until_us: int
-    ages: Ages
-    def __init__(self, stream: _Optional[str] = ..., until_us: _Optional[int] = ..., ages: _Optional[_Union[Ages, str]] = ...) -> None: ...
+    def __init__(self, stream: _Optional[str] = ..., until_us: _Optional[int] = ...) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("stream", "begin", "batch", "gap", "state")

@@ -21,7 +21,6 @@ struct Standing {
     /// When its lease ends. An older node gives none.
     lease: Option<Duration>,
     doubted: Option<Duration>,
-    ages: proto::Ages,
 }
 
 impl Standings {
@@ -30,21 +29,7 @@ impl Standings {
     }
 
     pub fn renew(&mut self, lease: proto::Lease) {
-        let renewed = (Some(Duration::from_micros(lease.until_us)), lease.ages());
-        let standing = self.0.entry(lease.stream).or_default();
-        (standing.lease, standing.ages) = renewed;
-    }
-
-    /// Whether an event may be read now. A batch loses an age that the node no longer vouches for.
-    pub fn release(&self, event: &mut proto::Event) -> bool {
-        let Some(Kind::Batch(batch)) = &mut event.kind else { return true };
-        let could_go_stale = batch.age.is_some() && batch.valid_for_ms.is_some() && !batch.stale;
-        match self.0.get(&event.stream).map(|standing| standing.ages).unwrap_or_default() {
-            proto::Ages::Hold => {}
-            proto::Ages::Awaited if could_go_stale => return false,
-            proto::Ages::Awaited | proto::Ages::Unknown => batch.age = None,
-        }
-        true
+        self.0.entry(lease.stream).or_default().lease = Some(Duration::from_micros(lease.until_us));
     }
 
     /// Whether the node has reported the stream's source as heard, under a lease that still runs.
@@ -127,11 +112,7 @@ mod tests {
     const LIVE: i32 = proto::State::Live as i32;
 
     fn renew(standings: &mut Standings, until_ms: u64) {
-        standings.renew(proto::Lease {
-            stream: "north".into(),
-            until_us: until_ms * 1000,
-            ..Default::default()
-        });
+        standings.renew(proto::Lease { stream: "north".into(), until_us: until_ms * 1000 });
     }
 
     /// What a reader is told, and whether it may have a batch.
@@ -149,20 +130,6 @@ mod tests {
         standings.report("north".into(), LIVE);
         assert_eq!(look(&mut standings, 0), (Some(LIVE), true));
         standings
-    }
-
-    #[test]
-    fn only_a_command_that_could_go_stale_waits_for_its_age() {
-        let mut standings = Standings::default();
-        let ages = proto::Ages::Awaited.into();
-        standings.renew(proto::Lease { stream: "north".into(), until_us: 0, ages });
-        let released = [(Some(1), false), (Some(1), true), (None, false)].map(|(valid_for_ms, stale)| {
-            let batch =
-                proto::Batch { valid_for_ms, stale, age: Some(Default::default()), ..Default::default() };
-            let mut event = proto::Event { stream: "north".into(), kind: Some(Kind::Batch(batch)) };
-            (standings.release(&mut event), matches!(event.kind, Some(Kind::Batch(it)) if it.age.is_some()))
-        });
-        assert_eq!(released, [(false, true), (true, false), (true, false)]);
     }
 
     #[test]

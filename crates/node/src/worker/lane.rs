@@ -118,11 +118,7 @@ impl Running {
         let Entry::Occupied(mut caller) = self.callers.entry(ticket) else { return };
         let (
             Callback::Subscriber(callback),
-            Answer::Delivery(_)
-            | Answer::History(_)
-            | Answer::Lease(_)
-            | Answer::Tied(_)
-            | Answer::ClockLost(_),
+            Answer::Delivery(_) | Answer::History(_) | Answer::Lease(_) | Answer::ClockLost(_),
         ) = (&mut caller.get_mut().callback, &answer)
         else {
             return caller.remove().finish(answer);

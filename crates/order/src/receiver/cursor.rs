@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use rankcast_wire::{
     Batch, History, Outbox, Seq, Time, along,
-    api::{Answer, Delivery, GapCause, Reply, StreamState, TIE_WAIT, Ticket},
+    api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
     contradicts, earliest, encode,
 };
 
@@ -17,6 +17,8 @@ use crate::{
 
 /// A subscription is behind when it lacks what has been known of for this long.
 const BEHIND: Duration = Duration::from_secs(1);
+/// With no current tie, batches that could go stale wait this long for one: until keepers answer for a dead source.
+const TIE_WAIT: Duration = Duration::from_secs(1);
 /// A lease is renewed by at least this much, since each renewal wakes the client.
 const LEASE_STEP: Duration = Duration::from_millis(200);
 /// One that has less than this left is renewed by any amount.
@@ -46,8 +48,6 @@ pub(super) struct Cursor {
     pub state: Option<StreamState>,
     /// The end of the client's lease.
     lease: Time,
-    /// Until when it was last told that ages hold.
-    tied: Time,
     /// When the source was due to fall silent, as of the last advance.
     silent_from: Time,
     /// When it was due to be in doubt, as of the same.
@@ -79,7 +79,6 @@ impl Cursor {
             fetched_to: position,
             state: None,
             lease: Time(0),
-            tied: Time(0),
             silent_from: Time::NEVER,
             live_until: Time::NEVER,
             behind: true,
@@ -95,13 +94,6 @@ impl Cursor {
     pub fn begin(&mut self, out: &mut Outbox) {
         self.begun = true;
         self.send_with_history(Delivery::Begin(self.position), out);
-    }
-
-    /// Tells the client until when the ages of its unread batches hold, if that is news.
-    pub fn tied(&mut self, until: Time, out: &mut Outbox) {
-        if std::mem::replace(&mut self.tied, until) != until {
-            out.reply(Reply { ticket: self.ticket, answer: Answer::Tied(until) });
-        }
     }
 
     /// Delivers what it can, and returns the gaps that it passed.

@@ -238,9 +238,7 @@ impl Subscriptions {
         routes: &Routes,
         out: &mut Outbox,
     ) {
-        let tied_until = clock.tied_until();
         for cursor in self.cursors.iter_mut().filter(|cursor| cursor.begun) {
-            cursor.tied(tied_until, out);
             for (seqs, cause) in cursor.advance(&self.store, fetcher, horizon, clock, out) {
                 if cause == GapCause::Expired {
                     self.seen.insert(seqs.clone());

@@ -26,8 +26,6 @@ pub struct Client {
     pub states: Vec<StreamState>,
     /// The end of each lease, on the receiver's clock.
     pub leases: Vec<Time>,
-    /// Until when the ages of unread batches hold, on the same clock.
-    pub tied: Time,
     /// The stops of the receiver's clock that it was told of.
     pub lost: Vec<Duration>,
     pub failed: Option<String>,
@@ -54,7 +52,6 @@ impl Client {
             gaps: vec![],
             states: vec![],
             leases: vec![],
-            tied: Time(0),
             lost: vec![],
             failed: None,
         }
@@ -74,7 +71,6 @@ impl Client {
         let delivery = match answer {
             Answer::Delivery(delivery) => delivery,
             Answer::Lease(until) => return self.leases.push(until),
-            Answer::Tied(until) => return self.tied = until,
             Answer::History(_) => return,
             Answer::ClockLost(lost) => return self.lost.push(lost),
             Answer::Failed(reason) => return self.failed = Some(reason),

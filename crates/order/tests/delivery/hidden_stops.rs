@@ -50,25 +50,32 @@ fn a_stop_of_the_source_with_the_receiver_counts() {
     assert!(ages_hold(&["s", "x"], &[]), "known bug: the stop goes unseen");
 }
 
-/// The receiver stops, and from then on its relay sends everything this late. Returns whether batches that wait for a
-/// reader are told of the stop, or else have no age from 2 s after it.
-fn waiting_ages_hold(stop: Duration, delay: Duration) -> bool {
+/// The receiver stops, and wakes to `trouble`. Returns whether batches that wait for a reader are told of the stop within 2 s.
+fn waiting_ages_hold(stop: Duration, trouble: impl FnOnce(&mut World)) -> bool {
     let mut world = World::new(&chain(), 1);
-    let (x, node) = (world.subscribe("x", Start::At(1)), world.id("x"));
+    let x = world.subscribe("x", Start::At(1));
     world.load(50, 100, secs(3));
     world.stop("x", stop);
-    world.liars.insert(world.id("b"), Liar::Delays(delay));
+    trouble(&mut world);
     world.run(stop + secs(2));
-    (0..50).all(|_| {
-        world.run(ms(100));
-        let client = &world.clients[x];
-        client.lost.iter().any(|&lost| lost >= stop) || client.tied <= world.nodes[&node].clock(world.now)
-    })
+    // It is counted on a clock that may be 0.1% slow.
+    world.clients[x].lost.iter().any(|&lost| lost >= stop - stop / 1000)
 }
 
 #[test]
 #[should_panic(expected = "known bug: they keep their ages")]
 fn batches_that_wait_are_told_of_a_stop_of_the_receiver_that_a_relay_hides_behind_a_delay() {
-    assert!(waiting_ages_hold(ms(400), Duration::ZERO));
-    assert!(waiting_ages_hold(ms(400), ms(400)), "known bug: they keep their ages");
+    let delays = |delay| move |world: &mut World| _ = world.liars.insert(world.id("b"), Liar::Delays(delay));
+    assert!(waiting_ages_hold(ms(400), delays(Duration::ZERO)));
+    assert!(waiting_ages_hold(ms(400), delays(ms(400))), "known bug: they keep their ages");
+}
+
+#[test]
+#[should_panic(expected = "known bug: they keep their ages")]
+fn or_of_one_from_which_it_wakes_cut_off() {
+    assert!(waiting_ages_hold(secs(2), |_| {}));
+    assert!(
+        waiting_ages_hold(secs(2), |world| world.set_cut("b--x", true)),
+        "known bug: they keep their ages"
+    );
 }

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rankcast_topology::Format;
 use rankcast_wire::{
     Counter,
-    api::{Start, StreamState, TIE_WAIT},
+    api::{Start, StreamState},
 };
 
 use crate::{
@@ -628,33 +628,6 @@ fn a_receiver_that_resumes_cut_off_is_not_live_for_long() {
     world.load(50, 100, ms(1300));
     assert_eq!(world.clients[x].state(), StreamState::Silent);
     assert!(early != StreamState::Live, "live for over 2 s after a stop");
-}
-
-#[test]
-fn nor_do_the_ages_of_unread_batches_hold_for_long_though_they_outlast_their_source() {
-    let mut world = World::new(&chain(), 1);
-    let (x, node) = (world.subscribe("x", Start::At(1)), world.id("x"));
-    let left = |world: &World| world.clients[x].tied.since(world.nodes[&node].clock(world.now));
-    world.load(50, 100, secs(3));
-    for _ in 0..100 {
-        assert!((ms(500)..=secs(2)).contains(&left(&world)), "{:?}", left(&world));
-        world.run(ms(50));
-    }
-    world.kill("s");
-    let mut lapsed = ms(0);
-    for _ in 0..200 {
-        lapsed += if left(&world).is_zero() { ms(50) } else { ms(0) };
-        world.run(ms(50));
-    }
-    assert!(lapsed < TIE_WAIT, "{lapsed:?}");
-
-    world.set_cut("b--x", true);
-    world.stop("x", secs(5));
-    world.run(secs(5 + 2));
-    assert_eq!(left(&world), ms(0));
-    world.set_cut("b--x", false);
-    world.run(secs(3));
-    assert!(left(&world) > ms(0) && world.clients[x].lost.iter().sum::<Duration>() >= secs(5));
 }
 
 /// How much too high a late receiver's age is, after 52 restarts of keepers whose links add up to `jitter` each way.

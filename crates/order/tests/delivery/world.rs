@@ -81,7 +81,7 @@ pub struct World {
     /// Messages and bytes sent.
     pub sent: BTreeMap<(NodeId, Topic), (usize, usize)>,
     pub rng: ChaCha8Rng,
-    pub nodes: BTreeMap<NodeId, Node>,
+    nodes: BTreeMap<NodeId, Node>,
     cut: BTreeSet<LinkId>,
     up: BTreeSet<LinkId>,
     /// When each link will have sent what a node has queued on a topic.

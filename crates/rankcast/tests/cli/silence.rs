@@ -77,28 +77,6 @@ async fn through_the_client() {
     while next(&mut slow).await != Kind::State(State::Live) {}
 }
 
-/// Its clock may have stood still, which nothing would show.
-#[tokio::test]
-async fn unread_commands_have_no_age_while_their_receiver_is_cut_off() {
-    let mut grid = Grid::running();
-    let mut publisher = Publisher::builder("test", grid.endpoints(["source-1"])).open().await.unwrap();
-    let mut slow = subscribe(&grid);
-    while next(&mut slow).await != Kind::State(State::Live) {}
-    for _ in 0..2 {
-        publisher.send("command".into(), Some(Duration::from_secs(3600))).await.unwrap().await.unwrap();
-    }
-    grid.delivers("receiver-1", "command command");
-    grid.kill("relay-1 relay-2");
-    // A tie lapses after 2 s, and is then awaited for one more.
-    sleep(Duration::from_secs(3)).await;
-    let batch = loop {
-        if let Kind::Batch(batch) = next(&mut slow).await {
-            break batch;
-        }
-    };
-    assert_eq!((batch.seq, batch.age, batch.stale), (1, None, true));
-}
-
 #[tokio::test]
 async fn a_late_reader_is_behind_though_new_batches_keep_coming() {
     let grid = Grid::running();

@@ -167,9 +167,7 @@ impl Process {
                     Answer::Delivery(Delivery::Batch { batch, .. }) => {
                         self.processor.spend(Cost::DELIVER, 1, batch.payload().len())
                     }
-                    Answer::Lease(until) | Answer::Tied(until) => {
-                        until.0 = until.0.saturating_sub(self.clock_offset)
-                    }
+                    Answer::Lease(until) => until.0 = until.0.saturating_sub(self.clock_offset),
                     _ => {}
                 }
                 self.schedule(began, Local::Tell(Box::new(Happening::Reply(node, reply))), outside);

@@ -121,11 +121,7 @@ impl Rig {
                         delivered.push(self.world.now());
                         assert_eq!(*batch.payload(), payload(delivered.len()));
                     }
-                    Answer::Delivery(_)
-                    | Answer::History(_)
-                    | Answer::Lease(_)
-                    | Answer::Tied(_)
-                    | Answer::Outcome(_) => {}
+                    Answer::Delivery(_) | Answer::History(_) | Answer::Lease(_) | Answer::Outcome(_) => {}
                     answer => self.answer = Some(answer),
                 },
             }
