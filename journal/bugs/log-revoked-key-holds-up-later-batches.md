@@ -27,7 +27,10 @@ Found by a tester, on real processes.
 and a subscription that is not its receiver's foremost had fetched few of them: 166 and 245 on real processes, and 178 of 296 in `nor_do_they_expire_with_those_that_they_waited_behind`.
 
 **Fix.** A keeper now reads one flight of every unexpired epoch. Its reports say where the first run of withheld flights ends, if a sound one follows. The writer's mark stops at that number, and stays for 30 s and a sixteenth of `retention_s`.
-That is the hold that a retry gets, so the next writer inherits it, and restarts do not renew it. To keep batches longer is safe whatever the reason that a flight fails to verify. So it also works below format 4, once the keeper has had to withhold one.
+That is the hold that a retry gets, so the next writer inherits it, and restarts do not renew it. To keep batches longer is safe whatever the reason that a flight fails to verify. So it also works below format 4.
+
+**A hole,** found by another tester. Below format 4, keepers read only once they had withheld a flight from a repair. A relay that still held the flight answered for them, and 5 to 20 of 20 sound batches expired in 6 runs of 6.
+The tests had restarted the relay. Below format 4, keepers now read under every version but the first.
 
 | option | why not |
 | --- | --- |
@@ -35,7 +38,8 @@ That is the hold that a retry gets, so the next writer inherits it, and restarts
 | pause at the end of each withheld epoch | A source that restarted often would add 30 s for each run. |
 | report a run that no sound flight follows | A keeper that lacks the newest key would report a new end at every commit, and nothing would expire. |
 
-**Cost.** Each such run keeps the log about 33 s longer, once, and a subscriber waits that much longer behind a second run. A report ends with a number meanwhile, which earlier releases ignore.
+**Cost.** Each such run keeps the log about 33 s longer, once, and a subscriber waits that much longer behind a second run. Three runs halted publishing for 29 s, on disks of just the size that the manual asks for.
+A report ends with a number meanwhile, which earlier releases ignore. Below format 4, a keeper reads one flight for each epoch and version.
 
 **What is left.** Later batches still wait, until `retention_s` after the takeover, or below format 4 after the last revoked batch. A notice for a range in the middle would need a new kind of void, in the ledger and in heads. Both are expected failures.
 By reading, there is no pause if the mark passes the run while full keepers run the clock, or within a few beats of a restart of the writer and all keepers together.

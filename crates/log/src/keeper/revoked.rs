@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, iter::successors};
 
-use rankcast_topology::Signed;
+use rankcast_topology::{Format, Signed};
 use rankcast_wire::{Epoch, FlightHeader, Outbox, Seq};
 
 use super::{reads::Reader, replica::Replica};
@@ -28,8 +28,6 @@ pub struct Vetting {
     /// The topology's version that `verdicts` follow.
     version: u64,
     verdicts: BTreeMap<Epoch, Verdict>,
-    /// It has withheld a flight from a repair. Below format 4, nothing else shows that a key was revoked.
-    pub has_withheld: bool,
     /// The end of the first run of withheld flights that a sound one follows.
     pub withheld_to: Option<Seq>,
 }
@@ -38,7 +36,9 @@ impl Replica {
     /// Reads one flight of each epoch that has not expired, once for each version. It is called at each beat.
     pub fn vet(&mut self, group: &Group, out: &mut Outbox) {
         let (counts, index, vetting) = (self.counts(), self.store.index(), &mut self.vetting);
-        if !counts || (group.mesh.additions.past.revoked.is_empty() && !vetting.has_withheld) {
+        // Below format 4, any version but the first may have revoked a key, and does not say so.
+        let may_hide_one = group.mesh.format < Format::Four && group.mesh.version > 1;
+        if !counts || (group.mesh.additions.past.revoked.is_empty() && !may_hide_one) {
             return;
         }
         let is_current = std::mem::replace(&mut vetting.version, group.mesh.version) == group.mesh.version;

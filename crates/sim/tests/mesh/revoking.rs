@@ -104,6 +104,14 @@ impl Grid {
         self.wait(5000);
     }
 
+    /// Reads from the first batch too. Only the foremost subscription is fetched for far ahead.
+    fn subscribe_behind_another(&mut self) {
+        for (ticket, from) in [(4, Start::Now), (0, Start::At(1))] {
+            self.world.request(self.id("x"), STREAM, Request::Subscribe { ticket, from, credit: u32::MAX });
+            self.wait(1000);
+        }
+    }
+
     fn wait(&mut self, millis: u64) {
         let limit = self.world.now() + Duration::from_millis(millis);
         while let Some(happening) = self.world.run_until(limit) {
@@ -224,11 +232,7 @@ fn waiting_behind(format: Format, revokes: bool, times: u64) -> Grid {
     }
     grid.rotate("t", revokes);
     grid.restart(&["r", "x"]);
-    // Only the foremost subscription is fetched for far ahead.
-    for (ticket, from) in [(4, Start::Now), (0, Start::At(1))] {
-        grid.world.request(grid.id("x"), STREAM, Request::Subscribe { ticket, from, credit: u32::MAX });
-        grid.wait(1000);
-    }
+    grid.subscribe_behind_another();
     grid
 }
 
@@ -242,6 +246,27 @@ fn nor_do_they_expire_with_those_that_they_waited_behind() {
         assert_eq!(grid.got.len() + grid.lost().len(), 300);
         assert_eq!(grid.lost(), lost, "{format:?}");
     }
+}
+
+#[test]
+fn nor_when_a_relay_still_holds_the_revoked_ones_and_no_keeper_is_asked_for_them() {
+    let mut grid = Grid::new(Format::Three);
+    grid.take_over("t");
+    grid.publish("t");
+    grid.world.request(grid.id("s"), STREAM, Request::Takeover { ticket: 2 });
+    grid.wait(100);
+    for request in 3..=300 {
+        grid.offer("s", request);
+        grid.wait(10);
+    }
+    // The relay fetches them for an earlier reader.
+    grid.subscribe();
+    grid.got.clear();
+    grid.rotate("t", true);
+    grid.restart(&["x"]);
+    grid.subscribe_behind_another();
+    grid.wait(grid.mesh.retention.as_millis() as u64 + 5000);
+    assert_eq!((grid.lost(), grid.got.len()), (vec![1, 2], 298));
 }
 
 #[test]
@@ -295,4 +320,35 @@ fn a_source_that_was_away_has_nothing_committed_under_the_key_that_was_revoked_m
         grid.subscribe();
         assert_eq!((grid.lost(), grid.got), (vec![], vec![1]), "{format:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: it is acknowledged, and nobody gets it")]
+fn nor_is_a_retry_acknowledged_for_what_a_dead_source_left_under_that_key() {
+    let [sound, revoked] = [false, true].map(|revokes| {
+        let mut grid = Grid::new(Format::Four);
+        let source = grid.id("s");
+        // Keepers store the flight, and the source never hears so.
+        for far in grid.mesh.neighbours(source).to_vec() {
+            grid.world.set_conditions(
+                far.link,
+                far.node,
+                Conditions { blocked: true, ..Conditions::default() },
+            );
+        }
+        grid.offer("s", 1);
+        grid.wait(20);
+        grid.world.kill(source);
+        grid.rotate("s", revokes);
+        grid.take_over("t");
+        assert_eq!(grid.committed, 0);
+        grid.offer("t", 1);
+        grid.subscribe();
+        grid
+    });
+    assert_eq!((sound.committed, sound.got), (1, vec![1]));
+    assert!(
+        revoked.committed == 0 || revoked.got.contains(&revoked.committed),
+        "known bug: it is acknowledged, and nobody gets it"
+    );
 }
