@@ -33,13 +33,13 @@ the client dropped what it held, which had expired by then: 0 of 40.
 **Cause.** Once its states are old, a client asks for newer ones and hands out nothing until the answer comes. That answer is behind the whole window.
 
 **Fix.** A line counts as slow once an earlier reply comes a second after the asking, and until a reply takes less than that. A reader that has been told `silent` on every stream then gets its batches without the answer.
-They have no age, since only the answer would show that no clock has stopped. A command that is not yet stale would become so by that, so it waits as before, but is handed out if the call is lost.
 The tester's case now gives 31 to 35 of 40, and a gap for those that had not crossed.
 
-**Cost.** Batches with no `valid_for` that are handed out early have no age, where they had a late one, so `is_fresh` refuses them. A valid command that is held when the call is lost comes stale, though another receiver might have had it in time.
+**Cost.** Word that a clock has stood still is behind the window too. By reading, a batch that is on such a line while the client's machine stops, or that its receiver sent just after a stop of its own, can look younger by that stop.
 The Rust client hands out about one batch a millisecond in this way. What comes before the line counts as slow and the reader is told `silent`, 4 s or two replies, is still asked for again if the call is lost.
 
-**What was not enough.** Waiting a second for the answer, with no sign of a slow line: by reading, a paused receiver would then cost a slow reader all its ages, which failing over keeps.
-Judging the line by its last reply alone: an answer that was itself too old ended the slowness, and a call that was lost just then took all that was held.
+**What was not enough.** At first, in e47c9cd, such batches lost their ages. A tester showed that this turned late into lost, with no fault at all: of 20 batches at 512 kbit/s, `subscribe --max-age 10m` left out 16, and Python's `is_fresh(600)` refused all.
+Judging the line by its last reply alone: an answer that was itself too old ended the slowness, and the client held batches back again.
+A window that follows the line's speed would keep the answer near, and needs a change of the API.
 
-**Tests.** `a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it` and the test after it, and their twin in Python's `test_leases.py`.
+**Tests.** `a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it`, for each client.

@@ -106,14 +106,13 @@ def test_a_reader_that_is_away_for_longer_than_a_lease_stays_live(mesh: Mesh) ->
         assert list(subscriber) == []
 
 
-@pytest.mark.parametrize("valid_for", [None, 3600])
-def test_only_a_valid_command_waits_for_its_age_on_a_slow_line_and_only_until_that_is_lost(
-    mesh: Mesh, monkeypatch: pytest.MonkeyPatch, valid_for: int | None
+def test_a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it(
+    mesh: Mesh, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     job, carried, line_bytes = [bytes(48_000)] * 40, 0, 30 * 48_000
     with Publisher("test", [mesh / "source-1"]) as publisher:
         for batch in job:
-            publisher.send(batch, valid_for=valid_for).result()
+            publisher.send(batch).result()
     with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
         next(event for event in subscriber if isinstance(event, Batch) and event.seq == len(job))
 
@@ -136,9 +135,6 @@ def test_only_a_valid_command_waits_for_its_age_on_a_slow_line_and_only_until_th
         node.connect("receiver-1/api.sock")
         threading.Thread(target=replies, args=[listener, node], daemon=True).start()
         with subscribe(mesh / "slow.sock", SILENT) as subscriber:
-            got = next(event for event in subscriber if isinstance(event, Batch) and event.seq == 15)
-            ended = carried >= line_bytes
-    if valid_for:
-        assert ended or not got.stale
-    else:
-        assert (got.age, ended) == (None, False)
+            tenth = next(event for event in subscriber if isinstance(event, Batch) and event.seq == 10)
+            assert carried < line_bytes
+            assert tenth.age is not None, "a slow line must cost no batch its age"

@@ -110,7 +110,7 @@ impl Batch {
         !self.stale && self.age.is_some_and(|age| age <= max_age)
     }
 
-    pub(crate) fn read(batch: proto::Batch, clock: Duration) -> Self {
+    fn read(batch: proto::Batch, clock: Duration) -> Self {
         let proto::Batch { seq, payload, publisher, request, valid_for_ms, age, stale, header, .. } = batch;
         let valid_for = valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
         let age = age.map(|age| {

@@ -70,8 +70,11 @@ class Intake:
         held_up = self._unread or self._beginnings or self._standings.have_news()
         if held_up and self._is_fresh(now) and (event := self._pop(batches, now)):
             return event
-        if self._queued and self._standings.are_silent() and (event := self._pop_ageless(batches, now)):
-            return event
+        # On a slow line the answer is behind a whole window. No state can be worse than a silence, so a
+        # reader that has been told of one on every stream need not wait for it.
+        waits = self._beginnings or (batches and self._unread)
+        if waits and self._queued and not self._failure and self._standings.are_silent():
+            return self._beginnings.popleft() if self._beginnings else self._take()
         if self._untold_bytes and not self._unread and not all_live():
             self._tell()
         if self._failure and (batches or not self._unread):
@@ -123,22 +126,6 @@ class Intake:
         if news := self._standings.take_news(now):
             return news
         return self._take() if batches and self._unread and self._standings.hold(now) else None
-
-    def _pop_ageless(self, batches: bool, now: int) -> pb.Event | None:
-        """On a slow line the answer is behind a whole window. No state can be worse than a silence, so only
-        ages need it."""
-        if self._beginnings:
-            return self._beginnings.popleft()
-        if not (batches and self._unread):
-            return None
-        batch = self._unread[0].batch
-        if batch.HasField("age"):
-            age_us = batch.age.at_most_us + now - batch.age.as_of_us
-            # A valid command waits for its age, unless the call is lost: it may not cross again in time.
-            if not batch.stale and age_us <= batch.valid_for_ms * 1000 and not self._failure:
-                return None
-            batch.ClearField("age")
-        return self._take()
 
     def _take(self) -> pb.Event:
         event = self._unread.popleft()

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use rankcast_client::{Batch, Endpoint, Kind, Publisher, Start, State, Subscriber, transport::ShortPath};
+use rankcast_client::{Endpoint, Kind, Publisher, Start, State, Subscriber, transport::ShortPath};
 use rankcast_embed::{Delivery, Feed, Receiver, StreamState};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -297,33 +297,23 @@ fn slow_line(grid: &Grid, bytes_a_tenth: usize) -> Arc<AtomicUsize> {
     carried
 }
 
-/// Batch 15 of a job that is too long for the line, and whether the line had ended by then.
-async fn over_a_slow_line(flags: &str) -> (Batch, bool) {
+#[tokio::test]
+async fn a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it() {
     let grid = Grid::running();
-    grid.pipe(&format!("publish source-1 --format chunks --timeout 50s{flags}"), &noise(40 * 48_000));
+    grid.pipe("publish source-1 --format chunks --timeout 50s", &noise(40 * 48_000));
     grid.ok("subscribe receiver-1 --from oldest --format json --count 40");
     let carried = slow_line(&grid, 10_000);
     let receivers = [Endpoint::local(grid.path("slow.sock"))];
     let mut subscriber = Subscriber::new(receivers, [Start::Oldest("north".into())]);
-    loop {
+    let tenth = loop {
         if let Kind::Batch(batch) = next(&mut subscriber).await
-            && batch.seq == 15
+            && batch.seq == 10
         {
-            return (batch, carried.load(SeqCst) >= LINE_BYTES);
+            break batch;
         }
-    }
-}
-
-#[tokio::test]
-async fn a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it() {
-    let (batch, ended) = over_a_slow_line("").await;
-    assert_eq!((batch.age, ended), (None, false));
-}
-
-#[tokio::test]
-async fn a_valid_command_waits_for_its_age_there_until_the_line_is_lost() {
-    let (batch, ended) = over_a_slow_line(" --valid-for 1h").await;
-    assert!(ended || !batch.stale);
+    };
+    assert!(carried.load(SeqCst) < LINE_BYTES, "it waited for those behind it");
+    assert!(tenth.age.is_some(), "a slow line must cost no batch its age");
 }
 
 #[tokio::test]
