@@ -18,18 +18,16 @@ Both were found by a tester, on real processes.
 
 **Cause.** Only keepers record which source is active. A source's note has the latest epoch that it knows of, and not whose that was.
 
-**Fix.** A source remembers whose the latest epoch was, from its own run, a heartbeat or a plan, and its note holds that. If that epoch is above the keepers' fence, its source is the active one.
-So the fenced source stands by, and the other claims. Any claim then goes beyond that epoch, which gives the keepers the last word again.
+**Tried, and undone** (6e3f96c, f481a77 and c398711). A source remembered whose the latest epoch was, from its own run, a heartbeat or a plan, and kept that in its note. If that epoch was above the keepers' fence, its source was the active one.
+That cured the expected failure, and three forms of the case on real processes. A tester then found three more, none of which lost a batch:
 
-Comparing counts of takeovers was the first idea. A standby that had been off for long could then seize a stream that had been restarted from empty disks.
-It was also feared that the holder of a former key could keep an order from ending a halt. Only a source that the topology still lists counts, never under a revoked key, and `rankcast takeover` overrules it.
+| after the keepers' disks are lost or restored, and an order | before | with it |
+| --- | --- | --- |
+| The writer's disk went back too, or it runs an earlier release | the fenced source writes | each stands by for the other until a takeover, 3 times of 3 |
+| The first source was down when it was fenced | it writes | it writes if it starts first, 2 times of 3 |
+| The standby was down when the first source took the stream back | the right source writes | the fenced standby writes, 3 times of 3 |
 
-**Cost.** A few bytes in the note. If the forgotten writer is dead or of an earlier release, the stream needs a takeover as well as the order, and the standby raises no `log_diverged` until then.
+So it traded one wrong writer for another, and added a halt. Sources never compare their notes, and after an order the first claim wins. A cure needs a message between them, and a wait for every source at an order, or a takeover in its place.
+Letting the higher count of takeovers win is none: a standby that had been off for long could seize a stream that had been restarted from empty disks.
 
-**A halt that this brought,** found by a tester on real processes. The writer's disk went back with the keepers', or it was of an earlier release. It went by the keepers and the fenced source by its note, so each stood by for the other, with no alarm.
-The source that remembers now raises `cannot_commit`, which asks for a takeover, and so do its refusals. The halt is the expected failure `or_better_the_order_is_enough`.
-Ending it needs a new message from one source to the other, which was not built. Letting the fenced source write after a wait would bring the first bug back whenever the other starts late.
-
-**What no fix can reach.** If every note went back too and no node has a heartbeat, nothing records the takeover. If only the other source knows, the fenced one writes until that starts, and for good if the order has come by then: the expected failure `a_source_that_never_heard_of_a_forgotten_takeover_stays_fenced_though_it_starts_first`.
-
-**Tests.** `a_takeover_outlasts_an_order_on_backups_from_before_it` and the rest after it in `log/tests/sim/restoring.rs`.
+**Open.** `rankcast takeover` puts it right. `a_takeover_outlasts_an_order_on_backups_from_before_it` is the expected failure.

@@ -1,7 +1,7 @@
 //! How far other writers' heartbeats say that the log has reached. A source whose keepers have gone back in time
 //! learns it from these, and may have sent later heartbeats of its own by the time that they arrive.
 
-use rankcast_topology::{LinkId, NodeId};
+use rankcast_topology::LinkId;
 use rankcast_wire::{Epoch, Outbox, Seq, decode};
 
 use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
@@ -9,8 +9,6 @@ use crate::{Head, forgeries::Forgeries, message::HeadMessage, routes::Routes};
 /// What another writer's heartbeat shows.
 #[derive(Clone, Copy, Debug)]
 pub struct Reached {
-    /// Its signer.
-    pub source: NodeId,
     /// The epoch that it had opened.
     pub epoch: Epoch,
     /// The number below which it had committed everything.
@@ -64,6 +62,6 @@ impl EarlierWriters {
         } else {
             self.reached = (self.reached.0.max(epoch), self.reached.1.max(next));
         }
-        Some(Reached { source: claimed.signer, epoch, next, revoked })
+        Some(Reached { epoch, next, revoked })
     }
 }

@@ -18,7 +18,7 @@ use super::{
     roll::counts,
 };
 use crate::{
-    epoch::{Fence, era},
+    epoch::era,
     ledger::Step,
     message::{Bequest, Message, Promise},
 };
@@ -72,8 +72,6 @@ pub struct Candidacy {
 #[derive(Clone, Copy, Default)]
 struct Witnessed {
     epoch: Epoch,
-    /// Whose epoch that was, if a sound key says so.
-    source: Option<NodeId>,
     next: Seq,
     /// When either last rose.
     since: Time,
@@ -81,30 +79,22 @@ struct Witnessed {
 
 impl Witnessed {
     /// Returns whether that is news.
-    fn raise(&mut self, writer: Fence, next: Seq, now: Time) -> bool {
-        let is_news = writer.epoch > self.epoch || next > self.next;
-        if writer.epoch > self.epoch || (writer.epoch == self.epoch && self.source.is_none()) {
-            (self.epoch, self.source) = (writer.epoch, writer.source);
-        }
+    fn raise(&mut self, epoch: Epoch, next: Seq, now: Time) -> bool {
+        let is_news = epoch > self.epoch || next > self.next;
         if is_news {
-            (self.next, self.since) = (next.max(self.next), now);
+            *self = Self { epoch: epoch.max(self.epoch), next: next.max(self.next), since: now };
         }
         is_news
     }
 }
 
 impl Writer {
-    /// Takes proof that another run of `source` opened this epoch, and committed all below `next`. Keepers
+    /// Takes proof that another run of a source opened this epoch, and committed all below `next`. Keepers
     /// whose disks have all been lost or put back notice nothing, and only others know better.
-    pub fn witness(&mut self, source: NodeId, epoch: Epoch, next: Seq, out: &mut Outbox) {
-        if self.candidacy.witnessed.raise(Fence { epoch, source: Some(source) }, next, out.now) {
+    pub fn witness(&mut self, epoch: Epoch, next: Seq, out: &mut Outbox) {
+        if self.candidacy.witnessed.raise(epoch, next, out.now) {
             self.settle(out);
         }
-    }
-
-    /// Takes the same from its own disk.
-    pub(super) fn recall(&mut self, writer: Fence, next: Seq, now: Time) {
-        self.candidacy.witnessed.raise(writer, next, now);
     }
 
     /// Takes the same under a revoked key. A thief must not stop a stream that runs, so it counts only until the first batch
@@ -122,7 +112,7 @@ impl Writer {
         let (epoch, next) = std::mem::take(&mut self.candidacy.hearsay);
         let is_idle = lead.register.ledger.next == lead.pipeline.first;
         if lead.may_be_put_back && is_idle && era(epoch) == self.group.stream.era {
-            self.candidacy.witnessed.raise(Fence { epoch, source: None }, next, now);
+            self.candidacy.witnessed.raise(epoch, next, now);
         }
     }
 
@@ -179,35 +169,9 @@ impl Writer {
         self.group.alarm("log_diverged", LOST, out);
     }
 
-    /// The latest epoch that is known to have opened, and whose it was.
-    pub(super) fn last_writer(&self) -> Fence {
-        let Candidacy { witnessed: Witnessed { epoch, source, .. }, opened, .. } = self.candidacy;
-        if epoch > opened {
-            Fence { epoch, source }
-        } else {
-            Fence { epoch: opened, source: Some(self.group.me) }
-        }
-    }
-
     /// The source that the keepers take to be active.
-    fn named(&self) -> Option<NodeId> {
-        self.roll.highest.source.or(self.group.stream.sources.first().copied())
-    }
-
-    /// A later writer than the one that the keepers name, as when their disks are from before its takeover.
-    pub(super) fn forgotten_writer(&self) -> Option<Fence> {
-        let eras = self.group.mesh.first_era(self.group.id)..=self.group.stream.era;
-        Some(self.last_writer()).filter(|last| {
-            last.epoch > self.roll.highest.epoch
-                && eras.contains(&era(last.epoch))
-                && last.source != self.named()
-                && last.source.is_some_and(|source| self.group.stream.sources.contains(&source))
-        })
-    }
-
-    /// The source that may claim with no takeover.
     pub(super) fn active(&self) -> Option<NodeId> {
-        self.forgotten_writer().map_or(self.named(), |writer| writer.source)
+        self.roll.highest.source.or(self.group.stream.sources.first().copied())
     }
 
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
@@ -238,9 +202,7 @@ impl Writer {
         }
         if matches!(self.role, Role::Waiting) && self.should_claim(out.now) {
             let takeover = self.active() != Some(self.group.me);
-            // A claim beyond a forgotten writer's epoch leaves the keepers with the last word again.
-            let after = self.forgotten_writer().map_or(claimed, |writer| writer.epoch.max(claimed));
-            let epoch = self.roll.highest.successor(after, self.group.stream.era, takeover);
+            let epoch = self.roll.highest.successor(claimed, self.group.stream.era, takeover);
             // Random lengths keep two claimants from spoiling each other's attempts for ever.
             let span = FIRST_ATTEMPT * (1 << self.candidacy.failures.min(4));
             self.candidacy.span = span.mul_f64(self.rng.random_range(1.0..1.5));

@@ -1,4 +1,4 @@
-//! The highest epoch and number that a source knows to have been used, and whose epoch it was, on its own disk. Keepers whose disks have all been
+//! The highest epoch and number that a source knows to have been used, on its own disk. Keepers whose disks have all been
 //! lost or put back cannot tell, and would have those numbers used again.
 //!
 //! Only an epoch's first batch waits for this file, and a source works without it.
@@ -13,7 +13,6 @@ use rankcast_wire::{
 
 use crate::{
     entry::{frame, open_frame},
-    epoch::Fence,
     group::{Group, SILENCE},
 };
 
@@ -64,10 +63,9 @@ impl HighWater {
         epoch > self.noted && matches!(self.phase, Phase::Saving(_)) && now < self.saved_at + SILENCE
     }
 
-    /// Reads the file at first, and from then on keeps it up with `writer` and `next`. While more is `committing`, a save
+    /// Reads the file at first, and from then on keeps it up with `epoch` and `next`. While more is `committing`, a save
     /// is outdated before it ends, and only takes time from the commits.
-    pub fn follow(&mut self, writer: Fence, next: Seq, committing: bool, group: &Group, out: &mut Outbox) {
-        let epoch = writer.epoch;
+    pub fn follow(&mut self, (epoch, next): (Epoch, Seq), committing: bool, group: &Group, out: &mut Outbox) {
         let due = next > self.saved && (!committing || out.now >= self.saved_at + PERIOD);
         if self.phase == Phase::Unread {
             self.phase = Phase::Reading(out.now + SILENCE);
@@ -76,13 +74,13 @@ impl HighWater {
             (self.phase, self.noting, self.saved_at) = (Phase::Saving(next), epoch, out.now);
             out.disk(
                 0,
-                Op::Replace { file: file(group), bytes: frame(&(group.mesh.deployment, next, writer)) },
+                Op::Replace { file: file(group), bytes: frame(&(group.mesh.deployment, next, epoch)) },
             );
         }
     }
 
     /// Takes the disk's answer. Returns what earlier runs noted, when that has been read.
-    pub fn done(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<(Fence, Seq)> {
+    pub fn done(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<(Epoch, Seq)> {
         self.noted = self.noting;
         match (std::mem::replace(&mut self.phase, Phase::Idle), done.result) {
             (Phase::Saving(next), Ok(_)) => self.saved = next,
@@ -94,9 +92,8 @@ impl HighWater {
                 let ((deployment, next), rest) = open_frame::<(DeploymentId, Seq)>(&bytes)?;
                 if deployment == group.mesh.deployment {
                     // Releases before 0.4.0 noted no epoch.
-                    let epoch = decode(&rest).unwrap_or(0);
-                    (self.noted, self.saved) = (epoch, next);
-                    return Some((decode(&rest).unwrap_or(Fence { epoch, source: None }), next));
+                    (self.noted, self.saved) = (decode(&rest).unwrap_or(0), next);
+                    return Some((self.noted, next));
                 }
             }
             // A new source has no file.

@@ -179,7 +179,7 @@ impl Chaos {
     fn show_epoch(&mut self) {
         let (from, to) = (self.any_host() % KEEPER, self.any_host() % KEEPER);
         if let Some(epoch) = self.world.writer(from).and_then(Writer::epoch).filter(|_| from != to) {
-            self.world.witness(to, from, epoch, self.world.extent(from).unwrap().next);
+            self.world.witness(to, epoch, self.world.extent(from).unwrap().next);
         }
     }
 

@@ -438,7 +438,7 @@ fn nor_if_a_relay_has_shown_a_source_that_another_copy_took_over() {
     for shown in [SOURCE, STANDBY] {
         let (mut world, _, snapshot) = with_snapshot(3);
         let (epoch, next) = lose_all_that_knew_of_a_twin(&mut world, snapshot);
-        world.witness(shown, TWIN, epoch, next);
+        world.witness(shown, epoch, next);
         world.run(ms(5000));
         assert!(!counts(&world, KEEPER + 1));
     }
@@ -570,17 +570,15 @@ fn an_order_restarts_a_backup_that_knows_of_more_takeovers_than_the_source() {
     assert_eq!(offer(world, SOURCE, "q", 1), Some(rankcast_wire::era_start(2)));
 }
 
-/// The standby takes over and commits a batch, of which the source may hear. All then stop, and the keepers get their
-/// disks from before that.
-fn forget_a_takeover(source_hears: bool) -> World {
-    let (mut world, mut load) = busy(3);
-    load.finish(&mut world);
+#[test]
+#[should_panic(expected = "known bug: the fenced source writes")]
+fn a_takeover_outlasts_an_order_on_backups_from_before_it() {
+    let (world, load) = &mut busy(3);
+    load.finish(world);
     let backups = Vec::from_iter(world.keepers().into_iter().map(|host| world.hosts[host].disk.clone()));
-    take_over(&mut world);
-    let (seq, epoch) = (offer(&mut world, STANDBY, "q", 1).unwrap(), world.writer(STANDBY).unwrap().epoch());
-    if source_hears {
-        world.witness(SOURCE, STANDBY, epoch.unwrap(), seq + 1);
-    }
+    take_over(world);
+    let (seq, epoch) = (offer(world, STANDBY, "q", 1).unwrap(), world.writer(STANDBY).unwrap().epoch());
+    world.witness(SOURCE, epoch.unwrap(), seq + 1);
     world.run(ms(1500));
     for (host, backup) in world.keepers().into_iter().zip(backups) {
         world.kill(host);
@@ -588,119 +586,9 @@ fn forget_a_takeover(source_hears: bool) -> World {
     }
     [SOURCE, STANDBY].into_iter().for_each(|host| world.cut_power(host));
     world.run(ms(10));
-    world
-}
-
-/// Starts the keepers and these sources.
-fn start_with(world: &mut World, sources: &[usize]) {
-    sources.iter().copied().chain(world.keepers()).for_each(|host| world.start(host));
+    [SOURCE, STANDBY].into_iter().chain(world.keepers()).for_each(|host| world.start(host));
     world.run(ms(4000));
-}
-
-fn restart_log(world: &mut World) {
     world.order(|stream| stream.era += 1);
     world.run(ms(2000));
-}
-
-#[test]
-fn a_takeover_outlasts_an_order_on_backups_from_before_it() {
-    for (source_hears, disks_are_lost) in [(true, false), (true, true), (false, false)] {
-        let world = &mut forget_a_takeover(source_hears);
-        world.keepers().into_iter().filter(|_| disks_are_lost).for_each(|host| world.wipe(host));
-        start_with(world, &[SOURCE, STANDBY]);
-        assert!(world.alarmed(STANDBY, "log_diverged"));
-        restart_log(world);
-        assert!(world.extent(SOURCE).is_none(), "the fenced source writes");
-        assert_eq!(offer(world, STANDBY, "r", 1), Some(rankcast_wire::era_start(1)));
-    }
-}
-
-#[test]
-fn if_the_forgotten_writer_is_gone_a_takeover_before_or_after_the_order_replaces_it() {
-    for before in [false, true] {
-        let world = &mut forget_a_takeover(true);
-        start_with(world, &[SOURCE]);
-        if !before {
-            restart_log(world);
-            assert!(world.extent(SOURCE).is_none());
-        }
-        world.ask(SOURCE, |ticket| Ask::Takeover { ticket });
-        world.run(ms(12_000));
-        if before {
-            restart_log(world);
-        }
-        assert_eq!(offer(world, SOURCE, "r", 1), Some(rankcast_wire::era_start(1)));
-        // Its own note does not bring it back.
-        world.start(STANDBY);
-        world.run(ms(4000));
-        assert!(world.extent(STANDBY).is_none() && offer(world, SOURCE, "r", 2).is_some());
-    }
-}
-
-/// Of all nodes, only the fenced source remembers the takeover, and the log is restarted.
-fn order_with_a_writer_that_has_forgotten_too() -> World {
-    let mut world = forget_a_takeover(true);
-    world.wipe(STANDBY);
-    start_with(&mut world, &[SOURCE, STANDBY]);
-    restart_log(&mut world);
-    world
-}
-
-#[test]
-fn if_it_has_forgotten_too_an_alarm_asks_for_a_takeover_at_either_source() {
-    for source in [SOURCE, STANDBY] {
-        let world = &mut order_with_a_writer_that_has_forgotten_too();
-        let asks =
-            |(host, _, detail): &(_, _, String)| *host == SOURCE && detail.contains("rankcast takeover");
-        assert!(world.alarms.iter().any(|alarm| alarm.1 == "cannot_commit" && asks(alarm)));
-        world.call(source, |ticket| Ask::Takeover { ticket });
-        assert_eq!(offer(world, source, "r", 1), Some(rankcast_wire::era_start(1)));
-        world.run(ms(500));
-        world.alarms.clear();
-        world.run(ms(12_000));
-        assert!(world.alarms.is_empty(), "{:?}", world.alarms);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug: each stands by for the other")]
-fn or_better_the_order_is_enough() {
-    let world = &mut order_with_a_writer_that_has_forgotten_too();
-    assert!(world.extent(SOURCE).is_none());
-    assert!(offer(world, STANDBY, "r", 1).is_some(), "known bug: each stands by for the other");
-}
-
-#[test]
-#[should_panic(expected = "known bug: the fenced source writes")]
-fn a_source_that_never_heard_of_a_forgotten_takeover_stays_fenced_though_it_starts_first() {
-    let world = &mut forget_a_takeover(false);
-    world.keepers().into_iter().for_each(|host| world.start(host));
-    world.run(ms(2000));
-    restart_log(world);
-    start_with(world, &[SOURCE]);
-    start_with(world, &[STANDBY]);
     assert!(world.extent(SOURCE).is_none(), "known bug: the fenced source writes");
-}
-
-#[test]
-fn a_forgotten_writer_that_is_taken_out_of_the_topology_is_not_waited_for() {
-    let world = &mut forget_a_takeover(true);
-    start_with(world, &[SOURCE]);
-    world.order(|stream| stream.sources.truncate(1));
-    world.run(ms(2000));
-    restart_log(world);
-    assert_eq!(offer(world, SOURCE, "r", 1), Some(rankcast_wire::era_start(1)));
-}
-
-#[test]
-fn a_new_stream_of_the_same_name_inherits_no_takeover() {
-    let world = &mut forget_a_takeover(true);
-    world.keepers().into_iter().for_each(|host| world.wipe(host));
-    world.sign(|topology| {
-        topology.streams.values_mut().for_each(|stream| stream.era = 1);
-        topology.additions.first_eras.extend(topology.streams.keys().map(|&id| (id, 1)));
-    });
-    world.hosts.iter_mut().for_each(|host| host.mesh = world.mesh.clone());
-    start_with(world, &[SOURCE, STANDBY]);
-    assert_eq!(offer(world, SOURCE, "r", 1), Some(rankcast_wire::era_start(1)));
 }

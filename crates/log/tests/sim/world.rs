@@ -96,7 +96,7 @@ enum Input {
     ReadDone(u64, disk::Done),
     Request(Request),
     Mesh(Mesh),
-    Witness(NodeId, u64, u64),
+    Witness(u64, u64),
     Hearsay(u64, u64),
     Read(std::ops::Range<u64>),
 }
@@ -363,8 +363,8 @@ impl World {
     }
 
     /// Shows a source that an epoch was opened and committed all below `next`, as a relay would.
-    pub fn witness(&mut self, host: usize, writer: usize, epoch: u64, next: u64) {
-        self.schedule(self.now, host, Input::Witness(self.hosts[writer].node, epoch, next));
+    pub fn witness(&mut self, host: usize, epoch: u64, next: u64) {
+        self.schedule(self.now, host, Input::Witness(epoch, next));
     }
 
     /// The same, under a key that has been revoked.
@@ -432,9 +432,7 @@ impl World {
             }
             (Process::Writer(writer), Input::LinkUp(link)) => writer.link(link, true, out),
             (Process::Writer(writer), Input::Request(request)) => writer.request(request, out),
-            (Process::Writer(writer), Input::Witness(source, epoch, next)) => {
-                writer.witness(source, epoch, next, out)
-            }
+            (Process::Writer(writer), Input::Witness(epoch, next)) => writer.witness(epoch, next, out),
             (Process::Writer(writer), Input::Hearsay(epoch, next)) => writer.hearsay(epoch, next, out),
             (Process::Writer(writer), Input::Disk(of, request)) if of == *run => {
                 writer.disk(disk.apply(request), out)

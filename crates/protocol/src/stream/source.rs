@@ -117,7 +117,7 @@ impl Machine for Source {
                 Topic::Head | Topic::Repair => match self.order.message(link, topic, &bytes, io) {
                     Some(reached) if reached.revoked => self.writer.hearsay(reached.epoch, reached.next, io),
                     Some(reached) => {
-                        self.writer.witness(reached.source, reached.epoch, reached.next, io);
+                        self.writer.witness(reached.epoch, reached.next, io);
                         self.writer.heard_heartbeat(io);
                     }
                     None => {}
@@ -125,7 +125,7 @@ impl Machine for Source {
                 Topic::Feed => self.sender.message(link, &bytes, io),
                 Topic::Plan => {
                     if let Some(theirs) = self.plans.message(link, &bytes, io) {
-                        self.writer.witness(theirs.plan.stages[0].node, theirs.plan.number.0, 0, io);
+                        self.writer.witness(theirs.plan.number.0, 0, io);
                     }
                 }
                 Topic::Gossip | Topic::Evidence => {}
