@@ -31,7 +31,7 @@ it failed none, as the receiver happened to keep its feed. Why repair alone is t
 **Cost.** While repairs queue, a loss that comes back after more than 3 s meets a plan without spares again, until it has been
 measured.
 
-**Tests.** `scenarios/repair-stays-slow-after-heavy-loss.toml`, which ended late in about one seed of a hundred, and held in all 512 at 4469caa with no fix aimed at it, `scenarios/loss-that-comes-and-goes.toml`, and
+**Tests.** `scenarios/failing/repair-stays-slow-after-heavy-loss.toml`, which ended late in about one seed of a hundred, held in all 512 at 4469caa with no fix aimed at it, and is 0.2 s late in seed 188 since c34fded moved its start, `scenarios/loss-that-comes-and-goes.toml`, and
 `a_loss_is_forgotten_soon_after_it_ends_and_not_between_the_samples_of_a_quiet_link`.
 
 ## A fade of short links before a kill
