@@ -6,6 +6,7 @@ from collections.abc import Callable
 import pytest
 from conftest import Mesh
 from test_client import batches
+from test_leases import slow_line
 
 from rankcast import Oldest, Publisher, Subscriber
 
@@ -40,6 +41,17 @@ def test_a_stop_is_counted_in_the_age_of_what_was_unread(mesh: Mesh, monkeypatch
         time.sleep(1.5)
 
     assert_wait_is_counted(mesh, stop)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: a slow line hides the stop")
+def test_so_it_is_for_what_was_on_a_slow_line(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> None:
+    with slow_line(mesh, monkeypatch) as line:
+        began = TRUE_NS(time.CLOCK_MONOTONIC_RAW)
+        fake(monkeypatch, lambda _: min(TRUE_NS(time.CLOCK_MONOTONIC_RAW) - began, 1_500_000_000))
+        time.sleep(3.5)
+        age = line.tenth().age
+        # Allows for the moment since the age was worked out.
+        assert age is None or age + 0.1 >= time.monotonic() - line.committed
 
 
 def test_slewing_changes_no_age(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -5,7 +5,8 @@ import os
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
@@ -106,13 +107,25 @@ def test_a_reader_that_is_away_for_longer_than_a_lease_stays_live(mesh: Mesh) ->
         assert list(subscriber) == []
 
 
-def test_a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it(
-    mesh: Mesh, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@dataclass
+class SlowLine:
+    subscriber: Subscriber
+    committed: float
+    """When the whole job had been."""
+    has_ended: Callable[[], bool]
+
+    def tenth(self) -> Batch:
+        return next(event for event in self.subscriber if isinstance(event, Batch) and event.seq == 10)
+
+
+@contextlib.contextmanager
+def slow_line(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> Iterator[SlowLine]:
+    """A subscriber that has been told `silent`, on a line that ends before a job has crossed it."""
     job, carried, line_bytes = [bytes(48_000)] * 40, 0, 30 * 48_000
     with Publisher("test", [mesh / "source-1"]) as publisher:
         for batch in job:
             publisher.send(batch).result()
+    committed = time.monotonic()
     with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
         next(event for event in subscriber if isinstance(event, Batch) and event.seq == len(job))
 
@@ -135,6 +148,12 @@ def test_a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it(
         node.connect("receiver-1/api.sock")
         threading.Thread(target=replies, args=[listener, node], daemon=True).start()
         with subscribe(mesh / "slow.sock", SILENT) as subscriber:
-            tenth = next(event for event in subscriber if isinstance(event, Batch) and event.seq == 10)
-            assert carried < line_bytes
-            assert tenth.age is not None, "a slow line must cost no batch its age"
+            yield SlowLine(subscriber, committed, lambda: carried >= line_bytes)
+
+
+def test_a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it(
+    mesh: Mesh, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with slow_line(mesh, monkeypatch) as line:
+        assert line.tenth().age is not None, "a slow line must cost no batch its age"
+        assert not line.has_ended()
