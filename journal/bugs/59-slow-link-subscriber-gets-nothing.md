@@ -42,4 +42,4 @@ The Rust client hands out about one batch a millisecond in this way. What comes 
 Judging the line by its last reply alone: an answer that was itself too old ended the slowness, and the client held batches back again.
 A window that follows the line's speed would keep the answer near, and needs a change of the API.
 
-**Tests.** `a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it`, for each client. Python's `test_so_it_is_for_what_was_on_a_slow_line` is the expected failure for a stop of the client's clock.
+**Tests.** `a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it`, for each client. Python's `test_so_it_is_for_what_was_on_a_slow_line` is the expected failure for a stop of the client's clock. A stop of 1.5 s makes an age 0.8 to 1.0 s too low, as it did before this fix.
