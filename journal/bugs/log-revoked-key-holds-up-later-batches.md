@@ -38,7 +38,7 @@ The tests had restarted the relay. Below format 4, keepers now read under every 
 | pause at the end of each withheld epoch | A source that restarted often would add 30 s for each run. |
 | report a run that no sound flight follows | A keeper that lacks the newest key would report a new end at every commit, and nothing would expire. |
 
-**Cost.** Each such run keeps the log about 33 s longer, once, and a subscriber waits that much longer behind a second run. Three runs halted publishing for 29 s, on disks of just the size that the manual asks for.
+**Cost.** Each such run keeps the log about 33 s longer, once, and a subscriber waits that much longer behind a second run. Three runs halted publishing for 29 s, on disks of just the size that the manual asks for: `the_pauses_after_many_such_runs_fit_in_the_room_that_the_manual_asks_for` is the expected failure.
 A report ends with a number meanwhile, which earlier releases ignore. Below format 4, a keeper reads one flight for each epoch and version.
 
 **What is left.** Later batches still wait, until `retention_s` after the takeover, or below format 4 after the last revoked batch. A notice for a range in the middle would need a new kind of void, in the ledger and in heads. Both are expected failures.

@@ -17,6 +17,7 @@ struct Grid {
     world: World,
     sample: Sample,
     mesh: Mesh,
+    payload: Vec<u8>,
     committed: u64,
     got: Vec<u64>,
     gaps: Vec<Range<u64>>,
@@ -32,7 +33,15 @@ impl Grid {
             world.install(id, Sample::key(&node.name), mesh.clone());
             world.start(id);
         }
-        let mut grid = Self { world, sample, mesh, committed: 0, got: Vec::new(), gaps: Vec::new() };
+        let mut grid = Self {
+            world,
+            sample,
+            mesh,
+            payload: "open".into(),
+            committed: 0,
+            got: Vec::new(),
+            gaps: Vec::new(),
+        };
         grid.world.kill(grid.id("x"));
         grid.wait(2000);
         grid
@@ -58,7 +67,7 @@ impl Grid {
             epoch: None,
             made: None,
             valid_for_ms: None,
-            payload: "open".into(),
+            payload: self.payload.clone().into(),
         };
         self.world.request(self.id(source), STREAM, Request::Publish { ticket: 1, publish });
     }
@@ -274,6 +283,34 @@ fn nor_behind_a_second_run_of_revoked_ones() {
     let mut grid = waiting_behind(Format::Four, true, 2);
     grid.wait(grid.mesh.retention.as_millis() as u64 + 40_000);
     assert_eq!((grid.lost(), grid.got.len()), (vec![3, 4, 7, 8], 300));
+}
+
+#[test]
+#[should_panic(expected = "known bug: publishing halts")]
+fn the_pauses_after_many_such_runs_fit_in_the_room_that_the_manual_asks_for() {
+    let [sound, revoked] = [false, true].map(|revokes| {
+        let mut grid = Grid::new(Format::Four);
+        (grid.sample.draft.streams[0].rate, grid.sample.draft.streams[0].batch_bytes) = (10, 4000);
+        grid.payload = vec![0; 4000];
+        grid.apply();
+        let room = 2 * 10 * (4000 + 700) * (grid.mesh.retention.as_secs() + 10) + 200_000;
+        for keeper in ["s-k1", "s-k2", "s-k3"] {
+            grid.world.disk(grid.id(keeper)).capacity = Some(room);
+        }
+        for (writer, successor) in [("s", "t"), ("t", "s")].repeat(4) {
+            grid.publish(writer);
+            grid.take_over(successor);
+        }
+        grid.rotate("t", revokes);
+        let before = grid.committed;
+        for _ in 0..1500 {
+            grid.offer("s", grid.committed + 1);
+            grid.wait(100);
+        }
+        grid.committed - before
+    });
+    assert_eq!(sound, 1500);
+    assert!(revoked == 1500, "known bug: publishing halts, and {revoked} of 1,500 are committed");
 }
 
 #[test]
