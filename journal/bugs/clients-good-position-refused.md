@@ -33,6 +33,8 @@ A writer now remembers when its log moved on, to 0.1 s, for the batches that it 
 
 At first (c5049f6) each position needed its own nonce, and one that had had no turn in 3 s was taken. A tester showed both on real processes 150 ms away: behind 12 good positions a wrong one was taken, 3 times of 3,
 and after a plain restart 10 readers began up to 2.7 s later than before. Now the highest is asked about first, which settles all that were given after the log had reached it, and none gives up while the writer answers.
+With that (8c0a6c0), good positions from a cut of 2 s waited 13 to 17 s at a far receiver, for as long as newer ones kept coming. A tester found it on real processes. They now go in the order
+in which the log was seen to reach them, the highest only among equals, and nonces that are open together ask about different ones. With 3 and 6 new ones a second, the longest wait was then 3.7 and 5.4 s, against 3.8 s before any question.
 
 The halt's end also got a good position refused, which was found by reading. Keepers serve a batch once they have its commit mark, and the writer counts it only once it has their answers. If those were held up, the halt
 seemed to end before a batch that readers already had. All these times now go by when the writer sent the mark.
@@ -41,7 +43,7 @@ seemed to end before a batch that readers already had. All these times now go by
 
 While no source writes, a position that is wrong waits too. A good one that is doubted takes a fresh head and one more fetch, and 3 s at most. Its batches are fetched meanwhile, as they may be about to expire.
 From topology format 3 a writer's fresh head is about 32 bytes longer. The two numbers go as stops that df1fb0e passes over, since it rejects a head with a new field.
-A head that answers a question has 32 more for it. Such a nonce has 72 random bits, and not 128. A position waits a round trip for each higher one at its receiver that the log reached after it was given.
+A head that answers a question has 32 more for it. Such a nonce has 72 random bits, and not 128. A position waits a round trip at most for each that is ahead of it at its receiver.
 A writer holds 160 bytes for each second of `retention_s`.
 
 ## What is left
@@ -62,6 +64,6 @@ A few earlier times in every fresh head were weighed, and not built. Eight would
 
 ## Tests
 
-In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the six after it.
+In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the seven after it.
 `or_if_the_writer_has_changed_since` is the expected failure. In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts.
 Also `crates/sim/tests/mesh/positions.rs`.

@@ -12,7 +12,7 @@ use crate::{
     Head, Nonce,
     fetch::ASK_LIFE,
     heads::{
-        ask_about,
+        ask_about, asked_about,
         timing::{MAX_SHIFT, RENEWAL},
     },
     routes::Routes,
@@ -69,6 +69,13 @@ impl Nonces {
     /// Whether a nonce with at least this number still awaits its head.
     pub fn is_open(&self, number: u64, now: Time) -> bool {
         self.open.iter().any(|drawn| drawn.number >= number && now < drawn.at + ASK_LIFE)
+    }
+
+    /// Whether one that still awaits its head asks about this position.
+    pub fn asks_about(&self, position: Seq, now: Time) -> bool {
+        self.open
+            .iter()
+            .any(|it| asked_about(&it.nonce, position) == Some(position) && now < it.at + ASK_LIFE)
     }
 
     /// A new nonce, unless too many are open. It asks about any `position` that is in doubt.

@@ -1,6 +1,6 @@
 //! A receiver's subscriptions: how each begins, what is fetched for it, and what is held for it.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range, time::Duration};
 
 use rankcast_wire::{
     Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, along,
@@ -80,11 +80,12 @@ impl Subscriptions {
         self.pending.iter().rfind(|it| !it.awaits_writer && !it.settled).map(|pending| pending.nonce)
     }
 
-    /// The position that the next nonce asks about. The highest that the log has reached goes first, as the answer
-    /// mostly settles all below it.
-    pub fn question(&self) -> Option<Seq> {
-        let open = self.pending.iter().filter(|pending| pending.question().is_some());
-        open.max_by_key(|pending| (pending.reached.is_some(), pending.seq()))?.question()
+    /// The position that the next nonce asks about, given which are `being_asked` about. They go in the order in which the
+    /// log was seen to reach them, and else highest first, as that answer mostly settles all below it.
+    pub fn question(&self, being_asked: impl Fn(Seq) -> bool) -> Option<Seq> {
+        let open =
+            self.pending.iter().filter_map(|it| Some((it.reached.unwrap_or(Time::NEVER), it.question()?)));
+        open.min_by_key(|&(reached, seq)| (being_asked(seq), reached, Reverse(seq))).map(|(_, seq)| seq)
     }
 
     /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.

@@ -243,6 +243,25 @@ fn nor_is_a_wrong_one_taken_for_having_waited() {
     assert_eq!(begun_in_a_crowd(-29..31, secs(20)), [[true; 30], [false; 30]].concat());
 }
 
+#[test]
+fn nor_do_those_from_a_cut_wait_for_as_long_as_newer_ones_come() {
+    for gap in [ms(80), ms(160), ms(340)] {
+        let mut sample = chain();
+        sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap().delay_ms = 200.0;
+        let mut world = World::new(&sample, 1);
+        world.live.cut.insert(world.id("x"));
+        world.load(50, 100, secs(5));
+        let (start, mut clients) = (world.now, Vec::new());
+        while world.now < start + secs(15) {
+            world.set_cut("b--x", world.now < start + secs(2));
+            clients.push((world.now, world.subscribe("x", Start::At(world.log.extent.next))));
+            world.load(50, 100, gap);
+            let waiting = clients.iter().find(|&&(_, client)| world.clients[client].begin.is_none());
+            assert!(waiting.is_none_or(|&(made, _)| world.now < made + secs(5)), "{gap:?}: {waiting:?}");
+        }
+    }
+}
+
 /// Only the writer's memory holds when each batch was committed, so the receiver hears the same as for a good position.
 #[test]
 #[should_panic(expected = "known bug: a position beyond the head is taken")]
