@@ -35,6 +35,11 @@ In the simulator, with three receivers beyond the trunk, a queue of 2 s, and 150
 
 **What is left.** A neighbour that restarts every 9 s has no rest to remember. Beside one, two seeds of three lost 55 and 237. `so_does_one_that_keeps_restarting` shows that, as an expected failure. Readers that keep coming for just over 3 s should do the same, which was not run.
 
+**Tried for that, and not kept.** A relay counted a receiver that it had lost twice within 60 s as away, until that said anything about its feed or 60 s had passed. It is a dozen lines in `carry/src/switch.rs`.
+In three runs of that test, with restarts every 6, 6 and 9 s, the neighbour lost none, where it had lost 1,638, 1,500 and 193. But the restarted receiver does not know that it goes unfed. Its honest uplink was reported
+as withholding 9 or 10 times in each run, against once at most, though the trunk's reports fell from 17 in all to 11. That would reach any receiver whose link flaps beside one that is behind, and the seeded scenarios were not run with it.
+The relay would have to tell such a receiver, which takes a new message.
+
 **Not built.** An idle receiver could fetch as if it had a subscriber, but a stream that nobody reads would then take half of the trunk. It could always go without the feed, but would then never audit.
 
 **Cost.** After it has missed 3 s, as in any outage that long, an idle receiver audits nothing of that stream for one to two minutes, and its relay decodes and keeps the stream. A subscription that begins then gets its first
