@@ -267,7 +267,8 @@ fn outcome(register: &Register, publisher: &str, request: u64) -> Answer {
         Standing::Forgotten => unknown(forgotten(request)),
         // An id that has gone on since may have got further before.
         _ if register.is_restarted => unknown(
-            "it is not in the log, but it may have gone with an earlier era or name of this stream".into(),
+            "it is not in the log, but a restart of the log may have lost it, or the stream been renamed"
+                .into(),
         ),
         _ if register.ledger.displaced_by(publisher).is_some() => {
             unknown("the log remembers only the latest publishers, and this is not one".into())
