@@ -23,7 +23,7 @@ use crate::{
 
 /// Reads are kept few and small, since each holds its bytes in memory.
 const MAX_READS: usize = 64;
-const REPAIR_BYTES: u64 = 1 << 20;
+pub const REPAIR_BYTES: u64 = 1 << 20;
 /// How many reads for peers are at the disk together. While a peer copies, commits need this keeper, and
 /// would wait behind a whole answer.
 const COPYING_READS: usize = 2;
@@ -34,6 +34,8 @@ pub enum Reader {
     Repair(u64),
     /// See [`Replica::vet`].
     Vetting,
+    /// See [`Replica::give_up_damage`].
+    Recheck(Position),
     /// A peer, with the message that the entries will follow, and its label if it goes in pieces.
     Peer { peer: NodeId, message: Bytes, label: Option<Position> },
 }
@@ -114,7 +116,7 @@ impl Replica {
 
     pub fn finish_read(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
         let (reader, places) = self.reads.finish(done.token, out)?;
-        let sound = self.check(&places, done.result, group, out);
+        let sound = self.check(&places, done.result, !matches!(reader, Reader::Vetting), group, out);
         match reader {
             Reader::Repair(ticket) => Some(Served { ticket, flights: flights(sound, group, out) }),
             Reader::Vetting => {
@@ -123,6 +125,10 @@ impl Replica {
                     Body::Open(_) => None,
                 });
                 self.judge(flight, group);
+                None
+            }
+            Reader::Recheck(at) => {
+                self.catch_up.rechecked = Some(at);
                 None
             }
             Reader::Peer { peer, message, label } => {
@@ -138,11 +144,12 @@ impl Replica {
         }
     }
 
-    /// The entries up to the first damaged one. Damaged ones are noted, to be mended.
+    /// The entries up to the first damaged one. Damaged ones are noted, to be mended or given up, if anybody `needs` them.
     fn check(
         &mut self,
         places: &[(Position, Place)],
         result: Result<Outcome, String>,
+        needs: bool,
         group: &mut Group,
         out: &mut Outbox,
     ) -> Vec<Stored> {
@@ -155,13 +162,19 @@ impl Replica {
         for &(at, place) in places {
             let within = |offset: u64| ((offset - start) as usize).min(bytes.len());
             let frame = bytes.slice(within(place.offset)..within(place.end()));
-            match Entry::open(&frame).filter(|(entry, _)| entry.at == at) {
+            let opened = Entry::open(&frame).filter(|(entry, _)| entry.at == at);
+            if opened.is_some() {
+                self.catch_up.note_sound(at);
+            }
+            match opened {
                 Some((entry, payloads)) if bad == 0 => sound.push(Stored { entry, frame, payloads }),
                 Some(_) => {}
                 // It expired while it was being read, and its segment has gone.
                 None if at.index <= self.store.index().base().at.index => break,
                 None => {
-                    self.catch_up.note_damage(at, out.now);
+                    if needs {
+                        self.catch_up.note_damage(at, out.now);
+                    }
                     bad += 1;
                 }
             }
