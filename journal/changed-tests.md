@@ -93,6 +93,9 @@ Which seeds fail moves from build to build, so that expected failure tries up to
 | `nor_do_they_expire_with_those_that_they_waited_behind` | It lost its mark, shares its steps, and also runs under format 3 | The same 300 batches and times, and the same exact losses |
 | `and_if_those_had_waited_for_a_source_that_pushed_back`, `a_position_that_waiting_batches_pass…` (c5049f6) | They lost their marks. The first also tries positions 0 and 1 beyond the head | The old cases stay |
 | the test worlds, the lab's clients and feed, and the simulator (191d710, c5049f6) | They pass on or pass over `Answer::Tied`, and fill in `Writing::marked` | No check or limit changed. The lab's readers pass over `Tied`, as they do `ClockLost` |
+| the slow line in `cli/outages.rs`, and helpers in `test_leases.py` (e47c9cd) | They are shared with new tests. The line ends after 30 batches | The old test has the same speed, and sends one batch |
+| `witness` in the log's `world.rs` (6e3f96c) | It names the epoch's writer | Each caller names the true one, as a signed head does |
+| `a_takeover_outlasts_an_order_on_backups…` (6e3f96c), `even_if_a_batch_is_offered_before_that` (c34fded) | They lost their marks, and share their steps | The old steps and assertions stay. Both also demand an alarm, and the first has three cases for one |
 
 ## Eased, because the test was wrong
 
@@ -101,6 +104,7 @@ Which seeds fail moves from build to build, so that expected failure tries up to
 | `a_publisher_gives_up_on_time_when_its_source_has_no_keepers` | At least 4.4 s, not 4.5 s. The upper limit is the same | The publisher's clock is not slewed, and the test's is |
 | `so_is_the_reader_of_a_socket` | The saved position may be the start | The manual allows 0.1 s of a reader's work to repeat, which can be all of it. A skip still fails |
 | capped links in `order/tests/delivery/world.rs` (37d635a) | A receiver's own link is charged only for its own feed. The test of a reader at the same receiver runs 16 seeds, not one | No plan sends a feed to a receiver that has left it. Under the old charge all other tests still pass, and so does that test's old seed |
+| the lab's liar (1d7658c) | It gives auditors its packets for 1 s, and not only its last 64. That makes a second liar easier to name at the full rate, and was changed after `second-liar-at-the-full-rate-unquarantined.toml` failed | A liar with no accomplice is [meant to hide nothing](bugs/lab-liar-hid-its-packets.md), and that scenario held by luck: on e10bb52, 4 of 6 seeds failed. On 169b158 all 6 name it within 1.2 s. Past the 64 it answers only if its real relay does, so no more than an honest one. No scenario or limit changed. A liar that blocks auditors with quarantine off stays an expected failure, `so_it_is_with_quarantine_off` |
 
 ## The default format
 
