@@ -8,14 +8,14 @@ field, argument or name are left out. `checker/` changed only in comments.
 | test | what changed, and why | now |
 | --- | --- | --- |
 | `heavier-loss-on-a-long-trunk.toml` | c7ad014 moved it out of `failing/`, which cut its 128 seeds to one, as the manual said to | An expected failure again ([bug 36](bugs/36-heavy-loss-on-a-long-trunk.md)). At 79f133e, 3 of the 128 lost 5, 1 and 19 owed batches. At 912251e the first is seed 141 |
-| `repair-stays-slow-after-heavy-loss.toml` | The same move cut 8 seeds to one | It was an expected failure again, for lateness only ([bug 37](bugs/37-long-campaign-fails-on-new-seeds.md)). It has since left `failing/` (7f91cfb), and all 512 seeds must hold |
+| `repair-stays-slow-after-heavy-loss.toml` | The same move cut 8 seeds to one | An expected failure again, for lateness only ([bug 37](bugs/37-long-campaign-fails-on-new-seeds.md)). From 7f91cfb all 512 seeds had to hold, until 27d2cce put it back: see below |
 | `fade-of-short-links-before-a-kill.toml` | The same move cut 24 seeds to one | All hold, and `.ci/known-bugs` runs them all |
 | `a_stale_keeper_alone_starts_and_fails_nothing` | It also kills `y`, whose true heartbeat now reaches `x`. That rightly lets a position begin, but nothing checked `now` beside it | A second test leaves `y` running: the position begins, `now` does not, and neither fails |
 | `hosts_merge_their_records_although_one_is_killed_and_started_again` | Waiting for the ports replaced a second's sleep, which a busy machine outlasted. That could shorten the outage | It does both |
 | `a_second_liar_is_named_while_the_shortest_way_round_it_is_down` | It ran only with quarantine off, where it still needs an inquiry | It runs both ways |
 | the seeded `lane`, `topology` and `disk` fuzzers (3d3feba) | They start from more inputs, up to twice as many, and kept their counts of cases. So each old input got fewer changes | 6,000, 4,000 and 700 cases, for 3,000, 2,000 and 500 (93baa51). The checks are the same, and `topology` has more. Each seed now draws another case |
 
-Which seeds fail moves from build to build, so that expected failure tries up to 512, and stops at the first.
+Which seeds fail moves from build to build, so those two expected failures try up to 512, and stop at the first.
 
 ## Weaker, as the product gave something up
 
@@ -30,6 +30,13 @@ Which seeds fail moves from build to build, so that expected failure tries up to
 | `but_a_stream_that_only_began_in_a_later_era_has_lost_none` (31faa6d) | Renamed. After the same steps it demands `unknown`, where it demanded "not sent" | That answer was wrong for [a stream that follows one of the same name](bugs/log-out-of-turn-after-a-restart.md). df1fb0e said `unknown` too, and the new demand is as exact |
 | `a_merge_descends_from_both_sides_of_any_fork` (f8a3237) | Under format 2, a merge that deletes a stream of era 7 must be refused, where it had to be taken | Taking it [could use numbers again](bugs/topology-forks-forget-a-deleted-streams-era.md), and `sign` refuses it too. The refusal's words are checked, and every other case is as before |
 | `half_a_line_that_a_crash_has_left…`, `nor_is_half_a_frame` (15ce404) | One expected failure replaces both. It has the first one's steps, and no test shows half a frame | Their fix was undone, as it [lost other writers' batches](bugs/clients-crash-leaves-half-a-line.md). Both came with that fix, so df1fb0e had neither |
+| tests that came with 191d710, 169b158 and 6e3f96c | Deleted, as a638c1f and c0f8bf9 undid those fixes | Each fix caused a worse bug. The old bugs are expected failures: `or_of_one_from_which_it_wakes_cut_off`, and `a_takeover_outlasts_an_order_on_backups_from_before_it`, which is as it was |
+
+## Weaker, as a bug is still open
+
+| test | what changed | why it stands |
+| --- | --- | --- |
+| `repair-stays-slow-after-heavy-loss.toml` (27d2cce) | Back in `failing/`, with the same load, limits and seeds. It stops at the first seed that is late, now 188, so CI no longer checks the later ones for loss | No fix had been aimed at the lateness, so its 512 seeds had held by chance. Only lateness is expected: a loss in a seed that runs still fails CI |
 
 ## Weaker, as the manual's steps changed
 
@@ -92,10 +99,12 @@ Which seeds fail moves from build to build, so that expected failure tries up to
 | `lower_the_rate` in `catch_up.rs` (621a0f7) | It runs under formats 3 and 4. Its expected failure lost its mark under 4, and keeps it under 3 | The old cases ran under 4, and keep their loads and assertions |
 | `nor_do_they_expire_with_those_that_they_waited_behind` | It lost its mark, shares its steps, and also runs under format 3 | The same 300 batches and times, and the same exact losses |
 | `and_if_those_had_waited_for_a_source_that_pushed_back`, `a_position_that_waiting_batches_pass…` (c5049f6) | They lost their marks. The first also tries positions 0 and 1 beyond the head | The old cases stay |
-| the test worlds, the lab's clients and feed, and the simulator (191d710, c5049f6) | They pass on or pass over `Answer::Tied`, and fill in `Writing::marked` | No check or limit changed. The lab's readers pass over `Tied`, as they do `ClockLost` |
+| the order's test world, and the lab's feed (c5049f6) | They fill in `Writing::marked` | No check or limit changed |
 | the slow line in `cli/outages.rs`, and helpers in `test_leases.py` (e47c9cd) | They are shared with new tests. The line ends after 30 batches | The old test has the same speed, and sends one batch |
-| `witness` in the log's `world.rs` (6e3f96c) | It names the epoch's writer | Each caller names the true one, as a signed head does |
-| `a_takeover_outlasts_an_order_on_backups…` (6e3f96c), `even_if_a_batch_is_offered_before_that` (c34fded) | They lost their marks, and share their steps | The old steps and assertions stay. Both also demand an alarm, and the first has three cases for one |
+| `even_if_a_batch_is_offered_before_that` (c34fded) | It lost its mark | The same steps and assertion, and it also demands an alarm |
+| `waiting_ages_hold` in `hidden_stops.rs` (a638c1f) | The stop must be told within 2 s, and may be told 0.1% short. Having no age no longer does instead | The promise allows clocks that drift. An unseen stop is not told at all, so it fails as before, and its control passes |
+| `a_batch_that_has_crossed_a_slow_line…`, in both clients (643e883) | It must have an age, where it had to have none. It looks at batch 10, not 15. The test of a command that waited for its age went with that wait | Both came with e47c9cd. The batch must still come before the line ends, and a command with an age has nothing to wait for. A stop that such a line hides is a new expected failure |
+| helpers in `revoking.rs` (01b3b26, 9b85a3a) | A step is shared, and the payload can be set | The same steps, and the old payload by default |
 
 ## Eased, because the test was wrong
 
