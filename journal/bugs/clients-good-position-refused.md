@@ -54,8 +54,6 @@ A time of commit for each flight would cure it. That is a new field in every sto
 
 One that the log reaches within 0.2 s and a nonce's way to the source is taken too, as the clocks are tied no closer.
 
-In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts.
-
 ## What was not enough
 
 How far the keepers have stored would bound a good position, but only where a majority answers during the outage, and only with a new field.
