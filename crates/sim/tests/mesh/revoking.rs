@@ -279,6 +279,57 @@ fn nor_when_a_relay_still_holds_the_revoked_ones_and_no_keeper_is_asked_for_them
 }
 
 #[test]
+#[should_panic(expected = "known bug: sound batches expire")]
+fn nor_when_the_format_is_raised_and_does_not_list_that_key() {
+    let [listed, unlisted] = [true, false].map(|is_listed| {
+        let mut grid = waiting_behind(Format::Three, true, 1);
+        grid.sample.draft.format = Some(Format::Four);
+        grid.sample.draft.revoked.retain(|_| is_listed);
+        grid.apply();
+        grid.restart(&["s", "s-k1", "s-k2", "s-k3"]);
+        grid.wait(grid.mesh.retention.as_millis() as u64 + 15_000);
+        grid.lost()
+    });
+    assert_eq!(listed, [3, 4]);
+    assert!(unlisted == [3, 4], "known bug: sound batches expire");
+}
+
+#[test]
+#[should_panic(expected = "known bug: expiry pauses")]
+fn a_keeper_that_lacks_a_key_across_a_fork_pauses_nothing() {
+    let [whole, forked] = [false, true].map(|forks| {
+        let mut grid = Grid::new(Format::Three);
+        let keeper = grid.id("s-k3");
+        let set_cut = |grid: &mut Grid, blocked| {
+            for far in grid.mesh.neighbours(keeper).to_vec() {
+                for from in [far.node, keeper] {
+                    grid.world.set_conditions(
+                        far.link,
+                        from,
+                        Conditions { blocked, ..Conditions::default() },
+                    );
+                }
+            }
+        };
+        set_cut(&mut grid, true);
+        if forks {
+            let topology = encode(grid.sample.after(&grid.mesh).signed());
+            grid.world.request(keeper, Lane::Mesh, Request::Apply { ticket: 3, topology });
+        }
+        grid.rotate("s", false);
+        set_cut(&mut grid, false);
+        grid.publish("s");
+        grid.take_over("t");
+        grid.publish("t");
+        grid.wait(grid.mesh.retention.as_millis() as u64 + 10_000);
+        grid.subscribe();
+        grid.lost()
+    });
+    assert_eq!(whole, [1, 2, 3, 4]);
+    assert_eq!(forked, whole, "known bug: expiry pauses");
+}
+
+#[test]
 fn nor_behind_a_second_run_of_revoked_ones() {
     let mut grid = waiting_behind(Format::Four, true, 2);
     grid.wait(grid.mesh.retention.as_millis() as u64 + 40_000);
