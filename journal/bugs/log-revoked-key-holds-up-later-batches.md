@@ -46,9 +46,9 @@ By reading, there is no pause if the mark passes the run while full keepers run 
 
 **Tests.** `sim/tests/mesh/revoking.rs`.
 
-**Two things that 01b3b26 broke,** found by a tester on real processes. Both are open, as undoing it would bring back a loss that takes only a revocation below format 4.
+**Two things that 01b3b26 broke,** found by a tester on real processes. The second is open, as undoing it would bring back a loss that takes only a revocation below format 4.
 
-- Keepers look for revoked flights below format 4, or if the topology lists a key. So they stop if the format is raised without listing it, against the upgrade's steps. After a restart of the log's nodes, 5 of 20 sound batches then expired.
-  The expected failure is `nor_when_the_format_is_raised_and_does_not_list_that_key`. Looking under every version of every format was not tried.
+- Keepers looked for revoked flights below format 4, or if the topology listed a key. So they stopped if the format was raised without listing it, against the upgrade's steps. After a restart of the log's nodes, 5 of 20 sound batches then expired.
+  They now look again once they have withheld a flight, as before 01b3b26, which leaves the case that a relay answers for it. The test is `nor_when_the_format_is_raised_and_does_not_list_that_key`.
 - One keeper's word pauses expiry, and across a fork it may only lack a new key. Four takeovers then halted publishing for 28.5 s, on disks of about the advised size.
   The expected failure is `a_keeper_that_lacks_a_key_across_a_fork_pauses_nothing`. Waiting for a majority's word was not tried.

@@ -12,7 +12,7 @@ use rankcast_wire::{
     disk::{Done, Op, Outcome},
 };
 
-use super::{Served, replica::Replica};
+use super::{Served, replica::Replica, revoked::Vetting};
 use crate::{
     entry::{Body, Entry, assemble},
     epoch::Position,
@@ -118,7 +118,9 @@ impl Replica {
         let (reader, places) = self.reads.finish(done.token, out)?;
         let sound = self.check(&places, done.result, !matches!(reader, Reader::Vetting), group, out);
         match reader {
-            Reader::Repair(ticket) => Some(Served { ticket, flights: flights(sound, group, out) }),
+            Reader::Repair(ticket) => {
+                Some(Served { ticket, flights: flights(sound, &mut self.vetting, group, out) })
+            }
             Reader::Vetting => {
                 let flight = sound.into_iter().find_map(|Stored { entry, .. }| match entry.body {
                     Body::Flight(header) => Some((entry.at, header)),
@@ -192,7 +194,7 @@ impl Replica {
 }
 
 /// The flights among `stored`, up to the first that the topology does not vouch for.
-fn flights(stored: Vec<Stored>, group: &mut Group, out: &mut Outbox) -> Vec<Flight> {
+fn flights(stored: Vec<Stored>, vetting: &mut Vetting, group: &mut Group, out: &mut Outbox) -> Vec<Flight> {
     let signed = stored.into_iter().filter_map(|Stored { entry, payloads, .. }| match entry.body {
         Body::Flight(header) => Some((header, payloads)),
         Body::Open(_) => None,
@@ -200,6 +202,7 @@ fn flights(stored: Vec<Stored>, group: &mut Group, out: &mut Outbox) -> Vec<Flig
     let verify = |(header, payloads)| match FlightHeader::verify(header, &group.mesh, group.id) {
         Ok(header) => assemble(header, payloads),
         Err(why) => {
+            vetting.has_withheld = true;
             group.alarm(
                 "flight_unverifiable",
                 format!("a stored flight is withheld, as {why}. Was its key revoked?"),

@@ -28,6 +28,8 @@ pub struct Vetting {
     /// The topology's version that `verdicts` follow.
     version: u64,
     verdicts: BTreeMap<Epoch, Verdict>,
+    /// It has withheld a flight from a repair, whose key may have been revoked before the format recorded that.
+    pub has_withheld: bool,
     /// The end of the first run of withheld flights that a sound one follows.
     pub withheld_to: Option<Seq>,
 }
@@ -37,7 +39,8 @@ impl Replica {
     pub fn vet(&mut self, group: &Group, out: &mut Outbox) {
         let (counts, index, vetting) = (self.counts(), self.store.index(), &mut self.vetting);
         // Below format 4, any version but the first may have revoked a key, and does not say so.
-        let may_hide_one = group.mesh.format < Format::Four && group.mesh.version > 1;
+        let may_hide_one =
+            vetting.has_withheld || (group.mesh.format < Format::Four && group.mesh.version > 1);
         if !counts || (group.mesh.additions.past.revoked.is_empty() && !may_hide_one) {
             return;
         }

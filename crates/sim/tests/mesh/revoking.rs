@@ -279,7 +279,6 @@ fn nor_when_a_relay_still_holds_the_revoked_ones_and_no_keeper_is_asked_for_them
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound batches expire")]
 fn nor_when_the_format_is_raised_and_does_not_list_that_key() {
     let [listed, unlisted] = [true, false].map(|is_listed| {
         let mut grid = waiting_behind(Format::Three, true, 1);
@@ -290,8 +289,7 @@ fn nor_when_the_format_is_raised_and_does_not_list_that_key() {
         grid.wait(grid.mesh.retention.as_millis() as u64 + 15_000);
         grid.lost()
     });
-    assert_eq!(listed, [3, 4]);
-    assert!(unlisted == [3, 4], "known bug: sound batches expire");
+    assert_eq!([listed, unlisted], [[3, 4]; 2]);
 }
 
 #[test]
