@@ -135,3 +135,9 @@ and from no account, excuse or heartbeat that is passed up. `topology` had not g
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | inputs | 303,000 | 17,000 | 6,300 | 1,700 | 81,000 | 592,000 | 445,000 | 445,000 |
 | minutes, over all processes | 34 | 2 | 2 | 2 | 8 | 1 | 1 | 4 |
+
+At 9b85a3a each ran for seven minutes on crowded cores, and found nothing.
+
+| | `lane` | `link` | `pulse` | `offers` | `disk` | `proof` | `progress` | `topology` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| inputs | 169,000 | 85,000 | 52,000 | 28,000 | 114,000 | 5,092,000 | 11,908,000 | 1,396,000 |

@@ -120,13 +120,37 @@ The same judges ran on 7 cores of a busy host, with seeds from 920000. None saw 
 | 7999dc9 | 46 of 47 | 125,574, 1,097,013 | 925045: 268 expired behind long, lossy links. It held four times on spare cores, and failed on old and new builds with six runs at once |
 | 4469caa | 44 of 47 | 128,438, 1,076,446 | 927006: ages were 0.2 s too low for 2.7 s after a receiver's clock had stopped, where the manual allows 2 s. 927011: 22 expired at a prompt reader and 862 at a roaming one, under surges and 35 topologies, on nodes that looked starved. 927021: `ReceiverBehind` came 6 s after the judge's window |
 
-Each of the last three held in one more run, which proves nothing about its cause. None is traced.
+Each of the last three held in one more run, which proves nothing about its cause. They were [traced later](#from-7f91cfb-on).
 On 49a2cd8, run F, a shorter J, a replaced gateway, 15,000 small batches a second under faults, and 200 s of overload held too. G named a liar after 5.98 s, which is a known issue.
 
 **Not checked:** the full load, runs C and I, real power cuts, real snapshots of memory, and the two fixes after 4469caa, on which only their own cases were run.
 
 Testers made about 60 finds beside these. Each bug's file in `bugs/` has its own. Nearly half were holes or regressions in the fixes that came after 49a2cd8,
 most of them in keepers' tags, in `subscribe`, and in windows for small batches.
+
+### From 7f91cfb on
+
+The same judges ran on 7 cores of a busy host, with seeds from 970000. None saw wrong bytes, a silent skip or an honest relay named.
+
+| commit | runs that held | acknowledged, delivered | what broke |
+| --- | --- | --- | --- |
+| 7f91cfb | 45 of 47, and 41 further runs | 383,187, 4,389,462 in all 88 | 970008 named no liar, and 970016 one after 9.1 s, both on overloaded cores. Of the further runs, four failed by the harness, and in one a keeper with a hung disk outlasted SIGTERM by 10 s |
+| 643e883 | 13 of 16 | not added up | 992100: the judge matched words of an answer that 31faa6d had changed, and 2cf5f46 put them back. 992101: the known halt after a missed order. 992102: two contents after all keepers went back, with both sources on df1fb0e |
+| 677f52f | 44 of 47 | 124,157, 1,081,740 | 993045: 100 expired behind a round trip of 1.2 s and 18% loss. It does so on saturated cores with 7f91cfb too, and holds on both with a fifth idle, though 35 s behind. 993016: a reader was not current 22 s after the last fault. We infer starvation, and did not reproduce it. 993046: the judge ended while its publisher still retried |
+
+Of the three on 4469caa, 927006 fits [a stop from which a receiver wakes cut off](bugs/18-stopped-clocks-make-commands-young.md), which is open. 927011 was a starved host: commits took 192 ms before any fault, and the seed loses batches again beside six busy loops.
+In 927021 the judge's publisher was idle for 8.7 s of the window.
+
+On 7f91cfb the runs covered every promise but the full load, with embedded receivers and replaced gateways too. **Not checked:** the full load, runs C, F, G and J, real power cuts, snapshots of memory, and several machines.
+
+| in the simulator | commit | held | what broke |
+| --- | --- | --- | --- |
+| drawn scenarios, from seed 985000 | 7f91cfb | 595 of 600 | Four halts after an order that keepers missed, where df1fb0e went on in the three that we tried. One loss behind a starved relay, as on df1fb0e |
+| the same, from 986000 | 677f52f | 399 of 400 | A halt after an order that came while keepers were paused |
+| `--random`, `long` and `lossy-liars`, from 996000, 997000 and 998000 | 677f52f | 300, 96 and 200 | nothing |
+
+Testers made about 30 finds beside these, each in its bug's file. About half lay in the fixes that came after 7f91cfb. Three of those fixes were worse than their bugs, and were undone:
+cutting half a line off a file (15ce404), taking ages from waiting batches (a638c1f), and remembering a takeover at the sources (c0f8bf9). Nobody tried to break 166cab5, and 864e87d had only its own cases run again.
 
 ## Release 0.1.0
 
