@@ -149,7 +149,7 @@ On 7f91cfb the runs covered every promise but the full load, with embedded recei
 | the same, from 986000 | 677f52f | 399 of 400 | A halt after an order that came while keepers were paused |
 | `--random`, `long` and `lossy-liars`, from 996000, 997000 and 998000 | 677f52f | 300, 96 and 200 | nothing |
 
-Testers made about 30 finds beside these, each in its bug's file. About half lay in the fixes that came after 7f91cfb. Three of those fixes were worse than their bugs, and were undone:
+Testers made about 30 finds beside these, and the bugs' files have all but a few small ones. About half lay in the fixes that came after 7f91cfb. Three of those fixes were worse than their bugs, and were undone:
 cutting half a line off a file (15ce404), taking ages from waiting batches (a638c1f), and remembering a takeover at the sources (c0f8bf9). Nobody tried to break 166cab5, and 864e87d had only its own cases run again.
 
 ## Release 0.1.0

@@ -274,6 +274,13 @@ fn or_if_the_writer_has_changed_since() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a position beyond the head is taken")]
+fn or_if_it_is_dead() {
+    let refused = refused_behind_a_queue([60], |world| world.kill("s"));
+    assert!(refused[0], "known bug: a position beyond the head is taken");
+}
+
+#[test]
 fn a_stale_keeper_alone_starts_and_fails_nothing() {
     subscribe_beside_a_stale_keeper(&["y"], None);
 }
