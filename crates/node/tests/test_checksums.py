@@ -85,10 +85,15 @@ class Grid:
         self.nodes = {name: self.spawn("node", name) for name in self.ports}
         eventually("the source", (root / "source-1/api.sock").exists)
         self.spawn("publish", "source-1", "/dev/urandom", "--format", "chunks", "--quiet")
+        # A receiver with no subscriber rests from the feed once it has missed 3 s, as it may on a busy host.
+        for name in ("receiver-1", "receiver-2"):
+            eventually(name, (root / name / "api.sock").exists)
+            self.spawn("subscribe", name, "--from", "now", "--format", "raw")
         eventually("batches", lambda: self.count("receiver-1", "timed") > 50)
 
     def spawn(self, *arguments: str) -> subprocess.Popen[bytes]:
-        process = self.stack.enter_context(subprocess.Popen([RANKCAST, *arguments], cwd=self.root))
+        process = subprocess.Popen([RANKCAST, *arguments], cwd=self.root, stdout=subprocess.DEVNULL)
+        self.stack.enter_context(process)
         self.stack.callback(process.kill)
         return process
 
