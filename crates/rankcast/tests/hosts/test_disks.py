@@ -107,12 +107,30 @@ def test_a_position_is_saved_on_a_disk_that_has_filled(grid):
     assert grid.run(*subscribe, "at").stdout == "third"
 
 
+def sync_that_fails(grid):
+    shim = grid / "shim.so"
+    sh(f"cc -shared -fPIC -o '{shim}' '{Path(__file__).with_name('fail_a_sync.c')}'")
+    return shim
+
+
+def test_a_batch_appears_in_a_folder_only_once_it_would_outlast_a_power_cut(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--out", "box")
+    failing = ["sh", "-c", f"{{ echo; LD_PRELOAD='{sync_that_fails(grid)}' exec \"$@\"; }} > out", "sh"]
+    done = grid.run(*subscribe, under=failing)
+    assert not list((grid / "box").glob("north-*"))
+    assert "Input/output error" in done.stderr
+    grid.ok(*subscribe)
+    assert [file.read_text() for file in (grid / "box").iterdir()] == ["first"]
+
+
 def test_no_position_is_saved_past_output_that_failed_to_reach_its_disk(grid):
     grid.init()
     grid.start()
     grid.publish("first")
-    shim = grid / "shim.so"
-    sh(f"cc -shared -fPIC -o '{shim}' '{Path(__file__).with_name('fail_a_sync.c')}'")
+    shim = sync_that_fails(grid)
     subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--position", "at")
     failing = ["sh", "-c", f"LD_PRELOAD='{shim}' exec \"$@\" > out", "sh"]
     assert "Input/output error" in grid.run(*subscribe, under=["timeout", "60", *failing]).stderr

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use rankcast_client::Batch;
+use rustix::fs::{Advice, fadvise};
 
 use super::disk::Work;
 
@@ -58,11 +59,16 @@ impl Files {
         let (folder, batches, written) =
             (self.folder.clone(), std::mem::take(&mut self.waiting), self.written.clone());
         Box::new(move || {
-            for (stream, batch) in batches {
-                write_files(&folder, &stream, &batch)?;
+            // All go to the disk together, before any is waited for. Those before a failure still appear.
+            let mut drafts = Vec::new();
+            let drafted = batches.iter().try_for_each(|(stream, batch)| {
+                draft_files(&folder, stream, batch).map(|files| drafts.push(files))
+            });
+            for files in drafts {
+                files.into_iter().try_for_each(Draft::commit)?;
                 written.fetch_add(1, SeqCst);
             }
-            Ok(())
+            drafted
         })
     }
 
@@ -73,16 +79,40 @@ impl Files {
     }
 }
 
-/// A file appears whole or not at all, and a batch after its header.
-fn write_files(folder: &Path, stream: &str, batch: &Batch) -> Result<()> {
-    for (extension, bytes) in [("header", &batch.header), ("batch", &batch.payload)] {
-        if !bytes.is_empty() {
-            let name = format!("{stream}-{:020}.{extension}", batch.seq);
-            let (draft, file) = (folder.join(format!(".{name}")), folder.join(name));
-            fs::write(&draft, bytes)
-                .and_then(|()| fs::rename(&draft, &file))
-                .with_context(|| format!("cannot write {}", file.display()))?;
-        }
+/// A batch appears after its header.
+fn draft_files(folder: &Path, stream: &str, batch: &Batch) -> Result<Vec<Draft>> {
+    [("header", &batch.header), ("batch", &batch.payload)]
+        .into_iter()
+        .filter(|(_, bytes)| !bytes.is_empty())
+        .map(|(extension, bytes)| {
+            Draft::new(folder, &format!("{stream}-{:020}.{extension}", batch.seq), bytes)
+        })
+        .collect()
+}
+
+/// A file under a hidden name, which appears whole or not at all.
+struct Draft {
+    file: File,
+    hidden: PathBuf,
+    path: PathBuf,
+}
+
+impl Draft {
+    fn new(folder: &Path, name: &str, bytes: &[u8]) -> Result<Self> {
+        let (hidden, path) = (folder.join(format!(".{name}")), folder.join(name));
+        let file = File::create(&hidden)
+            .and_then(|mut file| file.write_all(bytes).map(|()| file))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        // This starts the write to the disk. A refusal only costs speed.
+        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        Ok(Self { file, hidden, path })
     }
-    Ok(())
+
+    /// Without the sync, a power cut could keep the name and lose the bytes.
+    fn commit(self) -> Result<()> {
+        self.file
+            .sync_data()
+            .and_then(|()| fs::rename(&self.hidden, &self.path))
+            .with_context(|| format!("cannot write {}", self.path.display()))
+    }
 }

@@ -6,6 +6,7 @@ mod output;
 mod positions;
 mod socket;
 mod spout;
+mod terminal;
 
 use std::{path::PathBuf, str::FromStr, time::Duration};
 
@@ -18,6 +19,7 @@ use self::{
     files::Files,
     output::{Output, OutputArgs},
     positions::PositionFile,
+    terminal::KeepOutput,
 };
 use crate::{block_on, connect::TlsArgs, stop};
 
@@ -107,6 +109,7 @@ async fn follow(
     count: u64,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
+    let _terminal = (saved.is_some() && output.files.is_none()).then(KeepOutput::new);
     let mut disk = Disk::default();
     let writing = async {
         let end = pump(&mut subscriber, &mut output, saved.as_mut(), &mut disk, count).await;

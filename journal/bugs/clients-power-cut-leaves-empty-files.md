@@ -1,0 +1,20 @@
+# A power cut left empty files in the folder of `--out`
+
+Found by a tester, on real processes, with ext4 shut down on a loop device.
+
+**How it showed.** Without `--position`, every file that survived the cut had no bytes: 215 of 215. With it, the last 6 or 7 had none until the next run wrote them again.
+
+**Cause.** A draft was renamed with no sync, so the file system's journal could keep the name before the bytes.
+
+**Fix.** Each draft is synced before it is renamed. A group's drafts are all written first, and started on their way to the disk. The tester's script then found 399 and 400 files, all whole.
+
+| option | files of 48,000 B a second, in two runs of a script on a very busy host |
+| --- | --- |
+| no sync, as before | 5,962 and 3,927 |
+| a sync for each | 1,231 and 973 |
+| that, with all 64 started first, as built | 2,025 and 1,546 |
+| one `syncfs` for 64 | 108 and 1,423. It waits for every other program's writes |
+
+**Cost.** A file appears a sync later, and `--out` is as quick as its disk's syncs. A kill can leave up to 64 batches' hidden drafts.
+
+**Test.** `test_a_batch_appears_in_a_folder_only_once_it_would_outlast_a_power_cut`. It fails a sync, since the tests may mount no file system.
