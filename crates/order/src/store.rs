@@ -18,6 +18,9 @@ pub(crate) fn weight(len: usize) -> usize {
     len + 512
 }
 
+/// A position, and how many batches from there on are its share of a store.
+pub(crate) type Reader = (Seq, u64);
+
 /// What is kept of one batch.
 pub(crate) trait Stored {
     fn seq(&self) -> Seq;
@@ -100,18 +103,21 @@ impl<T: Stored> Store<T> {
         }
     }
 
-    /// Whether it holds a batch that lies behind all of these sorted positions.
-    pub fn has_passed(&self, positions: &[Seq]) -> bool {
-        self.first_from(0).is_some_and(|first| positions.first().is_none_or(|&lowest| first < lowest))
+    /// Whether it holds a batch that lies behind all of these readers.
+    pub fn has_passed(&self, readers: &[Reader]) -> bool {
+        self.first_from(0).is_some_and(|first| readers.first().is_none_or(|&(lowest, _)| first < lowest))
     }
 
-    /// Drops the batch that will be needed last, given the readers' sorted positions.
-    pub fn evict(&mut self, positions: &[Seq]) -> Option<Seq> {
-        let ends = positions.iter().skip(1).copied().chain([Seq::MAX]);
-        let furthest = positions.iter().zip(ends).filter_map(|(&position, end)| {
-            self.batches.range(position..end).next_back().map(|(&seq, _)| (seq - position, seq))
+    /// Drops the batch that is furthest beyond the readers' shares. They must be sorted.
+    pub fn evict(&mut self, readers: &[Reader]) -> Option<Seq> {
+        let (ends, mut shared_to) =
+            (readers.iter().skip(1).map(|&(position, _)| position).chain([Seq::MAX]), 0);
+        let furthest = readers.iter().zip(ends).filter_map(|(&(position, share), end)| {
+            shared_to = position.saturating_add(share).max(shared_to);
+            let (&seq, _) = self.batches.range(position..end).next_back()?;
+            Some((i128::from(seq) - i128::from(shared_to), seq))
         });
-        let seq = if self.has_passed(positions) { self.first_from(0)? } else { furthest.max()?.1 };
+        let seq = if self.has_passed(readers) { self.first_from(0)? } else { furthest.max()?.1 };
         self.remove(seq);
         Some(seq)
     }

@@ -8,7 +8,7 @@ use rankcast_wire::{
     contradicts, earliest, encode,
 };
 
-use super::{clock::Clock, horizon::Horizon};
+use super::{clock::Clock, horizon::Horizon, shares::Pace};
 use crate::{
     Reading,
     fetch::{Fetcher, Owner},
@@ -64,6 +64,7 @@ pub(super) struct Cursor {
     moved: Option<Time>,
     /// The batches that its client has taken since it was last sated.
     run: u64,
+    pace: Pace,
 }
 
 impl Cursor {
@@ -88,6 +89,7 @@ impl Cursor {
             ageless: None,
             moved: None,
             run: 0,
+            pace: Pace::default(),
         }
     }
 
@@ -156,6 +158,7 @@ impl Cursor {
                 break;
             }
         }
+        self.pace.note(self.credit == 0, out.now);
         self.report(horizon.next, silent, out);
         gaps
     }
@@ -185,6 +188,7 @@ impl Cursor {
         if self.held_until.is_none() {
             self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
             (self.credit, self.run) = (self.credit - 1, self.run + 1);
+            self.pace.took();
             self.move_to(self.position + 1, batch.history(), out.now);
         }
     }
@@ -236,6 +240,22 @@ impl Cursor {
     /// passing one would take a quick one's share of the links to fill memory.
     pub fn appetite(&self) -> u64 {
         LEAST_AHEAD + self.run / 2
+    }
+
+    /// How much of the store it needs, if what is fetched takes `time`, in which the stream brings `most`.
+    pub fn need(&self, time: Duration, most: u64) -> u64 {
+        LEAST_AHEAD + self.pace.batches_in(time).map_or(most, |read| read.min(most))
+    }
+
+    /// How far ahead it can be fetched for with no store, as its client has been taking batches when they come.
+    pub fn passes(&self) -> u64 {
+        self.run / 2
+    }
+
+    /// A batch at or after its position did not fit, and must be fetched again.
+    pub fn evicted(&mut self, seq: Seq) {
+        self.fetched_to = self.fetched_to.min(seq);
+        self.run = self.run.min(seq - self.position);
     }
 
     /// When it must next [`Self::advance`], even if nothing arrives.

@@ -1,13 +1,18 @@
 //! A receiver's subscriptions: how each begins, what is fetched for it, and what is held for it.
 
-use std::{cmp::Reverse, collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use rankcast_wire::{
     Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, along,
     api::{Answer, GapCause, NO_ROOM, Reply, Start, Ticket},
 };
 
-use super::{clock::Clock, cursor::Cursor, horizon::Horizon, pending::Pending, seen::Seen};
+use super::{clock::Clock, cursor::Cursor, horizon::Horizon, pending::Pending, seen::Seen, shares};
 use crate::{
     Head, Reading,
     fetch::{ASK_LIFE, Fetcher, Owner},
@@ -254,11 +259,9 @@ impl Subscriptions {
         // What has come is delivered even after its expiry, unless a reader has left it for as long again.
         self.store.drop_below(horizon.oldest(), 2 * routes.mesh.retention, out.now);
         while self.store.weight() > routes.store_bytes()
-            && let Some(seq) = self.store.evict(&self.positions())
+            && let Some(seq) = self.store.evict(&Vec::from_iter(self.shares(routes)))
         {
-            for cursor in self.cursors.iter_mut().filter(|cursor| cursor.position <= seq) {
-                cursor.fetched_to = cursor.fetched_to.min(seq);
-            }
+            self.cursors.iter_mut().filter(|cursor| cursor.position <= seq).for_each(|it| it.evicted(seq));
             out.count(Counter::Evicted, 1);
             self.overflows |= self.front().is_some_and(|front| front.position <= seq);
         }
@@ -273,7 +276,8 @@ impl Subscriptions {
         self.overflows
     }
 
-    /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes.
+    /// Wants what is missing below `ripe`, as far ahead of each subscription as its share of the store goes. One whose
+    /// client keeps up gets enough to outrun the stream, however small that share is.
     pub fn fetch(
         &mut self,
         lately_expired: Range<Seq>,
@@ -285,15 +289,15 @@ impl Subscriptions {
         if self.cursors.iter().all(|cursor| cursor.fetched_to.max(cursor.position) >= ripe) {
             return;
         }
-        let room = self.store.room(routes.store_bytes(), routes.batch_bytes());
-        let (reach, in_flight) =
-            ((room / self.positions().len() as u64).max(1), routes.batches_in(4 * routes.distance()));
+        let (shares, in_flight) = (self.shares(routes), routes.batches_in(4 * routes.distance()));
+        let outruns = routes.batches_in(routes.two_round_trips());
         let front = self.front().map(|front| front.position);
         // Enough to fill every window, with a few flights ready for when they open.
         let most =
             routes.routes().iter().map(|route| route.window.most).sum::<usize>() + 4 * MAX_FLIGHT_BATCHES;
         for cursor in &mut self.cursors {
             let owner = cursor.owner;
+            let reach = shares[&cursor.position].max(cursor.passes().min(outruns)).max(1);
             // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
             let reach =
                 if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite() + in_flight) };
@@ -310,12 +314,14 @@ impl Subscriptions {
         }
     }
 
-    /// The distinct positions, in order.
-    fn positions(&self) -> Vec<Seq> {
-        let mut positions: Vec<_> = self.cursors.iter().map(|cursor| cursor.position).collect();
-        positions.sort_unstable();
-        positions.dedup();
-        positions
+    /// Each distinct position's share of the store, in batches.
+    fn shares(&self, routes: &Routes) -> BTreeMap<Seq, u64> {
+        let (time, mut needs) = (routes.two_round_trips(), BTreeMap::new());
+        for cursor in &self.cursors {
+            let need = needs.entry(cursor.position).or_default();
+            *need = cursor.need(time, routes.batches_in(time)).max(*need);
+        }
+        shares::divide(self.store.room(routes.store_bytes(), routes.batch_bytes()), needs)
     }
 
     pub fn cursors(&self) -> &[Cursor] {
