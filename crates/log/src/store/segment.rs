@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::Slot;
 use crate::{
-    entry::{FRAME_HEAD, frame, open_frame},
+    entry::{FRAME_HEAD, Record, frame, open_frame},
     ledger::{Annex, Ledger},
 };
 
@@ -75,7 +75,11 @@ impl Label {
     /// cannot use is an error, so that it is never overwritten.
     pub fn read(&self, frame: &Bytes) -> Result<Option<Checkpoint>, String> {
         let Some((label, rest)) = open_frame::<Self>(frame) else { return Ok(None) };
-        if label.format != FORMAT {
+        let is_foreign = label.format != FORMAT && label.deployment != self.deployment;
+        if is_foreign && open_frame::<Record>(frame).is_some() {
+            // It is no label. The file has lost its start, as when it is emptied under a running keeper.
+            Ok(None)
+        } else if label.format != FORMAT {
             Err(format!("it has format {}, and this build reads format {FORMAT}; upgrade", label.format))
         } else if label != *self {
             Err(format!("it is from another deployment or stream ({}); move it away", label.deployment))

@@ -52,6 +52,28 @@ def test_a_bad_block_among_synced_batches_is_not_taken_for_a_torn_write(grid):
     assert "disk_damaged" in grid.alarms("keeper-1")
 
 
+def test_a_segment_that_has_lost_its_label_is_not_taken_for_a_later_format(grid):
+    grid.init()
+    grid.start(*LOG)
+    grid.publish("open breaker 7")
+    eventually("the batch", lambda: b"open breaker 7" in segments(grid, "keeper-1")[-1].read_bytes())
+    grid.kill("keeper-1")
+    # As if it was emptied while the keeper appended to it. A frame starts with its length and checksum.
+    segment = segments(grid, "keeper-1")[-1]
+    held = segment.read_bytes()
+    while held[8] == 1:
+        held = held[8 + int.from_bytes(held[:4], "little") :]
+    segment.write_bytes(held)
+    grid.start()
+    eventually(
+        "its verdict", lambda: grid.alarms("keeper-1") & {"disk_torn", "disk_damaged", "disk_unusable"}
+    )
+    assert "disk_unusable" not in grid.alarms("keeper-1")
+    eventually("its refill", lambda: grid.is_live("keeper-1"))
+    grid.kill("keeper-2")
+    grid.publish("later")
+
+
 def test_a_keeper_on_a_read_only_disk_serves_what_it_has(grid):
     grid.init()
     grid.start(*LOG)

@@ -22,11 +22,11 @@ def on_a_full_terminal(grid):
     grid.start()
     grid.publish(*LINES)
     screen, line = pty.openpty()
-    with open(line, "wb") as line:
+    with os.fdopen(line, "wb") as line:
         process = grid.process(["setsid", "--ctty", RANKCAST, *SUBSCRIBE], stdin=line, stdout=line)
     # The first 4 KiB count as the reader's, and outlast any signal.
     eventually("a backlog", lambda: position(grid) > 80)
-    return process, grid.stack.enter_context(open(screen, "r+b", buffering=0))
+    return process, grid.stack.enter_context(os.fdopen(screen, "r+b", buffering=0))
 
 
 def rest(grid):
