@@ -1,5 +1,6 @@
-//! A quick reader catches up over a long link, however little of its receiver's store is left to it.
+//! A quick reader catches up, beside slow ones and with a small store.
 
+use rankcast_topology::draft::Capacity;
 use rankcast_wire::{
     Counter,
     api::{Request, Start, StreamState},
@@ -100,4 +101,35 @@ fn what_does_not_fit_is_not_fetched_again_and_again_for_a_reader_that_slows_down
     };
     let (before, after) = (read(250), read(500));
     assert!(after - before < 50, "{} were evicted while it read 500", after - before);
+}
+
+/// How many batches a reader loses that returns after 26 s, on a link that the live feed nearly fills. Another, which
+/// is ahead of it, takes `pace` of the stream's 5 batches in each 0.1 s.
+fn lost_behind(pace: u32) -> u64 {
+    const TRAFFIC: (u32, usize) = (50, 14_400);
+    let mut sample = chain();
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 14_400);
+    let link = sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap();
+    link.capacity_mbit = Some(Capacity::Both(12.0));
+    let world = &mut World::new(&sample, 1);
+    world.live.share = 0.8;
+    load(world, TRAFFIC, 160, &[], 0);
+    let ahead = [slow_client(world)];
+    load(world, TRAFFIC, 100, &ahead, pace);
+    let returning = world.subscribe("x", Start::At(1));
+    load(world, TRAFFIC, 900, &ahead, pace);
+    let returning = &world.clients[returning];
+    assert_eq!(returning.state(), StreamState::Live);
+    returning.gaps.iter().map(|(seqs, _)| seqs.end - seqs.start).sum()
+}
+
+#[test]
+fn a_slow_subscriber_that_is_ahead_keeps_no_live_feed_on_a_link_that_a_returning_one_needs() {
+    assert_eq!([0, 1, 3].map(lost_behind), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the returning one loses batches")]
+fn nor_does_a_current_one() {
+    assert_eq!(lost_behind(5), 0, "known bug: the returning one loses batches");
 }
