@@ -54,6 +54,7 @@ pub fn run(args: Args) -> Result<()> {
                 let mesh = desk.sign(key.as_deref(), other.as_ref())?;
                 desk.signed.iter().chain(&other).for_each(|side| show_renewed(side, &mesh));
                 desk.save(&mesh)?;
+                other.iter().try_for_each(|other| desk.note_merge(&mesh, other))?;
                 println!(
                     "Signed version {} into {}.",
                     mesh.version,

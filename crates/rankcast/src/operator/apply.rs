@@ -17,7 +17,7 @@ use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
 
-use super::{Desk, MONITOR, review};
+use super::{Desk, MONITOR, changes, review};
 use crate::connect::TlsArgs;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -106,10 +106,14 @@ impl<'a> Session<'a> {
                 self.in_force.version
             )
         })?;
+        self.desk.check_slips(&self.in_force, &next)?;
         self.check_reach(&next).await?;
         self.check_keepers(&next).await?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
+        changes::renewed(&self.in_force, &next)
+            .iter()
+            .for_each(|thing| println!("  ! {thing} is added anew"));
         if !self.args.yes {
             confirm()?;
         }

@@ -35,6 +35,21 @@ pub fn describe(old: &Topology, new: &Topology) -> Vec<String> {
     gone.into_values().map(|(name, _)| format!("- {name}")).chain(lines).collect()
 }
 
+/// The nodes, links and streams that keep their names and get other ids, which `describe` cannot see.
+pub fn renewed(old: &Topology, new: &Topology) -> Vec<String> {
+    let before = BTreeMap::from_iter(ids(old).map(|(name, id)| (name.to_lowercase(), id)));
+    let is_renewed =
+        |(name, id): &(String, u32)| before.get(&name.to_lowercase()).is_some_and(|was| was != id);
+    ids(new).filter(is_renewed).map(|(name, _)| name).collect()
+}
+
+fn ids(topology: &Topology) -> impl Iterator<Item = (String, u32)> {
+    let streams = topology.streams.iter().map(|(id, it)| (format!("stream {}", it.name), id.0.into()));
+    let nodes = topology.nodes.iter().map(|(id, it)| (format!("node {}", it.name), id.0));
+    let links = topology.links.iter().map(|(id, it)| (format!("link {}", it.name), id.0));
+    streams.chain(nodes).chain(links)
+}
+
 fn things(topology: &Topology) -> BTreeMap<String, Fields> {
     let operators = topology.operators.iter().map(|key| (format!("operator {key}"), Vec::new()));
     let revoked = topology.additions.past.revoked.iter().map(|key| (format!("revoked {key}"), Vec::new()));

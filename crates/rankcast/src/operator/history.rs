@@ -23,6 +23,16 @@ impl History {
         Ok(file.exists().then(|| folder::read_topology(&file)).transpose()?)
     }
 
+    /// What was merged into a version, if `sign --merge` made it.
+    pub fn other_side(&self, version: u64) -> Result<Option<Mesh>> {
+        let file = self.other_side_file(version);
+        Ok(file.exists().then(|| folder::read_topology(&file)).transpose()?)
+    }
+
+    pub fn other_side_file(&self, version: u64) -> PathBuf {
+        in_history(&self.0, version).with_extension("other-side.signed")
+    }
+
     pub fn newest_first(&self) -> impl Iterator<Item = Result<Mesh>> {
         let version = |file: fs::DirEntry| -> Option<u64> {
             file.file_name().to_str()?.strip_prefix("topology-")?.strip_suffix(".signed")?.parse().ok()

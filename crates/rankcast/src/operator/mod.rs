@@ -5,6 +5,7 @@ mod capacity;
 mod changes;
 mod eras;
 mod history;
+mod slips;
 
 use std::path::{Path, PathBuf};
 
@@ -100,10 +101,15 @@ impl Desk {
         Ok(compiled.map_err(|mistake| mistake.locate(&self.text))?)
     }
 
-    /// The last signed version, if the file still says the same.
+    /// The last signed version, if the file still says the same, and no later number has been given up here.
     pub fn unchanged(&self) -> Result<Option<&Mesh>> {
         let next = self.compile(self.signed.as_ref())?;
-        Ok(self.signed.as_ref().filter(|signed| next.says_the_same_as(signed)))
+        let Some(signed) = self.signed.as_ref().filter(|signed| next.says_the_same_as(signed)) else {
+            return Ok(None);
+        };
+        // Otherwise the next order to restart a log would have to skip those numbers, which keepers may ignore.
+        let last = self.last_in_history().ok().flatten().map_or(0, |last| last.version);
+        Ok((last <= signed.version || self.history.agrees_with(signed)? == Some(true)).then_some(signed))
     }
 
     /// Signs the file as the next version, and one that can follow the `other` side of a fork too.
@@ -144,6 +150,11 @@ impl Desk {
             in_history(&self.history.0, last).display()
         );
         Ok(signed.skipping_to(last))
+    }
+
+    /// Keeps the `other` side of a merge, which shows `apply` what the merge gives up on purpose.
+    pub fn note_merge(&self, merged: &Mesh, other: &Mesh) -> Result<()> {
+        Ok(folder::write_topology(&self.history.other_side_file(merged.version), other)?)
     }
 
     /// Keeps a signed version beside the file, and in the history with the one that it was made from.

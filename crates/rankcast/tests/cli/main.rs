@@ -17,6 +17,7 @@ mod ports;
 mod reshaping;
 mod setup;
 mod silence;
+mod slips;
 mod stops;
 mod stored;
 mod upgrade;

@@ -127,7 +127,7 @@ fn receivers_progress_is_on_record_and_can_be_checked_after_their_keys_change() 
 }
 
 /// Gives another operator a copy of the files, in the folder `bob`.
-fn second_desk(grid: &Grid) {
+pub fn second_desk(grid: &Grid) {
     copy(&grid.path("history"), &grid.path("bob/history"));
     for file in ["topology.toml", "topology.signed", "operator.key"] {
         fs::copy(grid.path(file), grid.path("bob").join(file)).unwrap();

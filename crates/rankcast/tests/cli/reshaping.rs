@@ -196,7 +196,7 @@ fn a_handover_that_only_a_wiped_monitor_got_holds_nothing_up() {
 }
 
 /// Takes out every table of `topology.toml` that mentions `word`.
-fn delete(grid: &Grid, word: &str) {
+pub fn delete(grid: &Grid, word: &str) {
     let draft = grid.read("topology.toml");
     grid.write(
         "topology.toml",

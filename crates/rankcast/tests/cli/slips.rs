@@ -1,0 +1,150 @@
+//! What was signed by mistake and put right before `apply` never comes into force unasked.
+
+use std::fs;
+
+use crate::{
+    grid::{Grid, NODES},
+    operating::second_desk,
+    reshaping::delete,
+};
+
+const APPLY: &str = "topology apply --yes --all --wait 50s";
+const APPLY_NOW: &str = "topology apply --yes --wait 0s";
+
+/// A deployment that has only ever had this format, with its monitor running.
+fn monitor_at(format: u8) -> Grid {
+    let mut grid = Grid::new();
+    fs::remove_file(grid.path("topology.signed")).unwrap();
+    fs::remove_dir_all(grid.path("history")).unwrap();
+    grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nformat = {format}"));
+    grid.ok("topology sign");
+    for node in NODES.split(' ') {
+        fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
+    }
+    grid.start("monitor");
+    grid
+}
+
+fn sign_and_correct(grid: &Grid, slip: impl Fn(&Grid)) {
+    let draft = grid.read("topology.toml");
+    slip(grid);
+    grid.ok("topology sign");
+    grid.write("topology.toml", draft);
+}
+
+fn misspell(grid: &Grid) {
+    grid.edit("topology.toml", "name = \"north\"", "name = \"nort\"");
+}
+
+/// Does as the refusal says.
+fn go_back(grid: &Grid) {
+    let refusal = grid.run(APPLY_NOW, b"").err;
+    let file = refusal.split_once("move ").and_then(|(_, rest)| rest.split_once(" over topology.signed"));
+    fs::rename(grid.path(file.expect(&refusal).0), grid.path("topology.signed")).unwrap();
+}
+
+#[test]
+fn a_corrected_slip_costs_no_batch_and_no_node() {
+    let grid = Grid::running();
+    grid.publish("a");
+    sign_and_correct(&grid, |grid| {
+        misspell(grid);
+        delete(grid, "\"receiver-1\"");
+    });
+    grid.ok("topology sign");
+    grid.fails(APPLY_NOW, "stream north would be added anew");
+    go_back(&grid);
+    // No number is signed twice, and an order need not skip one.
+    assert!(grid.ok(APPLY).contains("All 10 nodes have version 4"));
+    assert!(grid.path("history/topology-1.signed").exists());
+    grid.publish("b");
+    grid.delivers("receiver-1", "a b");
+    grid.ok("log restart north --yes --all --wait 50s");
+}
+
+#[test]
+fn no_format_lets_a_corrected_slip_through() {
+    for format in 1..=4 {
+        let grid = monitor_at(format);
+        let (old, new) = (grid.ok("keygen show source-1"), grid.ok("keygen rotate source-1"));
+        grid.edit("topology.toml", old.trim(), new.trim());
+        grid.ok(APPLY_NOW);
+        let is_stopped = |harm: &str, slip: &dyn Fn(&Grid)| {
+            sign_and_correct(&grid, slip);
+            grid.fails(APPLY_NOW, harm);
+            go_back(&grid);
+            let report = grid.ok(APPLY_NOW);
+            assert!(!report.contains(['+', '~', '!']), "{report}");
+        };
+        is_stopped("stream north would be added anew", &misspell);
+        is_stopped("node receiver-1 would be added anew", &|grid| delete(grid, "\"receiver-1\""));
+        is_stopped("link receiver-2--relay-2 would be added", &|grid| delete(grid, "receiver-2--relay-2"));
+        is_stopped("north would go to era 1", &|grid| grid.edit("topology.toml", "era = 0", "era = 1"));
+        is_stopped(&format!("the batches that key {} signed", old.trim()), &|grid| {
+            grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nrevoked = ['{}']", old.trim()));
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_machine_that_has_never_seen_the_slip() {
+    let grid = monitor_at(3);
+    second_desk(&grid);
+    sign_and_correct(&grid, misspell);
+    grid.ok("topology sign");
+    fs::copy(grid.path("topology.signed"), grid.path("bob/topology.signed")).unwrap();
+    grid.fails("topology apply bob --via monitor --yes --wait 0s", "stream north would be added anew");
+}
+
+#[test]
+fn a_merge_with_the_slip_says_that_it_was_meant_and_excuses_no_other() {
+    for format in 1..=4 {
+        let grid = monitor_at(format);
+        sign_and_correct(&grid, misspell);
+        grid.ok("topology sign --merge history/topology-2.signed");
+        sign_and_correct(&grid, |grid| delete(grid, "\"receiver-1\""));
+        grid.fails(APPLY_NOW, "node receiver-1 would be added anew");
+        grid.ok("topology sign --merge history/topology-4.signed");
+        let report = grid.ok(APPLY_NOW);
+        assert!(report.contains("! stream north is added anew"), "{report}");
+        assert!(report.contains("! node receiver-1 is added anew"), "{report}");
+    }
+}
+
+#[test]
+fn a_merge_that_adds_a_node_anew_is_applied_on_either_side() {
+    for (desk, other) in [(".", "bob"), ("bob", ".")] {
+        let grid = monitor_at(4);
+        second_desk(&grid);
+        grid.edit("topology.toml", "\nt = 4", "\nt = 3");
+        grid.ok(APPLY_NOW);
+        let draft = grid.read("topology.toml");
+        grid.write("bob/topology.toml", draft.replace("receiver-1", "receiver-3"));
+        grid.ok("topology sign bob");
+        grid.write("bob/topology.toml", draft.replace("receiver-1", "receiver-4"));
+        grid.ok("topology sign bob");
+        grid.write("bob/topology.toml", draft);
+        grid.ok(&format!("topology sign {desk} --merge {other}/topology.signed"));
+        let report = grid.ok(&format!("{APPLY_NOW} --via monitor {desk}"));
+        assert!(report.contains("! node receiver-1 is added anew"), "{report}");
+    }
+}
+
+#[test]
+fn an_operator_who_has_given_up_their_own_versions_can_order_a_restart() {
+    let grid = monitor_at(4);
+    second_desk(&grid);
+    grid.edit("topology.toml", "\nt = 4", "\nt = 3");
+    grid.ok(APPLY_NOW);
+    for (from, to) in [("rate = 2000", "rate = 1200"), ("rate = 1200", "rate = 120")] {
+        grid.edit("bob/topology.toml", from, to);
+        grid.ok("topology sign bob");
+    }
+    for file in ["topology.toml", "topology.signed"] {
+        fs::copy(grid.path(file), grid.path("bob").join(file)).unwrap();
+    }
+    let order = "log restart north --topology bob --via monitor --yes --wait 0s";
+    grid.fails(order, "First run `rankcast topology apply`");
+    grid.ok("topology apply bob --via monitor --yes --wait 0s");
+    grid.ok(order);
+}
