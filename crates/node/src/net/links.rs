@@ -207,6 +207,16 @@ impl Links {
         self.mesh.neighbours(self.node).iter().map(|far| (far.link, self.mesh.links[&far.link].clone()))
     }
 
+    /// Whether the topology has a link at a former one's addresses.
+    fn is_renamed(&self, former: &Former) -> bool {
+        let mut ends = self
+            .mesh
+            .neighbours(self.node)
+            .iter()
+            .filter_map(|far| self.mesh.links[&far.link].seen_from(self.node));
+        ends.any(|(near, far)| (near.address, far.address) == (former.near, former.far.address))
+    }
+
     /// Keeps those of these links that the topology no longer has.
     fn retire(&mut self, known: Vec<(LinkId, Link)>) {
         for (id, link) in known {
@@ -215,8 +225,19 @@ impl Links {
             let (has_successor, caught_up, closes) = (false, false, Time::NEVER);
             let former = Former { slot, id, link, near, far, has_successor, caught_up, closes };
             if !former.is_in(&self.mesh, self.node) {
-                // Of the links that a neighbour has left behind, only the latest are kept.
-                self.former.retain(|older| older.far.node != former.far.node || older.closes == Time::NEVER);
+                // Of the links that a neighbour has left behind, only the latest are kept, and as many that were merely
+                // renamed as a handshake has room for.
+                let renamed = self
+                    .former
+                    .iter()
+                    .rev()
+                    .filter(|it| it.far.node == former.far.node && self.is_renamed(it));
+                let renamed = Vec::from_iter(renamed.take(MAX_FORMER_IDS - 1).map(|it| it.slot));
+                self.former.retain(|older| {
+                    older.far.node != former.far.node
+                        || older.closes == Time::NEVER
+                        || renamed.contains(&older.slot)
+                });
                 self.former.push(former);
                 self.next_slot += 1;
             }
@@ -228,6 +249,32 @@ impl Links {
             for former in &mut self.former {
                 former.has_successor = neighbours.iter().any(|far| far.node == former.far.node);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+
+    use super::*;
+
+    #[test]
+    fn a_link_that_is_renamed_again_and_again_answers_to_its_latest_ids() {
+        let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
+        let mut mesh = sample.mesh();
+        let node = mesh.node_named("x").unwrap();
+        let (mut links, mut ids) = (Links::new(node, &mesh, &[]), Vec::new());
+        for round in 0..2 * MAX_FORMER_IDS as u32 {
+            ids.push(mesh.neighbours(node)[0].link);
+            sample.draft.links.last_mut().unwrap().name += "x";
+            mesh = sample.draft.sign(Some(&mesh), &Sample::key("operator")).unwrap();
+            let (now, link) = (Time(0) + 2 * REOPEN * round, mesh.neighbours(node)[0].link);
+            links.follow(&mesh, now);
+            links.note_up(link, now);
+            let wanted = links.plan(now + REOPEN).wanted;
+            assert_eq!(wanted.len(), 1);
+            assert_eq!(wanted[&link].former_ids, ids[ids.len().saturating_sub(MAX_FORMER_IDS)..]);
         }
     }
 }
