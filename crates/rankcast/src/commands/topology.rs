@@ -64,7 +64,9 @@ pub fn run(args: Args) -> Result<()> {
             Ok(())
         }
         Args::Apply { file, apply } => block_on(async {
-            let mut session = Session::open(Desk::open(&file.topology)?, &apply).await?;
+            let desk = Desk::open(&file.topology)?;
+            desk.compile(desk.signed.as_ref())?;
+            let mut session = Session::open(desk, &apply).await?;
             let next = session.agree().await?;
             session.put_in_force(&next).await
         }),

@@ -59,7 +59,6 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub async fn open(desk: Desk, args: &'a ApplyArgs) -> Result<Self> {
-        desk.compile(desk.signed.as_ref())?;
         let mut node = match &args.via {
             Some(via) => args.tls.connect(via).await?,
             None => {
@@ -109,6 +108,7 @@ impl<'a> Session<'a> {
         self.desk.check_slips(&self.in_force, &next)?;
         self.check_reach(&next).await?;
         self.check_keepers(&next).await?;
+        self.check_removed(&next)?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
         changes::renewed(&self.in_force, &next)
@@ -224,6 +224,27 @@ impl<'a> Session<'a> {
                     node.name
                 );
             }
+        }
+        Ok(())
+    }
+
+    /// Removed nodes never get the version that removes them. So a source that goes with most of its keepers can go on
+    /// committing to them, and its publishers never move.
+    fn check_removed(&self, next: &Mesh) -> Result<()> {
+        let removed = |ids: &[NodeId]| {
+            let ids = ids.iter().filter(|id| !next.nodes.contains_key(id));
+            Vec::from_iter(ids.map(|&id| self.in_force.node_name(id)))
+        };
+        for (_, stream) in self.in_force.streams.iter().filter(|(id, _)| next.streams.contains_key(id)) {
+            let (sources, keepers) = (removed(&stream.sources), removed(&stream.keepers));
+            ensure!(
+                sources.is_empty() || keepers.len() <= stream.keepers.len() / 2,
+                "nothing was applied: removed nodes are not told, so {} could go on acknowledging batches that nobody \
+                 gets, with {}. Keep the source in topology.toml, linked to the new keepers, and remove it once it has \
+                 that version. Or, if it is gone for good, first apply a version that removes only the source",
+                sources.join(" or "),
+                keepers.join(", ")
+            );
         }
         Ok(())
     }

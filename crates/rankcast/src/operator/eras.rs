@@ -20,7 +20,10 @@ impl Desk {
     /// The era for an order to restart a log. Keepers that it has had in this era may be running beyond a split, and
     /// be given the next one there. So if the file has others, their keys choose a later one.
     pub fn next_era(&self, in_force: &Topology, stream: StreamId) -> Result<u16> {
-        let (era, file) = (in_force.streams[&stream].era, self.compile(self.signed.as_ref())?);
+        // The file may replace more keepers than it could without the order.
+        let (mut draft, name) = (self.draft()?, in_force.stream_name(stream).to_lowercase());
+        draft.streams.iter_mut().filter(|it| it.name.to_lowercase() == name).for_each(|it| it.era = u16::MAX);
+        let (era, file) = (in_force.streams[&stream].era, self.compile_draft(&draft, self.signed.as_ref())?);
         let present = keepers(if file.streams.contains_key(&stream) { &file } else { in_force }, stream);
         // A version that cannot be read may have had any.
         let earlier = self.history.newest_first().map(Result::ok);

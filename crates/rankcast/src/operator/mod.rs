@@ -96,8 +96,12 @@ impl Desk {
 
     /// Checks the file as the version after `previous`. Nobody has signed the result.
     pub fn compile(&self, previous: Option<&Mesh>) -> Result<Topology> {
+        self.compile_draft(&self.draft()?, previous)
+    }
+
+    fn compile_draft(&self, draft: &Draft, previous: Option<&Mesh>) -> Result<Topology> {
         let signer = previous.map_or(PublicKey([0; 32]), |previous| previous.signer);
-        let compiled = self.draft()?.compile(previous.map(|mesh| &***mesh), signer);
+        let compiled = draft.compile(previous.map(|mesh| &***mesh), signer);
         Ok(compiled.map_err(|mistake| mistake.locate(&self.text))?)
     }
 

@@ -15,6 +15,7 @@ mod outcomes;
 mod pipes;
 mod ports;
 mod reshaping;
+mod retiring;
 mod setup;
 mod silence;
 mod slips;

@@ -1,0 +1,16 @@
+# `log restart` refused, with advice that led back to itself
+
+Found by a tester, on real processes.
+
+**How it showed.** With two lost keepers replaced in `topology.toml`, `log restart` said to "restart the log". And an operator who had given up versions of their own for a colleague's
+was told to apply first, which said "Nothing changes". Either way the stream stayed halted.
+
+**Cause.** The file was checked before its era was raised. And the next version skips the numbers in `history/`, which an order may not do, while an unchanged file was never signed.
+
+**Fix.** `log restart` checks the file with that stream's era raised. `sign` and `apply` sign an unchanged file if `history/` has a higher number that was given up.
+
+**Options.** Letting the order skip numbers would have keepers ignore it. Using a number again could put two versions under it.
+
+**Cost.** One version with no changes, which needs the operator's key.
+
+**Tests.** `two_lost_keepers_are_replaced_by_one_order` in `rankcast/tests/cli/retiring.rs`, and `an_operator_who_has_given_up_their_own_versions_can_order_a_restart` in `slips.rs`.
