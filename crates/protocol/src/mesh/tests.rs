@@ -16,7 +16,10 @@ use super::{
     steer::Steer,
     watch::Watch,
 };
-use crate::{Input, Machine, Note, Output};
+use crate::{
+    Input, Machine, Note, Output,
+    status::{Standing, State},
+};
 
 const STREAM: StreamId = StreamId(0);
 const STEP_MS: u64 = 10;
@@ -199,4 +202,15 @@ fn a_starved_relay_says_so_only_when_it_is_charged() {
     let bytes = encode(&Message::Report(first_report(&child, withheld(link))));
     let answer = said(&mut relay, Input::Message { link, topic: Topic::Gossip, bytes }, 1500);
     assert_eq!(answer.map(|findings| findings.starved), Some(vec![STREAM]));
+}
+
+#[test]
+fn a_late_word_on_a_stream_that_the_node_has_left_is_not_passed_on() {
+    let mesh = Sample::new().stream("s", &["a"]).stream("t", &["a"]).mesh();
+    let mut source = MeshLane::new(&identity(&mesh, "s"));
+    let standing = Standing { state: State::Live, newest: 0, lag: 0 };
+    for stream in [STREAM, StreamId(1)] {
+        said(&mut source, Input::Note(Note::Standing(stream, standing)), 1000);
+    }
+    assert_eq!(Vec::from_iter(source.teller.streams.into_keys()), [STREAM]);
 }
