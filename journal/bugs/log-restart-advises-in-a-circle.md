@@ -9,6 +9,8 @@ was told to apply first, which said "Nothing changes". Either way the stream sta
 
 **Fix.** `log restart` checks the file with that stream's era raised. `sign` and `apply` sign an unchanged file if `history/` has a higher number that was given up.
 
+**A third way,** which the test met in 2 of 18 runs on two cores: a node answers `apply` just before it hands the new version out, so a command straight afterwards saw the old one. `apply` now waits for that.
+
 **Options.** Letting the order skip numbers would have keepers ignore it. Using a number again could put two versions under it.
 
 **Cost.** One version with no changes, which needs the operator's key.

@@ -21,6 +21,8 @@ use super::{Desk, MONITOR, changes, review};
 use crate::connect::TlsArgs;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Far longer than a busy node takes to pass a version between its threads.
+const HANDOUT_POLLS: usize = 25;
 
 #[derive(clap::Args)]
 pub struct ApplyArgs {
@@ -128,6 +130,13 @@ impl<'a> Session<'a> {
             // Saved first, so that this version's number is never signed over other contents.
             self.desk.save(next)?;
             self.node.apply_topology(encode(next.signed())).await?;
+            // The node answers a moment before it hands the version out, and the next command must not see the last.
+            for _ in 0..HANDOUT_POLLS {
+                if self.node.topology().await? != encode(self.in_force.signed()) {
+                    break;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
         }
         let (via, version) = (self.node.describe().await?, next.version);
         println!("Version {version} is in force at {}, and spreads from there.", via.node);

@@ -2,17 +2,15 @@
 
 use std::fs;
 
-use rustix::process::Signal;
-
 use crate::{
     grid::{Grid, eventually},
     reshaping::delete,
 };
 
 const ORDER: &str = "log restart north --yes --wait 0s";
-const SITE: &str = "source-1 keeper-1 keeper-2";
+const APPLY: &str = "topology apply --yes --all --wait 50s";
 
-/// Puts two keepers under new names in `topology.toml`, on a host of their own.
+/// Puts two keepers under new names in `topology.toml`.
 fn replace_two_keepers(grid: &Grid) {
     let mut draft = grid.read("topology.toml");
     for (old, new, port) in [("keeper-1", "fresh-1", 17401), ("keeper-2", "fresh-2", 17402)] {
@@ -28,11 +26,11 @@ fn replace_two_keepers(grid: &Grid) {
     grid.write("topology.toml", draft);
 }
 
-fn start_the_new_keepers(grid: &mut Grid) {
-    for keeper in ["fresh-1", "fresh-2"] {
-        fs::copy(grid.path("topology.signed"), grid.path(keeper).join("topology.signed")).unwrap();
+fn start_with_the_last_version(grid: &mut Grid, nodes: &str) {
+    for node in nodes.split(' ') {
+        fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
     }
-    grid.start("fresh-1 fresh-2");
+    grid.start(nodes);
 }
 
 fn remove_the_source(grid: &Grid) {
@@ -48,17 +46,19 @@ fn two_lost_keepers_are_replaced_by_one_order() {
     replace_two_keepers(&grid);
     grid.fails("topology apply --yes", "or restart the log");
     grid.ok(ORDER);
-    start_the_new_keepers(&mut grid);
-    grid.ok("topology apply --yes --all --wait 50s");
+    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
+    grid.ok(APPLY);
     grid.publish("b");
 }
 
-/// Orders a restart without two keepers that are frozen together with the source.
-fn give_up_a_frozen_site() -> Grid {
+/// Orders a restart without two keepers that run on with the source, out of the monitor's reach.
+fn give_up_a_site() -> Grid {
     let mut grid = Grid::running();
     grid.publish("a");
-    grid.ok("topology apply --yes --all --wait 50s");
-    signal_the_site(&grid, Signal::STOP);
+    for keeper in ["keeper-1", "keeper-2", "keeper-3"] {
+        eventually("it to count", || grid.ok(&format!("status {keeper} --json")).contains("\"live\""));
+    }
+    grid.kill("relay-1 relay-2");
     replace_two_keepers(&grid);
     grid.edit("topology.toml", "era = 0", "era = 1");
     let with_the_source = grid.read("topology.toml");
@@ -66,24 +66,19 @@ fn give_up_a_frozen_site() -> Grid {
     grid.fails(ORDER, "source-1 could go on acknowledging");
     grid.write("topology.toml", with_the_source);
     grid.ok(ORDER);
-    start_the_new_keepers(&mut grid);
-    eventually("a takeover", || grid.run("takeover standby-1", b"").status.success());
     grid
-}
-
-fn signal_the_site(grid: &Grid, signal: Signal) {
-    SITE.split(' ').for_each(|node| grid.node(node).signal(signal));
 }
 
 #[test]
 fn a_source_is_not_removed_together_with_keepers_that_it_could_go_on_with() {
-    let grid = give_up_a_frozen_site();
-    signal_the_site(&grid, Signal::CONT);
-    grid.ok("topology apply --yes --all --wait 50s");
+    let mut grid = give_up_a_site();
+    start_with_the_last_version(&mut grid, "relay-1 relay-2 fresh-1 fresh-2");
+    grid.ok(APPLY);
+    eventually("a takeover", || grid.run("takeover standby-1", b"").status.success());
     remove_the_source(&grid);
-    grid.ok("topology apply --yes --all --wait 50s");
-    let mut subscriber = grid.spawn("subscribe receiver-1 --from oldest --format lines");
+    grid.ok(APPLY);
     assert!(!grid.run("publish source-1 --id refused --timeout 2s", b"x").status.success());
+    let mut subscriber = grid.spawn("subscribe receiver-1 --from oldest --format lines");
     grid.publish("b");
     subscriber.prints("b");
 }
@@ -91,10 +86,13 @@ fn a_source_is_not_removed_together_with_keepers_that_it_could_go_on_with() {
 #[test]
 #[should_panic(expected = "known bug: a removed source acknowledges")]
 fn nor_does_one_go_on_that_is_removed_later_while_it_is_still_away() {
-    let grid = give_up_a_frozen_site();
+    let mut grid = give_up_a_site();
     remove_the_source(&grid);
-    grid.ok("topology apply --yes --all --wait 50s");
-    signal_the_site(&grid, Signal::CONT);
+    grid.ok("topology apply --yes --wait 0s");
+    // These are on the monitor's side too, so they have the version by the time that they meet the source.
+    grid.kill("keeper-3 standby-1");
+    start_with_the_last_version(&mut grid, "keeper-3 standby-1 relay-1 relay-2 fresh-1 fresh-2");
+    grid.ok(APPLY);
     let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
     assert!(!offer.status.success(), "known bug: a removed source acknowledges");
 }
