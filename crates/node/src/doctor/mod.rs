@@ -12,7 +12,7 @@ use crate::{
     Config, Error, Folder,
     certificate::Certificate,
     clock,
-    folder::{KEY, NEXT_KEY, PREVIOUS_KEY},
+    folder::{DATA, KEY, NEXT_KEY, PREVIOUS_KEY},
     sizing::Placement,
 };
 
@@ -123,8 +123,9 @@ fn certificate(certificate: &Certificate) -> Finding {
 fn foreign_files(folder: &Path) -> Option<Finding> {
     let owner = fs::metadata(folder).ok()?.uid();
     let is_closed = |file: fs::Metadata| owner != 0 && file.uid() != owner && file.mode() & 0o044 == 0;
-    let mut files = fs::read_dir(folder).ok()?.flatten();
-    let name = files.find(|file| file.metadata().is_ok_and(is_closed))?.file_name();
+    let mut files = [folder, &folder.join(DATA)].map(fs::read_dir).into_iter().flatten().flatten().flatten();
+    let path = files.find(|file| file.metadata().is_ok_and(is_closed))?.path();
+    let name = path.strip_prefix(folder).ok()?;
     let advice = format!("the folder's owner cannot read it. Run `chown -R {owner} {}`", folder.display());
     Some(finding(Verdict::Fault, name.display(), advice))
 }

@@ -118,6 +118,24 @@ fn keygen_follows_no_link_out_of_a_nodes_folder() {
 }
 
 #[test]
+fn the_doctor_finds_a_restored_log_that_only_root_can_read() {
+    let (grid, user) = (Grid::new(), Some(54_321));
+    let (folder, segment) = (grid.path("keeper-1"), grid.path("keeper-1/data/log-restored"));
+    fs::create_dir_all(folder.join("data")).unwrap();
+    let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+    // Only root can give a folder away.
+    if files.chain([folder.clone()]).any(|path| chown(path, user, user).is_err()) {
+        return;
+    }
+    let report = || String::from_utf8(grid.run("doctor keeper-1", b"").out).unwrap();
+    fs::write(&segment, "").unwrap();
+    fs::set_permissions(&segment, fs::Permissions::from_mode(0o600)).unwrap();
+    assert!(report().contains("the folder's owner cannot read it"));
+    chown(&segment, user, user).unwrap();
+    assert!(!report().contains("cannot read it"));
+}
+
+#[test]
 fn root_makes_a_nodes_keys_with_no_more_rights_than_its_user() {
     let (grid, user) = (Grid::empty(), 54_321);
     fs::create_dir(grid.path("ridge")).unwrap();

@@ -1,0 +1,13 @@
+# `doctor` passed a keeper that could not read its restored log
+
+Found by a tester, on real processes.
+
+**How it showed.** Root copied a backup's segments into `data/`. `doctor` found nothing, and the keeper then stayed out with `disk_unusable`.
+
+**Cause.** The check for files that the folder's owner cannot read did not look in `data/`.
+
+**Fix.** It looks there too. No other option was tried.
+
+**Cost.** One `stat` for each file.
+
+**Test.** `the_doctor_finds_a_restored_log_that_only_root_can_read`, in `rankcast/tests/cli/setup.rs`. It checks nothing unless root runs it.
