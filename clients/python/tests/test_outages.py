@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import RANKCAST, Mesh
@@ -13,12 +14,15 @@ from conftest import RANKCAST, Mesh
 from rankcast import (
     Batch,
     Begin,
+    Client,
     Error,
     Gap,
+    NotSent,
     Now,
     Oldest,
     Position,
     Publisher,
+    Refused,
     Start,
     State,
     StateChange,
@@ -271,3 +275,51 @@ def test_a_position_from_now_or_after_a_gap_has_a_history(mesh: Mesh) -> None:
     subprocess.run([RANKCAST, "log", "restart", "north", "--topology", mesh.root, "--yes"], check=True)
     after_gap = position(after, Gap)
     assert after_gap.last and after_gap.last[0] == after_gap.next - 1
+
+
+def test_no_job_resumes_under_a_temporary_id_that_the_log_has_forgotten(mesh: Mesh) -> None:
+    def run(id: str) -> None:
+        with Publisher(id, [mesh / "source-1"]) as publisher:
+            publisher.send(b"a").result()
+
+    run("tmp~job")
+    with Publisher("tmp~job", [mesh / "source-1"]) as publisher:
+        assert publisher.skip_sent([b"a", b"b"]) == [b"b"]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(run, (f"tmp~{other}" for other in range(1024))))
+    with Publisher("tmp~job", [mesh / "source-1"]) as publisher, pytest.raises(Refused, match="forgotten"):
+        publisher.skip_sent([b"a", b"b"])
+    with Client(mesh / "source-1") as source, pytest.raises(Refused, match="forgotten"):
+        source.last_request("tmp~job")
+    with Publisher("lasting", [mesh / "source-1"]) as publisher:
+        assert publisher.skip_sent([b"a"]) == [b"a"]
+
+
+@two_streams
+def test_a_source_that_was_moved_does_not_deny_what_it_sent_on_its_former_stream(mesh: Mesh) -> None:
+    send(mesh, "source-1", b"north")
+    send(mesh, "source-2", b"south")
+    with Publisher("dispatch", [mesh / "source-1"]) as publisher:
+        publisher.send(b"command").result()
+    subprocess.run([RANKCAST, "takeover", mesh / "standby-1"], check=True)
+    draft = (mesh / "topology.toml").read_text().replace('["source-1", "standby-1"]', '["standby-1"]')
+    draft = draft.replace('["source-2", "standby-2"]', '["source-2", "standby-2", "source-1"]')
+    for keeper in 1, 2, 3:
+        draft = draft.replace(f'"source-1", "keeper-{keeper}"', f'"source-1", "keeper-{keeper + 3}"')
+    (mesh / "topology.toml").write_text(draft.replace("source-1-keeper-", "moved-"))
+    apply = [RANKCAST, "topology", "apply", "--yes", "--all", "--wait", "50s"]
+    subprocess.run(apply, cwd=mesh.root, check=True)
+    subprocess.run([RANKCAST, "takeover", mesh / "source-1"], check=True)
+
+    with Client(mesh / "source-1") as moved, Client(mesh / "standby-1") as stayed:
+        with pytest.raises(Unknown, match="name the stream"):
+            moved.outcome("dispatch", 1)
+        with pytest.raises(Refused, match="sends stream south"):
+            moved.outcome("dispatch", 1, stream="north")
+        with pytest.raises(Refused, match="sends stream south"):
+            moved.last_request("dispatch", stream="north")
+        with pytest.raises(NotSent):
+            moved.outcome("dispatch", 1, stream="south")
+        assert stayed.outcome("dispatch", 1) == 2
+        with pytest.raises(NotSent):
+            stayed.outcome("dispatch", 2)

@@ -11,6 +11,7 @@ use crate::{
     Endpoint, Error,
     endpoint::TO_NOTICE,
     proto::{self, outcome, rankcast_client::RankcastClient},
+    transport::TEMPORARY_PUBLISHER,
 };
 
 /// The status of a mesh of many thousands of nodes fits in this.
@@ -57,6 +58,17 @@ impl From<proto::Outcome> for Outcome {
     }
 }
 
+/// A temporary id that the log has forgotten looks new. The source itself refuses a lasting one.
+pub(crate) fn check_not_forgotten(id: &str, forgotten_below: u64) -> Result<(), Error> {
+    if id.starts_with(TEMPORARY_PUBLISHER) && forgotten_below > 0 {
+        return Err(Error::Refused(format!(
+            "the log may have forgotten what the temporary id {id:?} has sent; check that, and send the rest \
+             under a lasting id"
+        )));
+    }
+    Ok(())
+}
+
 impl Client {
     /// Connects, with no retry.
     pub async fn connect(endpoint: &Endpoint) -> Result<Self, Error> {
@@ -91,8 +103,9 @@ impl Client {
 
     /// A publisher's highest committed request number, or 0. The source ends its call first, and it opens another.
     pub async fn last_request(&mut self, stream: &str, publisher: &str) -> Result<u64, Error> {
-        let publisher = proto::Publisher { stream: stream.into(), id: publisher.into() };
-        Ok(self.0.get_last_request(publisher).await?.into_inner().request)
+        let name = proto::Publisher { stream: stream.into(), id: publisher.into() };
+        let last = self.0.get_last_request(name).await?.into_inner();
+        check_not_forgotten(publisher, last.forgotten_below).map(|()| last.request)
     }
 
     /// Checks that these are all the batches that a publisher has committed.

@@ -16,7 +16,7 @@ use tonic::{Status, Streaming};
 use crate::{
     bundle::bundled,
     connection::Connection,
-    lanes::{ask, failure, own_stream, submit},
+    lanes::{ask, failure, has_left_another, own_stream, submit},
     progress::{Owed, Replies, with_progress},
     sessions::{Session, Sessions},
 };
@@ -49,8 +49,13 @@ pub async fn open(
     let offers = offers.inspect_ok(move |offers| asked.asked(offers.len()));
     let (offers, reading) =
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
-    let session = sessions.enter(&publisher.id, &open, connection, reading)?;
-    let replies = answer(publisher, session, offers);
+    let session = sessions.enter(&publisher.id, &open, connection, reading);
+    let replies = async move {
+        match session {
+            Ok(session) => answer(publisher, session, offers).await,
+            Err(rival) => Err(rival.refusal(&publisher.id, publisher.numbering().await?.epoch)),
+        }
+    };
     let replies = if open.progress { stream::once(replies).try_flatten().boxed() } else { replies.await? };
     let patience = open.patience_ms.map(|ms| Duration::from_millis(ms.into()));
     Ok(if open.clock || open.progress {
@@ -69,6 +74,7 @@ async fn answer(
     let (node, entered) = (publisher.node.clone(), Arc::clone(&session));
     let offers = offers.map(move |offer: Result<_, Status>| entered.admit(offer?));
     let numbering = publisher.numbering().await?;
+    let _ = session.opened.set(numbering);
     let check_date = date_check(node.clone());
     let opened = proto::PublishReply {
         opened: Some(last_request(numbering)),
@@ -137,6 +143,8 @@ pub struct Publisher {
     node: Handle,
     lane: Lane,
     pub id: String,
+    /// The caller named no stream, and may mean one that this source has left.
+    is_ambiguous: bool,
 }
 
 impl Publisher {
@@ -146,7 +154,9 @@ impl Publisher {
                 format!("a publisher's id has 1 to {MAX_PUBLISHER_BYTES} bytes, and this has {}", id.len());
             return Err(Status::invalid_argument(problem));
         }
-        Ok(Self { node: node.clone(), lane: Lane::Stream(own_stream(node, &stream)?), id })
+        let own = own_stream(node, &stream)?;
+        let is_ambiguous = stream.is_empty() && has_left_another(node, own);
+        Ok(Self { node: node.clone(), lane: Lane::Stream(own), id, is_ambiguous })
     }
 
     pub async fn last_request(&self) -> Result<proto::LastRequest, Status> {
@@ -165,6 +175,11 @@ impl Publisher {
     pub async fn outcome(&self, request: u64) -> Result<proto::Outcome, Status> {
         let publisher = self.id.clone();
         match ask(&self.node, self.lane, |ticket| Request::Outcome { ticket, publisher, request }).await? {
+            Answer::Outcome(Outcome::NotSent { retry: true, .. }) if self.is_ambiguous => {
+                let reason =
+                    "it is not in this log, but the source has sent another stream before; name the stream";
+                Ok(to_proto(request, Outcome::Unknown { reason: reason.into() }))
+            }
             Answer::Outcome(outcome) => Ok(to_proto(request, outcome)),
             other => Err(failure(other)),
         }

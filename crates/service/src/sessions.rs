@@ -11,7 +11,7 @@ use std::{
 use futures_util::stream::AbortHandle;
 use rankcast_client::proto;
 use rankcast_node::now;
-use rankcast_wire::Time;
+use rankcast_wire::{Epoch, Time, api::Numbering};
 use tokio::time::sleep_until;
 use tonic::Status;
 
@@ -33,6 +33,8 @@ pub struct Session {
     reading: AbortHandle,
     connection: Connection,
     stage: Mutex<Stage>,
+    /// Where its publisher stood when it opened.
+    pub opened: OnceLock<Numbering>,
     /// Why the source ended it.
     pub ended: OnceLock<Status>,
 }
@@ -43,6 +45,33 @@ enum Stage {
     /// It was left open by a check at this time, which may or may not have been its own program's.
     Spared(Time),
     Offering,
+}
+
+/// Another program's call, which has kept out a publisher that returns.
+pub struct Rival {
+    session: Weak<Session>,
+    returns_after: u64,
+}
+
+impl Rival {
+    /// What to tell that publisher, once this source has shown that it is the writer in `epoch`. Idle calls stay
+    /// open at a former writer, so there the rival may be the program that was replaced.
+    pub fn refusal(self, id: &str, epoch: Epoch) -> Status {
+        if let Some(rival) = self.session.upgrade()
+            && let Some(opened) = rival.opened.get()
+        {
+            if opened.epoch >= epoch || opened.last >= self.returns_after {
+                return shared_id(id);
+            }
+            // The publisher has seen more committed since, so both must show that anew.
+            rival.end(Status::unavailable("the source has become the writer anew"));
+        }
+        Status::unavailable("another call of this publisher was in the way")
+    }
+}
+
+fn shared_id(id: &str) -> Status {
+    Status::aborted(format!("another program began to publish as {id:?}; give each its own id"))
 }
 
 impl Session {
@@ -79,18 +108,16 @@ impl Sessions {
         open: &proto::Open,
         connection: Connection,
         reading: AbortHandle,
-    ) -> Result<Arc<Session>, Status> {
+    ) -> Result<Arc<Session>, Rival> {
         let mut sessions = lock(&self.open);
         sessions.retain(|_, session| session.strong_count() > 0);
         if let Some(earlier) = sessions.get(id).and_then(Weak::upgrade) {
-            let shared =
-                Status::aborted(format!("another program began to publish as {id:?}; give each its own id"));
             if earlier.instance == open.instance {
                 earlier.end(Status::unavailable("the publisher opened another call"));
-            } else if open.returns_after.is_some_and(|committed| committed <= earlier.rank) {
-                return Err(shared);
+            } else if let Some(returns_after) = open.returns_after.filter(|&seen| seen <= earlier.rank) {
+                return Err(Rival { session: Arc::downgrade(&earlier), returns_after });
             } else {
-                earlier.end(shared);
+                earlier.end(shared_id(id));
             }
         }
         let (instance, rank) = (open.instance, open.returns_after.unwrap_or(u64::MAX));
@@ -100,6 +127,7 @@ impl Sessions {
             reading,
             connection,
             stage: Mutex::new(Stage::Opened),
+            opened: OnceLock::new(),
             ended: OnceLock::new(),
         });
         sessions.insert(id.into(), Arc::downgrade(&session));

@@ -6,7 +6,7 @@ from typing import Any, Self
 
 from . import rankcast_pb2 as pb
 from ._endpoint import Connection, Endpoint
-from ._errors import NotSent, Unknown
+from ._errors import NotSent, Refused, Unknown
 
 
 @dataclass(frozen=True)
@@ -32,15 +32,20 @@ class Client:
         node = self._connection.call("Describe", pb.DescribeRequest(), pb.Description, self._timeout)
         return Description(node.deployment, node.node, node.role, tuple(node.streams), node.topology_version)
 
-    def outcome(self, publisher: str, request: int) -> int | None:
-        """What a request's receipt would give: its number, `NotSent` or `Unknown`. It sends nothing."""
-        query = pb.OutcomeRequest(publisher=pb.Publisher(id=publisher), request=request)
+    def outcome(self, publisher: str, request: int, *, stream: str = "") -> int | None:
+        """What a request's receipt would give: its number, `NotSent` or `Unknown`. It sends nothing.
+
+        A source that no longer sends `stream` refuses. By default it is the one that the source sends now.
+        """
+        query = pb.OutcomeRequest(publisher=pb.Publisher(stream=stream, id=publisher), request=request)
         return read_outcome(self._connection.call("GetOutcome", query, pb.Outcome, self._timeout))
 
-    def last_request(self, publisher: str) -> int:
-        """A publisher's highest committed request number, or 0."""
-        query = pb.Publisher(id=publisher)
-        return self._connection.call("GetLastRequest", query, pb.LastRequest, self._timeout).request
+    def last_request(self, publisher: str, *, stream: str = "") -> int:
+        """A publisher's highest committed request number, or 0. `stream` is as for `outcome`."""
+        query = pb.Publisher(stream=stream, id=publisher)
+        last = self._connection.call("GetLastRequest", query, pb.LastRequest, self._timeout)
+        check_not_forgotten(publisher, last)
+        return last.request
 
     def takeover(self) -> int:
         """Makes this source its stream's only writer, and returns its epoch."""
@@ -61,6 +66,15 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def check_not_forgotten(id: str, last: pb.LastRequest) -> None:
+    """A temporary id that the log has forgotten looks new. The source itself refuses a lasting one."""
+    if id.startswith("tmp~") and last.forgotten_below:
+        raise Refused(
+            f"the log may have forgotten what the temporary id {id!r} has sent; "
+            "check that, and send the rest under a lasting id"
+        )
 
 
 def read_outcome(outcome: pb.Outcome) -> int | None:

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from . import rankcast_pb2 as pb
-from ._client import read_outcome
+from ._client import check_not_forgotten, read_outcome
 from ._clock import PeerClock, clock_us
 from ._endpoint import TO_NOTICE_MS, Connection, Endpoint, Owner, Rotation
 from ._errors import NotSent, Refused, Unavailable, Unknown, unexpected
@@ -194,7 +194,8 @@ class Publisher:
             raise
 
     def _start(self) -> None:
-        self._call, self._last_request = self._open()
+        self._call, self._first_opened = self._open()
+        self._last_request = self._first_opened.request
         self._failing, self._warned = None, False
         self._highest_offered = self._opening.returns_after = self._last_request
         self._driver = threading.Thread(
@@ -214,6 +215,7 @@ class Publisher:
         It raises `Refused` unless `batches` start with exactly those. Call it before any `send`.
         """
         self._owner.check_threads()
+        check_not_forgotten(self._opening.publisher.id, self._first_opened)
         sent, publisher, instance = (
             batches[: self._last_request],
             self._opening.publisher,
@@ -289,7 +291,7 @@ class Publisher:
         self._highest_offered = max(self._highest_offered, pending.receipt.request)
         call.send(pending)
 
-    def _open(self) -> tuple[_Call, int]:
+    def _open(self) -> tuple[_Call, pb.LastRequest]:
         """Tries the sources in turn until one is the writer, and learns where the numbering stands."""
         while True:
             try:
@@ -307,7 +309,7 @@ class Publisher:
                     opened = self._opened(call)
                     self._check_remembered(opened)
                     on_failure.pop_all()
-                    return call, opened.request
+                    return call, opened
             except Unavailable as error:
                 self._back_off(error)
 
@@ -373,12 +375,12 @@ class Publisher:
 
     def _run(self, call: _Call) -> None:
         # Where the numbering stands, until a new call has been checked against it.
-        reopened: int | None = None
+        reopened: pb.LastRequest | None = None
         try:
             while True:
                 try:
                     if reopened is not None:
-                        last_request, reopened = reopened, None
+                        last_request, reopened = reopened.request, None
                         self._probe(call, last_request)
                         self._repeat(call, last_request)
                         self._resume(call)

@@ -16,7 +16,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_stream::{Stream, StreamExt};
 
 use self::driver::Driver;
-use crate::{Client, Endpoint, Error, clock, endpoint::Rotation, proto, transport::TEMPORARY_PUBLISHER};
+use crate::{
+    Client, Endpoint, Error, client::check_not_forgotten, clock, endpoint::Rotation, proto,
+    transport::TEMPORARY_PUBLISHER,
+};
 
 /// The largest batch.
 pub const MAX_BATCH_BYTES: usize = 49_152;
@@ -28,6 +31,8 @@ pub struct PublisherBuilder {
     publisher: proto::Publisher,
     window: usize,
     give_up_after: Duration,
+    /// The id was made up for this publisher, so it has sent nothing.
+    is_new: bool,
 }
 
 impl PublisherBuilder {
@@ -59,10 +64,11 @@ impl PublisherBuilder {
         let mut driver = Driver::new(self.sources, self.publisher, self.give_up_after, offers);
         let call = driver.open().await?;
         let (last_request, source) = (call.opened.request, driver.sources.current()?.clone());
+        let forgotten_below = if self.is_new { 0 } else { call.opened.forgotten_below };
         let (name, instance) = (driver.publisher.clone(), driver.instance);
         tokio::spawn(driver.run(call, Arc::clone(&ended)));
         let window = Arc::new(Semaphore::new(self.window));
-        Ok(Publisher { queue, window, last_request, ended, source, name, instance })
+        Ok(Publisher { queue, window, last_request, forgotten_below, ended, source, name, instance })
     }
 }
 
@@ -75,6 +81,8 @@ pub struct Publisher {
     queue: mpsc::UnboundedSender<Pending>,
     window: Arc<Semaphore>,
     last_request: u64,
+    /// When it opened, `last_request` may have left out batches with lower numbers in the stream.
+    forgotten_below: u64,
     /// Why the driver stopped.
     ended: Arc<OnceLock<String>>,
     /// Where it opened, and as whom.
@@ -103,17 +111,20 @@ impl Publisher {
             publisher: proto::Publisher { stream: String::new(), id: id.into() },
             window: 256,
             give_up_after: Duration::from_secs(30),
+            is_new: false,
         }
     }
 
     /// Like [`builder`](Self::builder), with an id of its own that no later run can resume.
     pub fn temporary(sources: impl IntoIterator<Item = Endpoint>) -> PublisherBuilder {
-        Self::builder(format!("{TEMPORARY_PUBLISHER}{:016x}", random()), sources)
+        let id = format!("{TEMPORARY_PUBLISHER}{:016x}", random());
+        PublisherBuilder { is_new: true, ..Self::builder(id, sources) }
     }
 
     /// Takes from the start of `batches` those that this id has committed, so that a restarted program
     /// can send the rest. It fails unless they are exactly those. Call it before any `send`.
     pub async fn skip_sent(&self, batches: impl Stream<Item = Bytes>) -> Result<(), Error> {
+        check_not_forgotten(self.id(), self.forgotten_below)?;
         if self.last_request == 0 {
             return Ok(());
         }

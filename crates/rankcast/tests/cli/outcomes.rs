@@ -470,3 +470,66 @@ async fn a_publisher_that_returns_leaves_its_replacement_alone() {
         assert_eq!(new.send("new".into(), None).await.unwrap().await.unwrap().seq, Some(sent + 1));
     }
 }
+
+async fn commit(publisher: &mut Publisher) {
+    publisher.send("command".into(), None).await.unwrap().await.unwrap();
+}
+
+/// A program that lies idle at source-1, and the one that has replaced it at the standby.
+async fn replaced(grid: &Grid) -> [Publisher; 2] {
+    let old = open(grid, "source-1").await;
+    grid.ok("takeover standby-1");
+    let new = Publisher::builder("shared", grid.endpoints(["standby-1", "source-1"]));
+    [old, new.give_up_after(PATIENCE).open().await.unwrap()]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_that_lies_idle_at_the_former_writer() {
+    for sent in [0, 1] {
+        let mut grid = Grid::running();
+        let [_old, mut new] = replaced(&grid).await;
+        for _ in 0..sent {
+            commit(&mut new).await;
+        }
+        // It tries source-1 next.
+        grid.kill("standby-1");
+        grid.start("standby-1");
+        commit(&mut new).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn even_if_a_restart_of_the_log_makes_that_the_writer_again() {
+    let mut grid = Grid::running();
+    let [_old, mut new] = replaced(&grid).await;
+    commit(&mut new).await;
+    let keepers = "keeper-1 keeper-2 keeper-3";
+    grid.kill(&format!("{keepers} standby-1"));
+    keepers.split(' ').for_each(|keeper| fs::remove_dir_all(grid.path(keeper).join("data")).unwrap());
+    grid.start(keepers);
+    grid.ok("log restart north --yes --wait 2s");
+    grid.pipe("publish source-1 --timeout 50s", b"other");
+    commit(&mut new).await;
+}
+
+#[tokio::test]
+async fn a_job_does_not_resume_under_a_temporary_id_that_the_log_has_forgotten() {
+    let grid = Grid::running();
+    let resume = "publish source-1 --format lines --timeout 50s --id tmp~job --resume";
+    grid.pipe(resume, b"a\n");
+    assert_eq!(grid.pipe(resume, b"a\nb\n"), b"committed 2\n");
+    let temporary = async || {
+        Publisher::temporary(grid.endpoints(["source-1"])).give_up_after(PATIENCE).open().await.unwrap()
+    };
+    let others = futures_util::stream::iter(0..1024);
+    futures_util::StreamExt::for_each_concurrent(others, 32, async |_| commit(&mut temporary().await).await)
+        .await;
+
+    let run = grid.run(resume, b"a\nb\nc\n");
+    assert!(run.status.code() == Some(1) && run.err.contains("nothing was sent"), "{}", run.err);
+    let last = client(&grid).await.last_request("", "tmp~job").await;
+    assert!(matches!(last, Err(rankcast_client::Error::Refused(_))), "{last:?}");
+    // These have certainly sent nothing.
+    temporary().await.skip_sent(tokio_stream::empty()).await.unwrap();
+    grid.pipe("publish source-1 --timeout 50s --id lasting --resume", b"a");
+}
