@@ -340,6 +340,7 @@ mod tests {
             publisher,
             request: 1,
             resumes: false,
+            repeats: false,
             epoch: None,
             valid_for_ms: None,
             made: None,

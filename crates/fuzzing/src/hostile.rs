@@ -194,6 +194,7 @@ impl Siege {
             publisher: "p".into(),
             request,
             resumes: false,
+            repeats: false,
             epoch: None,
             made: None,
             valid_for_ms: None,

@@ -1,5 +1,7 @@
 //! The service's calls: each asks a lane. Their grants have been checked by then.
 
+use std::sync::Arc;
+
 use futures_util::stream::BoxStream;
 use rankcast_client::proto::{self, outcome, rankcast_server::Rankcast};
 use rankcast_node::Handle;
@@ -23,12 +25,12 @@ type Reply<T> = Result<Response<T>, Status>;
 
 pub struct Calls {
     node: Handle,
-    sessions: Sessions,
+    sessions: Arc<Sessions>,
 }
 
 impl Calls {
     pub fn new(node: Handle, connections: Connections) -> Self {
-        Self { node, sessions: Sessions::new(connections) }
+        Self { node, sessions: Arc::new(Sessions::new(connections)) }
     }
 }
 
@@ -100,9 +102,12 @@ impl Rankcast for Calls {
         let operator = caller(&request)?;
         let lane = Lane::Stream(own_stream(&self.node, &request.get_ref().stream)?);
         self.node.log("operator", format!("takeover ordered by {operator}"));
-        self.sessions.end_for_takeover(&Connection::of(&request)?);
+        self.sessions.begin_takeover(Connection::of(&request)?);
         match ask(&self.node, lane, |ticket| api::Request::Takeover { ticket }).await? {
-            Answer::TookOver(epoch) => Ok(Response::new(proto::TakeoverReply { epoch })),
+            Answer::TookOver(epoch) => {
+                self.sessions.finish_takeover();
+                Ok(Response::new(proto::TakeoverReply { epoch }))
+            }
             other => Err(failure(other)),
         }
     }

@@ -6,8 +6,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use rankcast_client::proto::{self, outcome};
 use rankcast_node::{Handle, now};
 use rankcast_wire::{
-    Counter, Epoch, Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER,
-    Time,
+    Counter, Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
     batch_hash, loaded_gap,
 };
@@ -34,7 +33,7 @@ const BUNDLES_A_FLIGHT: u32 = 4;
 
 pub async fn open(
     node: &Handle,
-    sessions: &Sessions,
+    sessions: &Arc<Sessions>,
     connection: Connection,
     mut requests: Streaming<proto::PublishRequest>,
 ) -> Result<Replies, Status> {
@@ -50,9 +49,10 @@ pub async fn open(
     let (offers, reading) =
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
     let session = sessions.enter(&publisher.id, &open, connection, reading);
+    let sessions = Arc::clone(sessions);
     let replies = async move {
         match session {
-            Ok(session) => answer(publisher, session, offers).await,
+            Ok(session) => answer(publisher, &sessions, session, offers).await,
             Err(rival) => Err(rival.refusal(&publisher.id, publisher.numbering().await?.epoch)),
         }
     };
@@ -68,12 +68,20 @@ pub async fn open(
 /// Finds where the publisher's numbering stands, and returns that and the outcomes of its offers.
 async fn answer(
     publisher: Publisher,
+    sessions: &Sessions,
     session: Arc<Session>,
     offers: impl Stream<Item = Result<proto::Offer, Status>> + Send + 'static,
 ) -> Result<Replies, Status> {
     let (node, entered) = (publisher.node.clone(), Arc::clone(&session));
     let offers = offers.map(move |offer: Result<_, Status>| entered.admit(offer?));
     let numbering = publisher.numbering().await?;
+    if session.ended.get().is_none() {
+        sessions.finish_takeover();
+    }
+    // A program that was told of an opening would reconnect as one that returns, and might yield to the one it replaces.
+    if let Some(why) = session.ended.get() {
+        return Err(why.clone());
+    }
     let _ = session.opened.set(numbering);
     let check_date = date_check(node.clone());
     let opened = proto::PublishReply {
@@ -84,7 +92,7 @@ async fn answer(
 
     let offers = offers.map(move |offer| offer.and_then(&check_date));
     let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
-        let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering.epoch));
+        let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering));
         async { Ok(outcome?.await) }
     });
     let replies = bundled(outcomes.buffered(MAX_OUTSTANDING))
@@ -186,18 +194,26 @@ impl Publisher {
     }
 
     /// Hands a batch to the source at once, and resolves to its outcome. A call's first offer
-    /// `resumes`: it is the oldest that the publisher has left. The call opened in `epoch`.
+    /// `resumes`: it is the oldest that the publisher has left. The call `opened` with that numbering.
     fn offer(
         &self,
         offer: proto::Offer,
         resumes: bool,
-        epoch: Epoch,
+        opened: Numbering,
     ) -> impl Future<Output = proto::Outcome> + use<> {
         let proto::Offer { request, payload, valid_for_ms, made_us } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
-            let (epoch, made) = (Some(epoch), Some(made_us.map_or_else(now, Time)));
-            let publish =
-                Publish { publisher: self.id.clone(), request, resumes, epoch, valid_for_ms, made, payload };
+            let (epoch, made) = (Some(opened.epoch), Some(made_us.map_or_else(now, Time)));
+            let publish = Publish {
+                publisher: self.id.clone(),
+                request,
+                resumes,
+                repeats: request <= opened.last,
+                epoch,
+                valid_for_ms,
+                made,
+                payload,
+            };
             submit(&self.node, self.lane, |ticket| Request::Publish { ticket, publish })
                 .map_err(|cause| Outcome::NotSent { reason: cause.to_string(), retry: true })
         });

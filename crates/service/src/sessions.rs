@@ -23,6 +23,8 @@ use crate::{
 pub struct Sessions {
     open: Mutex<BTreeMap<String, Weak<Session>>>,
     connections: Connections,
+    /// Who ordered a takeover, until this source has been seen to be the writer.
+    taking_over: Mutex<Option<Connection>>,
     pub respites: Respites,
 }
 
@@ -98,7 +100,12 @@ impl Session {
 
 impl Sessions {
     pub fn new(connections: Connections) -> Self {
-        Self { open: Mutex::default(), connections, respites: Respites::default() }
+        Self {
+            open: Mutex::default(),
+            connections,
+            taking_over: Mutex::default(),
+            respites: Respites::default(),
+        }
     }
 
     /// Makes a call its publisher's only one, unless it is the return of a program that has been replaced.
@@ -164,8 +171,22 @@ impl Sessions {
         }
     }
 
+    pub fn begin_takeover(&self, asker: Connection) {
+        self.end_for_takeover(lock(&self.taking_over).insert(asker));
+    }
+
+    /// To be called when this source shows that it is the writer. The former one went on answering after the order,
+    /// and an order may succeed after its caller has given up.
+    pub fn finish_takeover(&self) {
+        // No other call may get past this until it has been ended.
+        let mut taking_over = lock(&self.taking_over);
+        if let Some(asker) = taking_over.take() {
+            self.end_for_takeover(&asker);
+        }
+    }
+
     /// Ends every call. While another source was the writer, it may have answered for them, or lent their ids.
-    pub fn end_for_takeover(&self, asker: &Connection) {
+    fn end_for_takeover(&self, asker: &Connection) {
         self.connections.bar(None, asker);
         for session in std::mem::take(&mut *lock(&self.open)).values().filter_map(Weak::upgrade) {
             session.end(Status::unavailable("the source is taking the stream over"));

@@ -47,6 +47,9 @@ pub struct Publish {
     /// The publisher will offer no earlier request. That lets it go on where the log has forgotten
     /// its last ones, as after a restart of the log.
     pub resumes: bool,
+    /// The [`Numbering`] which the publisher goes by has this request, so it gets no new number, even if the log has
+    /// forgotten the publisher since.
+    pub repeats: bool,
     /// That of the [`Numbering`] which the publisher goes by. In any other the batch is not sent: another writer may
     /// have said so since, or given its number to another batch.
     pub epoch: Option<Epoch>,

@@ -384,6 +384,7 @@ impl Net {
                 publisher: "test".into(),
                 request,
                 resumes: false,
+                repeats: false,
                 epoch: None,
                 made: None,
                 valid_for_ms: None,

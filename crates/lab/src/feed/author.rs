@@ -92,6 +92,7 @@ impl Author {
                 publisher: PUBLISHER.into(),
                 request,
                 resumes: false,
+                repeats: false,
                 epoch: None,
                 made: None,
                 valid_for_ms,

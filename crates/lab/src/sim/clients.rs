@@ -165,6 +165,7 @@ impl Clients {
                 publisher: PUBLISHER.into(),
                 request: due.request,
                 resumes: false,
+                repeats: false,
                 epoch: None,
                 made: None,
                 valid_for_ms,

@@ -23,7 +23,7 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a client asked.
 pub enum Ask {
-    Publish { batch: Hashed, resumes: bool, epoch: Option<Epoch>, made: Option<Time> },
+    Publish { batch: Hashed, resumes: bool, repeats: bool, epoch: Option<Epoch>, made: Option<Time> },
     Outcome { publisher: String, request: u64 },
     LastRequest(String),
 }
@@ -39,8 +39,8 @@ impl Ask {
         } else if publish.request == 0 {
             Err("the request number is 0; a publisher numbers its requests from 1".into())
         } else {
-            let Publish { resumes, epoch, made, .. } = publish;
-            Ok(Self::Publish { resumes, epoch, made, batch: Hashed::new(publish) })
+            let Publish { resumes, repeats, epoch, made, .. } = publish;
+            Ok(Self::Publish { resumes, repeats, epoch, made, batch: Hashed::new(publish) })
         }
     }
 
@@ -150,7 +150,7 @@ impl Intake {
                 let reason = "the source has become the writer anew since this call was opened; open another";
                 (not_sent(reason.into(), true), 0, Taken::Nothing)
             }
-            Ask::Publish { batch, resumes, made, .. } => {
+            Ask::Publish { batch, resumes, repeats, made, .. } => {
                 let receipt = Receipt::of(batch.info());
                 let too_large = || Some((not_sent(admission.refusal(batch.info().len, now)?, true), 0));
                 match objection(register, &receipt, resumes, oldest).or_else(too_large) {
@@ -158,6 +158,10 @@ impl Intake {
                         (committed(seq), next, Taken::Repeat(seq))
                     }
                     Some((answer, next)) => (answer, next, Taken::Nothing),
+                    None if repeats => {
+                        let reason = "the log has forgotten this publisher since the call was opened";
+                        (unknown(reason.into()), 0, Taken::Nothing)
+                    }
                     None => {
                         let (seq, made) = (register.number(receipt), made.unwrap_or(arrived).min(arrived));
                         (committed(Some(seq)), all + 1, Taken::Batch(Numbered { batch, seq, made }, arrived))

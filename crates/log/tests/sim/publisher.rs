@@ -18,6 +18,7 @@ pub fn publish(publisher: &str, request: u64) -> Publish {
         publisher: publisher.into(),
         request,
         resumes: false,
+        repeats: false,
         epoch: None,
         made: None,
         valid_for_ms: None,

@@ -84,6 +84,7 @@ impl Machine for StandIn {
                     publisher,
                     request: 1,
                     resumes: false,
+                    repeats: false,
                     epoch: None,
                     made: None,
                     valid_for_ms: None,

@@ -21,7 +21,7 @@ use tokio::{
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Code, Status, Streaming, transport::Channel};
 
-use crate::grid::{Grid, PATIENCE, noise};
+use crate::grid::{Grid, PATIENCE, eventually, noise};
 
 /// A connection for plain gRPC.
 pub async fn channel(grid: &Grid, socket: &str) -> Channel {
@@ -512,24 +512,83 @@ async fn even_if_a_restart_of_the_log_makes_that_the_writer_again() {
     commit(&mut new).await;
 }
 
+async fn temporary(grid: &Grid) -> Publisher {
+    Publisher::temporary(grid.endpoints(["source-1"])).give_up_after(PATIENCE).open().await.unwrap()
+}
+
+async fn displace_temporary_ids(grid: &Grid) {
+    let run = async |_| commit(&mut temporary(grid).await).await;
+    futures_util::StreamExt::for_each_concurrent(futures_util::stream::iter(0..1024), 32, run).await;
+}
+
+#[tokio::test]
+async fn a_retry_is_not_sent_again_if_its_id_is_forgotten_after_its_call_opened() {
+    let grid = Grid::running();
+    let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    let mut calls = Vec::new();
+    for last in [1, 2] {
+        let id = format!("tmp~{last}");
+        grid.pipe(&format!("publish source-1 --format lines --timeout 50s --id {id}"), &b"a\n".repeat(last));
+        let (requests, outgoing) = mpsc::unbounded_channel();
+        let publisher = Some(proto::Publisher { id, ..Default::default() });
+        let open = Some(proto::Open { publisher, ..Default::default() });
+        requests.send(proto::PublishRequest { open, offers: Vec::new() }).unwrap();
+        let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
+        let opened = replies.message().await.unwrap().unwrap().opened.unwrap();
+        assert_eq!(opened.request, last as u64);
+        calls.push((opened, requests, replies));
+    }
+    displace_temporary_ids(&grid).await;
+    for (opened, requests, mut replies) in calls {
+        let offers =
+            vec![proto::Offer { request: opened.request, payload: "a".into(), ..Default::default() }];
+        requests.send(proto::PublishRequest { open: None, offers }).unwrap();
+        let outcome = replies.message().await.unwrap().unwrap().outcomes.remove(0).into();
+        assert!(matches!(outcome, Outcome::Unknown { .. }), "{opened:?}: {outcome:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_job_does_not_resume_under_a_temporary_id_that_the_log_has_forgotten() {
     let grid = Grid::running();
     let resume = "publish source-1 --format lines --timeout 50s --id tmp~job --resume";
     grid.pipe(resume, b"a\n");
     assert_eq!(grid.pipe(resume, b"a\nb\n"), b"committed 2\n");
-    let temporary = async || {
-        Publisher::temporary(grid.endpoints(["source-1"])).give_up_after(PATIENCE).open().await.unwrap()
-    };
-    let others = futures_util::stream::iter(0..1024);
-    futures_util::StreamExt::for_each_concurrent(others, 32, async |_| commit(&mut temporary().await).await)
-        .await;
+    displace_temporary_ids(&grid).await;
 
     let run = grid.run(resume, b"a\nb\nc\n");
     assert!(run.status.code() == Some(1) && run.err.contains("nothing was sent"), "{}", run.err);
     let last = client(&grid).await.last_request("", "tmp~job").await;
     assert!(matches!(last, Err(rankcast_client::Error::Refused(_))), "{last:?}");
     // These have certainly sent nothing.
-    temporary().await.skip_sent(tokio_stream::empty()).await.unwrap();
+    temporary(&grid).await.skip_sent(tokio_stream::empty()).await.unwrap();
     grid.pipe("publish source-1 --timeout 50s --id lasting --resume", b"a");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_that_stalls_while_a_takeover_is_under_way_stays_not_sent() {
+    let keepers = "keeper-1 keeper-2 keeper-3";
+    for come in [Come::Headers, Come::Connection] {
+        let mut grid = Grid::running();
+        grid.publish("first");
+        grid.kill(&format!("standby-1 {keepers}"));
+        grid.start("standby-1");
+        let mut order = grid.spawn("takeover standby-1");
+        eventually("the order", || grid.read("nodes.log").contains("takeover ordered"));
+        let stub = RankcastClient::new(channel(&grid, "standby-1/api.sock").await);
+        let question = async {
+            grid.node("standby-1").signal(Signal::STOP);
+            grid.start(keepers);
+            grid.publish("second");
+            let outcome = client(&grid).await.outcome("", "shared", 1).await;
+            assert!(matches!(outcome, Ok(Outcome::NotSent { .. })), "{outcome:?}");
+            grid.node("standby-1").signal(Signal::CONT);
+            // On a slow machine the order runs out.
+            if !order.wait().success() {
+                grid.ok("takeover standby-1");
+            }
+        };
+        _ = stalled(stub, "shared", come, question).await;
+        assert_eq!(open(&grid, "standby-1").await.last_request(), 0, "{come:?}: it is committed");
+    }
 }

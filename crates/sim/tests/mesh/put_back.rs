@@ -147,6 +147,7 @@ impl Grid {
             publisher: text.into(),
             request: 1,
             resumes: false,
+            repeats: false,
             epoch: None,
             made: None,
             valid_for_ms: None,

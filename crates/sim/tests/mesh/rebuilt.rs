@@ -40,6 +40,7 @@ fn first_number(format: Format, revokes: bool) -> Option<Seq> {
         publisher: "q".into(),
         request: 1,
         resumes: false,
+        repeats: false,
         epoch: None,
         made: None,
         valid_for_ms: None,

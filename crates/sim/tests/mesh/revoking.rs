@@ -64,6 +64,7 @@ impl Grid {
             publisher: "p".into(),
             request,
             resumes: false,
+            repeats: false,
             epoch: None,
             made: None,
             valid_for_ms: None,

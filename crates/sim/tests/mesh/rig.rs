@@ -137,6 +137,7 @@ impl Rig {
                 publisher: "p".into(),
                 request,
                 resumes: false,
+                repeats: false,
                 epoch: None,
                 made: None,
                 valid_for_ms: None,

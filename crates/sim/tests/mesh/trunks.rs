@@ -95,6 +95,7 @@ impl Trunk {
                     publisher: "p".into(),
                     request: self.offered,
                     resumes: false,
+                    repeats: false,
                     epoch: None,
                     made: None,
                     valid_for_ms: None,

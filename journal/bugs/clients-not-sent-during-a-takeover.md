@@ -1,0 +1,15 @@
+# "Not sent" was delivered if it was asked during a takeover
+
+**How it showed.** Found by a tester, on real processes. A takeover waited for the standby's keepers. A plain gRPC client sent `Open` and an offer there, which stalled on its line, and died.
+The old writer said "not sent". The takeover finished, the line healed, and the batch was delivered. The libraries offer only after `opened`, and were safe.
+
+**Cause.** A source [ended and barred all calls](02-outcome-not-sent-then-delivered.md) when the order came. The old writer goes on answering until the epoch is won, and connections made in between were not barred.
+
+**Fix.** It does so again as soon as it shows that it is the writer: at the takeover's answer, or at a call's numbering if that comes first. A call that has been ended by then gets its error with no `opened`.
+
+**Options.** Barring only at the answer misses a call whose numbering comes just before it, and an order that succeeds after its caller has given up. Barring at every new epoch would hang up on the first client after each start.
+Refusing offers that come before `opened` would break clients that pipeline them.
+
+**Cost.** A publisher that connects while a takeover is under way reconnects once more. After an order that failed, so do those that are connected when the source next opens a call.
+
+**Test.** `an_offer_that_stalls_while_a_takeover_is_under_way_stays_not_sent`.
