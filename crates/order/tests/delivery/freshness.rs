@@ -48,6 +48,25 @@ fn an_uplink_that_holds_everything_for_a_minute_makes_nothing_look_fresh() {
     assert_eq!(world.alarms(), ["not_connected"; 2]);
 }
 
+#[test]
+fn the_last_heartbeats_of_dead_keepers_do_not_put_off_the_alarm() {
+    for back_ms in (3000..8000).step_by(500) {
+        let mut world = World::new(&chain(), 1);
+        world.load(10, 100, secs(8));
+        world.kill("y");
+        world.kill("s");
+        world.run(secs(6));
+        world.set_cut("b--x", true);
+        world.run(ms(2500));
+        ["s-k1", "s-k2", "s-k3"].into_iter().for_each(|keeper| world.kill(keeper));
+        assert_eq!(world.alarms(), [""; 0]);
+        world.run(ms(back_ms - 2500));
+        world.set_cut("b--x", false);
+        world.run(ms(8000 - back_ms));
+        assert_eq!(world.alarms(), ["not_connected"], "the link was back after {back_ms} ms");
+    }
+}
+
 /// Stops a node and its clock for `span`. Ages may then be too low for 2 s.
 fn stop(world: &mut World, name: &str, span: Duration) {
     world.stop(name, span);
