@@ -17,4 +17,7 @@ Found by a tester, on real processes, with ext4 shut down on a loop device.
 
 **Cost.** A file appears a sync later, and `--out` is as quick as its disk's syncs. A kill can leave up to 64 batches' hidden drafts.
 
+**What the fix broke,** as another tester found. A stop waited for a whole group's syncs. At 100 ms each that outlasted its 5 s, so the position was not saved and 52 batches came again.
+It now waits for one batch, and removes the other drafts: `test_a_stop_does_not_wait_for_a_slow_disk_to_sync_every_batch_that_is_ready`.
+
 **Test.** `test_a_batch_appears_in_a_folder_only_once_it_would_outlast_a_power_cut`. It fails a sync, since the tests may mount no file system.

@@ -5,7 +5,7 @@ import stat
 import tomllib
 from pathlib import Path
 
-from grid import LOG, eventually, read_only, sh, within
+from grid import LOG, RANKCAST, eventually, read_only, sh, within
 
 
 def segments(grid, keeper):
@@ -129,10 +129,29 @@ def test_a_position_is_saved_on_a_disk_that_has_filled(grid):
     assert grid.run(*subscribe, "at").stdout == "third"
 
 
-def sync_that_fails(grid):
+def compiled(grid, source):
     shim = grid / "shim.so"
-    sh(f"cc -shared -fPIC -o '{shim}' '{Path(__file__).with_name('fail_a_sync.c')}'")
+    sh(f"cc -shared -fPIC -o '{shim}' '{Path(__file__).with_name(source)}'")
     return shim
+
+
+def sync_that_fails(grid):
+    return compiled(grid, "fail_a_sync.c")
+
+
+def test_a_stop_does_not_wait_for_a_slow_disk_to_sync_every_batch_that_is_ready(grid):
+    grid.init(rate=2000)
+    grid.start()
+    grid.publish(*map(str, range(200)))
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--out", "box", "--position", "at")
+    slow = os.environ | {"LD_PRELOAD": str(compiled(grid, "slow_syncs.c"))}
+    process = grid.process([RANKCAST, *subscribe], env=slow)
+    eventually("many drafts", lambda: len(list(grid.root.glob("box/.north-*"))) > 30)
+    process.terminate()
+    assert process.wait() == 0
+    position = int((grid / "at").read_text().split("/")[-1])
+    names = sorted(file.name for file in (grid / "box").iterdir())
+    assert names == [f"north-{seq:020}.batch" for seq in range(1, position)]
 
 
 def test_a_batch_appears_in_a_folder_only_once_it_would_outlast_a_power_cut(grid):

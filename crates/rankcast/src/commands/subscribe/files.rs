@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -28,13 +28,22 @@ pub struct Files {
     /// How many batches it has been given, and has written.
     pub given: u64,
     written: Arc<AtomicU64>,
+    /// No further batch is to appear.
+    halted: Arc<AtomicBool>,
 }
 
 impl Files {
     pub fn new(folder: &Path) -> Result<Self> {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let opened = File::open(folder).into();
-        Ok(Self { folder: folder.into(), opened, waiting: Vec::new(), given: 0, written: Arc::default() })
+        Ok(Self {
+            folder: folder.into(),
+            opened,
+            waiting: Vec::new(),
+            given: 0,
+            written: Arc::default(),
+            halted: Arc::default(),
+        })
     }
 
     pub fn add(&mut self, stream: &str, batch: &Batch) {
@@ -54,17 +63,22 @@ impl Files {
         self.waiting.len() >= TOGETHER
     }
 
+    /// Lets the batch that is being synced appear, and no more. A slow disk could take longer for them all than a stop may.
+    pub fn halt(&self) {
+        self.halted.store(true, SeqCst);
+    }
+
     /// The work that writes those that wait. After it has failed, no more may be done.
     pub fn write(&mut self) -> Work {
-        let (folder, batches, written) =
-            (self.folder.clone(), std::mem::take(&mut self.waiting), self.written.clone());
+        let (folder, batches) = (self.folder.clone(), std::mem::take(&mut self.waiting));
+        let (written, halted) = (self.written.clone(), self.halted.clone());
         Box::new(move || {
             // All go to the disk together, before any is waited for. Those before a failure still appear.
             let mut drafts = Vec::new();
             let drafted = batches.iter().try_for_each(|(stream, batch)| {
                 draft_files(&folder, stream, batch).map(|files| drafts.push(files))
             });
-            for files in drafts {
+            for files in drafts.into_iter().take_while(|_| !halted.load(SeqCst)) {
                 files.into_iter().try_for_each(Draft::commit)?;
                 written.fetch_add(1, SeqCst);
             }
@@ -95,6 +109,7 @@ struct Draft {
     file: File,
     hidden: PathBuf,
     path: PathBuf,
+    is_named: bool,
 }
 
 impl Draft {
@@ -105,14 +120,24 @@ impl Draft {
             .with_context(|| format!("cannot write {}", path.display()))?;
         // This starts the write to the disk. A refusal only costs speed.
         _ = fadvise(&file, 0, None, Advice::DontNeed);
-        Ok(Self { file, hidden, path })
+        Ok(Self { file, hidden, path, is_named: false })
     }
 
     /// Without the sync, a power cut could keep the name and lose the bytes.
-    fn commit(self) -> Result<()> {
+    fn commit(mut self) -> Result<()> {
         self.file
             .sync_data()
             .and_then(|()| fs::rename(&self.hidden, &self.path))
-            .with_context(|| format!("cannot write {}", self.path.display()))
+            .with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.is_named = true;
+        Ok(())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        if !self.is_named {
+            _ = fs::remove_file(&self.hidden);
+        }
     }
 }

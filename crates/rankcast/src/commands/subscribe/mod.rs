@@ -128,6 +128,7 @@ async fn follow(
         () = stop => None,
         end = writing => Some(end),
     };
+    output.files.iter().for_each(Files::halt);
     let halted = output.stdout.halt().await;
     let finished = disk.finish().await;
     if let Some(file) = &mut saved {
