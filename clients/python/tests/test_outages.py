@@ -1,10 +1,12 @@
 """A subscriber is told of every silence, and one stream's trouble is not another's."""
 
 import contextlib
+import re
 import signal
 import subprocess
 import threading
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -323,3 +325,63 @@ def test_a_source_that_was_moved_does_not_deny_what_it_sent_on_its_former_stream
         assert stayed.outcome("dispatch", 1) == 2
         with pytest.raises(NotSent):
             stayed.outcome("dispatch", 2)
+
+
+def apply_draft(mesh: Mesh, draft: str) -> None:
+    (mesh / "topology.toml").write_text(draft)
+    command = [RANKCAST, "topology", "apply", "--yes", "--all", "--wait", "50s"]
+    subprocess.run(command, cwd=mesh.root, check=True)
+
+
+def send_and_move(mesh: Mesh) -> str:
+    """Commits a request at source-1, and makes that the other stream's writer. Returns the topology."""
+    send(mesh, "source-2", b"south")
+    with Publisher("dispatch", [mesh / "source-1"]) as publisher:
+        publisher.send(b"command").result()
+    subprocess.run([RANKCAST, "takeover", mesh / "standby-1"], check=True)
+    draft = (mesh / "topology.toml").read_text().replace('["source-1", "standby-1"]', '["standby-1"]')
+    draft = draft.replace('["source-2", "standby-2"]', '["source-2", "standby-2", "source-1"]')
+    for keeper in 1, 2, 3:
+        draft = draft.replace(f'"source-1", "keeper-{keeper}"', f'"source-1", "keeper-{keeper + 3}"')
+    apply_draft(mesh, draft.replace("source-1--keeper-", "moved-"))
+    subprocess.run([RANKCAST, "takeover", mesh / "source-1"], check=True)
+    return (mesh / "topology.toml").read_text()
+
+
+def is_denied(mesh: Mesh) -> bool:
+    with Client(mesh / "source-1") as moved, contextlib.suppress(Unknown, Refused):
+        try:
+            moved.outcome("dispatch", 1)
+        except NotSent:
+            return True
+    return False
+
+
+@two_streams
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: it answers for the stream that it sends now")
+def test_nor_does_its_last_request(mesh: Mesh) -> None:
+    send_and_move(mesh)
+    with Client(mesh / "source-1") as moved, contextlib.suppress(Unknown, Refused):
+        assert moved.last_request("dispatch") == 1
+
+
+@two_streams
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: it answers for the stream that it sends now")
+def test_nor_does_it_once_its_old_key_is_revoked(mesh: Mesh) -> None:
+    draft = send_and_move(mesh)
+    old = next(node["key"] for node in tomllib.loads(draft)["node"] if node["name"] == "source-1")
+    rotated = subprocess.check_output([RANKCAST, "keygen", "rotate", mesh / "source-1"], text=True)
+    apply_draft(mesh, draft.replace(old, re.findall("[0-9a-f]{64}", rotated)[0]))
+    apply_draft(mesh, f'revoked = ["{old}"]\n' + (mesh / "topology.toml").read_text())
+    send(mesh, "source-1", b"under the new key")
+    assert not is_denied(mesh)
+
+
+@two_streams
+@pytest.mark.xfail(raises=AssertionError, reason="known bug: it answers for the stream that it sends now")
+def test_nor_does_it_once_its_former_stream_is_deleted(mesh: Mesh) -> None:
+    tables = send_and_move(mesh).split("\n\n")
+    apply_draft(
+        mesh, "\n\n".join(it for it in tables if not re.search('"(north|standby-1|keeper-[123])"', it))
+    )
+    assert not is_denied(mesh)
