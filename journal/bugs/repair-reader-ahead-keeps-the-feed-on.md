@@ -10,7 +10,11 @@ Found by a tester, on real processes. **It is fixed where that subscriber is slo
 
 **Cost.** While a quick reader catches up, the feed stores nothing for a slow one, which fetches those batches when it gets to them.
 
-**What is left.** Beside a current subscriber, the returning one lost 282 in the same test.
+**What the fix broke,** as another tester found on real processes. A live reader paused for 10 s, beside a client that kept reading from `oldest`. The feed went off, and the reader was still 30 s late three minutes on.
+Its half of each window was less than the stream, on a link of 1.8 times that. A cut of 10 s had always done the same, and left it 21 s late in the test.
+The foremost subscription now gets three quarters, so readers of old batches share a quarter while it fetches. The tests are the last two in that file.
+
+**What is left.** A stalled client counts as current until its call's 2 MiB are full. With batches of 3,000 B that took 25 s, and the returning reader lost 63, against 240 before. Beside a current subscriber, the returning one lost 282 in the same test.
 
 | who decides | lost | the current subscriber's slowest batch |
 | --- | --- | --- |

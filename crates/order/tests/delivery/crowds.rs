@@ -103,16 +103,23 @@ fn what_does_not_fit_is_not_fetched_again_and_again_for_a_reader_that_slows_down
     assert!(after - before < 50, "{} were evicted while it read 500", after - before);
 }
 
+const TRAFFIC: (u32, usize) = (50, 14_400);
+
+/// The live feed takes most of the link to `x`.
+fn nearly_full(mbit: f64) -> World {
+    let mut sample = chain();
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (TRAFFIC.0, TRAFFIC.1 as u32);
+    let link = sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap();
+    link.capacity_mbit = Some(Capacity::Both(mbit));
+    let mut world = World::new(&sample, 1);
+    world.live.share = 0.8;
+    world
+}
+
 /// How many batches a reader loses that returns after 26 s, on a link that the live feed nearly fills. Another, which
 /// is ahead of it, takes `pace` of the stream's 5 batches in each 0.1 s.
 fn lost_behind(pace: u32) -> u64 {
-    const TRAFFIC: (u32, usize) = (50, 14_400);
-    let mut sample = chain();
-    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 14_400);
-    let link = sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap();
-    link.capacity_mbit = Some(Capacity::Both(12.0));
-    let world = &mut World::new(&sample, 1);
-    world.live.share = 0.8;
+    let world = &mut nearly_full(12.0);
     load(world, TRAFFIC, 160, &[], 0);
     let ahead = [slow_client(world)];
     load(world, TRAFFIC, 100, &ahead, pace);
@@ -132,4 +139,37 @@ fn a_slow_subscriber_that_is_ahead_keeps_no_live_feed_on_a_link_that_a_returning
 #[should_panic(expected = "known bug: the returning one loses batches")]
 fn nor_does_a_current_one() {
     assert_eq!(lost_behind(5), 0, "known bug: the returning one loses batches");
+}
+
+/// By how many seconds a live reader lags a minute after 10 s of a `cut`, or else of its own pause. Meanwhile another
+/// client may keep reading the oldest hundred batches.
+fn lag_after(cut: bool, polled: bool) -> u64 {
+    let world = &mut nearly_full(10.0);
+    let live = world.subscribe("x", Start::At(1));
+    load(world, TRAFFIC, 400, &[], 0);
+    let mut poller = polled.then(|| world.subscribe("x", Start::Oldest));
+    for tenth in 0..750 {
+        if let Some(done) = poller.filter(|&it| world.clients[it].batches.len() >= 100) {
+            world.input(world.id("x"), Input::Request(Request::Unsubscribe { ticket: done as u64 }));
+            poller = Some(world.subscribe("x", Start::Oldest));
+        }
+        match tenth {
+            50 | 150 if cut => set_cut(world, tenth == 50),
+            50 => world.clients[live].reads = false,
+            150 => world.resume(live),
+            _ => {}
+        }
+        load(world, TRAFFIC, 1, &[], 0);
+    }
+    (world.log.extent.next - world.clients[live].next) / u64::from(TRAFFIC.0)
+}
+
+#[test]
+fn a_live_reader_that_has_paused_is_current_again_beside_one_that_keeps_replaying() {
+    assert_eq!(lag_after(false, true), 0);
+}
+
+#[test]
+fn so_is_one_that_was_cut_off() {
+    assert_eq!([false, true].map(|polled| lag_after(true, polled)), [0; 2]);
 }
