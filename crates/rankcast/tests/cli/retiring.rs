@@ -51,13 +51,18 @@ fn two_lost_keepers_are_replaced_by_one_order() {
     grid.publish("b");
 }
 
-/// Orders a restart without two keepers that run on with the source, out of the monitor's reach.
-fn give_up_a_site() -> Grid {
-    let mut grid = Grid::running();
+fn every_keeper_counts() -> Grid {
+    let grid = Grid::running();
     grid.publish("a");
     for keeper in ["keeper-1", "keeper-2", "keeper-3"] {
         eventually("it to count", || grid.ok(&format!("status {keeper} --json")).contains("\"live\""));
     }
+    grid
+}
+
+/// Orders a restart without two keepers that run on with the source, out of the monitor's reach.
+fn give_up_a_site() -> Grid {
+    let mut grid = every_keeper_counts();
     grid.kill("relay-1 relay-2");
     replace_two_keepers(&grid);
     grid.edit("topology.toml", "era = 0", "era = 1");
@@ -95,4 +100,39 @@ fn nor_does_one_go_on_that_is_removed_later_while_it_is_still_away() {
     grid.ok(APPLY);
     let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
     assert!(!offer.status.success(), "known bug: a removed source acknowledges");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a replaced source acknowledges")]
+fn nor_does_one_whose_key_is_replaced_with_theirs_while_it_is_away() {
+    let mut grid = every_keeper_counts();
+    grid.kill("keeper-3 standby-1 relay-1 relay-2");
+    for (node, port) in [("source-1", 17401), ("keeper-1", 17402), ("keeper-2", 17403)] {
+        let (old, new) =
+            (grid.ok(&format!("keygen show {node}")), grid.ok(&format!("keygen node new/{node}")));
+        let draft = grid.read("topology.toml");
+        let key_and_address = draft[draft.find(old.trim()).unwrap()..].lines().take(2);
+        let moved = format!("{}\"\naddress = '{}:{port}'", new.trim(), grid.address);
+        grid.edit("topology.toml", &Vec::from_iter(key_and_address).join("\n"), &moved);
+    }
+    grid.ok("topology apply --yes --wait 0s");
+    start_with_the_last_version(&mut grid, "keeper-3 standby-1 relay-1 relay-2");
+    start_with_the_last_version(&mut grid, "new/source-1 new/keeper-1 new/keeper-2");
+    grid.ok(APPLY);
+    let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
+    assert!(!offer.status.success(), "known bug: a replaced source acknowledges");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a deleted stream's source acknowledges")]
+fn nor_does_one_whose_stream_is_deleted_with_them() {
+    let mut grid = every_keeper_counts();
+    replace_two_keepers(&grid);
+    remove_the_source(&grid);
+    grid.edit("topology.toml", "name = \"north\"", "name = \"south\"");
+    grid.ok("topology apply --yes --wait 0s");
+    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
+    grid.ok(APPLY);
+    let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
+    assert!(!offer.status.success(), "known bug: a deleted stream's source acknowledges");
 }
