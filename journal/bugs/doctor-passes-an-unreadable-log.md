@@ -11,3 +11,6 @@ Found by a tester, on real processes.
 **Cost.** One `stat` for each file.
 
 **Test.** `the_doctor_finds_a_restored_log_that_only_root_can_read`, in `rankcast/tests/cli/setup.rs`. It checks nothing unless root runs it.
+
+**What the fix broke and missed.** Found by another tester, on real processes. It faulted root's `data/lost+found`, which does no harm, and passed root's segments of mode 0640 and 0644, which a keeper cannot append to.
+Now `lost+found` is skipped, and another user's segment must be readable and writable, by the folder's group if it is in that, and otherwise by all. The same test covers both.

@@ -121,12 +121,22 @@ fn certificate(certificate: &Certificate) -> Finding {
 
 /// The node runs as its folder's owner, whoever runs the doctor. Root's files are the usual mistake.
 fn foreign_files(folder: &Path) -> Option<Finding> {
-    let owner = fs::metadata(folder).ok()?.uid();
-    let is_closed = |file: fs::Metadata| owner != 0 && file.uid() != owner && file.mode() & 0o044 == 0;
+    let (owner, group) = fs::metadata(folder).map(|it| (it.uid(), it.gid())).ok()?;
+    let denied = |entry: &fs::DirEntry| {
+        let (name, file) = (entry.file_name(), entry.metadata().ok()?);
+        if owner == 0 || file.uid() == owner || name == "lost+found" {
+            return None;
+        }
+        // A keeper opens every segment to read and append.
+        let is_segment = name.to_string_lossy().starts_with("log-") && entry.path().parent() != Some(folder);
+        let needed = if file.gid() == group { 0o060 } else { 0o006 };
+        let is_unusable = is_segment && file.mode() & needed != needed;
+        (file.mode() & 0o044 == 0).then_some("read").or(is_unusable.then_some("write to"))
+    };
     let mut files = [folder, &folder.join(DATA)].map(fs::read_dir).into_iter().flatten().flatten().flatten();
-    let path = files.find(|file| file.metadata().is_ok_and(is_closed))?.path();
+    let (verb, path) = files.find_map(|file| Some((denied(&file)?, file.path())))?;
     let name = path.strip_prefix(folder).ok()?;
-    let advice = format!("the folder's owner cannot read it. Run `chown -R {owner} {}`", folder.display());
+    let advice = format!("the folder's owner cannot {verb} it. Run `chown -R {owner} {}`", folder.display());
     Some(finding(Verdict::Fault, name.display(), advice))
 }
 

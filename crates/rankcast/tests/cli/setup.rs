@@ -131,8 +131,14 @@ fn the_doctor_finds_a_restored_log_that_only_root_can_read() {
     fs::write(&segment, "").unwrap();
     fs::set_permissions(&segment, fs::Permissions::from_mode(0o600)).unwrap();
     assert!(report().contains("the folder's owner cannot read it"));
+    for mode in [0o640, 0o644] {
+        fs::set_permissions(&segment, fs::Permissions::from_mode(mode)).unwrap();
+        assert!(report().contains("data/log-restored"), "{mode:o}");
+    }
     chown(&segment, user, user).unwrap();
-    assert!(!report().contains("cannot read it"));
+    fs::create_dir(folder.join("data/lost+found")).unwrap();
+    fs::set_permissions(folder.join("data/lost+found"), fs::Permissions::from_mode(0o700)).unwrap();
+    assert!(!report().contains("the folder's owner cannot"));
 }
 
 #[test]
