@@ -16,3 +16,6 @@ was told to apply first, which said "Nothing changes". Either way the stream sta
 **Cost.** One version with no changes, which needs the operator's key.
 
 **Tests.** `two_lost_keepers_are_replaced_by_one_order` in `rankcast/tests/cli/retiring.rs`, and `an_operator_who_has_given_up_their_own_versions_can_order_a_restart` in `slips.rs`.
+
+**What the fix broke.** Found by another tester, on real processes. Without a key, `apply` refused a signed version where `history/` had a higher number that was given up, as it wanted to sign it again.
+Now it does that only where it has a key. The test is `what_is_signed_is_applied_without_a_key_whatever_numbers_were_given_up`, in `slips.rs`.

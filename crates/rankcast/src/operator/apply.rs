@@ -17,7 +17,7 @@ use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
 
-use super::{Desk, MONITOR, changes, review};
+use super::{Desk, KEY, MONITOR, changes, check_source_stays, review};
 use crate::connect::TlsArgs;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -86,9 +86,12 @@ impl<'a> Session<'a> {
     pub fn next(&self) -> Result<Mesh> {
         // A version that was signed and never applied must not hide a step that is too large.
         self.desk.compile(Some(&self.in_force))?;
-        match self.desk.unchanged()? {
+        let key = self.args.key.as_deref();
+        // Without a key, what is signed cannot be signed again to pass numbers that were given up here.
+        let has_key = key.is_some() || self.desk.folder.join(KEY).exists();
+        match if has_key { self.desk.unchanged()? } else { self.desk.signed_as_written()? } {
             Some(signed) => Ok(signed.clone()),
-            None => self.desk.sign(self.args.key.as_deref(), None),
+            None => self.desk.sign(key, None),
         }
     }
 
@@ -237,23 +240,22 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Removed nodes never get the version that removes them. So a source that goes with most of its keepers can go on
-    /// committing to them, and its publishers never move.
+    /// A stream that is deleted with all its nodes passes, as they cannot stay without one.
     fn check_removed(&self, next: &Mesh) -> Result<()> {
-        let removed = |ids: &[NodeId]| {
-            let ids = ids.iter().filter(|id| !next.nodes.contains_key(id));
-            Vec::from_iter(ids.map(|&id| self.in_force.node_name(id)))
-        };
-        for (_, stream) in self.in_force.streams.iter().filter(|(id, _)| next.streams.contains_key(id)) {
-            let (sources, keepers) = (removed(&stream.sources), removed(&stream.keepers));
-            ensure!(
-                sources.is_empty() || keepers.len() <= stream.keepers.len() / 2,
-                "nothing was applied: removed nodes are not told, so {} could go on acknowledging batches that nobody \
-                 gets, with {}. Keep the source in topology.toml, linked to the new keepers, and remove it once it has \
-                 that version. Or, if it is gone for good, first apply a version that removes only the source",
-                sources.join(" or "),
-                keepers.join(", ")
-            );
+        let kept = self.desk.left_by_merges(&self.in_force, next.version)?;
+        for (&id, stream) in &kept.streams {
+            let one_stays =
+                stream.sources.iter().chain(&stream.keepers).any(|it| next.nodes.contains_key(it));
+            if one_stays || next.streams.contains_key(&id) {
+                check_source_stays(&kept, next, id).map_err(|refusal| {
+                    anyhow!(
+                        "nothing was applied: {refusal}. If `topology sign` has signed this already, begin where you \
+                         sign: move history/topology-{}.signed over topology.signed, put topology.toml back as it was \
+                         then, sign, and apply that, as keepers may ignore an order that skips a version",
+                        self.in_force.version
+                    )
+                })?;
+            }
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
 use rankcast_node::folder;
 use rankcast_topology::{
-    DeploymentId, Draft, Mesh, PublicKey, Topology,
+    DeploymentId, Draft, Mesh, NodeId, PublicKey, StreamId, Topology,
     text::{self, Text},
 };
 
@@ -43,6 +43,27 @@ pub fn review(old: Option<&Mesh>, new: &Topology) {
     let old = old.map(|mesh| &***mesh);
     let changes = old.into_iter().flat_map(|old| changes::describe(old, new));
     changes.chain(capacity::shortfalls(old, new)).for_each(|line| println!("  {line}"));
+}
+
+/// Removed nodes never get the version that removes them. So a source that goes with most of its keepers can go on
+/// committing to them, and its publishers never move.
+fn check_source_stays(before: &Topology, next: &Topology, stream: StreamId) -> Result<()> {
+    let removed = |ids: &[NodeId]| {
+        let ids = ids.iter().filter(|id| !next.nodes.contains_key(id));
+        Vec::from_iter(ids.filter_map(|id| Some(before.nodes.get(id)?.name.as_str())))
+    };
+    let stream = &before.streams[&stream];
+    let (sources, keepers) = (removed(&stream.sources), removed(&stream.keepers));
+    ensure!(
+        sources.is_empty() || keepers.len() <= stream.keepers.len() / 2,
+        "removed nodes are not told, so {} could go on acknowledging batches that nobody gets, with {}. Keep the \
+         source in topology.toml, linked to the new keepers, sign and apply that, and remove it once it has that \
+         version. Or, if it is gone for good, first sign and apply a version that removes only the source, and then \
+         sign and apply the rest",
+        sources.join(" or "),
+        keepers.join(", ")
+    );
+    Ok(())
 }
 
 /// A `topology.toml`, and the last version that was signed from it.
@@ -105,12 +126,15 @@ impl Desk {
         Ok(compiled.map_err(|mistake| mistake.locate(&self.text))?)
     }
 
+    /// The last signed version, if the file still says the same.
+    fn signed_as_written(&self) -> Result<Option<&Mesh>> {
+        let next = self.compile(self.signed.as_ref())?;
+        Ok(self.signed.as_ref().filter(|signed| next.says_the_same_as(signed)))
+    }
+
     /// The last signed version, if the file still says the same, and no later number has been given up here.
     pub fn unchanged(&self) -> Result<Option<&Mesh>> {
-        let next = self.compile(self.signed.as_ref())?;
-        let Some(signed) = self.signed.as_ref().filter(|signed| next.says_the_same_as(signed)) else {
-            return Ok(None);
-        };
+        let Some(signed) = self.signed_as_written()? else { return Ok(None) };
         // Otherwise the next order to restart a log would have to skip those numbers, which keepers may ignore.
         let last = self.last_in_history().ok().flatten().map_or(0, |last| last.version);
         Ok((last <= signed.version || self.history.agrees_with(signed)? == Some(true)).then_some(signed))
@@ -137,6 +161,8 @@ impl Desk {
                 .vouch(signed.signed().clone())
                 .context("sign with a key that is an operator's on both sides")?;
         } else if let Some(before) = &self.signed {
+            let mut staying = before.streams.keys().filter(|id| signed.streams.contains_key(id));
+            staying.try_for_each(|&id| check_source_stays(before, &signed, id))?;
             self.check_eras(before, &signed)?;
         }
         Ok(signed)

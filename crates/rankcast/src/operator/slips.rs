@@ -36,7 +36,7 @@ impl Desk {
     }
 
     /// The version in force, without what the merges up to `last` have had to give up.
-    fn left_by_merges(&self, in_force: &Mesh, last: u64) -> Result<Topology> {
+    pub(super) fn left_by_merges(&self, in_force: &Mesh, last: u64) -> Result<Topology> {
         let mut kept = Topology::clone(in_force);
         for version in in_force.version + 1..=last {
             let Some(other) = self.history.other_side(version)? else { continue };

@@ -4,6 +4,7 @@ use std::fs;
 
 use crate::{
     grid::{Grid, eventually},
+    operating::second_desk,
     reshaping::delete,
 };
 
@@ -12,13 +13,17 @@ const APPLY: &str = "topology apply --yes --all --wait 50s";
 
 /// Puts two keepers under new names in `topology.toml`.
 fn replace_two_keepers(grid: &Grid) {
+    replace(grid, "keeper", &[("keeper-1", "fresh-1", 17401), ("keeper-2", "fresh-2", 17402)]);
+}
+
+fn replace(grid: &Grid, role: &str, nodes: &[(&str, &str, u16)]) {
     let mut draft = grid.read("topology.toml");
-    for (old, new, port) in [("keeper-1", "fresh-1", 17401), ("keeper-2", "fresh-2", 17402)] {
+    for &(old, new, port) in nodes {
         let key = grid.ok(&format!("keygen node {new}"));
         let table = draft.split("\n[[").find(|it| it.contains(&format!("name = \"{old}\""))).unwrap();
         let address = format!("{}:{port}", grid.address);
         let fresh = format!(
-            "node]]\nname = '{new}'\nrole = 'keeper'\nkey = '{}'\naddress = '{address}'\n",
+            "node]]\nname = '{new}'\nrole = '{role}'\nkey = '{}'\naddress = '{address}'\n",
             key.trim()
         );
         draft = draft.replace(table, &fresh).replace(old, new);
@@ -124,15 +129,100 @@ fn nor_does_one_whose_key_is_replaced_with_theirs_while_it_is_away() {
 }
 
 #[test]
+fn nor_does_one_whose_stream_is_renamed_without_them() {
+    let mut grid = every_keeper_counts();
+    replace_two_keepers(&grid);
+    grid.edit("topology.toml", "name = \"north\"", "name = \"south\"");
+    let with_the_source = grid.read("topology.toml");
+    remove_the_source(&grid);
+    grid.fails("topology apply --yes --wait 0s", "source-1 could go on acknowledging");
+    grid.write("topology.toml", with_the_source);
+    grid.ok("topology apply --yes --wait 0s");
+    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
+    grid.ok(APPLY);
+    remove_the_source(&grid);
+    grid.ok(APPLY);
+    assert!(!grid.run("publish source-1 --id refused --timeout 2s", b"x").status.success());
+}
+
+#[test]
 #[should_panic(expected = "known bug: a deleted stream's source acknowledges")]
 fn nor_does_one_whose_stream_is_deleted_with_them() {
     let mut grid = every_keeper_counts();
     replace_two_keepers(&grid);
+    replace(&grid, "keeper", &[("keeper-3", "fresh-3", 17403)]);
+    replace(&grid, "source", &[("standby-1", "fresh-4", 17404)]);
     remove_the_source(&grid);
     grid.edit("topology.toml", "name = \"north\"", "name = \"south\"");
     grid.ok("topology apply --yes --wait 0s");
-    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
+    start_with_the_last_version(&mut grid, "fresh-1 fresh-2 fresh-3 fresh-4");
     grid.ok(APPLY);
     let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
     assert!(!offer.status.success(), "known bug: a deleted stream's source acknowledges");
+}
+
+/// Signs in `desk`, with the era that `sign` asks for.
+fn sign_an_order(grid: &Grid, desk: &str) {
+    let (file, sign) = (format!("{desk}/topology.toml"), format!("topology sign {desk}"));
+    let refusal = grid.run(&sign, b"").err;
+    if let Some((_, era)) = refusal.split_once("Set `") {
+        grid.edit(&file, "era = 1", era.split('`').next().unwrap());
+    }
+    grid.ok(&sign);
+}
+
+#[test]
+fn an_offline_signer_is_refused_before_a_version_is_used_up() {
+    let mut grid = every_keeper_counts();
+    grid.kill("source-1 keeper-1 keeper-2");
+    replace_two_keepers(&grid);
+    grid.edit("topology.toml", "era = 0", "era = 1");
+    let with_the_source = grid.read("topology.toml");
+    remove_the_source(&grid);
+    grid.edit("topology.toml", "era = 1", "era = 80");
+    grid.fails("topology sign", "source-1 could go on acknowledging");
+    grid.write("topology.toml", with_the_source);
+    sign_an_order(&grid, ".");
+    fs::remove_file(grid.path("operator.key")).unwrap();
+    assert!(grid.ok("topology apply --yes --wait 0s").contains("From version 1 to 2"));
+    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
+    eventually("a takeover", || grid.run("takeover standby-1", b"").status.success());
+    assert!(grid.run("publish standby-1 --id b", b"b").status.success());
+}
+
+#[test]
+fn a_fork_is_healed_on_the_side_that_the_other_gave_up() {
+    let mut grid = Grid::new();
+    grid.start("monitor");
+    second_desk(&grid);
+    let ours = grid.read("topology.toml");
+    remove_the_source(&grid);
+    fs::copy(grid.path("topology.toml"), grid.path("bob/topology.toml")).unwrap();
+    grid.ok("topology sign bob");
+    replace_two_keepers(&grid);
+    grid.write("bob/topology.toml", grid.read("topology.toml").replace("era = 0", "era = 1"));
+    sign_an_order(&grid, "bob");
+    grid.write("topology.toml", ours.replace("\nt = 4", "\nt = 3"));
+    grid.ok("topology apply --yes --wait 0s");
+    grid.edit("topology.toml", "era = 0", "era = 80");
+    grid.ok("topology sign --merge bob/topology.signed");
+    let report = grid.ok("topology apply --yes --wait 0s");
+    assert!(report.contains("! node source-1 is added anew"), "{report}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a merge refuses the other side's keepers")]
+fn a_merge_takes_the_keepers_and_the_era_of_the_side_that_restarted_the_log() {
+    let grid = Grid::new();
+    second_desk(&grid);
+    replace_two_keepers(&grid);
+    grid.write("bob/topology.toml", grid.read("topology.toml").replace("era = 0", "era = 1"));
+    sign_an_order(&grid, "bob");
+    grid.write("topology.toml", grid.read("bob/topology.toml"));
+    let merge = grid.run("topology sign --merge bob/topology.signed", b"");
+    assert!(
+        !merge.err.contains("one keeper at a time"),
+        "known bug: a merge refuses the other side's keepers"
+    );
+    assert!(merge.status.success(), "{}", merge.err);
 }

@@ -148,3 +148,20 @@ fn an_operator_who_has_given_up_their_own_versions_can_order_a_restart() {
     grid.ok("topology apply bob --via monitor --yes --wait 0s");
     grid.ok(order);
 }
+
+#[test]
+fn what_is_signed_is_applied_without_a_key_whatever_numbers_were_given_up() {
+    let grid = monitor_at(4);
+    second_desk(&grid);
+    for (from, to) in [("rate = 2000", "rate = 1200"), ("rate = 1200", "rate = 120")] {
+        grid.edit("bob/topology.toml", from, to);
+        grid.ok("topology sign bob");
+    }
+    fs::remove_file(grid.path("bob/operator.key")).unwrap();
+    grid.edit("topology.toml", "\nt = 4", "\nt = 3");
+    grid.ok("topology sign");
+    for file in ["topology.toml", "topology.signed"] {
+        fs::copy(grid.path(file), grid.path("bob").join(file)).unwrap();
+    }
+    assert!(grid.ok(&format!("{APPLY_NOW} --via monitor bob")).contains("From version 1 to 2"));
+}
