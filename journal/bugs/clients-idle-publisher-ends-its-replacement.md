@@ -13,4 +13,9 @@ Going by the epoch alone would let a replaced program race its idle replacement 
 
 **Cost.** The refusal waits for the source's queue and a round trip to its keepers. If neither program has committed anything since the first opened, and a `log restart` gives the stream back to its source, the first keeps the id.
 
-**Tests.** `so_does_one_that_lies_idle_at_the_former_writer` and `even_if_a_restart_of_the_log_makes_that_the_writer_again`.
+**Partly undone.** Another tester, on real processes, found that this let a replaced program back in. After a takeover and a failback it met its replacement's call at what was by then a former writer,
+got `UNAVAILABLE`, opened at the writer, and had a stale command delivered. So a program that has seen nothing committed since its rival opened is refused at once again, at any source.
+The two cases then look the same to a source, as `Open` does not say in which epoch a program began. So the first bug is still open if neither program has committed anything since the idle one connected:
+`even_if_neither_has_sent_anything` is expected to fail.
+
+**Tests.** `a_replaced_program_does_not_get_back_in_after_a_failback`, `so_does_one_that_lies_idle_at_the_former_writer` and `even_if_a_restart_of_the_log_makes_that_the_writer_again`.

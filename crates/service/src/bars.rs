@@ -22,6 +22,8 @@ pub struct Turn(u64);
 pub struct Bars {
     latest: Turn,
     for_all: Bar,
+    /// The end of the latest takeover. It bars only offers that may have been sent before their call opened.
+    took_over: Bar,
     recent: BTreeMap<String, Bar>,
     older: BTreeMap<String, Bar>,
     /// When `older` filled.
@@ -63,6 +65,16 @@ impl Bars {
             self.forgotten = dropped.map_or(Turn(0), |(turn, _)| turn);
         }
         self.recent.insert(id.into(), bar);
+    }
+
+    pub fn finish_takeover(&mut self, asker: Turn) {
+        let spared = (!self.took_over.holds_for(asker)).then_some(asker);
+        self.took_over = Bar { asked: self.next_turn(), spared };
+    }
+
+    /// Whether a call that came at `began` may have been made before the latest takeover was done.
+    pub fn may_predate_takeover(&self, connection: Turn, began: Turn) -> bool {
+        began < self.took_over.asked || self.took_over.holds_for(connection)
     }
 
     /// Whether no call on this connection may ever open for the publisher.

@@ -59,6 +59,10 @@ impl Connections {
     pub fn bar(&self, publisher: Option<&str>, asker: &Connection) {
         lock(&self.0).bar(publisher, asker.accepted);
     }
+
+    pub fn finish_takeover(&self, asker: &Connection) {
+        lock(&self.0).finish_takeover(asker.accepted);
+    }
 }
 
 impl Connection {
@@ -68,6 +72,20 @@ impl Connection {
 
     pub fn is(&self, other: &Self) -> bool {
         self.accepted == other.accepted
+    }
+
+    /// To be called as a `Publish` call begins. It gives the check for an offer that may have been sent before `opened`.
+    pub fn early_offer_check(self) -> impl Fn() -> Result<(), Status> {
+        let began = lock(&self.all.0).next_turn();
+        move || {
+            let bars = lock(&self.all.0);
+            if !bars.may_predate_takeover(self.accepted, began) {
+                return Ok(());
+            }
+            // A client would retry on the same connection for ever.
+            self.hung_up.store(true, SeqCst);
+            Err(Status::unavailable("the offer may be older than the takeover"))
+        }
     }
 
     /// To be called as a `Publish` call begins. It gives the check for when the call has named its publisher.

@@ -17,7 +17,7 @@ use crate::{
     connection::Connection,
     lanes::{ask, failure, has_left_another, own_stream, submit},
     progress::{Owed, Replies, with_progress},
-    sessions::{Session, Sessions},
+    sessions::{Session, Sessions, shared_id},
 };
 
 // The client stands alone, so it has copies of these.
@@ -38,10 +38,15 @@ pub async fn open(
     mut requests: Streaming<proto::PublishRequest>,
 ) -> Result<Replies, Status> {
     let may_open = connection.clone().begin_call();
+    let check_early = connection.clone().early_offer_check();
     let proto::PublishRequest { open, offers } = requests.message().await?.unwrap_or_default();
     let mut open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
     let publisher = Publisher::new(node, open.publisher.take().unwrap_or_default())?;
     may_open(&publisher.id).inspect_err(|_| sessions.respites.put_out(&publisher.id))?;
+    // Offers are dated by the source's clock, which comes no sooner than `opened`.
+    let may_date = (open.clock || open.progress) && offers.is_empty();
+    let check_first =
+        move |offer: &proto::Offer| if may_date && offer.made_us.is_some() { Ok(()) } else { check_early() };
     let owed = Owed::new();
     let (first, asked) = (Some(offers).filter(|offers| !offers.is_empty()), Arc::clone(&owed));
     let offers = stream::iter(first.map(Ok)).chain(requests.map_ok(|request| request.offers));
@@ -52,7 +57,8 @@ pub async fn open(
     let sessions = Arc::clone(sessions);
     let replies = async move {
         match session {
-            Ok(session) => answer(publisher, &sessions, session, offers).await,
+            Ok(session) => answer(publisher, &sessions, session, offers, check_first).await,
+            Err(rival) if rival.is_no_older() => Err(shared_id(&publisher.id)),
             Err(rival) => Err(rival.refusal(&publisher.id, publisher.numbering().await?.epoch)),
         }
     };
@@ -71,9 +77,17 @@ async fn answer(
     sessions: &Sessions,
     session: Arc<Session>,
     offers: impl Stream<Item = Result<proto::Offer, Status>> + Send + 'static,
+    check_first: impl FnOnce(&proto::Offer) -> Result<(), Status> + Send + 'static,
 ) -> Result<Replies, Status> {
     let (node, entered) = (publisher.node.clone(), Arc::clone(&session));
-    let offers = offers.map(move |offer: Result<_, Status>| entered.admit(offer?));
+    let mut check_first = Some(check_first);
+    let offers = offers.map(move |offer: Result<_, Status>| {
+        let offer = offer?;
+        if let Some(check) = check_first.take() {
+            check(&offer).inspect_err(|why| entered.end(why.clone()))?;
+        }
+        entered.admit(offer)
+    });
     let numbering = publisher.numbering().await?;
     if session.ended.get().is_none() {
         sessions.finish_takeover();

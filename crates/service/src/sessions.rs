@@ -56,6 +56,13 @@ pub struct Rival {
 }
 
 impl Rival {
+    /// Whether that publisher has seen nothing committed since the rival opened. Then it must yield even at a former
+    /// writer, as it may be the one that was replaced.
+    pub fn is_no_older(&self) -> bool {
+        let opened = self.session.upgrade().and_then(|rival| rival.opened.get().copied());
+        opened.is_some_and(|opened| opened.last >= self.returns_after)
+    }
+
     /// What to tell that publisher, once this source has shown that it is the writer in `epoch`. Idle calls stay
     /// open at a former writer, so there the rival may be the program that was replaced.
     pub fn refusal(self, id: &str, epoch: Epoch) -> Status {
@@ -72,7 +79,7 @@ impl Rival {
     }
 }
 
-fn shared_id(id: &str) -> Status {
+pub fn shared_id(id: &str) -> Status {
     Status::aborted(format!("another program began to publish as {id:?}; give each its own id"))
 }
 
@@ -92,7 +99,7 @@ impl Session {
         Ok(offer)
     }
 
-    fn end(&self, why: Status) {
+    pub fn end(&self, why: Status) {
         let _ = self.ended.set(why);
         self.reading.abort();
     }
@@ -178,10 +185,10 @@ impl Sessions {
     /// To be called when this source shows that it is the writer. The former one went on answering after the order,
     /// and an order may succeed after its caller has given up.
     pub fn finish_takeover(&self) {
-        // No other call may get past this until it has been ended.
+        // No other call may get past this until the bar is up.
         let mut taking_over = lock(&self.taking_over);
         if let Some(asker) = taking_over.take() {
-            self.end_for_takeover(&asker);
+            self.connections.finish_takeover(&asker);
         }
     }
 
