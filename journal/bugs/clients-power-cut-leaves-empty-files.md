@@ -20,4 +20,12 @@ Found by a tester, on real processes, with ext4 shut down on a loop device.
 **What the fix broke,** as another tester found. A stop waited for a whole group's syncs. At 100 ms each that outlasted its 5 s, so the position was not saved and 52 batches came again.
 It now waits for one batch, and removes the other drafts: `test_a_stop_does_not_wait_for_a_slow_disk_to_sync_every_batch_that_is_ready`.
 
+A third found that batches aged in a group: with syncs of 30 to 100 ms, `--max-age 1s` wrote files that were 3 s old. A group is now what the disk last took in 0.25 s:
+`test_batches_do_not_queue_for_a_slow_disk_once_they_have_been_judged_fresh`. A disk that slows down within a group still ages that group, as a stall does.
+
+| files a second, in turns on a busy host | before | with the syncs |
+| --- | --- | --- |
+| with no position | 9,196, 5,242, 4,491 | 1,376, 1,453, 1,466 |
+| with `--position` | 1,362, 4,808, 4,947 | 1,433, 1,401, 1,710 |
+
 **Test.** `test_a_batch_appears_in_a_folder_only_once_it_would_outlast_a_power_cut`. It fails a sync, since the tests may mount no file system.

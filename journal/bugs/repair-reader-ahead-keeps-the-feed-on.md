@@ -1,26 +1,22 @@
-# A subscriber that is ahead keeps the live feed on a link that another needs
+# Two readers at one receiver, on a nearly full link
 
-Found by a tester, on real processes. **It is fixed where that subscriber is slow or stalled, and open where it is current.**
+Found by testers, on real processes. **Both bugs are open.** Three fixes were tried, and each moved the harm to another reader.
 
-**How it showed.** A link had 12 Mbit/s for 28 batches of 24,000 B a second. One subscriber was current and then stopped reading. Another resumed from 26 s back, fell further behind, and lost 156 batches at a `retention_s` of 35.
+**How the first shows.** A link had 12 Mbit/s for 28 batches of 24,000 B a second. One subscriber was current and then stopped reading. Another resumed from 26 s back, fell further behind,
+and lost 156 batches at a `retention_s` of 35, and 9 at 45. In the test it loses 27 to 207 behind a slow one, and 282 behind a current one.
 
-**Cause.** Only the foremost subscription decides whether its receiver leaves the feed. The stalled one lacked nothing, as the feed went into the store for it.
+**Its cause.** Only the foremost subscription decides whether its receiver leaves the feed. That one lacks nothing, as the feed goes into the store for it.
 
-**Fix.** A subscription that reads slower than the stream is foremost only if all do. In the test, 27 to 207 were lost before, and none after.
+**How the second shows.** A live reader is cut off for 10 s, beside a client that keeps reading from `oldest`. A minute later it is 21 s behind, in the test. It came to light through the first attempt below.
 
-**Cost.** While a quick reader catches up, the feed stores nothing for a slow one, which fetches those batches when it gets to them.
+**Its cause.** The receiver has left the feed, and the foremost subscription's half of each window is less than the stream, on a link of 1.7 times that.
 
-**What the fix broke,** as another tester found on real processes. A live reader paused for 10 s, beside a client that kept reading from `oldest`. The feed went off, and the reader was still 30 s late three minutes on.
-Its half of each window was less than the stream, on a link of 1.8 times that. A cut of 10 s had always done the same, and left it 21 s late in the test.
-The foremost subscription now gets three quarters, so readers of old batches share a quarter while it fetches. The tests are the last two in that file.
-
-**What is left.** A stalled client counts as current until its call's 2 MiB are full. With batches of 3,000 B that took 25 s, and the returning reader lost 63, against 240 before. Beside a current subscriber, the returning one lost 282 in the same test.
-
-| who decides | lost | the current subscriber's slowest batch |
+| attempt | what it cured | why it was not kept |
 | --- | --- | --- |
-| the foremost, as built | 282 | 5 ms |
-| the hindmost that is not slow | 0 | 1.4 s, and it was `behind` six times |
+| a slow subscription is foremost only if all are (0a659ff) | the first, behind a slow reader. With small batches only in part, as a stalled client has credit until 2 MiB are full | A live reader that paused for 10 s then met the second bug, and was still 30 s late three minutes on |
+| that, and three quarters of each window for the foremost (91dfd9d) | the second too | Of two readers that resumed 12 and 25 s back, the second lost 58 to 79, where it had lost none. A live one was also 7 s late after 6 of 10 pauses, for a reason that was not found |
+| the hindmost reader that is not slow decides on the feed | the first, behind a current reader too | That reader's slowest batch took 1.4 s, and not 5 ms. Any client that read from `oldest` would make live commands late, and three tests of that failed |
 
-The second was tried and not kept. Any client that read from `oldest` would make a substation's live commands late, and it broke three tests of that.
+Other testers found what the first two broke, on real processes. A cure needs shares that follow each reader's time to expiry, and no fixed part of the window.
 
-**Tests.** `a_slow_subscriber_that_is_ahead_keeps_no_live_feed_on_a_link_that_a_returning_one_needs`, and the expected failure after it, in `order/tests/delivery/crowds.rs`.
+**Tests.** The last four in `order/tests/delivery/crowds.rs`. Three are expected failures, and the other fails with the first attempt.

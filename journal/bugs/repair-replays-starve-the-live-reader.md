@@ -8,7 +8,7 @@ Found by a tester, on real processes.
 A keeper's disk took each link's lowest numbers first too.
 
 **Fix.** Both take a link's requests in the order that they came. Equal shares were then still too little: beside eight readers whose batches the store could not hold, the live one got a ninth of four times the rate,
-and never caught up. The foremost subscription now gets at least half of each window, which later became [three quarters](repair-reader-ahead-keeps-the-feed-on.md).
+and never caught up. The foremost subscription now gets at least half of each window. That is [too little on a nearly full link](repair-reader-ahead-keeps-the-feed-on.md).
 
 A relay's own fetching still takes a neighbour's lowest numbers first, for [the reason found before](23-cancelled-requests-fill-a-trunk.md).
 

@@ -12,7 +12,6 @@ use super::{clock::Clock, horizon::Horizon, shares::Pace};
 use crate::{
     Reading,
     fetch::{Fetcher, Owner},
-    routes::Routes,
     store::Store,
 };
 
@@ -66,8 +65,6 @@ pub(super) struct Cursor {
     /// The batches that its client has taken since it was last sated.
     run: u64,
     pace: Pace,
-    /// Whether its client reads slower than the stream.
-    pub is_slow: bool,
 }
 
 impl Cursor {
@@ -93,7 +90,6 @@ impl Cursor {
             moved: None,
             run: 0,
             pace: Pace::default(),
-            is_slow: false,
         }
     }
 
@@ -244,10 +240,6 @@ impl Cursor {
     /// passing one would take a quick one's share of the links to fill memory.
     pub fn appetite(&self) -> u64 {
         LEAST_AHEAD + self.run / 2
-    }
-
-    pub fn judge_pace(&mut self, routes: &Routes) {
-        self.is_slow = self.pace.batches_in(BEHIND).is_some_and(|read| read < routes.batches_in(BEHIND));
     }
 
     /// How much of the store it needs, if what is fetched takes `time`, in which the stream brings `most`.

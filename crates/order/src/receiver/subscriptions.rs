@@ -230,10 +230,9 @@ impl Subscriptions {
         self.front().map(|front| self.seen.first_unseen(front.position))
     }
 
-    /// The foremost subscription. One that reads slower than the stream gives way, or the live feed would stay on for it
-    /// while a quick one behind it lacked the room to catch up.
+    /// The foremost subscription.
     pub fn front(&self) -> Option<&Cursor> {
-        self.cursors.iter().max_by_key(|cursor| (!cursor.is_slow, cursor.position, cursor.credit))
+        self.cursors.iter().max_by_key(|cursor| (cursor.position, cursor.credit))
     }
 
     /// Delivers what can be delivered, and lets go of what is not needed or does not fit.
@@ -252,7 +251,6 @@ impl Subscriptions {
                     note_expired(seqs, &mut self.expired, routes, out);
                 }
             }
-            cursor.judge_pace(routes);
         }
         if self.pending.is_empty() {
             let unread = self.cursors.iter().map(|cursor| cursor.position).min().unwrap_or(Seq::MAX);

@@ -1,9 +1,11 @@
-// Preloaded, it makes each sync of a file's data take a third of a second.
+// Preloaded, it makes each sync of a file's data take a third of a second, after the first QUICK_SYNCS.
 
-#include <sys/syscall.h>
+#include <stdlib.h>
 #include <unistd.h>
 
+static int syncs;
+
 int fdatasync(int fd) {
-    usleep(333000);
-    return syscall(SYS_fdatasync, fd);
+    if (syncs++ >= atoi(getenv("QUICK_SYNCS"))) usleep(333000);
+    return 0;
 }

@@ -139,14 +139,28 @@ def sync_that_fails(grid):
     return compiled(grid, "fail_a_sync.c")
 
 
-def test_a_stop_does_not_wait_for_a_slow_disk_to_sync_every_batch_that_is_ready(grid):
+def slow_syncs(grid, after):
+    return os.environ | {"LD_PRELOAD": str(compiled(grid, "slow_syncs.c")), "QUICK_SYNCS": str(after)}
+
+
+def test_batches_do_not_queue_for_a_slow_disk_once_they_have_been_judged_fresh(grid):
     grid.init(rate=2000)
     grid.start()
     grid.publish(*map(str, range(200)))
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--out", "box")
+    grid.process([RANKCAST, *subscribe], env=slow_syncs(grid, 0))
+    eventually("some files", lambda: len(list(grid.root.glob("box/north-*"))) > 5)
+    assert len(list(grid.root.glob("box/.north-*"))) <= 2
+
+
+def test_a_stop_does_not_wait_for_a_slow_disk_to_sync_every_batch_that_is_ready(grid):
+    grid.init(rate=2000)
+    grid.start()
+    grid.publish(*map(str, range(400)))
     subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--out", "box", "--position", "at")
-    slow = os.environ | {"LD_PRELOAD": str(compiled(grid, "slow_syncs.c"))}
-    process = grid.process([RANKCAST, *subscribe], env=slow)
-    eventually("many drafts", lambda: len(list(grid.root.glob("box/.north-*"))) > 30)
+    process = grid.process([RANKCAST, *subscribe], env=slow_syncs(grid, 80))
+    # The disk has slowed down within a group.
+    eventually("the quick ones", lambda: len(list(grid.root.glob("box/north-*"))) > 70)
     process.terminate()
     assert process.wait() == 0
     position = int((grid / "at").read_text().split("/")[-1])

@@ -33,10 +33,10 @@ def rest(grid):
     return grid.ok(*SUBSCRIBE, "--count", str(len(LINES) + 1 - position(grid))).split()
 
 
-def test_ctrl_c_skips_nothing_and_leaves_the_terminal_as_it_was(grid):
-    process, screen = on_a_full_terminal(grid)
+def press_ctrl_c(screen, cleared=0):
+    """Returns the lines that are shown from then on."""
     modes = termios.tcgetattr(screen)
-    modes[3] &= ~termios.ECHO
+    modes[3] &= ~(termios.ECHO | cleared)
     termios.tcsetattr(screen, termios.TCSANOW, modes)
     screen.write(b"\x03")
     shown = b""
@@ -44,9 +44,24 @@ def test_ctrl_c_skips_nothing_and_leaves_the_terminal_as_it_was(grid):
     with suppress(OSError):
         while True:
             shown += os.read(screen.fileno(), 1024)
+    return shown.decode().split()
+
+
+def test_ctrl_c_skips_nothing_and_leaves_the_terminal_as_it_was(grid):
+    process, screen = on_a_full_terminal(grid)
+    shown = press_ctrl_c(screen)
     assert process.wait() == 0
     assert not termios.tcgetattr(screen)[3] & termios.NOFLSH
-    assert shown.decode().split() + rest(grid) == LINES
+    assert shown + rest(grid) == LINES
+
+
+def test_nor_once_a_shell_has_put_its_own_modes_back(grid):
+    process, screen = on_a_full_terminal(grid)
+    shown = press_ctrl_c(screen, cleared=termios.NOFLSH)
+    process.wait()
+    given = shown + rest(grid)
+    with known_bug("what the terminal dropped is skipped"):
+        assert given == LINES
 
 
 def test_nor_does_a_terminal_that_hangs_up(grid):

@@ -6,8 +6,9 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -18,6 +19,8 @@ use super::disk::Work;
 
 /// Batches that are ready go to the disk's thread together, since handing them over takes longer than writing one.
 const TOGETHER: usize = 64;
+/// They go on ageing until their turn, so a slow disk is given only so much of its work at a time.
+const ROUND: Duration = Duration::from_millis(250);
 
 pub struct Files {
     folder: PathBuf,
@@ -30,6 +33,8 @@ pub struct Files {
     written: Arc<AtomicU64>,
     /// No further batch is to appear.
     halted: Arc<AtomicBool>,
+    /// How many may go together, by what the last took.
+    together: Arc<AtomicUsize>,
 }
 
 impl Files {
@@ -43,6 +48,7 @@ impl Files {
             given: 0,
             written: Arc::default(),
             halted: Arc::default(),
+            together: Arc::new(1.into()),
         })
     }
 
@@ -60,7 +66,7 @@ impl Files {
     }
 
     pub fn is_full(&self) -> bool {
-        self.waiting.len() >= TOGETHER
+        self.waiting.len() >= self.together.load(SeqCst)
     }
 
     /// Lets the batch that is being synced appear, and no more. A slow disk could take longer for them all than a stop may.
@@ -71,10 +77,10 @@ impl Files {
     /// The work that writes those that wait. After it has failed, no more may be done.
     pub fn write(&mut self) -> Work {
         let (folder, batches) = (self.folder.clone(), std::mem::take(&mut self.waiting));
-        let (written, halted) = (self.written.clone(), self.halted.clone());
+        let (written, halted, together) = (self.written.clone(), self.halted.clone(), self.together.clone());
         Box::new(move || {
             // All go to the disk together, before any is waited for. Those before a failure still appear.
-            let mut drafts = Vec::new();
+            let (began, mut drafts) = (Instant::now(), Vec::new());
             let drafted = batches.iter().try_for_each(|(stream, batch)| {
                 draft_files(&folder, stream, batch).map(|files| drafts.push(files))
             });
@@ -82,6 +88,8 @@ impl Files {
                 files.into_iter().try_for_each(Draft::commit)?;
                 written.fetch_add(1, SeqCst);
             }
+            let fit = batches.len() as f64 * ROUND.div_duration_f64(began.elapsed());
+            together.store((fit as usize).clamp(1, TOGETHER), SeqCst);
             drafted
         })
     }
