@@ -37,6 +37,8 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | test | what changed | why it stands |
 | --- | --- | --- |
 | `repair-stays-slow-after-heavy-loss.toml` (27d2cce) | Back in `failing/`, with the same load, limits and seeds. It stops at the first seed that is late, now 188, so CI no longer checks the later ones for loss | No fix had been aimed at the lateness, so its 512 seeds had held by chance. Only lateness is expected: a loss in a seed that runs still fails CI |
+| `so_does_one_that_lies_idle_at_the_former_writer` (611386f) | Its case in which nothing was sent became an expected failure | The part of 691af04 that cured it let a replaced program back in, and was undone |
+| `a_slow_subscriber_that_is_ahead…` and `so_is_one_that_was_cut_off` | Expected failures, with the same steps | [Their fixes were undone](bugs/repair-reader-ahead-keeps-the-feed-on.md) |
 
 ## Weaker, as the manual's steps changed
 
@@ -114,6 +116,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `so_is_the_reader_of_a_socket` | The saved position may be the start | The manual allows 0.1 s of a reader's work to repeat, which can be all of it. A skip still fails |
 | capped links in `order/tests/delivery/world.rs` (37d635a) | A receiver's own link is charged only for its own feed. The test of a reader at the same receiver runs 16 seeds, not one | No plan sends a feed to a receiver that has left it. Under the old charge all other tests still pass, and so does that test's old seed |
 | the lab's liar (1d7658c) | It gives auditors its packets for 1 s, and not only its last 64. That makes a second liar easier to name at the full rate, and was changed after `second-liar-at-the-full-rate-unquarantined.toml` failed | A liar with no accomplice is [meant to hide nothing](bugs/lab-liar-hid-its-packets.md), and that scenario held by luck: on e10bb52, 4 of 6 seeds failed. On 169b158 all 6 name it within 1.2 s. Past the 64 it answers only if its real relay does, so no more than an honest one. No scenario or limit changed. A liar that blocks auditors with quarantine off stays an expected failure, `so_it_is_with_quarantine_off` |
+| `test_checksums.py` (88ca63e) | Each receiver has a subscriber. Faults, limits and assertions are the same | A receiver with none rests for one to two minutes once it has missed 3 s, and the test waits 60 s for its batches. It failed so on a starved host, and in 2 of 2 runs with a stop of 4 s added, which the new one passed |
 
 ## The default format
 

@@ -13,7 +13,7 @@ Refusing offers that come before `opened` would break clients that pipeline them
 **What that broke.** Another tester, on real processes, found that a publisher which waited at the standby was sent on to the frozen former writer, and could end "unknown".
 
 **Fix.** At that same moment the source now ends no call. On an older connection it refuses a call's first offer, and hangs up, unless the offer shows that it follows `opened`:
-it has `made_us`, and the call asked for the clock, which comes no sooner, and had no offer with its `Open`. The libraries date every offer.
+it has `made_us`, and the call asked for the clock, which comes no sooner, and had no offer with its `Open`. The libraries date every offer since df1fb0e. One of 0.3.0 moves on to its next source, which cost it 3 s at a frozen one, as a third tester saw.
 
 **Cost.** A client that dates no offers, and connects while a takeover is under way, reconnects once more. After an order that failed, so do those that are connected when the source next opens a call.
 A client that dates an offer by an earlier call's clock, and sends it between `Open` and `opened`, is not protected. The manual rules that out.

@@ -34,3 +34,5 @@ Found by another tester, on real processes. The tests are in `retiring.rs`.
   and nodes check that. So a refusal would leave no plain way to delete a stream. The expected failure is `nor_does_one_whose_stream_is_deleted_with_them`.
 - **A merge that lists the other side's era and its two new keepers** is refused with "replace one keeper at a time", as it is checked against this side's keepers. No fix was tried. An era above both sides' works.
   The expected failure is `a_merge_takes_the_keepers_and_the_era_of_the_side_that_restarted_the_log`.
+- **A merge that takes the other side's removal** of the source and two keepers passes, and the source goes on, as a third tester found. Refusing it, as fd92dde did, left forks that could not be healed.
+  The expected failure is `and_the_source_that_a_merge_removes_with_its_keepers_does_not_go_on`. That tester also found the refusal's advice useless for deleting a stream, so it now names the way.

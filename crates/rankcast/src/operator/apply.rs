@@ -249,7 +249,8 @@ impl<'a> Session<'a> {
             if one_stays || next.streams.contains_key(&id) {
                 check_source_stays(&kept, next, id).map_err(|refusal| {
                     anyhow!(
-                        "nothing was applied: {refusal}. If `topology sign` has signed this already, begin where you \
+                        "nothing was applied: {refusal}. To delete the stream, stop all its nodes and remove them with it, and \
+                         add any again in a later version. If `topology sign` has signed this already, begin where you \
                          sign: move history/topology-{}.signed over topology.signed, put topology.toml back as it was \
                          then, sign, and apply that, as keepers may ignore an order that skips a version",
                         self.in_force.version

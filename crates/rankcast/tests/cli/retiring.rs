@@ -211,6 +211,32 @@ fn a_fork_is_healed_on_the_side_that_the_other_gave_up() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a source that a merge removes acknowledges")]
+fn and_the_source_that_a_merge_removes_with_its_keepers_does_not_go_on() {
+    let grid = every_keeper_counts();
+    second_desk(&grid);
+    let ours = grid.read("topology.toml");
+    remove_the_source(&grid);
+    grid.write("bob/topology.toml", grid.read("topology.toml"));
+    grid.ok("topology sign bob");
+    replace_two_keepers(&grid);
+    let theirs = grid.read("topology.toml");
+    grid.write("bob/topology.toml", theirs.replace("era = 0", "era = 1"));
+    sign_an_order(&grid, "bob");
+    grid.write("topology.toml", ours.replace("\nt = 4", "\nt = 3"));
+    grid.ok(APPLY);
+    grid.write("topology.toml", theirs.replace("era = 0", "era = 80"));
+    grid.ok("topology sign --merge bob/topology.signed");
+    grid.ok("topology apply --yes --wait 0s");
+    let has_it = || {
+        fs::read(grid.path("keeper-3/topology.signed")).ok() == fs::read(grid.path("topology.signed")).ok()
+    };
+    eventually("the version", has_it);
+    let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
+    assert!(!offer.status.success(), "known bug: a source that a merge removes acknowledges");
+}
+
+#[test]
 #[should_panic(expected = "known bug: a merge refuses the other side's keepers")]
 fn a_merge_takes_the_keepers_and_the_era_of_the_side_that_restarted_the_log() {
     let grid = Grid::new();
