@@ -152,6 +152,34 @@ On 7f91cfb the runs covered every promise but the full load, with embedded recei
 Testers made about 30 finds beside these, and the bugs' files have all but a few small ones. About half lay in the fixes that came after 7f91cfb. Three of those fixes were worse than their bugs, and were undone:
 cutting half a line off a file (15ce404), taking ages from waiting batches (a638c1f), and remembering a takeover at the sources (c0f8bf9). Nobody tried to break 166cab5, and 864e87d had only its own cases run again.
 
+166cab5 then held 46 of 47 runs, with 126,478 acknowledged and 1,109,669 delivered. Seed 995045 lost 305 batches with notices, behind a round trip of 1.2 s and a lossy chain. 7f91cfb loses on that seed too.
+It resembles [the long chain](bugs/repair-slow-on-a-long-uneven-chain.md), and was not traced.
+
+### From 1809b68 on
+
+A new tester extended the third judge, on 10 cores of its own, with random meshes, both client libraries and an embedded receiver. Its 23 runs include one for each of its own first four finds.
+
+| commit | first seed | runs that held | acknowledged, delivered | what broke |
+| --- | --- | --- | --- | --- |
+| 1809b68 | 1100300 | 18 of 23 | 118,999, 620,759 | its five finds |
+| 1809b68 | from 1100000 | 61 of 65 random ones | 205,736, 1,535,784 | One of those finds, and two faults of the harness. A monitor died of SIGHUP, probably as the tester's shell ended |
+| 9fdf38c | 1200000 | 22 of 23 | 122,013, 602,435 | 1200004: three versions were applied at a monitor that was cut off, so keepers skipped two and missed an order. That halt is known |
+| 8dedae4 | 1210000 | 23 of 23 | 124,648, 595,345 | nothing |
+| c61b4b8 | 1220000 | 22 of 23 | 132,649, 636,443 | 1220003: [a reader behind a stalled one](bugs/repair-reader-ahead-keeps-the-feed-on.md), whose fix had been undone |
+
+On 1809b68 these checked B1 to B9, D1 to D4, D7, D10 to D25, D27 to D29, D32, D33 and D36, and in part D8, D9, D31 and D35. **Not checked:** B10, B11's forged codewords, D5, D6's timings, D26, D30, D34 and D37.
+Other testers' own runs covered resuming and upgrades.
+
+| in the simulator | commit | held | what broke |
+| --- | --- | --- | --- |
+| drawn scenarios, from seed 1300000 | 9fdf38c | 297 of 300 | Two halts after several orders at one instant, which are known. One topology was rightly refused |
+| the same, from 1340000 | c61b4b8 | 299 of 300 | One topology was rightly refused |
+| `--random` and `lossy-liars`, from 1350000 and 1360000 | c61b4b8 | 300 and 200 | nothing |
+| `long`, from 1370000 | c61b4b8 | 95 of 96 | 1370034: [a long cut below a liar](bugs/repair-long-cut-below-a-liar.md) |
+
+Three testers made 18 finds on 1809b68. Five more attacked the fixes, and about a dozen of their finds were new harm that the fixes had done. Two fixes were undone for that, and part of a third.
+Nobody tried to break the last, which paces the files of `--out`.
+
 ## Release 0.1.0
 
 Runs A to D held. The others did not.
