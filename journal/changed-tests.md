@@ -117,6 +117,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | capped links in `order/tests/delivery/world.rs` (37d635a) | A receiver's own link is charged only for its own feed. The test of a reader at the same receiver runs 16 seeds, not one | No plan sends a feed to a receiver that has left it. Under the old charge all other tests still pass, and so does that test's old seed |
 | the lab's liar (1d7658c) | It gives auditors its packets for 1 s, and not only its last 64. That makes a second liar easier to name at the full rate, and was changed after `second-liar-at-the-full-rate-unquarantined.toml` failed | A liar with no accomplice is [meant to hide nothing](bugs/lab-liar-hid-its-packets.md), and that scenario held by luck: on e10bb52, 4 of 6 seeds failed. On 169b158 all 6 name it within 1.2 s. Past the 64 it answers only if its real relay does, so no more than an honest one. No scenario or limit changed. A liar that blocks auditors with quarantine off stays an expected failure, `so_it_is_with_quarantine_off` |
 | `test_checksums.py` (88ca63e) | Each receiver has a subscriber. Faults, limits and assertions are the same | A receiver with none rests for one to two minutes once it has missed 3 s, and the test waits 60 s for its batches. It failed so on a starved host, and in 2 of 2 runs with a stop of 4 s added, which the new one passed |
+| `test_a_real_overflow_beside_flipped_bits…` | It waits for the report on the damaged link. Sound links must be unblamed at the old moment, and after the wait too | It looked 4.2 s after the flood on a quick host, and the report comes 4.1 to 4.4 s after it, since bad checksums pass for overflows during one. It failed so in CI, and would have in 3 of 6 timed runs. The new one passed 8 of 8 |
 
 ## The default format
 

@@ -148,6 +148,9 @@ def test_a_real_overflow_beside_flipped_bits_blames_no_sound_link(grid: Grid) ->
             time.sleep(0.05)
     timed = grid.count("receiver-2", "timed")
     eventually("enough datagrams to judge by", lambda: grid.count("receiver-2", "timed") > timed + 700)
+    assert grid.blamed("lossy", "corrupting") <= {"receiver-1"}
+    # Its bad checksums passed for overflows while those lasted, so its report may be yet to come.
+    eventually("the damage", lambda: grid.blamed("corrupting"))
     assert grid.count("receiver-2", "overflowed") > 0
     assert grid.count("receiver-2", "bad_checksums") == 0
     assert grid.blamed("lossy", "corrupting") == {"receiver-1"}
