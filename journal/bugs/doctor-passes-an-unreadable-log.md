@@ -15,4 +15,5 @@ Found by a tester, on real processes.
 **What the fix broke and missed.** Found by another tester, on real processes. It faulted root's `data/lost+found`, which does no harm, and passed root's segments of mode 0640 and 0644, which a keeper cannot append to.
 Now `lost+found` is skipped, and another user's segment must be readable and writable, by the folder's group if it is in that, and otherwise by all. The same test covers both.
 
-**Left,** as a third tester found: a `data/` that is root's with mode 755, or the owner's own read-only segments, still pass, and a harmless file of root's whose name starts with `log-` is faulted. No fix was tried, and it has no test.
+**A third tester found** that a `data/` that is root's with mode 755 passed, and so did the owner's own read-only segments. The check skipped the owner's files, and asked nothing of `data/` itself.
+Now the owner's rights are judged for both. The test is `and_one_that_its_keeper_cannot_write_to`. Every file in `data/` whose name starts with `log-` counts as a segment.

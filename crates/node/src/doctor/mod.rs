@@ -122,21 +122,29 @@ fn certificate(certificate: &Certificate) -> Finding {
 /// The node runs as its folder's owner, whoever runs the doctor. Root's files are the usual mistake.
 fn foreign_files(folder: &Path) -> Option<Finding> {
     let (owner, group) = fs::metadata(folder).map(|it| (it.uid(), it.gid())).ok()?;
-    let denied = |entry: &fs::DirEntry| {
-        let (name, file) = (entry.file_name(), entry.metadata().ok()?);
-        if owner == 0 || file.uid() == owner || name == "lost+found" {
+    let data = folder.join(DATA);
+    let denied = |entry: fs::DirEntry| {
+        let (name, path, file) = (entry.file_name(), entry.path(), entry.metadata().ok()?);
+        if owner == 0 || name == "lost+found" {
             return None;
         }
-        // A keeper opens every segment to read and append.
-        let is_segment = name.to_string_lossy().starts_with("log-") && entry.path().parent() != Some(folder);
-        let needed = if file.gid() == group { 0o060 } else { 0o006 };
-        let is_unusable = is_segment && file.mode() & needed != needed;
-        (file.mode() & 0o044 == 0).then_some("read").or(is_unusable.then_some("write to"))
+        let is_own = file.uid() == owner;
+        let others = file.mode() >> if file.gid() == group { 3 } else { 0 };
+        let rights = if is_own { file.mode() >> 6 } else { others };
+        // A keeper opens every segment to read and append, and makes new ones beside them.
+        let is_segment = name.to_string_lossy().starts_with("log-") && path.starts_with(&data);
+        let is_unusable = (is_segment && rights & 0o6 != 0o6) || (path == data && rights & 0o7 != 0o7);
+        let is_unreadable = !is_own && file.mode() & 0o044 == 0;
+        let verb = is_unreadable.then_some("read").or(is_unusable.then_some("write to"))?;
+        let fix = match is_own {
+            true => format!("chmod -R u+rwX {}", data.display()),
+            false => format!("chown -R {owner} {}", folder.display()),
+        };
+        Some((path, format!("the folder's owner cannot {verb} it. Run `{fix}`")))
     };
-    let mut files = [folder, &folder.join(DATA)].map(fs::read_dir).into_iter().flatten().flatten().flatten();
-    let (verb, path) = files.find_map(|file| Some((denied(&file)?, file.path())))?;
+    let mut files = [folder, &data].map(fs::read_dir).into_iter().flatten().flatten().flatten();
+    let (path, advice) = files.find_map(denied)?;
     let name = path.strip_prefix(folder).ok()?;
-    let advice = format!("the folder's owner cannot {verb} it. Run `chown -R {owner} {}`", folder.display());
     Some(finding(Verdict::Fault, name.display(), advice))
 }
 

@@ -142,6 +142,28 @@ fn the_doctor_finds_a_restored_log_that_only_root_can_read() {
 }
 
 #[test]
+fn and_one_that_its_keeper_cannot_write_to() {
+    let (grid, user) = (Grid::new(), Some(54_321));
+    let (folder, data) = (grid.path("keeper-1"), grid.path("keeper-1/data"));
+    let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+    // Only root can give a folder away.
+    if files.chain([folder.clone()]).any(|path| chown(path, user, user).is_err()) {
+        return;
+    }
+    let report = || String::from_utf8(grid.run("doctor keeper-1", b"").out).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::set_permissions(&data, fs::Permissions::from_mode(0o755)).unwrap();
+    assert!(report().contains("the folder's owner cannot write to it. Run `chown"));
+    let segment = data.join("log-restored");
+    fs::write(&segment, "").unwrap();
+    [&data, &segment].iter().for_each(|path| chown(path, user, user).unwrap());
+    fs::set_permissions(&segment, fs::Permissions::from_mode(0o400)).unwrap();
+    assert!(report().contains("the folder's owner cannot write to it. Run `chmod"));
+    fs::set_permissions(&segment, fs::Permissions::from_mode(0o600)).unwrap();
+    assert!(!report().contains("the folder's owner cannot"));
+}
+
+#[test]
 fn root_makes_a_nodes_keys_with_no_more_rights_than_its_user() {
     let (grid, user) = (Grid::empty(), 54_321);
     fs::create_dir(grid.path("ridge")).unwrap();
