@@ -15,6 +15,8 @@ Found by a tester, on real processes. **Ctrl-C is fixed, and a hang-up is open.*
 
 **Cost.** Ctrl-C no longer drops what was typed ahead, and a kill leaves the flag set. A reader that takes over a second for 4 KiB gets up to that much again, with an error that says so.
 
-**What is left.** A terminal that hangs up loses what it held, as a TCP socket does, and nothing tells the writer how much. So does Ctrl-C while the command is in the background, or after Ctrl-Z and `fg`, since the shell then clears the flag. Another tester saw about 710 skipped that way. Setting it again was not tried.
+**After Ctrl-Z and `fg`** another tester saw about 710 skipped, since the shell had cleared the flag. It is now set again within 50 ms. A handler for `SIGCONT` would miss `bg` and then `fg`, for which bash sends none.
+
+**What is left.** A terminal that hangs up loses what it held, as a TCP socket does, and nothing tells the writer how much. So does Ctrl-C while the command is stopped or in the background, since the terminal's modes are then the shell's.
 
 **Tests.** `rankcast/tests/hosts/test_terminals.py`, of which the last two are expected failures.

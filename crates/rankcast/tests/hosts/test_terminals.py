@@ -2,8 +2,10 @@
 
 import os
 import pty
+import signal
 import termios
 from contextlib import suppress
+from pathlib import Path
 
 from grid import RANKCAST, eventually, known_bug
 
@@ -33,12 +35,24 @@ def rest(grid):
     return grid.ok(*SUBSCRIBE, "--count", str(len(LINES) + 1 - position(grid))).split()
 
 
-def press_ctrl_c(screen, cleared=0):
-    """Returns the lines that are shown from then on."""
+def clear(screen, mode):
     modes = termios.tcgetattr(screen)
-    modes[3] &= ~(termios.ECHO | cleared)
+    modes[3] &= ~mode
     termios.tcsetattr(screen, termios.TCSANOW, modes)
+
+
+def keeps_output(screen):
+    return termios.tcgetattr(screen)[3] & termios.NOFLSH
+
+
+def press_ctrl_c(screen):
+    """Returns the lines that are shown from then on."""
+    clear(screen, termios.ECHO)
     screen.write(b"\x03")
+    return shown_on(screen)
+
+
+def shown_on(screen):
     shown = b""
     # A terminal whose line has closed fails the read.
     with suppress(OSError):
@@ -51,13 +65,38 @@ def test_ctrl_c_skips_nothing_and_leaves_the_terminal_as_it_was(grid):
     process, screen = on_a_full_terminal(grid)
     shown = press_ctrl_c(screen)
     assert process.wait() == 0
-    assert not termios.tcgetattr(screen)[3] & termios.NOFLSH
+    assert not keeps_output(screen)
     assert shown + rest(grid) == LINES
 
 
-def test_nor_once_a_shell_has_put_its_own_modes_back(grid):
+def stop_as_a_shell_does(process, screen):
+    """At Ctrl-Z, a shell puts its own modes back, and `fg` leaves them so."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    clear(screen, termios.NOFLSH | termios.ECHO)
+
+
+def test_nor_after_ctrl_z_and_fg(grid):
     process, screen = on_a_full_terminal(grid)
-    shown = press_ctrl_c(screen, cleared=termios.NOFLSH)
+    stop_as_a_shell_does(process, screen)
+    process.send_signal(signal.SIGCONT)
+    eventually("a terminal that keeps its output", lambda: keeps_output(screen))
+    shown = press_ctrl_c(screen)
+    assert process.wait() == 0
+    assert not keeps_output(screen)
+    assert shown + rest(grid) == LINES
+
+
+def test_nor_while_a_shell_has_the_terminal(grid):
+    process, screen = on_a_full_terminal(grid)
+    stop_as_a_shell_does(process, screen)
+    screen.write(b"\x03")
+    # A key is taken after its write has returned.
+    eventually(
+        "the signal", lambda: "ShdPnd:\t0000000000000002" in Path(f"/proc/{process.pid}/status").read_text()
+    )
+    process.send_signal(signal.SIGCONT)
+    shown = shown_on(screen)
     process.wait()
     given = shown + rest(grid)
     with known_bug("what the terminal dropped is skipped"):
