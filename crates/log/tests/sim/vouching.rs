@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::api::Request as Ask;
+use rankcast_wire::api::{Answer, Request as Ask};
 
 use crate::{
     keeping::{busy, counts, finish, flows},
@@ -211,6 +211,41 @@ fn a_takeover_waits_for_a_lease_only_if_too_few_keepers_hear_of_it() {
         let took = world.now.since(asked);
         assert!(world.extent(STANDBY).is_some() && took < ms(most_ms), "{dead} of {keepers} dead: {took:?}");
     }
+}
+
+/// Whether the source is still the writer, after a takeover that failed on this side of a cut, and then one of its own.
+fn outlasts_a_failed_takeover(side: &[usize]) -> bool {
+    let world = &mut idle(0);
+    split(world, side);
+    assert!(matches!(world.call(STANDBY, |ticket| Ask::Takeover { ticket }), Answer::Failed(_)));
+    assert!(matches!(world.call(SOURCE, |ticket| Ask::Takeover { ticket }), Answer::TookOver(_)));
+    world.cut.clear();
+    world.run(ms(5000));
+    let [source, standby] = [SOURCE, STANDBY].map(|host| offer(world, host, "q", 1).is_some());
+    assert!(source != standby);
+    source
+}
+
+#[test]
+fn a_takeover_that_failed_unheard_does_not_override_a_later_one() {
+    assert!(outlasts_a_failed_takeover(&[STANDBY]));
+}
+
+#[test]
+#[should_panic(expected = "known bug: the earlier takeover wins")]
+fn nor_does_one_that_a_single_keeper_heard() {
+    assert!(outlasts_a_failed_takeover(&[STANDBY, C]), "known bug: the earlier takeover wins");
+}
+
+#[test]
+fn a_takeover_that_failed_for_want_of_the_keepers_answers_finishes_once_they_come() {
+    let world = &mut idle(0);
+    world.cut.extend([A, B, C].map(|keeper| (keeper, STANDBY)));
+    assert!(matches!(world.call(STANDBY, |ticket| Ask::Takeover { ticket }), Answer::Failed(_)));
+    world.run(ms(1000));
+    world.cut.clear();
+    world.run(ms(2000));
+    assert!(offer(world, STANDBY, "q", 1).is_some());
 }
 
 #[test]
