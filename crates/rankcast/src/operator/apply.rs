@@ -68,17 +68,7 @@ impl<'a> Session<'a> {
                 args.tls.connect(&monitor).await.context("name a running node with --via")?
             }
         };
-        let in_force = decode(&node.topology().await?).context("the node sent a malformed topology")?;
-        let in_force = Mesh::trust(in_force).context("the node's topology is damaged")?;
-        let informed = desk.follows(&in_force)?;
-        ensure!(
-            informed,
-            "{} does not follow from version {} of deployment {}, which the node runs. Applying it would undo \
-             someone's change. Take topology.toml and topology.signed from whoever signed that version",
-            desk.folder.join(folder::TOPOLOGY).display(),
-            in_force.version,
-            in_force.deployment
-        );
+        let in_force = followed(&desk, &mut node).await?;
         Ok(Self { desk, in_force, node, args })
     }
 
@@ -121,6 +111,8 @@ impl<'a> Session<'a> {
             .for_each(|thing| println!("  ! {thing} is added anew"));
         if !self.args.yes {
             confirm()?;
+            // The question may have stood for long.
+            followed(&self.desk, &mut self.node).await?;
         }
         Ok(next)
     }
@@ -292,6 +284,22 @@ impl<'a> Session<'a> {
             serde_json::from_str(&self.node.status().await?).context("cannot read the node's status")?;
         Ok(status.nodes)
     }
+}
+
+/// The node's topology, which the operator's files must follow from.
+async fn followed(desk: &Desk, node: &mut Client) -> Result<Mesh> {
+    let in_force = decode(&node.topology().await?).context("the node sent a malformed topology")?;
+    let in_force = Mesh::trust(in_force).context("the node's topology is damaged")?;
+    let informed = desk.follows(&in_force)?;
+    ensure!(
+        informed,
+        "{} does not follow from version {} of deployment {}, which the node runs. Applying it would undo \
+         someone's change. Take topology.toml and topology.signed from whoever signed that version",
+        desk.folder.join(folder::TOPOLOGY).display(),
+        in_force.version,
+        in_force.deployment
+    );
+    Ok(in_force)
 }
 
 fn confirm() -> Result<()> {

@@ -1,10 +1,14 @@
 """What operators are told, and what their commands do."""
 
+import json
 import os
+import pty
 import re
+import subprocess
 from pathlib import Path
 
-from grid import LOG, RANKCAST, eventually, sh, within
+import pytest
+from grid import LOG, RANKCAST, eventually, known_bug, sh, within
 
 
 def test_a_monitor_whose_standard_error_is_blocked_logs_events_and_stops_when_told(grid):
@@ -55,6 +59,49 @@ def test_a_restart_of_the_log_does_not_call_its_writer_fenced(grid):
     grid.ok("log", "restart", "north", "--yes", "--all")
     grid.publish("second")
     assert not within(3, lambda: "fenced" in grid.alarms("source-1"))
+
+
+def test_a_reader_gets_past_seventeen_restarts_of_the_log(grid):
+    grid.init("--relays", "1")
+    grid.edit("retention_s = 45", "retention_s = 600")
+    grid.sign()
+    grid.start(*LOG, "relay-1", "monitor")
+    for era in range(17):
+        grid.publish(str(era))
+        grid.ok("log", "restart", "north", "--yes", "--wait", "0s")
+        eventually("the era", lambda era=era: in_era(grid, era + 1))
+    grid.start("receiver-1")
+    assert grid.first("receiver-1", seconds=60) == "0"
+    words = ["subscribe", "receiver-1", "--from", "oldest", "--stale", "--count", "2", "--format", "lines"]
+    given = grid.run(*words, under=["timeout", "10"]).stdout
+    with known_bug("it waits for the rest to expire"):
+        assert given.split() == ["0", "1"]
+
+
+def in_era(grid, era):
+    return all(json.loads(grid.ok("status", name, "--json"))["version"] == era + 2 for name in LOG)
+
+
+def test_apply_does_not_go_over_a_version_that_came_while_it_asked(grid):
+    grid.init()
+    grid.start("monitor")
+    sh(f"cd {grid.root}", "mkdir bob", "cp -a topology.toml topology.signed history operator.key bob")
+    # A version that is signed and not applied takes Bob's next one past the other's number.
+    grid.edit("t = 4", "t = 3", "bob/topology.toml")
+    grid.ok("topology", "sign", "bob")
+    grid.edit("t = 3", "t = 2", "bob/topology.toml")
+    keys, terminal = (grid.stack.enter_context(os.fdopen(end, "r+b", buffering=0)) for end in pty.openpty())
+    command = [RANKCAST, "topology", "apply", "bob", "--via", "monitor", "--wait", "0s"]
+    bob = grid.process(command, stdin=terminal, stderr=subprocess.PIPE)
+    asked = b""
+    while not asked.endswith(b"[y/N] "):
+        asked += bob.stderr.read(1) or pytest.fail(asked.decode())
+    grid.edit("retention_s = 45", "retention_s = 600")
+    grid.ok("topology", "apply", "--yes", "--wait", "0s")
+    keys.write(b"y\n")
+    assert b"would undo someone's change" in bob.stderr.read()
+    assert bob.wait() != 0
+    assert grid.status()["version"] == 2
 
 
 def lower_the_rate(grid):
