@@ -39,6 +39,10 @@ in which the log was seen to reach them, the highest only among equals, and nonc
 The halt's end also got a good position refused, which was found by reading. Keepers serve a batch once they have its commit mark, and the writer counts it only once it has their answers. If those were held up, the halt
 seemed to end before a batch that readers already had. All these times now go by when the writer sent the mark.
 
+The writer's own fresh head had that flaw too, as a tester showed on real processes, in 6 of 50 and 3 of 49 tries. One keeper had the last marks and served their batches, and was then paused.
+On narrow links the other two answered the poll before those marks reached them. A writer's fresh head now reaches all that it had marked when its poll began, which a majority has stored.
+Waiting for the marks' answers would have cost fresh heads on just those links.
+
 ## Cost
 
 While no source writes, a position that is wrong waits too. A good one that is doubted takes a fresh head and one more fetch, and 3 s at most. Its batches are fetched meanwhile, as they may be about to expire.
@@ -62,6 +66,6 @@ A few earlier times in every fresh head were weighed, and not built. Eight would
 
 ## Tests
 
-In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer`, `a_position_that_only_later_batches_reach_is_refused` and the seven after it.
+In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer` and the one after it, `a_position_that_only_later_batches_reach_is_refused` and the seven after it.
 `or_if_the_writer_has_changed_since` is the expected failure. In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts. `cli/upgrade_bugs.rs` has the one for an older source, which today's source passes under format 3.
 Also `crates/sim/tests/mesh/positions.rs`.

@@ -61,7 +61,7 @@ impl Origin {
             epoch: EPOCH,
             extent: self.extent.clone(),
             history: 0,
-            marked: self.extent.next,
+            marked: (self.extent.next, 0),
             confirmed: self.out.now,
         };
         self.source.set_writing(Some(writing), &mut self.out);

@@ -107,10 +107,12 @@ impl Pipeline {
         self.history_at(self.committed)
     }
 
-    /// The number after the last batch that a mark may have covered, once the epoch's opening is committed.
-    pub fn marked(&self) -> Option<Seq> {
+    /// The number after the last batch that a mark may have covered, and its history, once the epoch's opening is committed.
+    pub fn marked(&self) -> Option<(Seq, History)> {
         let last = self.stored.checked_sub(self.dropped + 1).and_then(|at| self.held.get(at as usize));
-        self.next.map(|next| last.map_or(next, |held| held.next.max(next)))
+        self.next
+            .map(|next| last.map_or(next, |held| held.next.max(next)))
+            .zip(self.history_at(self.stored.max(self.committed)))
     }
 
     /// The history that the next flight follows.

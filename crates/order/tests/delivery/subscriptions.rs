@@ -60,6 +60,29 @@ fn keepers_that_lack_the_last_commits_leave_a_position_to_the_writer() {
 }
 
 #[test]
+fn nor_does_a_writer_refuse_one_that_only_a_dead_keeper_has_the_mark_for() {
+    let mut world = World::new(&chain(), 1);
+    world.load(100, 100, secs(1));
+    for name in ["s", "s-k2", "s-k3"] {
+        world.stuck.insert(world.id(name), (world.log.extent.clone(), true));
+    }
+    ["s-k1", "a", "b", "x", "y"].iter().for_each(|name| world.kill(name));
+    world.publish(3, 100);
+    world.run(ms(100));
+    ["a", "b", "x"].into_iter().for_each(|name| world.start(name));
+    let next = world.log.extent.next;
+    let [given, wrong] = [next, next + 1].map(|seq| world.subscribe("x", Start::At(seq)));
+    world.run(secs(10));
+    assert_eq!(world.clients[given].failed, None);
+    assert!(world.clients[wrong].failed.as_ref().unwrap().contains("beyond the head"));
+
+    world.stuck.clear();
+    world.load(10, 100, secs(2));
+    assert_eq!(world.clients[given].begin, Some(next));
+    world.assert_complete(given);
+}
+
+#[test]
 fn oldest_does_not_wait_for_a_majority_while_batches_expire() {
     let mut world = World::new(&chain(), 1);
     world.load(100, 100, secs(1));

@@ -67,7 +67,7 @@ pub struct World {
     pub accused: BTreeSet<(NodeId, NodeId)>,
     pub events: Vec<(NodeId, Event)>,
     pub liars: BTreeMap<NodeId, Liar>,
-    /// Keepers that are stuck at an old extent, and whether they count toward a quorum.
+    /// Keepers that are stuck at an old extent, and whether they count toward a quorum. A writer that is stuck still marks.
     pub stuck: BTreeMap<NodeId, (Extent, bool)>,
     /// Whether the writer goes without word from its keepers.
     pub halted: bool,
@@ -347,9 +347,9 @@ impl World {
                 self.log.expire(self.now);
                 let writing = Writing {
                     epoch: self.log.epoch,
-                    extent: self.log.extent.clone(),
+                    extent: self.stuck.get(&id).map_or(&self.log.extent, |(extent, _)| extent).clone(),
                     history: 0,
-                    marked: self.log.extent.next,
+                    marked: (self.log.extent.next, 0),
                     confirmed: out.now,
                 };
                 source.set_writing(Some(writing), out);
