@@ -108,6 +108,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `a_batch_that_has_crossed_a_slow_line…`, in both clients (643e883) | It must have an age, where it had to have none. It looks at batch 10, not 15. The test of a command that waited for its age went with that wait | Both came with e47c9cd. The batch must still come before the line ends, and a command with an age has nothing to wait for. A stop that such a line hides is a new expected failure |
 | helpers in `revoking.rs` (01b3b26, 9b85a3a) | A step is shared, and the payload can be set | The same steps, and the old payload by default |
 | `test_nor_once_a_shell_has_put_its_own_modes_back`, an expected failure | It is two tests. One continues the stopped command before Ctrl-C, and must pass. The other does not, and is expected to fail | The second has the old assertion. The first waits for the flag, which a person's next key leaves time for |
+| `a_disk_that_stalls_holds_back_no_state` | Its case of `--out` is `test_a_folder_that_stalls_holds_back_no_state`, where a sync stalls | A draft's name is now drawn, so no named pipe can lie in wait for it. The same state is demanded, and no file may appear |
 
 ## Eased, because the test was wrong
 

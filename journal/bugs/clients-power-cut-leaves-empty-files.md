@@ -23,6 +23,12 @@ It now waits for one batch, and removes the other drafts: `test_a_stop_does_not_
 A third found that batches aged in a group: with syncs of 30 to 100 ms, `--max-age 1s` wrote files that were 3 s old. A group is now what the disk last took in 0.25 s:
 `test_batches_do_not_queue_for_a_slow_disk_once_they_have_been_judged_fresh`. A disk that slows down within a group still ages that group, as a stall does.
 
+A fourth found that this collapsed where a flush takes over 62 ms: 7 files a second at 70 ms, against 182 at 50 ms. A lone file then took over half a round, so groups never grew, though a group costs one flush.
+What a lone sync takes is now left out of the 0.25 s, and a lone file is followed by two: `a_slow_flush_is_shared_by_a_full_group` and `slow_files_go_a_round_at_a_time`.
+
+That tester also saw each save of the position wait for 100 MB of another program's writes, so that a stop outlasted its 5 s and 25 batches came again. The save still synced the whole file system. It now syncs the folder.
+That has no test in CI, which may mount no file system.
+
 | files a second, in turns on a busy host | before | with the syncs |
 | --- | --- | --- |
 | with no position | 9,196, 5,242, 4,491 | 1,376, 1,453, 1,466 |

@@ -15,18 +15,21 @@ pub fn in_history(history: &Path, version: u64) -> PathBuf {
     history.join(format!("topology-{version}.signed"))
 }
 
+/// A file that cannot be looked up does not pass for one that is absent.
+pub fn read_if_present(file: &Path) -> Result<Option<Mesh>> {
+    Ok((file.try_exists().ok() != Some(false)).then(|| folder::read_topology(file)).transpose()?)
+}
+
 pub struct History(pub PathBuf);
 
 impl History {
     pub fn get(&self, version: u64) -> Result<Option<Mesh>> {
-        let file = in_history(&self.0, version);
-        Ok(file.exists().then(|| folder::read_topology(&file)).transpose()?)
+        read_if_present(&in_history(&self.0, version))
     }
 
     /// What was merged into a version, if `sign --merge` made it.
     pub fn other_side(&self, version: u64) -> Result<Option<Mesh>> {
-        let file = self.other_side_file(version);
-        Ok(file.exists().then(|| folder::read_topology(&file)).transpose()?)
+        read_if_present(&self.other_side_file(version))
     }
 
     pub fn other_side_file(&self, version: u64) -> PathBuf {

@@ -82,7 +82,7 @@ impl Desk {
         let text = text::read(&file)?;
         let folder = file.parent().unwrap_or(Path::new("")).to_owned();
         let signed = folder.join(folder::TOPOLOGY);
-        let signed = signed.exists().then(|| folder::read_topology(&signed)).transpose()?;
+        let signed = history::read_if_present(&signed)?;
         let history = History(folder.join(HISTORY));
         let mut desk = Self { folder, file, text, signed, history };
         if desk.signed.is_none() {

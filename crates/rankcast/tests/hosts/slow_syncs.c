@@ -1,4 +1,4 @@
-// Preloaded, it makes each sync of a file's data take a third of a second, after the first QUICK_SYNCS.
+// Preloaded, it makes each sync of a file's data take SYNC_MS, after the first QUICK_SYNCS.
 
 #include <stdlib.h>
 #include <unistd.h>
@@ -6,6 +6,6 @@
 static int syncs;
 
 int fdatasync(int fd) {
-    if (syncs++ >= atoi(getenv("QUICK_SYNCS"))) usleep(333000);
+    if (syncs++ >= atoi(getenv("QUICK_SYNCS"))) usleep(1000 * atoi(getenv("SYNC_MS")));
     return 0;
 }

@@ -1,6 +1,7 @@
 """Disks that hang, lose a block or go read-only, and who may read them."""
 
 import os
+import re
 import stat
 import tomllib
 from pathlib import Path
@@ -139,8 +140,35 @@ def sync_that_fails(grid):
     return compiled(grid, "fail_a_sync.c")
 
 
-def slow_syncs(grid, after):
-    return os.environ | {"LD_PRELOAD": str(compiled(grid, "slow_syncs.c")), "QUICK_SYNCS": str(after)}
+def slow_syncs(grid, after, ms=333):
+    shim = str(compiled(grid, "slow_syncs.c"))
+    return os.environ | {"LD_PRELOAD": shim, "QUICK_SYNCS": str(after), "SYNC_MS": str(ms)}
+
+
+def test_a_folder_that_stalls_holds_back_no_state(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    subscribe = [RANKCAST, "subscribe", "receiver-1", "--from", "oldest", "--out", "box"]
+    with (grid / "notices").open("w") as notices:
+        grid.process(subscribe, env=slow_syncs(grid, 0, ms=600_000), stderr=notices)
+    eventually("a draft", lambda: list(grid.root.glob("box/.north-*")))
+    grid.kill("receiver-1")
+    states = re.compile("^north: (.*)", re.MULTILINE)
+    eventually("the silence", lambda: states.findall((grid / "notices").read_text())[-1:] == ["silent"])
+    assert not list(grid.root.glob("box/north-*"))
+
+
+def test_two_subscribers_leave_each_others_drafts_alone(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--out", "box")
+    slow = grid.process([RANKCAST, *subscribe], env=slow_syncs(grid, 0, ms=3000))
+    eventually("a draft", lambda: list(grid.root.glob("box/*north-*")))
+    grid.ok(*subscribe)
+    assert slow.wait() == 0
+    assert [file.read_text() for file in (grid / "box").iterdir()] == ["first"]
 
 
 def test_batches_do_not_queue_for_a_slow_disk_once_they_have_been_judged_fresh(grid):

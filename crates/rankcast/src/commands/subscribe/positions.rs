@@ -36,7 +36,8 @@ impl PositionFile {
             .with_context(|| format!("cannot write beside {name}"))?;
         lock.try_lock().with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
-        let text = if path.exists() { text::read(path)?.text } else { String::new() };
+        let exists = path.try_exists().with_context(|| format!("cannot read {name}"))?;
+        let text = if exists { text::read(path)?.text } else { String::new() };
         let mut spellings = BTreeMap::new();
         for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
             let position: Position = line.parse().with_context(|| format!("{name}:{number}"))?;

@@ -28,7 +28,7 @@ impl Socket {
     /// Nothing shows what the far end of any other socket has read.
     pub fn of(file: &File) -> Option<Self> {
         let is_local = sockopt::socket_domain(file) == Ok(AddressFamily::UNIX)
-            && sockopt::socket_type(file) == Ok(SocketType::STREAM);
+            && matches!(sockopt::socket_type(file), Ok(SocketType::STREAM | SocketType::SEQPACKET));
         (is_local && queued(file).is_ok()).then(Self::default)
     }
 
