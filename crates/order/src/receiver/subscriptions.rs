@@ -16,7 +16,7 @@ use super::{clock::Clock, cursor::Cursor, horizon::Horizon, pending::Pending, se
 use crate::{
     Head, Reading,
     fetch::{ASK_LIFE, Fetcher, Owner},
-    routes::Routes,
+    routes::{CATCH_UP, Routes},
     store::Store,
 };
 
@@ -233,6 +233,15 @@ impl Subscriptions {
     /// The foremost subscription.
     pub fn front(&self) -> Option<&Cursor> {
         self.cursors.iter().max_by_key(|cursor| (cursor.position, cursor.credit))
+    }
+
+    /// The foremost subscription. Then the hindmost, once so many positions fetch that equal shares of the quota would let
+    /// none gain on the stream. It catches up with the others one by one, and takes them along.
+    pub fn favoured(&self, fetcher: &Fetcher<Seq>) -> Vec<Owner> {
+        let fetching = self.cursors.iter().filter(|cursor| fetcher.wanted(cursor.owner) > 0);
+        let positions = BTreeMap::from_iter(fetching.map(|cursor| (cursor.position, cursor.owner)));
+        let hindmost = positions.values().next().filter(|_| positions.len() as u64 >= CATCH_UP);
+        self.front().map(|front| front.owner).into_iter().chain(hindmost.copied()).collect()
     }
 
     /// Delivers what can be delivered, and lets go of what is not needed or does not fit.
