@@ -42,3 +42,5 @@ A named pipe's times were measured too, and not used:
 | its last read | In `while :; do rankcast publish < fifo; done` the bytes come just before the start, and the last read may be days old. |
 
 That loop and a pipe that a supervisor holds open look the same from inside. The expected failure is `and_those_that_lay_in_a_named_pipe`.
+
+A tester found the same for a line that waits in a terminal: 6 s old, and shown as 1 s. No fix was tried, as its times are those of its latest use. The expected failure is `and_those_that_lay_in_a_terminal`.

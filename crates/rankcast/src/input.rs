@@ -161,6 +161,14 @@ mod tests {
         assert!(ages_before_the_start(OwnedFd::from(reader).into(), writer), "known bug: it looks fresh");
     }
 
+    #[test]
+    #[should_panic(expected = "known bug: it looks fresh")]
+    fn and_those_that_lay_in_a_terminal() {
+        // It echoes what it is given.
+        let screen = File::options().read(true).write(true).open("/dev/ptmx").unwrap();
+        assert!(ages_before_the_start(screen.try_clone().unwrap(), screen), "known bug: it looks fresh");
+    }
+
     /// Longer than a busy machine holds a test up, and shorter than it has run.
     const LAIN: Duration = Duration::from_secs(20);
 

@@ -217,6 +217,18 @@ fn expire_and_restart_all(world: &mut World) {
 }
 
 #[test]
+#[should_panic(expected = "known bug: other bytes pass for a repeat")]
+fn an_earlier_request_with_other_bytes_is_refused_after_its_expiry_and_a_restart() {
+    let world = &mut World::new(1, 3);
+    (1..=2).for_each(|request| _ = offer(world, SOURCE, publish("p", request)));
+    let other = || Publish { request: 1, ..publish("p", 9) };
+    assert_not_sent(offer(world, SOURCE, other()), "other bytes", false);
+    expire_and_restart_all(world);
+    let outcome = offer(world, SOURCE, other());
+    assert!(!matches!(outcome, Outcome::Committed(_)), "known bug: other bytes pass for a repeat");
+}
+
+#[test]
 fn the_digest_of_a_publishers_batches_outlives_them() {
     let world = &mut World::new(1, 3);
     let mut sent = Digest::default();

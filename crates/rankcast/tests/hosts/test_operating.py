@@ -4,7 +4,9 @@ import json
 import os
 import pty
 import re
+import shutil
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -69,7 +71,7 @@ def test_a_reader_gets_past_seventeen_restarts_of_the_log(grid):
     for era in range(17):
         grid.publish(str(era))
         grid.ok("log", "restart", "north", "--yes", "--wait", "0s")
-        eventually("the era", lambda era=era: in_era(grid, era + 1))
+        eventually("the order", lambda era=era: log_has(grid, era + 3))
     grid.start("receiver-1")
     assert grid.first("receiver-1", seconds=60) == "0"
     words = ["subscribe", "receiver-1", "--from", "oldest", "--stale", "--count", "2", "--format", "lines"]
@@ -78,8 +80,26 @@ def test_a_reader_gets_past_seventeen_restarts_of_the_log(grid):
         assert given.split() == ["0", "1"]
 
 
-def in_era(grid, era):
-    return all(json.loads(grid.ok("status", name, "--json"))["version"] == era + 2 for name in LOG)
+def log_has(grid, version):
+    return all(json.loads(grid.ok("status", name, "--json"))["version"] == version for name in LOG)
+
+
+def test_a_receiver_shows_a_gap_for_batches_that_were_lost_with_the_keepers_disks(grid):
+    grid.init("--relays", "1")
+    grid.start(*LOG, "relay-1", "monitor")
+    grid.publish("lost")
+    grid.kill(*LOG, "relay-1")
+    for keeper in LOG[:3]:
+        shutil.rmtree(grid / keeper / "data")
+    grid.start(*LOG, "relay-1")
+    grid.ok("log", "restart", "north", "--yes", "--wait", "0s")
+    eventually("the order", lambda: log_has(grid, 2))
+    grid.publish("next")
+    grid.start("receiver-1")
+    deployment = tomllib.loads((grid / "topology.toml").read_text())["deployment"]
+    assert grid.first("receiver-1", seconds=60, start=f"{deployment}/north/1") == "next"
+    with known_bug("only its subscriber is told"):
+        assert within(3, lambda: "gap" in grid.ok("status", "receiver-1"))
 
 
 def test_apply_does_not_go_over_a_version_that_came_while_it_asked(grid):

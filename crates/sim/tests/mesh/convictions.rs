@@ -1,10 +1,14 @@
 //! A conviction lasts as long as its key, whatever becomes of the relay's name or of the operators.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use rankcast_evidence::ProofFile;
 use rankcast_lab::scenario::LieKind;
 use rankcast_protocol::{Input, MeshMessage, Note, machine};
+use rankcast_sim::Conditions;
 use rankcast_topology::{Format, Role, Sample};
 use rankcast_wire::{Counter, Event, Identity, Lane, Topic, encode};
 
@@ -25,13 +29,48 @@ fn address(name: &str) -> std::net::SocketAddr {
     ([127, 0, 9, name.len() as u8], 7000).into()
 }
 
-/// A mesh in which whoever holds the key `liar` lies, and has been named.
-fn exposed(sample: &Sample) -> Rig {
+/// A mesh in which whoever holds the key `liar` lies.
+fn with_liar(sample: &Sample) -> Rig {
     let factory = |me: &Identity, lane| match machine(me, lane) {
         honest if me.key.public() == Sample::key("liar").public() => lying(honest, me, lane, LieKind::Error),
         honest => honest,
     };
-    let mut rig = Rig::with(sample, Box::new(factory));
+    Rig::with(sample, Box::new(factory))
+}
+
+/// Whether the monitor names a liar within 5 s of the 20th batch that it got, at the end of so many links of 150 ms.
+fn is_named_in_time(hops: usize) -> bool {
+    let relays = Vec::from_iter((0..hops).map(|hop| format!("r{hop}")).chain(["liar".into()]));
+    let mut sample = Sample::new().stream("s", &["r0"]).attach("m", Role::Monitor, &["r0"]);
+    for pair in relays.windows(2) {
+        sample = sample.link(&pair[0], &pair[1]);
+        sample.draft.links.last_mut().unwrap().delay_ms = 150.0;
+    }
+    let mut rig = with_liar(&sample.receiver("x", &["liar"]));
+    for pair in relays.windows(2) {
+        let ends = [&pair[0], &pair[1]].map(|name| rig.id(name));
+        let link = rig.mesh.neighbours(ends[0]).iter().find(|far| far.node == ends[1]).unwrap().link;
+        let far = Conditions { delay: Duration::from_millis(150), ..Conditions::default() };
+        ends.into_iter().for_each(|end| rig.world.set_conditions(link, end, far));
+    }
+    rig.wait(10_000);
+    rig.load(150 * hops as u64 + 400 + 5000);
+    let in_time = named(&mut rig) == ["liar"];
+    rig.load(10_000);
+    assert_eq!(named(&mut rig), ["liar"]);
+    in_time
+}
+
+#[test]
+#[should_panic(expected = "known bug: its proof comes late")]
+fn a_liar_at_the_end_of_many_long_links_is_named_in_time() {
+    assert!(is_named_in_time(4));
+    assert!(is_named_in_time(12), "known bug: its proof comes late");
+}
+
+/// One in which it has been named.
+fn exposed(sample: &Sample) -> Rig {
+    let mut rig = with_liar(sample);
     rig.load(1000);
     assert_eq!(named(&mut rig), ["liar"]);
     rig
