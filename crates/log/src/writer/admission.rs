@@ -20,6 +20,8 @@ const OVERHEAD_BYTES: f64 = 8_000.0;
 /// No batch holds up the next for longer, in microseconds. That is the gap at the lowest rate, and well within
 /// what publishers wait for an answer.
 const LONGEST_WAIT_US: u64 = 1_000_000;
+/// A timer may be this many microseconds late at no cost to a stream that is held to its declared bytes.
+const LATE_US: u64 = 10_000;
 
 /// A budget whose tokens are microseconds of the stream's time.
 struct Limit {
@@ -54,6 +56,8 @@ pub struct Admission {
     /// What batches have cost beyond the longest wait. Only other such batches wait for it.
     outsize: Budget,
     charged_at: Time,
+    /// When the last batch alone is paid for, at just the declared bytes a second.
+    paid_at: Time,
     /// When a batch last found nothing owed. A wait before that was not for admission, and earns no credit.
     idle_at: Time,
     /// The share of the fullest link that the declared rate takes.
@@ -69,6 +73,7 @@ impl Admission {
             wire: limit(),
             outsize: limit().budget,
             charged_at: Time(0),
+            paid_at: Time(0),
             idle_at: Time(0),
             fill: 0.0,
         };
@@ -95,6 +100,11 @@ impl Admission {
         // A debt may be from when the burst was larger, as it is until a new writer has its plan.
         let repaid = self.latest(|limit| Time(limit.repaid().0.saturating_sub(limit.burst_us - 1)));
         repaid.min(self.charged_at + Duration::from_micros(LONGEST_WAIT_US))
+    }
+
+    /// The same with no burst and no slack, for when the keepers' links are full.
+    pub fn opens_evenly(&self) -> Time {
+        self.opens().max(self.paid_at)
     }
 
     fn excess(&self, len: u32) -> u64 {
@@ -145,6 +155,8 @@ impl Admission {
         self.wire.charge(len, now);
         self.outsize.charge(now, self.excess(len));
         self.charged_at = now;
+        let cost = ((self.bytes.cost(len) as f64 * SLACK) as u64).min(LONGEST_WAIT_US);
+        self.paid_at = Time(self.paid_at.0.clamp(now.0.saturating_sub(LATE_US), now.0) + cost);
     }
 }
 

@@ -29,6 +29,10 @@ impl Boarding {
         Self { first: first.seq, batches: Vec::new(), earliest: first.made, latest: first.made }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.batches.iter().map(|batch| u64::from(batch.info().len)).sum()
+    }
+
     pub fn suits(&self, next: &Numbered) -> bool {
         self.latest.max(next.made).since(self.earliest.min(next.made)) <= SPREAD
     }

@@ -24,6 +24,9 @@ const HOLD: Duration = Duration::from_millis(500);
 const MAX_UNCOMMITTED: u64 = 1024;
 /// The widest window for messages, which must fit in a link's queue.
 const MAX_POSTED: u64 = 16 << 20;
+/// How much of a capped link's time may be queued, beyond its round trip. Marks wait behind that and one more batch,
+/// and a writer needs an echo each second. With less, a slow sync would leave the link idle.
+const MOST_QUEUE: Duration = Duration::from_millis(200);
 
 /// The writer's end of the log.
 pub struct Pipeline {
@@ -57,6 +60,12 @@ pub struct Pipeline {
 fn window(group: &Group) -> u64 {
     let syncing = group.declared_bytes(Duration::from_millis(100)).clamp(1 << 20, MAX_POSTED);
     (syncing + group.declared_bytes(2 * group.longest_round_trip())).min(MAX_WINDOW)
+}
+
+/// The unsynced bytes that fill the link to a keeper, if it is capped.
+fn link_room(keeper: NodeId, group: &Group) -> Option<u64> {
+    let (near, _) = group.mesh.links.get(&group.link_to(keeper)?)?.seen_from(group.me)?;
+    Some((near.capacity? as f64 / 8.0 * (MOST_QUEUE + group.round_trip(keeper)).as_secs_f64()) as u64)
 }
 
 impl Pipeline {
@@ -144,6 +153,14 @@ impl Pipeline {
     pub fn has_room(&self, group: &Group) -> bool {
         self.bytes - self.bytes_upto(self.committed) < 2 * window(group)
             && self.tip() - self.committed < MAX_UNCOMMITTED
+    }
+
+    /// Whether what is unsynced, with `boarding` bytes more, fills a capped link in every majority that counts.
+    pub fn fills_links(&self, boarding: u64, roll: &Roll, group: &Group, now: Time) -> bool {
+        let unsynced = self.bytes - self.bytes_upto(self.stored.max(self.committed)) + boarding;
+        let is_full = |keeper| link_room(keeper, group).is_some_and(|room| unsynced >= room);
+        group.peers().any(is_full)
+            && roll.majority(group, now, |keeper, _| Some(!is_full(keeper))) != Some(true)
     }
 
     /// Adds a flight.
