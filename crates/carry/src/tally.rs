@@ -26,6 +26,8 @@ pub struct Tallies {
     pub emitted: u64,
     /// Generations committed while the newest plans left this node out.
     pub unplanned: u64,
+    /// Those, and those committed while it had told all its feeds that it could do without them.
+    pub unowed: u64,
     /// While flights take turns among plans, `expected` holds only on average. It must grow by this much
     /// between comparisons.
     pub sample: u64,

@@ -122,6 +122,45 @@ fn only_a_withholders_own_links_are_reported_in_a_generated_mesh() {
     }
 }
 
+fn reports_withholding(summary: &Summary) -> bool {
+    summary.bad_links.iter().any(|bad| bad.kind == LinkFault::Withholding)
+}
+
+#[test]
+fn receivers_that_fall_behind_after_a_cut_further_up_do_not_report_their_own_uplink() {
+    let recipe = recipe(&scenarios().join("long-cut-below-a-liar-on-a-lossy-trunk.toml"));
+    let summary = check(&simulate(&recipe.scenario(recipe.seed()).unwrap()).unwrap());
+    assert!(!reports_withholding(&summary), "{summary}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a sound uplink is reported")]
+fn nor_does_one_that_merges_into_a_sparse_feed_a_few_seconds_later() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = "duration = 30
+        node = [
+            { name = 'hq', role = 'source' },
+            { name = 'core', role = 'relay' },
+            { name = 'edge', role = 'relay' },
+            { name = 'near', role = 'receiver' },
+            { name = 'far', role = 'receiver' },
+        ]
+        link = [
+            { ends = ['hq', 'core'] },
+            { ends = ['core', 'near'] },
+            { ends = ['core', 'edge'], delay_ms = 122, capacity_mbit = 0.8 },
+            { ends = ['edge', 'far'] },
+        ]
+        traffic = { rate = 5, size = 3000 }
+        fault = [{ kind = 'partition', nodes = ['edge', 'far'], at = 3, for = 15 }]";
+    fs::write(&file, text).unwrap();
+    for seed in 1..=30 {
+        let summary = check(&simulate(&recipe(file.path()).scenario(seed).unwrap()).unwrap());
+        assert!(summary.ok, "{summary}");
+        assert!(!reports_withholding(&summary), "known bug: a sound uplink is reported\n{summary}");
+    }
+}
+
 #[test]
 fn scenarios_too_large_for_a_test_are_valid() {
     let folders = entries(&scenarios()).into_iter().filter(|path| path.is_dir());

@@ -325,6 +325,7 @@ impl Gate {
         }
         let fed = |route: &&Route| route.feeds.iter().filter_map(|feed| feed.link).any(&owe);
         let routes = Vec::from_iter(self.window.newest_routes().filter(fed));
+        self.tallies.unowed += if routes.is_empty() { news } else { 0 };
         self.tallies.expect(&routes, next - news..next, owe);
     }
 

@@ -6,7 +6,7 @@ use rankcast_topology::LinkId;
 use rankcast_wire::Time;
 
 /// How long being starved still excuses a node once it is fed again. Its children judge a sparse stream that late.
-const EXCUSE: Duration = Duration::from_secs(3);
+pub const EXCUSE: Duration = Duration::from_secs(3);
 
 /// The generations of one sample, at a node or on one of its links.
 #[derive(Clone, Copy)]

@@ -9,7 +9,7 @@ use rankcast_wire::{LinkHealth, Time};
 
 use super::{
     report::{Finding, Findings},
-    starvation::{Starvation, Yield},
+    starvation::{EXCUSE, Starvation, Yield},
 };
 
 /// How long neighbours get to appear after this node starts.
@@ -69,6 +69,8 @@ struct Stream {
     judged_at: Time,
     /// As the latest tallies had it.
     expected: u64,
+    /// When something was last committed that no link owed.
+    unowed_at: Time,
     starvation: Starvation,
 }
 
@@ -161,6 +163,9 @@ impl Watch {
         if replace(&mut stream.judged.unplanned, tallies.unplanned) < tallies.unplanned {
             self.links.values_mut().for_each(|seen| _ = seen.short.remove(&id));
         }
+        if replace(&mut stream.judged.unowed, tallies.unowed) < tallies.unowed {
+            stream.unowed_at = now;
+        }
         // A sample ends at a heartbeat. Between two, what has come is ahead of what is expected.
         let heard = replace(&mut stream.expected, tallies.expected) < tallies.expected;
         if !heard
@@ -216,6 +221,8 @@ impl Watch {
 
     pub fn findings(&self, now: Time) -> Findings {
         let within = |at: Option<Time>, span| at.is_some_and(|at| now.since(at) < span);
+        // A node that has left the feed cannot see it mend. Its charge gets time to settle, and ends with the sender's excuse.
+        let memory = |id, last| if self.streams[&id].unowed_at > last { EXCUSE } else { FEED_MEMORY };
         let finding = |seen: &Seen| Finding {
             down: seen.is_down(now),
             corrupting: within(seen.damaged_at, MEMORY),
@@ -224,8 +231,8 @@ impl Watch {
             withheld: seen
                 .short
                 .iter()
-                .filter(|&(_, &(first, last))| {
-                    last.since(first) >= SHORT_FOR && within(Some(last), FEED_MEMORY)
+                .filter(|&(&id, &(first, last))| {
+                    last.since(first) >= SHORT_FOR && within(Some(last), memory(id, last))
                 })
                 .map(|(&id, _)| id)
                 .collect(),

@@ -1,0 +1,24 @@
+# Sound links were reported as `withholding` after a cut further up
+
+Found beside [a long cut below a liar](repair-long-cut-below-a-liar.md), in the simulator. **One form is still open.**
+
+**How it showed.** Some 7 s after a region's trunk came back, its relay's links to its own receivers were reported, in four seeds of four. Nothing was lost for it.
+
+**Cause.** Heartbeats come back about a second before the feed, so receivers charge their relay, which is excused as starved. They then fall behind, expect no feed, and take no more samples.
+Their charge stood for 10 s, and the relay's excuse ends 3 s after it is fed again.
+
+**Fix.** Once a node has left the feed, its charge stands for as long as an excuse does. No format changes.
+
+**Open.** A receiver that merges into a sparse feed within 10 s may find its first sample short, because of the seam. That renews the old charge, after the excuse has ended.
+Both ways of ending that let a real withholder go unreported. It drops its whole feed to a receiver whose other uplink has 0.6 Mbit/s, for a stream of 0.7.
+
+| once the node has left the feed | the long cut: seeds with a false report, of 4 | the merge, of 30 | the withholder is reported, of 12 |
+| --- | --- | --- | --- |
+| the charge stands for 10 s, as it did | 4 | 7 | 11 |
+| it ends at once | not run | 0 | 0 |
+| it ends after 3 s, and a later short sample starts afresh | not run | 0 | 8 |
+| **it ends after 3 s, and a short sample within 10 s renews it** | 0 | 7 | 11 |
+
+df1fb0e makes no false report in those 30 seeds. With a trunk of 300 ms it makes one in 5 of 30, and this build in 2.
+
+**Tests.** `receivers_that_fall_behind_after_a_cut_further_up_do_not_report_their_own_uplink`, and the expected failure `nor_does_one_that_merges_into_a_sparse_feed_a_few_seconds_later`.
