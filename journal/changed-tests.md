@@ -109,6 +109,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | helpers in `revoking.rs` (01b3b26, 9b85a3a) | A step is shared, and the payload can be set | The same steps, and the old payload by default |
 | `test_nor_once_a_shell_has_put_its_own_modes_back`, an expected failure | It is two tests. One continues the stopped command before Ctrl-C, and must pass. The other does not, and is expected to fail | The second has the old assertion. The first waits for the flag, which a person's next key leaves time for |
 | `a_disk_that_stalls_holds_back_no_state` | Its case of `--out` is `test_a_folder_that_stalls_holds_back_no_state`, where a sync stalls | A draft's name is now drawn, so no named pipe can lie in wait for it. The same state is demanded, and no file may appear |
+| `a_user_with_no_grant_is_told_so_and_cannot_linger` | It reads the sockets' modes once both nodes have answered, and not as soon as they take connections. A node sets the mode in between, so a busy host showed the umask's | The same modes are demanded, with no wait for them. With each `chmod` delayed by up to 0.2 s, the old test failed 10 of 10 runs, and the new one none |
 
 ## Eased, because the test was wrong
 

@@ -45,9 +45,11 @@ fn a_user_with_no_grant_is_told_so_and_cannot_linger() {
     let mut grid = Grid::new();
     grant(&grid, "source-1", "publish = ['user:54321']\nsubscribe = []\noperate = []");
     grid.start("source-1 standby-1");
+    // A socket takes connections a moment before it has its mode, and answers only after.
+    grid.fails("publish source-1 topology.toml", "has no grant here");
+    grid.ok("status standby-1");
     let mode = |socket| fs::metadata(grid.path(socket)).unwrap().permissions().mode() & 0o777;
     assert_eq!((mode("source-1/api.sock"), mode("standby-1/api.sock")), (0o666, 0o600));
-    grid.fails("publish source-1 topology.toml", "has no grant here");
 
     let mut idle = UnixStream::connect(ShortPath::new(&grid.path("source-1/api.sock")).unwrap()).unwrap();
     idle.set_read_timeout(Some(PATIENCE)).unwrap();
