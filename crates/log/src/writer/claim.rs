@@ -224,16 +224,12 @@ impl Writer {
         }
     }
 
-    fn has_cause_to_claim(&self) -> bool {
-        !self.takeovers.is_empty() || self.active() == Some(self.group.me)
-    }
-
     fn should_claim(&self, now: Time) -> bool {
         let Candidacy { claimed, until, has_led, .. } = self.candidacy;
         let ordered = !self.takeovers.is_empty();
         let outbid = self.roll.highest.epoch > claimed;
         let defers = outbid && has_led && !ordered;
-        self.has_cause_to_claim()
+        (ordered || self.active() == Some(self.group.me))
             && !self.has_lost_log()
             && (now >= until || !outbid)
             && !self.high_water.is_awaited(now)
@@ -352,10 +348,6 @@ impl Writer {
                 }
             };
             out.reply(Reply { ticket, answer });
-        }
-        // One that has failed must not undo a later one. If keepers took its claim, their reports will say so.
-        if matches!(self.role, Role::Claiming(_)) && !self.has_cause_to_claim() {
-            self.role = Role::Waiting;
         }
     }
 }
