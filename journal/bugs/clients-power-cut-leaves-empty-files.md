@@ -29,6 +29,9 @@ What a lone sync takes is now left out of the 0.25 s, and a lone file is followe
 That tester also saw each save of the position wait for 100 MB of another program's writes, so that a stop outlasted its 5 s and 25 batches came again. The save still synced the whole file system. It now syncs the folder.
 That has no test in CI, which may mount no file system.
 
+A fifth found a flaw in each. One slow flush was left out of every later group's time: `one_slow_flush_lengthens_no_later_group`.
+And the folder was opened by its name for the sync, which failed if its reader had just moved it: `test_a_position_is_saved_though_the_folder_has_been_taken_away`.
+
 | files a second, in turns on a busy host | before | with the syncs |
 | --- | --- | --- |
 | with no position | 9,196, 5,242, 4,491 | 1,376, 1,453, 1,466 |

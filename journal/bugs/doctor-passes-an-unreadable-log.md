@@ -17,3 +17,5 @@ Now `lost+found` is skipped, and another user's segment must be readable and wri
 
 **A third tester found** that a `data/` that is root's with mode 755 passed, and so did the owner's own read-only segments. The check skipped the owner's files, and asked nothing of `data/` itself.
 Now the owner's rights are judged for both. The test is `and_one_that_its_keeper_cannot_write_to`. Every file in `data/` whose name starts with `log-` counts as a segment.
+
+**Left,** as a fourth found, with no fix tried and no test: a read-only node folder and a `data` that links to root's folder pass, and a `data/` that only a supplementary group may write to is faulted.

@@ -3,10 +3,11 @@
 import os
 import re
 import stat
+import time
 import tomllib
 from pathlib import Path
 
-from grid import LOG, RANKCAST, eventually, read_only, sh, within
+from grid import LOG, PATIENCE_S, RANKCAST, eventually, read_only, sh, within
 
 
 def segments(grid, keeper):
@@ -157,6 +158,36 @@ def test_a_folder_that_stalls_holds_back_no_state(grid):
     states = re.compile("^north: (.*)", re.MULTILINE)
     eventually("the silence", lambda: states.findall((grid / "notices").read_text())[-1:] == ["silent"])
     assert not list(grid.root.glob("box/north-*"))
+
+
+def test_the_next_run_removes_the_drafts_that_a_kill_has_left(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--out", "box")
+    killed = grid.process([RANKCAST, *subscribe], env=slow_syncs(grid, 0, ms=600_000))
+    eventually("a draft", lambda: list(grid.root.glob("box/.north-*")))
+    killed.kill()
+    killed.wait()
+    (grid / "box/.notes.batch.old").write_text("kept")
+    grid.ok(*subscribe)
+    assert sorted(file.read_text() for file in (grid / "box").iterdir()) == ["first", "kept"]
+
+
+def test_a_position_is_saved_though_the_folder_has_been_taken_away(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--out", "box", "--position", "at")
+    process = grid.process([RANKCAST, *subscribe])
+    until = time.monotonic() + PATIENCE_S
+    # The next save is 0.2 s away at most, so this does not sleep.
+    while not (grid / f"box/north-{1:020}.batch").exists():
+        assert time.monotonic() < until
+    (grid / "box").rename(grid / "taken")
+    process.terminate()
+    assert process.wait() == 0
+    assert (grid / "at").read_text().endswith("/2\n")
 
 
 def test_two_subscribers_leave_each_others_drafts_alone(grid):

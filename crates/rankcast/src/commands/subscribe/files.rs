@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
@@ -26,6 +26,9 @@ pub struct Files {
     folder: PathBuf,
     /// Ends its drafts' names. Another subscriber may be writing the same batches there.
     run: u32,
+    /// The folder that the last group went to, wherever its reader has moved it. Only a sync needs that, so a folder that
+    /// cannot be read will do without a position.
+    unsynced: Arc<Mutex<Option<io::Result<File>>>>,
     waiting: Vec<(String, Batch)>,
     /// How many batches it has been given, and has written.
     pub given: u64,
@@ -38,18 +41,20 @@ pub struct Files {
 /// How many batches may go together, by what the last ones took.
 struct Pace {
     together: usize,
-    /// What a lone batch's sync took. A smaller group would not save that, and others may share it.
+    /// What a lone batch's sync took, or a quicker one since. A smaller group would not save that, and others may share it.
     lone: Duration,
 }
 
 impl Pace {
     /// Takes what a group of `count` took, and its `first` sync.
     fn note(&mut self, count: usize, took: Duration, first: Duration) {
+        self.lone = if count == 1 { first } else { first.min(self.lone) };
         let fit = if count == 1 {
-            self.lone = first;
             ROUND.div_duration_f64(took).max(2.0)
         } else {
-            1.0 + (count as f64 - 1.0) * ROUND.div_duration_f64(took.saturating_sub(first.min(self.lone)))
+            // If all waited for the first, nothing shows what more would take.
+            let others = (count as f64 - 1.0) * ROUND.div_duration_f64(took.saturating_sub(self.lone));
+            (1.0 + others).min(2.0 * count as f64)
         };
         self.together = (fit as usize).clamp(1, TOGETHER);
     }
@@ -58,8 +63,10 @@ impl Pace {
 impl Files {
     pub fn new(folder: &Path) -> Result<Self> {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        remove_drafts(folder);
         Ok(Self {
             folder: folder.into(),
+            unsynced: Arc::default(),
             run: getrandom::u32()?,
             waiting: Vec::new(),
             given: 0,
@@ -95,7 +102,11 @@ impl Files {
     pub fn write(&mut self) -> Work {
         let (folder, run, batches) = (self.folder.clone(), self.run, std::mem::take(&mut self.waiting));
         let (written, halted, pace) = (self.written.clone(), self.halted.clone(), self.pace.clone());
+        let unsynced = self.unsynced.clone();
         Box::new(move || {
+            if !batches.is_empty() {
+                *unsynced.lock().expect("never poisoned") = Some(File::open(&folder));
+            }
             // All go to the disk together, before any is waited for. Those before a failure still appear.
             let (began, mut drafts, mut first) = (Instant::now(), Vec::new(), None);
             let drafted = batches.iter().try_for_each(|(stream, batch)| {
@@ -116,8 +127,28 @@ impl Files {
 
     /// The work that makes the names of what was written outlast a power cut, as its bytes already do.
     pub fn sync(&self) -> Work {
-        let folder = self.folder.clone();
-        Box::new(move || Ok(File::open(folder)?.sync_all()?))
+        let unsynced = self.unsynced.clone();
+        Box::new(move || {
+            let folder = unsynced.lock().expect("never poisoned").take();
+            folder.map_or(Ok(()), |folder| Ok(folder?.sync_all()?))
+        })
+    }
+}
+
+/// Removes those that runs left when they were killed. A running one has its own locked.
+fn remove_drafts(folder: &Path) {
+    let is_draft = |name: &str| match Vec::from_iter(name.rsplitn(3, '.'))[..] {
+        [run, "batch" | "header", batch] => {
+            batch.starts_with('.') && run.len() == 8 && u32::from_str_radix(run, 16).is_ok()
+        }
+        _ => false,
+    };
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if entry.file_name().to_str().is_some_and(is_draft)
+            && File::open(entry.path()).is_ok_and(|draft| draft.try_lock().is_ok())
+        {
+            _ = fs::remove_file(entry.path());
+        }
     }
 }
 
@@ -144,6 +175,7 @@ impl Draft {
     fn new(folder: &Path, run: u32, name: &str, bytes: &[u8]) -> Result<Self> {
         let (hidden, path) = (folder.join(format!(".{name}.{run:08x}")), folder.join(name));
         let file = File::create(&hidden)
+            .inspect(|file| _ = file.try_lock())
             .and_then(|mut file| file.write_all(bytes).map(|()| file))
             .with_context(|| format!("cannot write {}", path.display()))?;
         // This starts the write to the disk. A refusal only costs speed.
@@ -189,6 +221,18 @@ mod tests {
     fn a_slow_flush_is_shared_by_a_full_group() {
         for (flush, waits_for_all) in [(140, false), (140, true), (1000, false), (1000, true)] {
             assert_eq!(groups(flush, 1, waits_for_all)[9], TOGETHER, "{flush}");
+        }
+    }
+
+    #[test]
+    fn one_slow_flush_lengthens_no_later_group() {
+        let ms = Duration::from_millis;
+        let mut pace = Pace { together: 1, lone: Duration::ZERO };
+        pace.note(1, ms(3000), ms(3000));
+        for _ in 0..10 {
+            let took = ms(30) * pace.together as u32;
+            assert!(took < 2 * ROUND, "{took:?}");
+            pace.note(pace.together, took, took);
         }
     }
 
