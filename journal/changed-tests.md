@@ -110,6 +110,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `test_nor_once_a_shell_has_put_its_own_modes_back`, an expected failure | It is two tests. One continues the stopped command before Ctrl-C, and must pass. The other does not, and is expected to fail | The second has the old assertion. The first waits for the flag, which a person's next key leaves time for |
 | `a_disk_that_stalls_holds_back_no_state` | Its case of `--out` is `test_a_folder_that_stalls_holds_back_no_state`, where a sync stalls | A draft's name is now drawn, so no named pipe can lie in wait for it. The same state is demanded, and no file may appear |
 | `a_user_with_no_grant_is_told_so_and_cannot_linger` | It reads the sockets' modes once both nodes have answered, and not as soon as they take connections. A node sets the mode in between, so a busy host showed the umask's | The same modes are demanded, with no wait for them. With each `chmod` delayed by up to 0.2 s, the old test failed 10 of 10 runs, and the new one none |
+| `a_call_takes_no_dated_offer_after_a_time…` | It first commits a batch, as the test beside it does. Its call opened as soon as the nodes ran, and was refused on a starved host, where the keepers took over 2 s to answer | Only the set-up waits. The same steps and assertions follow |
 
 ## Eased, because the test was wrong
 

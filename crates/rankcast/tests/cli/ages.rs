@@ -13,6 +13,8 @@ use crate::{
 #[tokio::test]
 async fn a_call_takes_no_dated_offer_after_a_time_in_which_no_keeper_watched_the_clock() {
     let mut grid = Grid::running();
+    // A plain call does not wait long for keepers that are slow to start.
+    grid.publish("first");
     let (requests, outgoing) = mpsc::unbounded_channel();
     let publisher = Some(proto::Publisher { id: "dated".into(), ..Default::default() });
     let open = Some(proto::Open { publisher, clock: true, ..Default::default() });
