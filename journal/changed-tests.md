@@ -111,6 +111,8 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | `a_disk_that_stalls_holds_back_no_state` | Its case of `--out` is `test_a_folder_that_stalls_holds_back_no_state`, where a sync stalls | A draft's name is now drawn, so no named pipe can lie in wait for it. The same state is demanded, and no file may appear |
 | `a_user_with_no_grant_is_told_so_and_cannot_linger` | It reads the sockets' modes once both nodes have answered, and not as soon as they take connections. A node sets the mode in between, so a busy host showed the umask's | The same modes are demanded, with no wait for them. With each `chmod` delayed by up to 0.2 s, the old test failed 10 of 10 runs, and the new one none |
 | `a_call_takes_no_dated_offer_after_a_time…` | It first commits a batch, as the test beside it does. Its call opened as soon as the nodes ran, and was refused on a starved host, where the keepers took over 2 s to answer | Only the set-up waits. The same steps and assertions follow |
+| `test_a_stop_does_not_wait_for_a_slow_disk…` (eff5797) | The disk slows down within a group, and it no longer checks that drafts wait | Groups on a slow disk became small. With `halt` disabled it failed 10 of 10 runs, as another model checked |
+| `a_takeover_that_failed_unheard…` | It passed with 0af4cfc, and is an expected failure since that was undone | The same assertion |
 
 ## Eased, because the test was wrong
 
@@ -122,6 +124,7 @@ Which seeds fail moves from build to build, so those two expected failures try u
 | the lab's liar (1d7658c) | It gives auditors its packets for 1 s, and not only its last 64. That makes a second liar easier to name at the full rate, and was changed after `second-liar-at-the-full-rate-unquarantined.toml` failed | A liar with no accomplice is [meant to hide nothing](bugs/lab-liar-hid-its-packets.md), and that scenario held by luck: on e10bb52, 4 of 6 seeds failed. On 169b158 all 6 name it within 1.2 s. Past the 64 it answers only if its real relay does, so no more than an honest one. No scenario or limit changed. A liar that blocks auditors with quarantine off stays an expected failure, `so_it_is_with_quarantine_off` |
 | `test_checksums.py` (88ca63e) | Each receiver has a subscriber. Faults, limits and assertions are the same | A receiver with none rests for one to two minutes once it has missed 3 s, and the test waits 60 s for its batches. It failed so on a starved host, and in 2 of 2 runs with a stop of 4 s added, which the new one passed |
 | `test_a_real_overflow_beside_flipped_bits…` | It waits for the report on the damaged link. Sound links must be unblamed at the old moment, and after the wait too | It looked 4.2 s after the flood on a quick host, and the report comes 4.1 to 4.4 s after it, since bad checksums pass for overflows during one. It failed so in CI, and would have in 3 of 6 timed runs. The new one passed 8 of 8 |
+| the slow disk in `log/tests/sim/narrow.rs`, before its first commit | A sync takes 150 ms, not 250 | At 250 it fails on uncapped links too, in 7 of 10 seeds with or without the fix, by a refusal that may be retried. At 150 all ten fail without the fix, and pass with it, as another model checked |
 
 ## The default format
 

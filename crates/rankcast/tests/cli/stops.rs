@@ -144,6 +144,7 @@ fn saved_after_one_packet(kind: SocketType) -> u64 {
     let (near, far) = socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None).unwrap();
     let mut subscribe = Running(grid.command(SUBSCRIBE).stdout(far).spawn().unwrap());
     grid.publish("first\n");
+    eventually("the first", || ioctl_fionread(&near).unwrap() > 0);
     assert_eq!(rustix::io::read(&near, &mut [0; 100]), Ok(6));
     grid.publish("second\n");
     eventually("more in the socket", || ioctl_fionread(&near).unwrap() > 0);
