@@ -21,6 +21,10 @@ A report that makes room lets it in at once. So a burst goes at the link's speed
 
 None of these was built.
 
+**What the fix broke,** as another tester found on real processes. It made up no lost time, so with syncs of 400 ms, on links of three times the stream, 0.70 to 0.78 of the declared rate was committed, against 0.98 to 1.05 before.
+The next batch now waits only until the last would have crossed 70% of the link, if that is sooner. The same runs then gave 0.94, 1.01 and 1.04.
+The test is `so_do_links_with_room_to_make_up_for_a_writer_that_is_often_unconfirmed`. The figures below are from before that.
+
 A wrong guess: the test of slow disks first had operations of up to 250 ms, and failed. So does that stream on uncapped links, with or without the fix. It has 150 ms.
 
 The tester's job, on release builds, one run each:

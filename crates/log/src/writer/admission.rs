@@ -20,6 +20,8 @@ const OVERHEAD_BYTES: f64 = 8_000.0;
 /// No batch holds up the next for longer, in microseconds. That is the gap at the lowest rate, and well within
 /// what publishers wait for an answer.
 const LONGEST_WAIT_US: u64 = 1_000_000;
+/// The share of a link to a keeper that batches can count on, beside headers, marks and packets that are sent again.
+const LOG_FILL: f64 = 0.7;
 /// A timer may be this many microseconds late at no cost to a stream that is held to its declared bytes.
 const LATE_US: u64 = 10_000;
 
@@ -58,6 +60,7 @@ pub struct Admission {
     charged_at: Time,
     /// When the last batch alone is paid for, at just the declared bytes a second.
     paid_at: Time,
+    last_len: u32,
     /// When a batch last found nothing owed. A wait before that was not for admission, and earns no credit.
     idle_at: Time,
     /// The share of the fullest link that the declared rate takes.
@@ -74,6 +77,7 @@ impl Admission {
             outsize: limit().budget,
             charged_at: Time(0),
             paid_at: Time(0),
+            last_len: 0,
             idle_at: Time(0),
             fill: 0.0,
         };
@@ -102,9 +106,11 @@ impl Admission {
         repaid.min(self.charged_at + Duration::from_micros(LONGEST_WAIT_US))
     }
 
-    /// The same with no burst and no slack, for when the keepers' links are full.
-    pub fn opens_evenly(&self) -> Time {
-        self.opens().max(self.paid_at)
+    /// The same with no burst, for when the keepers' links are full, and carry so many bytes a second. It may go as fast
+    /// as they surely do, to make up for lost time, and always at the declared bytes.
+    pub fn opens_evenly(&self, bytes_a_second: u64) -> Time {
+        let crossing = f64::from(self.last_len) / (LOG_FILL * bytes_a_second.max(1) as f64);
+        self.opens().max(self.paid_at.min(self.charged_at + Duration::from_secs_f64(crossing)))
     }
 
     fn excess(&self, len: u32) -> u64 {
@@ -154,7 +160,7 @@ impl Admission {
         self.bytes.charge(len, since);
         self.wire.charge(len, now);
         self.outsize.charge(now, self.excess(len));
-        self.charged_at = now;
+        (self.charged_at, self.last_len) = (now, len);
         let cost = ((self.bytes.cost(len) as f64 * SLACK) as u64).min(LONGEST_WAIT_US);
         self.paid_at = Time(self.paid_at.0.clamp(now.0.saturating_sub(LATE_US), now.0) + cost);
     }

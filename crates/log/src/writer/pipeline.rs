@@ -62,10 +62,11 @@ fn window(group: &Group) -> u64 {
     (syncing + group.declared_bytes(2 * group.longest_round_trip())).min(MAX_WINDOW)
 }
 
-/// The unsynced bytes that fill the link to a keeper, if it is capped.
-fn link_room(keeper: NodeId, group: &Group) -> Option<u64> {
+/// The bytes a second of the link to a keeper, if it is capped and so many `unsynced` fill it.
+fn full_link(keeper: NodeId, unsynced: u64, group: &Group) -> Option<u64> {
     let (near, _) = group.mesh.links.get(&group.link_to(keeper)?)?.seen_from(group.me)?;
-    Some((near.capacity? as f64 / 8.0 * (MOST_QUEUE + group.round_trip(keeper)).as_secs_f64()) as u64)
+    let room = near.capacity? as f64 / 8.0 * (MOST_QUEUE + group.round_trip(keeper)).as_secs_f64();
+    near.capacity.map(|bits| bits / 8).filter(|_| unsynced >= room as u64)
 }
 
 impl Pipeline {
@@ -155,12 +156,14 @@ impl Pipeline {
             && self.tip() - self.committed < MAX_UNCOMMITTED
     }
 
-    /// Whether what is unsynced, with `boarding` bytes more, fills a capped link in every majority that counts.
-    pub fn fills_links(&self, boarding: u64, roll: &Roll, group: &Group, now: Time) -> bool {
+    /// If what is unsynced, with `boarding` bytes more, fills a capped link in every majority that counts: the bytes a second
+    /// that the best majority can take.
+    pub fn full_links(&self, boarding: u64, roll: &Roll, group: &Group, now: Time) -> Option<u64> {
         let unsynced = self.bytes - self.bytes_upto(self.stored.max(self.committed)) + boarding;
-        let is_full = |keeper| link_room(keeper, group).is_some_and(|room| unsynced >= room);
-        group.peers().any(is_full)
-            && roll.majority(group, now, |keeper, _| Some(!is_full(keeper))) != Some(true)
+        group.peers().find_map(|keeper| full_link(keeper, unsynced, group))?;
+        let takes = |keeper| full_link(keeper, unsynced, group).unwrap_or(u64::MAX);
+        Some(roll.majority(group, now, |keeper, _| Some(takes(keeper))).unwrap_or(0))
+            .filter(|&it| it < u64::MAX)
     }
 
     /// Adds a flight.

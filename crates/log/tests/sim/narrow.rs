@@ -84,6 +84,21 @@ fn full_links_and_slow_disks_still_carry_the_declared_rate() {
 }
 
 #[test]
+fn so_do_links_with_room_to_make_up_for_a_writer_that_is_often_unconfirmed() {
+    let world = &mut declared(5, 3, 1.4);
+    world.byte_us = 1;
+    world.keepers().into_iter().for_each(|host| world.hosts[host].disk_delay = 400_000);
+    for request in 1..=300 {
+        let publish = Publish { payload: vec![1; BATCH_BYTES as usize].into(), ..publish("p", request) };
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+        if request % 25 == 0 {
+            world.run(ms(5000));
+        }
+    }
+    assert_eq!(world.extent(SOURCE).unwrap().next, 301);
+}
+
+#[test]
 fn ample_links_or_one_narrow_one_hold_back_no_burst() {
     for (narrow, byte_us) in [(0, 1.0), (1, 13.0), (3, 0.08)] {
         let (took, _) = job(&mut declared(1, narrow, byte_us), 32);
