@@ -22,6 +22,9 @@ Then the link's congestion window and its copies of packets. Copies took under 1
 | MB sent down the trunk | 168 | 195 | 160 |
 | times that a receiver listed the honest relay as `unverifiable` | 0 | 0 | 20 |
 
+**What the fix broke,** as a tester found on real processes. On links with room, a second liar was named up to 13 s after its 20th lie, against 3 s before.
+Incoming answers now count only while that relay's repairs for the stream queue: `scenarios/second-liar-below-capped-links.toml`. The table above, and the cost below, are from before that.
+
 **Not chosen.** Making the lab's liar keep to the share, which a real one need not. Fewer turns for each auditor, which more receivers would use up again.
 
 **Cost.** No format changes. Below a liar and a capped link, inquiries now get only the share that they got below an honest relay: here 705 requests were dropped. So a second liar there is checked less often,
