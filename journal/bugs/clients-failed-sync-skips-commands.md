@@ -7,10 +7,10 @@ Found by a tester, on real processes. df1fb0e did not have it: it came with the 
 **Cause.** The sync before a periodic save failed, which ended the command. The save at its exit synced again. Linux reports a failed write-back once, so that sync passed, and the position moved.
 By reading, `--out` also opened its folder anew for each sync, and so missed a failure that another program had been told of.
 
-**Fix.** Once a sync of the output has failed, all later ones do, and the position stays at the last good save. Each file of `--out` is [synced by itself](clients-power-cut-leaves-empty-files.md), so its failure is not missed.
+**Fix.** Once a sync of the output has failed, all later ones do, and the position stays at the last good save. The folder is open from the start.
 
 **Cost.** Such a failure repeats what was written since the last save, as a crash does.
 
-**Test.** `test_no_position_is_saved_past_output_that_failed_to_reach_its_disk`, which fails on 7f91cfb.
+**Test.** `test_no_position_is_saved_past_output_that_failed_to_reach_its_disk`, which fails on 7f91cfb. The open folder has no test.
 
 **What the fix broke,** as a tester found. `--out` failed on a folder that can be written and not read. Only a sync fails there now: `test_batches_go_into_a_folder_that_can_only_be_written`.

@@ -26,11 +26,7 @@ A third found that batches aged in a group: with syncs of 30 to 100 ms, `--max-a
 A fourth found that this collapsed where a flush takes over 62 ms: 7 files a second at 70 ms, against 182 at 50 ms. A lone file then took over half a round, so groups never grew, though a group costs one flush.
 What a lone sync takes is now left out of the 0.25 s, and a lone file is followed by two: `a_slow_flush_is_shared_by_a_full_group` and `slow_files_go_a_round_at_a_time`.
 
-That tester also saw each save of the position wait for 100 MB of another program's writes, so that a stop outlasted its 5 s and 25 batches came again. The save still synced the whole file system. It now syncs the folder.
-That has no test in CI, which may mount no file system.
-
-A fifth found a flaw in each. One slow flush was left out of every later group's time: `one_slow_flush_lengthens_no_later_group`.
-And the folder was opened by its name for the sync, which failed if its reader had just moved it: `test_a_position_is_saved_though_the_folder_has_been_taken_away`.
+A fifth found that one slow flush was then left out of every later group's time: `one_slow_flush_lengthens_no_later_group`. With flushes of 150 ms or more, a stream of 30 a second still goes stale in part.
 
 | files a second, in turns on a busy host | before | with the syncs |
 | --- | --- | --- |

@@ -8,8 +8,9 @@ Found by a tester, on real processes.
 
 **Fix.** A draft's name ends in a number that each run draws. A lock on the folder was weighed: subscribers to different streams may share one, and its reader may lock it too.
 
-**What the fix broke,** as another tester found: the drafts that a kill leaves were no longer written over, and eight kills left 128. A run now locks its drafts, and at its start removes those that nobody has locked.
+**Cost.** The drafts that a kill leaves are no longer written over by the next run. Another tester's eight kills left 128.
 
-**Cost.** A start lists the folder. One that falls between another run's making a draft and locking it ends that run with an error.
+**Removing them at each start (481be4d) was undone.** A run locked its drafts, and removed those that nobody had locked. A third tester's starts ended the other subscriber 72 times of 449,
+between its making a draft and locking it. And another program's `.notes.batch.20270107` passed for a draft.
 
-**Test.** `test_two_subscribers_leave_each_others_drafts_alone` and `test_the_next_run_removes_the_drafts_that_a_kill_has_left`, in `rankcast/tests/hosts/test_disks.py`.
+**Test.** `test_two_subscribers_leave_each_others_drafts_alone`, in `rankcast/tests/hosts/test_disks.py`.

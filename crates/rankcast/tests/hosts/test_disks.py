@@ -160,20 +160,6 @@ def test_a_folder_that_stalls_holds_back_no_state(grid):
     assert not list(grid.root.glob("box/north-*"))
 
 
-def test_the_next_run_removes_the_drafts_that_a_kill_has_left(grid):
-    grid.init()
-    grid.start()
-    grid.publish("first")
-    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--out", "box")
-    killed = grid.process([RANKCAST, *subscribe], env=slow_syncs(grid, 0, ms=600_000))
-    eventually("a draft", lambda: list(grid.root.glob("box/.north-*")))
-    killed.kill()
-    killed.wait()
-    (grid / "box/.notes.batch.old").write_text("kept")
-    grid.ok(*subscribe)
-    assert sorted(file.read_text() for file in (grid / "box").iterdir()) == ["first", "kept"]
-
-
 def test_a_position_is_saved_though_the_folder_has_been_taken_away(grid):
     grid.init()
     grid.start()

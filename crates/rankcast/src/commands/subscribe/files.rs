@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rankcast_client::Batch;
 use rustix::fs::{Advice, fadvise};
 
@@ -26,9 +26,9 @@ pub struct Files {
     folder: PathBuf,
     /// Ends its drafts' names. Another subscriber may be writing the same batches there.
     run: u32,
-    /// The folder that the last group went to, wherever its reader has moved it. Only a sync needs that, so a folder that
-    /// cannot be read will do without a position.
-    unsynced: Arc<Mutex<Option<io::Result<File>>>>,
+    /// Open from the start, or it would not be told of a failure that another program's sync heard of first.
+    /// Only a sync needs that, so a folder that cannot be read will do without a position.
+    opened: Arc<io::Result<File>>,
     waiting: Vec<(String, Batch)>,
     /// How many batches it has been given, and has written.
     pub given: u64,
@@ -63,10 +63,9 @@ impl Pace {
 impl Files {
     pub fn new(folder: &Path) -> Result<Self> {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-        remove_drafts(folder);
         Ok(Self {
             folder: folder.into(),
-            unsynced: Arc::default(),
+            opened: File::open(folder).into(),
             run: getrandom::u32()?,
             waiting: Vec::new(),
             given: 0,
@@ -102,11 +101,7 @@ impl Files {
     pub fn write(&mut self) -> Work {
         let (folder, run, batches) = (self.folder.clone(), self.run, std::mem::take(&mut self.waiting));
         let (written, halted, pace) = (self.written.clone(), self.halted.clone(), self.pace.clone());
-        let unsynced = self.unsynced.clone();
         Box::new(move || {
-            if !batches.is_empty() {
-                *unsynced.lock().expect("never poisoned") = Some(File::open(&folder));
-            }
             // All go to the disk together, before any is waited for. Those before a failure still appear.
             let (began, mut drafts, mut first) = (Instant::now(), Vec::new(), None);
             let drafted = batches.iter().try_for_each(|(stream, batch)| {
@@ -125,30 +120,10 @@ impl Files {
         })
     }
 
-    /// The work that makes the names of what was written outlast a power cut, as its bytes already do.
+    /// The work that makes what was written outlast a power cut.
     pub fn sync(&self) -> Work {
-        let unsynced = self.unsynced.clone();
-        Box::new(move || {
-            let folder = unsynced.lock().expect("never poisoned").take();
-            folder.map_or(Ok(()), |folder| Ok(folder?.sync_all()?))
-        })
-    }
-}
-
-/// Removes those that runs left when they were killed. A running one has its own locked.
-fn remove_drafts(folder: &Path) {
-    let is_draft = |name: &str| match Vec::from_iter(name.rsplitn(3, '.'))[..] {
-        [run, "batch" | "header", batch] => {
-            batch.starts_with('.') && run.len() == 8 && u32::from_str_radix(run, 16).is_ok()
-        }
-        _ => false,
-    };
-    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-        if entry.file_name().to_str().is_some_and(is_draft)
-            && File::open(entry.path()).is_ok_and(|draft| draft.try_lock().is_ok())
-        {
-            _ = fs::remove_file(entry.path());
-        }
+        let folder = self.opened.clone();
+        Box::new(move || Ok(rustix::fs::syncfs((*folder).as_ref().map_err(|error| anyhow!("{error}"))?)?))
     }
 }
 
@@ -175,7 +150,6 @@ impl Draft {
     fn new(folder: &Path, run: u32, name: &str, bytes: &[u8]) -> Result<Self> {
         let (hidden, path) = (folder.join(format!(".{name}.{run:08x}")), folder.join(name));
         let file = File::create(&hidden)
-            .inspect(|file| _ = file.try_lock())
             .and_then(|mut file| file.write_all(bytes).map(|()| file))
             .with_context(|| format!("cannot write {}", path.display()))?;
         // This starts the write to the disk. A refusal only costs speed.
