@@ -83,7 +83,7 @@ The same mesh for 15 s at 3,000 batches a second, in turns, on a shared 32-core 
 
 6115b2a ran on a busier host, whose cores waited 27 to 91 s in each run, against about 1 s here. Its p99.9 was 39, 51 and 91 ms against df1fb0e's 46, 63 and 39, and 501 against 92 in a warm-up.
 677f52f ran on a busy host too: 65, 52 and 30 ms against 94, 45 and 42, and 433 against 102 in a warm-up, for 377, 375 and 392 s of processor time against 352, 379 and 381.
-[The manual](../docs/performance.md#beside-the-last-release) has 8dedae4.
+8dedae4 gave 26, 28 and 30 ms against 25, 29 and 27, for 393, 397 and 394 s against 373, 382 and 382. [The manual](../docs/performance.md#beside-the-last-release) has 69e566e.
 
 ## Runs of earlier builds
 

@@ -47,4 +47,8 @@ No format changes. Nothing changes while a majority's links are uncapped. The ni
 - `job-as-a-wide-keeper-dies.toml`: a majority with room takes a whole burst, and then loses a keeper, so it waits for the narrow link. To rule that out, one narrow link would have to slow every burst.
 - `job-on-far-narrow-keeper-links.toml`: the round trip and one batch's crossing add up to more than the 1 s within which a writer needs an echo.
 
+**Still worse,** as a third tester found, and not traced. On capped links of 200 ms that lose a tenth, real processes carried 0.45 to 0.53 of the declared rate, against 0.62 to 0.74 before.
+In `scenarios/failing/far-lossy-capped-keeper-links.toml` the slowest batch takes 11.0 s, against 7.6 s on 4bdd7c1 and 3.6 s on df1fb0e. All three raise `cannot_commit` there.
+The fix stays, as the old bug silenced subscribers on links with no loss.
+
 **Test.** `crates/log/tests/sim/narrow.rs`, and `scenarios/job-on-narrow-keeper-links.toml`.
