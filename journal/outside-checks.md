@@ -180,6 +180,27 @@ Other testers' own runs covered resuming and upgrades.
 Three testers made 18 finds on 1809b68. Five more attacked the fixes, and about a dozen of their finds were new harm that the fixes had done. Two fixes were undone for that, and part of a third.
 Nobody tried to break the last, which paces the files of `--out`.
 
+### From 4bdd7c1 on
+
+A new tester ran the second checker and the third judge.
+
+| commit | first seed | runs that held | acknowledged | what broke |
+| --- | --- | --- | --- | --- |
+| 4bdd7c1 | 1400000 | 34 of 36 | 98,904 | One gave a number two contents, as no witness was heard within 3 s, which is known. One was the harness's fault |
+| 4bdd7c1 | its own random runs | 42 of 45 | | All three were the harness's faults |
+| 69e566e | 1460000 | 18 of 18 | 57,167 | nothing. This shorter set lacks the run with no witness |
+
+On 4bdd7c1 it checked B1 to B9, D1 to D4, D7 to D25, D27 to D29, D31 to D33 and D36, and in part B11, D5, D6, D30, D35 and D37. **Not checked:** B10, D26, D34 and gap notices' signatures.
+
+| in the simulator, on 69e566e | held | what broke |
+| --- | --- | --- |
+| drawn scenarios, from seed 1440000 | 149 of 150 | One topology was rightly refused |
+| `--random`, `lossy-liars` and `long`, from 1420000, 1430000 and 1450000 | 200, 100 and 48 | nothing |
+
+Three testers made 18 finds on 4bdd7c1. Four more attacked the fixes, and found ten things that those had made worse. Three changes were undone for that, three flaws were mended, drafts that a kill leaves now stay, and [one loss of throughput stays](bugs/log-narrow-keeper-links-stall.md).
+
+Two tests have failed by chance on overloaded cores, and were not changed: `hosts_merge…` once in 20 runs of `cli`, and `a_fed_receiver_corrects…` with four threads to a core. `lab feed` starts its load after a fixed 1.5 s, which may be the cause.
+
 ## Release 0.1.0
 
 Runs A to D held. The others did not.
