@@ -19,11 +19,13 @@ pub enum Format {
     Three = 3,
     /// Every node knows what release 0.4.0 says to its peers, and the topology's keys of that release.
     Four = 4,
+    /// Every node knows what release 0.5.0 says to its peers, and the topology's keys of that release.
+    Five = 5,
 }
 
 impl Format {
     /// What a new deployment gets.
-    pub const NEWEST: Self = Self::Four;
+    pub const NEWEST: Self = Self::Five;
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::One
@@ -105,7 +107,8 @@ impl TryFrom<u8> for Format {
             2 => Ok(Self::Two),
             3 => Ok(Self::Three),
             4 => Ok(Self::Four),
-            _ => Err(format!("format is {number}, and this release knows 1 to 4")),
+            5 => Ok(Self::Five),
+            _ => Err(format!("format is {number}, and this release knows 1 to 5")),
         }
     }
 }
@@ -121,6 +124,6 @@ mod tests {
         let old = Topology { format: Format::One, ..new.clone() };
         let bytes = postcard::to_stdvec(&old).unwrap();
         let read = |end: &[u8]| postcard::from_bytes::<Topology>(&[&bytes, end].concat()).ok();
-        assert_eq!([read(&[]), read(&[4]), read(&[5])], [Some(old), Some(new), None]);
+        assert_eq!([read(&[]), read(&[5]), read(&[6])], [Some(old), Some(new), None]);
     }
 }

@@ -22,7 +22,7 @@ pub fn hash_all<'a>(
     match format {
         Format::One => blake2b_all(domain, items),
         // The level above binds each hash's place, as the plan fixes the tree's shape.
-        Format::Two | Format::Three | Format::Four => {
+        Format::Two | Format::Three | Format::Four | Format::Five => {
             blake3_all(domain, &items.map(|(_, item)| item).collect::<Vec<_>>())
         }
     }
@@ -34,7 +34,7 @@ pub fn root(format: Format, groups: &[u8]) -> Hash {
             let hash = Params::new().hash_length(HASH).personal(ROOT).hash(groups);
             Hash(std::array::from_fn(|at| hash.as_bytes()[at]))
         }
-        Format::Two | Format::Three | Format::Four => {
+        Format::Two | Format::Three | Format::Four | Format::Five => {
             blake3::keyed_hash(&key(ROOT, groups.len()), groups).into()
         }
     }

@@ -9,7 +9,7 @@ use rankcast_wire::LinkFault;
 use crate::grid::{Grid, NODES, eventually, noise};
 
 /// The last step of an upgrade, which is refused while any node is left.
-const NEWEST: &str = "format = 4\n";
+const NEWEST: &str = "format = 5\n";
 const BATCHES: usize = 10;
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
 
