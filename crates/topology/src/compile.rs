@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Additions, Code, Draft, End, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey, Stream,
-    StreamId, Topology, Verified,
+    Additions, Code, Draft, End, Extensions, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey,
+    Stream, StreamId, Topology, Verified,
     draft::{self, Mistake},
     era, handover, lineage, validate,
 };
@@ -79,6 +79,7 @@ impl Draft {
                 stores: stores.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect(),
                 ..Additions::default()
             },
+            extensions: Extensions::default(),
         };
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });

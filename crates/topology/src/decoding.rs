@@ -3,38 +3,80 @@
 
 use std::{cell::Cell, fmt};
 
+use postcard::de_flavors::Flavor;
 use serde::de::{
-    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess,
-    Visitor,
+    Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess,
+    VariantAccess, Visitor,
 };
+
+use crate::tagged::{LAST, TAGGED};
 
 /// What the items of all a value's lists and maps may take. The largest topology takes about 14 MB, and a
 /// statement that fills a proof 23 MB at worst.
 const MAX_ITEM_BYTES: usize = 24 << 20;
 
+/// How deep tagged fields may lie within each other. Passing over an unknown one takes a frame of the stack for each level.
+const MAX_DEPTH: usize = 32;
+
 /// The value that `bytes` start with, and the bytes after it.
 pub fn take_decoded<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
-    let (mut postcard, used) = (postcard::Deserializer::from_bytes(bytes), Cell::new(0));
-    let value = T::deserialize(Metered { inner: &mut postcard, used: &used, is_list: false }).ok()?;
-    // An optional last field takes any error for its absence, so the bound is checked again.
-    (used.get() <= MAX_ITEM_BYTES).then_some((value, postcard.finalize().ok()?))
+    let (used, rest) = (Cell::new(0), Cell::new(bytes));
+    let mut postcard = postcard::Deserializer::from_flavor(Input(&rest));
+    let meter = Meter { used: &used, has_ended: &|| rest.get().is_empty() };
+    let value = T::deserialize(Metered { inner: &mut postcard, meter: &meter, is_list: false }).ok()?;
+    (used.get() <= MAX_ITEM_BYTES).then_some((value, &bytes[bytes.len() - rest.get().len()..]))
+}
+
+/// The bytes that postcard has yet to read, where the [`Meter`] can see them too.
+struct Input<'de>(&'de Cell<&'de [u8]>);
+
+impl<'de> Flavor<'de> for Input<'de> {
+    type Remainder = ();
+    type Source = &'de [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        Ok(self.try_take_n(1)?[0])
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.0.get().len())
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'de [u8]> {
+        let (taken, rest) =
+            self.0.get().split_at_checked(count).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        self.0.set(rest);
+        Ok(taken)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+/// How far one value has been read.
+struct Meter<'a> {
+    /// The memory that its items take.
+    used: &'a Cell<usize>,
+    has_ended: &'a dyn Fn() -> bool,
 }
 
 /// Any of serde's parts, which counts the items that pass through it.
 struct Metered<'a, T> {
     inner: T,
-    used: &'a Cell<usize>,
+    meter: &'a Meter<'a>,
     /// Whether its items take memory of their own, which the fields of a struct or an array do not.
     is_list: bool,
 }
 
 impl<'a, T> Metered<'a, T> {
     fn around<U>(&self, inner: U) -> Metered<'a, U> {
-        Metered { inner, used: self.used, is_list: false }
+        Metered { inner, meter: self.meter, is_list: false }
     }
 
     fn count<Item, E: Error>(&self) -> Result<(), E> {
-        if self.is_list && self.used.replace(self.used.get() + size_of::<Item>()) > MAX_ITEM_BYTES {
+        let used = self.meter.used;
+        if self.is_list && used.replace(used.get() + size_of::<Item>()) > MAX_ITEM_BYTES {
             return Err(E::custom("it would take too much memory"));
         }
         Ok(())
@@ -54,7 +96,7 @@ macro_rules! plain {
 macro_rules! nested {
     ($($method:ident($($name:ident: $kind:ty),*) $is_list:literal)*) => {$(
         fn $method<V: Visitor<'de>>(self, $($name: $kind,)* visitor: V) -> Result<V::Value, Self::Error> {
-            self.inner.$method($($name,)* Metered { inner: visitor, used: self.used, is_list: $is_list })
+            self.inner.$method($($name,)* Metered { inner: visitor, meter: self.meter, is_list: $is_list })
         }
     )*};
 }
@@ -74,10 +116,31 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
         deserialize_map() true
         deserialize_option() false
         deserialize_tuple(len: usize) false
-        deserialize_newtype_struct(name: &'static str) false
         deserialize_tuple_struct(name: &'static str, len: usize) false
         deserialize_struct(name: &'static str, fields: &'static [&'static str]) false
         deserialize_enum(name: &'static str, variants: &'static [&'static str]) false
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, D::Error> {
+        match name {
+            LAST if (self.meter.has_ended)() => visitor.visit_none(),
+            LAST => visitor.visit_some(self),
+            TAGGED => {
+                let mut fields = rmp_serde::Deserializer::from_read_ref(<&[u8]>::deserialize(self.inner)?);
+                fields.set_max_depth(MAX_DEPTH);
+                let meter = Meter { used: self.meter.used, has_ended: &|| false };
+                let fields = Metered { inner: &mut fields, meter: &meter, is_list: false };
+                visitor.visit_some(fields).map_err(D::Error::custom)
+            }
+            _ => {
+                let visitor = self.around(visitor);
+                self.inner.deserialize_newtype_struct(name, visitor)
+            }
+        }
     }
 
     fn deserialize_unit_struct<V: Visitor<'de>>(
@@ -115,11 +178,11 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Metered<'_, V> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, inner: A) -> Result<V::Value, A::Error> {
-        self.inner.visit_seq(Metered { inner, used: self.used, is_list: self.is_list })
+        self.inner.visit_seq(Metered { inner, meter: self.meter, is_list: self.is_list })
     }
 
     fn visit_map<A: MapAccess<'de>>(self, inner: A) -> Result<V::Value, A::Error> {
-        self.inner.visit_map(Metered { inner, used: self.used, is_list: self.is_list })
+        self.inner.visit_map(Metered { inner, meter: self.meter, is_list: self.is_list })
     }
 
     fn visit_enum<A: EnumAccess<'de>>(self, inner: A) -> Result<V::Value, A::Error> {
@@ -170,7 +233,7 @@ impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Metered<'a, A> {
 
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
         let (tag, inner) = self.inner.variant_seed(seed)?;
-        Ok((tag, Metered { inner, used: self.used, is_list: false }))
+        Ok((tag, Metered { inner, meter: self.meter, is_list: false }))
     }
 }
 
@@ -199,6 +262,7 @@ mod tests {
     use serde::{Deserialize, Serialize};
 
     use super::*;
+    use crate::Tagged;
 
     type Items = Vec<String>;
 
@@ -231,6 +295,14 @@ mod tests {
                 assert!(take_decoded(&bytes) == fits.then_some((holder, &[][..])));
             }
         }
+    }
+
+    #[test]
+    fn tagged_fields_share_one_bound() {
+        let half = || Tagged(vec![String::new(); MAX_ITEM_BYTES / size_of::<String>() / 2 + 1]);
+        let bytes = postcard::to_stdvec(&(half(), half())).unwrap();
+        assert!(take_decoded::<Tagged<Items>>(&bytes).is_some());
+        assert!(take_decoded::<[Tagged<Items>; 2]>(&bytes).is_none());
     }
 
     #[test]

@@ -1,17 +1,28 @@
 //! What all nodes of a deployment must agree on, and cannot settle link by link.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
 
-use crate::{Hash, LinkId, NodeId, PublicKey, Signed, StreamId, era::Turnover, handover::Handover};
+use crate::{
+    Hash, LinkId, NodeId, PublicKey, Signed, StreamId, Tagged, Topology, era::Turnover, handover::Handover,
+    or_default_at_end,
+};
 
 /// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
 /// A node of an earlier release cannot read such a topology, so it never judges by the wrong rules.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "u8", try_from = "u8")]
 pub enum Format {
-    /// Statements hash packets with BLAKE2b.
+    /// Statements hash packets with BLAKE2b. A topology that ends without a format has this one.
+    #[default]
     One = 1,
     /// Statements hash packets with BLAKE3.
     Two = 2,
@@ -26,17 +37,12 @@ pub enum Format {
 impl Format {
     /// What a new deployment gets.
     pub const NEWEST: Self = Self::Five;
-
-    pub(crate) fn is_first(&self) -> bool {
-        *self == Self::One
-    }
-
-    /// Reads the last field of a topology, which the first format lacks. An unknown number is an error.
-    pub(crate) fn at_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
-        u8::deserialize(rest)
-            .map_or(Ok(Self::One), |number| number.try_into().map_err(serde::de::Error::custom))
-    }
 }
+
+/// What only format 5 can say. Its fields are tagged, so a new one needs only a default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Extensions {}
 
 /// The fields that format 3 adds. They end a signed topology, and take no byte while all have their defaults,
 /// as they do under earlier formats.
@@ -53,7 +59,7 @@ pub struct Additions {
     /// The nodes whose stores are not of the default size, each with its megabytes.
     pub stores: BTreeMap<NodeId, u32>,
     /// What only format 4 can say.
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "default_at_end")]
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "or_default_at_end")]
     pub past: Past,
 }
 
@@ -67,7 +73,7 @@ pub struct Past {
     /// The latest versions that it was made from, each with a hash of its contents.
     pub ancestors: BTreeSet<(u64, Hash)>,
     /// How its streams have changed.
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "default_at_end")]
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "or_default_at_end")]
     pub streams: StreamsPast,
 }
 
@@ -77,19 +83,78 @@ pub struct StreamsPast {
     /// The streams whose members have changed within their present eras.
     pub turnover: BTreeMap<StreamId, Turnover>,
     /// The streams that have declared a higher rate than they do now, each with the highest.
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "default_at_end")]
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "or_default_at_end")]
     pub rates: BTreeMap<StreamId, u32>,
 }
 
-pub(crate) fn is_default<T: Default + PartialEq>(fields: &T) -> bool {
+fn is_default<T: Default + PartialEq>(fields: &T) -> bool {
     *fields == T::default()
 }
 
-/// Reads fields that end a topology, and are left out while they have their defaults.
-pub(crate) fn default_at_end<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
-    rest: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
+/// A topology's fields up to its format, which are the same in every format.
+#[derive(Serialize)]
+struct Start<'a>(#[serde(serialize_with = "Topology::serialize")] &'a Topology);
+
+#[derive(Deserialize)]
+struct OwnedStart(#[serde(deserialize_with = "Topology::deserialize")] Topology);
+
+/// A field that earlier formats end without.
+#[derive(Deserialize)]
+#[serde(bound = "T: Default + Deserialize<'de>")]
+struct Last<T>(#[serde(deserialize_with = "or_default_at_end")] T);
+
+/// What follows the number of format 5.
+#[derive(Serialize, Deserialize)]
+struct Ending<'a> {
+    additions: Cow<'a, Additions>,
+    extensions: Cow<'a, Extensions>,
+}
+
+impl Serialize for Topology {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { format, additions, extensions, .. } = self;
+        if *format >= Format::Five {
+            let ending =
+                Ending { additions: Cow::Borrowed(additions), extensions: Cow::Borrowed(extensions) };
+            (Start(self), format, Tagged(ending)).serialize(to)
+        } else if !is_default(additions) {
+            (Start(self), format, additions).serialize(to)
+        } else if *format > Format::One {
+            (Start(self), format).serialize(to)
+        } else {
+            Start(self).serialize(to)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Topology {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_tuple(3, AnyFormat)
+    }
+}
+
+struct AnyFormat;
+
+impl<'de> Visitor<'de> for AnyFormat {
+    type Value = Topology;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a topology")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Topology, A::Error> {
+        let cut = || A::Error::custom("the topology is cut short");
+        let OwnedStart(start) = parts.next_element()?.ok_or_else(cut)?;
+        let Last(format) = parts.next_element()?.ok_or_else(cut)?;
+        let (additions, extensions) = if format >= Format::Five {
+            let Tagged(Ending { additions, extensions }) = parts.next_element()?.ok_or_else(cut)?;
+            (additions.into_owned(), extensions.into_owned())
+        } else {
+            let Last(additions) = parts.next_element()?.ok_or_else(cut)?;
+            (additions, Extensions::default())
+        };
+        Ok(Topology { format, additions, extensions, ..start })
+    }
 }
 
 impl From<Format> for u8 {
@@ -116,14 +181,29 @@ impl TryFrom<u8> for Format {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Sample, Topology};
+    use crate::{Sample, take_decoded};
+
+    fn read(bytes: &[u8]) -> Option<Topology> {
+        take_decoded(bytes).map(|(topology, _)| topology)
+    }
 
     #[test]
     fn the_first_format_adds_no_byte_and_an_unknown_one_is_refused() {
         let new = Topology::clone(&Sample::new().stream("s", &["r"]).mesh());
-        let old = Topology { format: Format::One, ..new.clone() };
-        let bytes = postcard::to_stdvec(&old).unwrap();
-        let read = |end: &[u8]| postcard::from_bytes::<Topology>(&[&bytes, end].concat()).ok();
-        assert_eq!([read(&[]), read(&[5]), read(&[6])], [Some(old), Some(new), None]);
+        let [one, four] = [Format::One, Format::Four].map(|format| Topology { format, ..new.clone() });
+        let bytes = postcard::to_stdvec(&one).unwrap();
+        let ending_in = |end: &[u8]| read(&[&bytes, end].concat());
+        assert_eq!([ending_in(&[]), ending_in(&[4]), ending_in(&[6])], [Some(one), Some(four), None]);
+    }
+
+    #[test]
+    fn a_topology_that_is_cut_within_its_additions_is_refused() {
+        let mut topology = Topology::clone(&Sample::new().stream("s", &["r"]).mesh());
+        topology.additions.stores.insert(NodeId(1), 70_000);
+        for format in [Format::Four, Format::Five] {
+            topology.format = format;
+            let bytes = postcard::to_stdvec(&topology).unwrap();
+            assert_eq!([read(&bytes), read(&bytes[..bytes.len() - 1])], [Some(topology.clone()), None]);
+        }
     }
 }

@@ -14,13 +14,14 @@ mod rewiring;
 #[cfg(feature = "sample")]
 mod sample;
 mod signed;
+mod tagged;
 pub mod text;
 mod validate;
 
 pub use decoding::take_decoded;
 pub use draft::Draft;
 pub use era::Turnover;
-pub use format::{Additions, Format, Past, StreamsPast};
+pub use format::{Additions, Extensions, Format, Past, StreamsPast};
 pub use handover::all_operators;
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
@@ -32,4 +33,5 @@ pub use rewiring::{KnownLinks, Wiring};
 #[cfg(feature = "sample")]
 pub use sample::Sample;
 pub use signed::{Rejected, Signable, Signed, Verified};
+pub use tagged::{Tagged, Tail, or_default_at_end};
 pub use validate::{MAX_HOPS, MAX_PROOF_BYTES};

@@ -7,7 +7,8 @@ use std::{
 };
 
 use crate::{
-    Code, Format, Link, LinkId, MAX_BATCH_BYTES, NodeId, PublicKey, Role, Stream, StreamId, Topology,
+    Code, Extensions, Format, Link, LinkId, MAX_BATCH_BYTES, NodeId, PublicKey, Role, Stream, StreamId,
+    Topology,
 };
 
 /// The most that a frame adds to a packet.
@@ -62,6 +63,11 @@ pub fn fits(code: Code, link: &Link) -> bool {
 }
 
 pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[PublicKey]) -> Checked {
+    require!(
+        topology.format >= Format::Five || topology.extensions == Extensions::default(),
+        Place::Key("format"),
+        "this version says what only `format = 5` can: raise that once every node runs release 0.5.0"
+    );
     settings(topology, revoked)?;
     nodes(topology, revoked)?;
     let adjacent = links(topology)?;
