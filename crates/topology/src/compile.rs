@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Additions, Code, Draft, End, Extensions, Format, Link, LinkId, Mesh, Node, NodeId, PublicKey, SecretKey,
-    Stream, StreamId, Topology, Verified,
+    Additions, Code, Draft, End, Extensions, Format, Founding, Link, LinkId, Mesh, Node, NodeId, PublicKey,
+    SecretKey, Stream, StreamId, Topology, Verified,
     draft::{self, Mistake},
     era, handover, lineage, validate,
 };
@@ -81,6 +81,13 @@ impl Draft {
             },
             extensions: Extensions::default(),
         };
+        let orders = streams.entries(
+            &self.streams,
+            |id| StreamId(id as u8),
+            |it| compile_order(it, &nodes, previous),
+        )?;
+        topology.extensions.orders =
+            orders.into_iter().filter_map(|(id, order)| Some((id, order?))).collect();
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });
         if let Some(previous) = previous {
@@ -156,9 +163,32 @@ fn compile_stream(stream: &draft::Stream, nodes: &Names) -> Result<Stream, Strin
         keepers: ids(&stream.keepers)?,
         rate: stream.rate,
         batch_bytes: stream.batch_bytes,
-        era: stream.era,
+        era: stream.era.max(stream.order.as_ref().map_or(0, |order| order.era)),
         former_keys: Vec::new(),
     })
+}
+
+/// A stream's order, if it raises the era. One that has been signed before may name nodes that are gone.
+fn compile_order(
+    stream: &draft::Stream,
+    nodes: &Names,
+    previous: Option<&Topology>,
+) -> Result<Option<Founding>, String> {
+    let reached =
+        previous.and_then(|previous| Some(previous.streams[&previous.stream_named(&stream.name)?].era));
+    let is_new =
+        |order: &&draft::Order| order.era >= stream.era && reached.is_some_and(|era| era < order.era);
+    let Some(order) = stream.order.as_ref().filter(is_new) else { return Ok(None) };
+    let id = |name: &String| nodes.find(name).map(|(_, id)| NodeId(id));
+    let seat = |(name, run): (&String, &String)| -> Result<_, String> {
+        let named = (!run.eq_ignore_ascii_case(draft::ANY_RUN)).then(|| u64::from_str_radix(run, 16));
+        let named = named
+            .transpose()
+            .map_err(|_| format!("the run of {name} is {run:?}, and must be up to 16 hex digits"))?;
+        Ok((id(name)?, named))
+    };
+    let seats = order.runs.iter().map(seat).collect::<Result<_, _>>()?;
+    Ok(Some(Founding { writer: order.writer.as_ref().map(id).transpose()?, seats }))
 }
 
 /// Keepers still hold batches that a source signed with the key that it has just given up.

@@ -1,6 +1,6 @@
 //! `topology.toml`: the topology as operators write it, with names in place of ids.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,21 @@ pub struct Stream {
     pub batch_bytes: u32,
     #[serde(default)]
     pub era: u16,
+    pub order: Option<Order>,
 }
+
+/// An order to restart a stream's log, as `log restart` writes it. It counts only in the version that first has its era.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub era: u16,
+    pub writer: Option<String>,
+    /// The keepers that begin the era, each with its run's id in hex, or [`ANY_RUN`].
+    pub runs: BTreeMap<String, String>,
+}
+
+/// Stands for whichever run of a keeper answers.
+pub const ANY_RUN: &str = "any";
 
 /// A `[[node]]` table. See [`crate::Node`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,7 +204,15 @@ impl Draft {
 impl Stream {
     /// A stream of usual batches.
     pub fn new(name: &str, sources: Vec<String>, keepers: Vec<String>, rate: u32) -> Self {
-        Self { name: name.into(), sources, keepers, rate, batch_bytes: defaults::batch_bytes(), era: 0 }
+        Self {
+            name: name.into(),
+            sources,
+            keepers,
+            rate,
+            batch_bytes: defaults::batch_bytes(),
+            era: 0,
+            order: None,
+        }
     }
 }
 

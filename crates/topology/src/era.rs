@@ -25,7 +25,9 @@ impl Topology {
             let unchanged = Turnover { era: stream.era, ..Turnover::default() };
             let mut turnover = previous.turnover(id).unwrap_or(&unchanged).clone();
             let is_new = |&&keeper: &&NodeId| previous.keeper_key(id, keeper) != self.key(keeper);
-            turnover.new_keepers.extend(stream.keepers.iter().filter(is_new));
+            // Those who leave a shorter list may have been a quorum, so the rest can vouch for nothing either.
+            let shrinks = stream.keepers.len() < before.keepers.len();
+            turnover.new_keepers.extend(stream.keepers.iter().filter(|keeper| shrinks || is_new(keeper)));
             turnover.new_keepers.retain(|keeper| stream.keepers.contains(keeper));
             let held = before.sources.iter().filter_map(|&node| Some((node, previous.key(node)?)));
             let signers = before.former_keys.iter().copied().chain(held);
@@ -38,6 +40,30 @@ impl Topology {
     /// Whether a keeper has joined a stream, or taken a new key, in its present era. Only format 4 records that.
     pub fn has_new_keepers(&self, id: StreamId) -> bool {
         self.turnover(id).is_some_and(|turnover| !turnover.new_keepers.is_empty())
+    }
+
+    /// Whether a keeper is not among those that a stream's era was given to, under the key that it had then.
+    pub(crate) fn is_new_keeper(&self, id: StreamId, keeper: NodeId) -> bool {
+        self.turnover(id).is_some_and(|turnover| turnover.new_keepers.contains(&keeper))
+    }
+
+    /// Takes a stream's era from the `other` side of a fork if that is ahead, with its order and the keepers that it
+    /// was given to. A namesake's era is passed, since the name's numbers must not be used again.
+    pub(crate) fn merge_era(&mut self, id: StreamId, other: &Self) {
+        let Some(namesake) = other.stream_named(&self.streams[&id].name) else { return };
+        let era = other.streams[&namesake].era.saturating_add((namesake != id).into());
+        if era <= self.streams[&id].era {
+            return;
+        }
+        self.extensions.orders.remove(&id);
+        if namesake == id {
+            self.extensions.orders.extend(other.order(id).map(|order| (id, order.clone())));
+            let mut turnover = other.turnover(id).cloned().unwrap_or(Turnover { era, ..Turnover::default() });
+            let is_new = |&&keeper: &&NodeId| other.keeper_key(id, keeper) != self.key(keeper);
+            turnover.new_keepers.extend(self.streams[&id].keepers.iter().filter(is_new));
+            self.additions.past.streams.turnover.insert(id, turnover);
+        }
+        self.streams.entry(id).and_modify(|stream| stream.era = era);
     }
 
     /// Whether none of the keepers that a stream's era was given to is left, under the key that it had then.
@@ -57,7 +83,7 @@ impl Topology {
     }
 }
 
-/// Carries eras on from `previous`, and gives new streams theirs. The file's `era` only ever raises one.
+/// Carries eras and their orders on from `previous`, and gives new streams theirs. The file's `era` only ever raises one.
 pub fn inherit(topology: &mut Topology, previous: &Topology) -> Result<(), String> {
     let fresh = fresh(previous);
     for (id, stream) in &mut topology.streams {
@@ -70,6 +96,9 @@ pub fn inherit(topology: &mut Topology, previous: &Topology) -> Result<(), Strin
             }
         };
         stream.era = stream.era.max(least);
+        if previous.streams.get(id).is_some_and(|before| before.era == stream.era) {
+            topology.extensions.orders.extend(previous.order(*id).map(|order| (*id, order.clone())));
+        }
         if first > 0 && topology.format >= Format::Three {
             topology.additions.first_eras.insert(*id, first);
         }

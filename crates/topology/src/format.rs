@@ -12,8 +12,8 @@ use serde::{
 };
 
 use crate::{
-    Hash, LinkId, NodeId, PublicKey, Signed, StreamId, Tagged, Topology, era::Turnover, handover::Handover,
-    or_default_at_end,
+    Founding, Hash, LinkId, NodeId, PublicKey, Signed, StreamId, Tagged, Topology, era::Turnover,
+    handover::Handover, or_default_at_end,
 };
 
 /// The form of what crosses the whole mesh. Operators raise it once every node runs a release that knows it.
@@ -42,7 +42,10 @@ impl Format {
 /// What only format 5 can say. Its fields are tagged, so a new one needs only a default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Extensions {}
+pub struct Extensions {
+    /// The streams whose present eras `log restart` ordered, each with that order.
+    pub orders: BTreeMap<StreamId, Founding>,
+}
 
 /// The fields that format 3 adds. They end a signed topology, and take no byte while all have their defaults,
 /// as they do under earlier formats.

@@ -139,10 +139,8 @@ impl Topology {
             let signers = &self.signers(*id) | &other.signers(*id);
             let is_new = |signer: &_| !held(signer) && !stream.former_keys.contains(signer);
             stream.former_keys.extend(Vec::from_iter(signers.into_iter().filter(is_new)));
-            let Some(namesake) = other.stream_named(&stream.name) else { continue };
-            stream.era =
-                stream.era.max(other.streams[&namesake].era.saturating_add((namesake != *id).into()));
         }
+        Vec::from_iter(base.streams.keys().copied()).into_iter().for_each(|id| base.merge_era(id, other));
         let gone = self.streams.iter().chain(&other.streams).filter(|(id, _)| !base.streams.contains_key(id));
         let fresh = era::fresh(self).max(era::fresh(other));
         base.additions.fresh_era = gone.map(|(_, stream)| u64::from(stream.era) + 1).fold(fresh, u64::max);

@@ -73,6 +73,8 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
     let adjacent = links(topology)?;
     for (&id, stream) in &topology.streams {
         members(topology, Place::Stream(id), stream, &adjacent)?;
+        let before = previous.and_then(|previous| previous.streams.get(&id));
+        seats(topology, id, stream, before)?;
         near_keepers(topology, Place::Stream(id), stream)?;
         reach(topology, id, stream, &adjacent)?;
     }
@@ -195,7 +197,6 @@ fn is_unicast(address: SocketAddr) -> bool {
 
 fn members(topology: &Topology, at: Place, stream: &Stream, adjacent: &Adjacent) -> Checked {
     require!((1..=8).contains(&stream.sources.len()), at, "it needs a source, and may have 7 standbys");
-    require!(matches!(stream.keepers.len(), 3 | 5), at, "it needs 3 or 5 keepers");
     require!(
         (1..=1_000_000).contains(&stream.rate),
         at,
@@ -225,6 +226,32 @@ fn members(topology: &Topology, at: Place, stream: &Stream, adjacent: &Adjacent)
             }
         }
     }
+    Ok(())
+}
+
+/// An even number of keepers bears no more faults than one fewer, so only a restart of the log may leave one. That is
+/// how an order does without a dead keeper at format 4, which has no room to name the others.
+fn seats(topology: &Topology, id: StreamId, stream: &Stream, before: Option<&Stream>) -> Checked {
+    let (at, count) = (Place::Stream(id), stream.keepers.len());
+    let restarts = before.is_some_and(|before| before.era < stream.era);
+    let may_be_even = restarts || before.is_some_and(|before| before.keepers.len() == count);
+    require!(
+        matches!(count, 3 | 5) || (may_be_even && matches!(count, 2 | 4)),
+        at,
+        "it needs 3 or 5 keepers"
+    );
+    let Some(order) = topology.order(id) else { return Ok(()) };
+    require!(
+        !restarts
+            || (order.seats.len() > count / 2 && order.seats.keys().all(|it| stream.keepers.contains(it))),
+        at,
+        "its order must name most of its keepers, and no other node"
+    );
+    require!(
+        !restarts || order.writer.is_none_or(|writer| stream.sources.contains(&writer)),
+        at,
+        "its order's writer is not one of its sources"
+    );
     Ok(())
 }
 

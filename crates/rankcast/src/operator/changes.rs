@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use rankcast_topology::{Link, LinkId, Node, NodeId, Stream, Topology};
+use rankcast_topology::{Link, LinkId, Node, NodeId, Stream, StreamId, Topology};
 
 /// A thing's settings, under their names in `topology.toml`.
 type Fields = Vec<(&'static str, String)>;
@@ -55,7 +55,8 @@ fn things(topology: &Topology) -> BTreeMap<String, Fields> {
     let revoked = topology.additions.past.revoked.iter().map(|key| (format!("revoked {key}"), Vec::new()));
     let nodes = topology.nodes.iter().map(|(&id, n)| (format!("node {}", n.name), node(topology, id, n)));
     let links = topology.links.iter().map(|(&id, l)| (format!("link {}", l.name), link(topology, id, l)));
-    let streams = topology.streams.values().map(|s| (format!("stream {}", s.name), stream(topology, s)));
+    let streams =
+        topology.streams.iter().map(|(&id, s)| (format!("stream {}", s.name), stream(topology, id, s)));
     let settings = ("settings".to_owned(), settings(topology));
     operators.chain(revoked).chain(nodes).chain(links).chain(streams).chain([settings]).collect()
 }
@@ -99,13 +100,18 @@ fn link(topology: &Topology, id: LinkId, link: &Link) -> Fields {
     ]
 }
 
-fn stream(topology: &Topology, stream: &Stream) -> Fields {
+fn stream(topology: &Topology, id: StreamId, stream: &Stream) -> Fields {
+    let order = topology.order(id).map(|order| {
+        let writer = order.writer.map(|writer| format!(" for {}", topology.node_name(writer)));
+        names(topology, order.seats.keys()) + &writer.unwrap_or_default()
+    });
     vec![
         ("sources", names(topology, &stream.sources)),
         ("keepers", names(topology, &stream.keepers)),
         ("rate", stream.rate.to_string()),
         ("batch_bytes", stream.batch_bytes.to_string()),
         ("era", stream.era.to_string()),
+        ("order", order.unwrap_or("none".into())),
         ("former keys that vouch for stored batches", stream.former_keys.len().to_string()),
     ]
 }
