@@ -3,6 +3,7 @@
 
 pub mod api;
 mod budget;
+pub mod charter;
 mod counter;
 pub mod disk;
 mod entropy;

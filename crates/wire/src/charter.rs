@@ -1,0 +1,210 @@
+//! Who keeps and writes a stream's log, and the one function that says whether some keepers are a quorum.
+//!
+//! The rules are numbered as in `docs/log.md`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rankcast_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Epoch;
+
+/// An epoch's high bits are its era.
+pub const EPOCH_ERA_SHIFT: u32 = 48;
+
+/// One run of a keeper, and the disk that it ran on (rule 2).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Drawn when a keeper finds that it has lost its log, and stored.
+    pub disk: u64,
+    /// Drawn whenever a keeper may have forgotten anything, and never 0. It fits the 53 bits of a JSON number.
+    pub id: u64,
+}
+
+/// The keepers that vote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seats {
+    /// How many must hold a batch. There are from `need` to 2 × `need` − 1 seats.
+    pub need: usize,
+    /// The run that holds each seat.
+    pub runs: BTreeMap<NodeId, Run>,
+}
+
+impl Seats {
+    /// Seats of which a majority is needed.
+    pub fn by_majority(runs: BTreeMap<NodeId, Run>) -> Self {
+        Self { need: runs.len() / 2 + 1, runs }
+    }
+
+    /// Whether this run holds a seat.
+    pub fn holds(&self, keeper: NodeId, run: Run) -> bool {
+        self.runs.get(&keeper) == Some(&run)
+    }
+}
+
+/// A log entry that says who writes and who votes. The latest in a log applies, committed or not (rule 1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// The active source.
+    pub writer: NodeId,
+    /// The keepers that vote.
+    pub seats: Seats,
+    /// In a joint charter, the seats before a change. A quorum of those is needed too (rule 7).
+    pub leaving: Option<Seats>,
+}
+
+impl Charter {
+    /// Its one or two lists of seats.
+    pub fn lists(&self) -> impl Iterator<Item = &Seats> {
+        self.leaving.iter().chain([&self.seats])
+    }
+
+    /// Whether a keeper has a seat in either list, in any run.
+    pub fn names(&self, keeper: NodeId) -> bool {
+        self.lists().any(|seats| seats.runs.contains_key(&keeper))
+    }
+}
+
+/// A keeper's word in a claim or a poll: which run speaks, and for which log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    /// The run that speaks.
+    pub run: Run,
+    /// The epoch and index of its last entry. The better log has the higher one.
+    pub tip: (Epoch, u64),
+    /// That log's latest charter.
+    pub charter: Option<Arc<Charter>>,
+}
+
+impl Vote {
+    /// The charter of the best log. A keeper that is copying a log from before charters has none to show.
+    pub fn best_charter<'a>(votes: impl IntoIterator<Item = &'a Self>) -> Option<&'a Arc<Charter>> {
+        votes.into_iter().filter(|vote| vote.charter.is_some()).max_by_key(|vote| vote.tip)?.charter.as_ref()
+    }
+}
+
+/// What a quorum of votes allows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Mandate {
+    /// The best log goes on, under its charter.
+    Continue(Arc<Charter>),
+    /// The era has yet to begin, and these are its first seats (rules 8 and 9).
+    Found(Seats),
+}
+
+/// What a source or a keeper had heard before it sent a claim or a poll.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roll {
+    /// The era in its topology.
+    pub era: u16,
+    /// The keepers that may begin that era, each with the run that an order names.
+    pub founders: BTreeMap<NodeId, Option<u64>>,
+    /// The charter of the best log that it had heard of.
+    pub charter: Option<Arc<Charter>>,
+    /// The run of each keeper that it had heard.
+    pub runs: BTreeMap<NodeId, Run>,
+}
+
+impl Roll {
+    /// Whether the keepers for which `said` gives a run are a quorum of a charter.
+    pub fn is_quorum(&self, charter: &Charter, said: impl Fn(NodeId) -> Option<Run>) -> bool {
+        charter.lists().all(|seats| {
+            let count = |test: fn(Run, Run) -> bool| {
+                seats.runs.iter().filter(|&(&node, &seat)| said(node).is_some_and(|run| test(seat, run))).count()
+            };
+            // Rule 3: a seated run has forgotten nothing.
+            count(|seat, run| run == seat) >= seats.need
+                // Rule 4: any other run may have an old disk, but all together still hold one that knows.
+                || (count(|seat, run| run.disk != seat.disk) < seats.need
+                    && seats.runs.keys().all(|node| self.runs.get(node).is_some_and(|&run| said(*node) == Some(run)))
+                    && self.charter.as_ref().is_some_and(|heard| heard.lists().any(|list| list == seats)))
+        })
+    }
+
+    /// What these votes allow, if they are a quorum of the best log's charter (rules 5 and 12) or may begin the era.
+    pub fn decide(&self, votes: &BTreeMap<NodeId, Vote>) -> Option<Mandate> {
+        let said = |node| votes.get(&node).map(|vote| vote.run);
+        let (epoch, index) = votes.values().map(|vote| vote.tip).max()?;
+        if index > 0 && epoch >> EPOCH_ERA_SHIFT >= self.era.into() {
+            let charter = Vote::best_charter(votes.values())?;
+            return self.is_quorum(charter, said).then(|| Mandate::Continue(charter.clone()));
+        }
+        let founder = |(&node, named): (&NodeId, &Option<u64>)| {
+            Some((node, said(node).filter(|run| named.is_none_or(|id| id == run.id))?))
+        };
+        let runs: BTreeMap<_, _> = self.founders.iter().map(founder).collect::<Option<_>>()?;
+        (!runs.is_empty()).then(|| Mandate::Found(Seats::by_majority(runs)))
+    }
+}
+
+/// What a source or a keeper knows of who keeps and writes a log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LogStatus {
+    /// The era of the best log that it knows of.
+    pub era: u16,
+    /// That log's latest charter.
+    pub charter: Option<Charter>,
+    /// The run id of each keeper that it has heard in the last second with a disk that works. A keeper lists its own too.
+    pub runs: BTreeMap<NodeId, u64>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SEATED: Run = Run { disk: 1, id: 1 };
+    const RESTARTED: Run = Run { disk: 1, id: 2 };
+    const EMPTIED: Run = Run { disk: 2, id: 2 };
+
+    fn runs(runs: &[Run]) -> BTreeMap<NodeId, Run> {
+        (0..).map(NodeId).zip(runs.iter().copied()).collect()
+    }
+
+    fn charter() -> Charter {
+        Charter { writer: NodeId(9), seats: Seats::by_majority(runs(&[SEATED; 3])), leaving: None }
+    }
+
+    fn heard(before: &[Run]) -> Roll {
+        Roll { charter: Some(charter().into()), runs: runs(before), ..Roll::default() }
+    }
+
+    fn is_quorum(roll: &Roll, charter: &Charter, said: &[Run]) -> bool {
+        roll.is_quorum(charter, |node| runs(said).get(&node).copied())
+    }
+
+    #[test]
+    fn a_restarted_keeper_votes_only_together_with_every_seat() {
+        let passes = |said: &[Run]| is_quorum(&heard(said), &charter(), said);
+        assert!(passes(&[SEATED, SEATED]) && !passes(&[SEATED, RESTARTED]));
+        assert!(passes(&[RESTARTED, RESTARTED, EMPTIED]) && !passes(&[SEATED, EMPTIED, EMPTIED]));
+    }
+
+    #[test]
+    fn every_seat_is_a_quorum_only_in_the_runs_and_under_the_seats_that_were_heard_before() {
+        let said = [RESTARTED; 3];
+        assert!(!is_quorum(&heard(&[RESTARTED, RESTARTED, SEATED]), &charter(), &said));
+        assert!(!is_quorum(&Roll { charter: None, ..heard(&said) }, &charter(), &said));
+    }
+
+    #[test]
+    fn a_joint_charter_needs_a_quorum_of_each_list() {
+        let seats = Seats::by_majority(runs(&[SEATED, RESTARTED, SEATED]));
+        let joint = Charter { seats, leaving: Some(charter().seats), ..charter() };
+        assert!(!is_quorum(&heard(&[]), &joint, &[SEATED, RESTARTED]));
+        assert!(is_quorum(&heard(&[]), &joint, &[SEATED, RESTARTED, SEATED]));
+    }
+
+    #[test]
+    fn an_era_begins_only_with_every_named_run() {
+        let founders = [(NodeId(0), Some(2)), (NodeId(1), Some(2))].into();
+        let roll = Roll { era: 1, founders, ..Roll::default() };
+        let decide = |said: &[Run]| {
+            let vote = |(node, run)| (node, Vote { run, tip: (1, 1), charter: Some(charter().into()) });
+            roll.decide(&runs(said).into_iter().map(vote).collect())
+        };
+        assert_eq!(decide(&[SEATED; 3]), None);
+        let seats = Seats { need: 2, runs: runs(&[RESTARTED, EMPTIED]) };
+        assert_eq!(decide(&[RESTARTED, EMPTIED]), Some(Mandate::Found(seats)));
+    }
+}
