@@ -331,6 +331,7 @@ fn forged_heartbeats_change_nothing_and_do_not_shut_out_true_ones() {
         stamps: Vec::new(),
         stops: Vec::new(),
         history: None,
+        tail: Default::default(),
     };
     for signer in [world.id("s"), liar].into_iter().cycle().take(400) {
         let head = Verified::sign(Head { signer, ..head.clone() }, &Sample::key("r4")).signed().clone();

@@ -64,6 +64,7 @@ fn a_recorded_head_does_not_tell_a_receiver_where_now_is() {
             stamps,
             stops: Vec::new(),
             history: None,
+            tail: Default::default(),
         };
         Verified::sign(head, &Sample::key("s-k1")).signed().clone()
     };

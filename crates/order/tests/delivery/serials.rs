@@ -50,6 +50,7 @@ fn two_heartbeats_with_one_serial_are_not_sent_back_and_forth() {
             stamps: Vec::new(),
             stops: Vec::new(),
             history: None,
+            tail: Default::default(),
         };
         let head = Verified::sign(head, &Sample::key("s-k1")).signed().clone();
         let beat = encode(&HeadMessage::Beat { head, distance_us: 0 });
