@@ -66,6 +66,12 @@ pub enum GapCause {
     Expired,
     /// An operator restarted the log. Batches that had these numbers may be lost.
     LogRestarted,
+    /// An operator restarted the log, which then ended before this position. Batches that the subscriber took are not in
+    /// it, and others may have their numbers.
+    Diverged,
+    /// No number is skipped, but the position came with no history. So nothing shows that what the subscriber took before
+    /// it is what the log holds.
+    Unvouched,
 }
 
 /// How current a subscription is.
@@ -87,6 +93,8 @@ impl Event {
             event::Kind::Batch(batch) => Kind::Batch(Batch::read(batch, clock)),
             event::Kind::Gap(gap) => {
                 let cause = match gap.cause() {
+                    _ if gap.first == gap.next => GapCause::Unvouched,
+                    _ if gap.diverged => GapCause::Diverged,
                     gap::Cause::Expired => GapCause::Expired,
                     gap::Cause::LogRestarted => GapCause::LogRestarted,
                     gap::Cause::Unspecified => return Err(Error::unexpected("an unknown kind of gap")),

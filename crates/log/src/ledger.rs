@@ -14,8 +14,8 @@ use crate::{bloom::Bloom, epoch::Position};
 
 /// The most temporary ids that it remembers beside the lasting ones, which need outlast only a failover. Every checkpoint holds them all.
 const MAX_TEMPORARY: usize = 1024;
-/// The most restarts of the log that it remembers.
-const MAX_VOIDS: usize = 16;
+/// The most restarts of the log that it remembers. A head that lists them all must fit in a message.
+const MAX_VOIDS: usize = 2048;
 
 /// Which request a batch was.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

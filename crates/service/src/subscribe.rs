@@ -195,9 +195,11 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool) -> proto::E
             header: if headers { encode(batch.header().signed()) } else { Default::default() },
         }),
         Delivery::Gap { seqs, cause, notice } => {
+            let diverged = cause == GapCause::Diverged;
+            // Clients of release 0.4.0 end on any other cause.
             let cause = match cause {
-                GapCause::Expired => gap::Cause::Expired,
-                GapCause::LogRestarted => gap::Cause::LogRestarted,
+                GapCause::Expired | GapCause::Unvouched => gap::Cause::Expired,
+                GapCause::LogRestarted | GapCause::Diverged => gap::Cause::LogRestarted,
             };
             event::Kind::Gap(proto::Gap {
                 first: seqs.start,
@@ -205,6 +207,7 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool) -> proto::E
                 cause: cause.into(),
                 notice,
                 history,
+                diverged,
             })
         }
         Delivery::State(state) => event::Kind::State(match state {

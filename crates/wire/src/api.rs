@@ -100,7 +100,7 @@ impl Digest {
 /// Where a subscription starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// At this number.
+    /// At this number. Unless that is 1, the first gap is [`GapCause::Unvouched`].
     At(Seq),
     /// At this number, for a subscriber that has been there. It fails if the stream has since been given another
     /// history.
@@ -171,7 +171,8 @@ pub enum Delivery {
     Begin(Seq),
     /// The next batch, with an upper bound on its age if one is known.
     Batch { batch: Batch, age: Option<Duration>, stale: bool },
-    /// These numbers will never come. `notice` is the encoded, signed head that says so.
+    /// These numbers will never come. `notice` is the encoded, signed head that says so. Both are empty in a gap that is
+    /// [`GapCause::Unvouched`].
     Gap { seqs: Range<Seq>, cause: GapCause, notice: Bytes },
     /// The stream's state changed.
     State(StreamState),
@@ -184,6 +185,12 @@ pub enum GapCause {
     Expired,
     /// An operator restarted the log. Batches that had these numbers may be lost.
     LogRestarted,
+    /// An operator restarted the log, which then ended before this position. Batches that the subscriber took are not in
+    /// it, and others may have their numbers.
+    Diverged,
+    /// No number is skipped, but the position came with no history. So nothing shows that what the subscriber took before
+    /// it is what the log holds.
+    Unvouched,
 }
 
 /// How current a subscription is.

@@ -23,6 +23,8 @@ pub enum Event {
     Refused { stream: String, seq: Seq },
     /// The batches from `first` to `last` expired before this receiver had them.
     Expired { stream: String, first: Seq, last: Seq },
+    /// A restart of the log gave up the numbers from `first` to `last`. Any batches that had them are lost.
+    Voided { stream: String, first: Seq, last: Seq },
     /// The node moved to a new topology.
     Topology { version: u64 },
     /// On a monitor: the node `by` signed that this happened to it.
@@ -36,13 +38,14 @@ pub enum Event {
 
 impl Event {
     /// Every value of a line's `event` field.
-    pub const NAMES: [&str; 10] = [
+    pub const NAMES: [&str; 11] = [
         "named",
         "unverifiable",
         "entry_links",
         "bad_link",
         "refused",
         "expired",
+        "voided",
         "topology",
         "reported",
         "alarm",
@@ -67,6 +70,9 @@ impl fmt::Display for Event {
             Self::Refused { stream, seq } => write!(f, "a reception of batch {seq} of {stream} was refused"),
             Self::Expired { stream, first, last } => {
                 write!(f, "batches {first} to {last} of {stream} expired")
+            }
+            Self::Voided { stream, first, last } => {
+                write!(f, "a restart of the log of {stream} gave up numbers {first} to {last}")
             }
             Self::Topology { version } => write!(f, "topology version {version} is in force"),
             Self::Reported { by, what } => write!(f, "{by} reports: {what}"),

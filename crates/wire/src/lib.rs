@@ -24,7 +24,7 @@ pub use flight::{
     Seq, TEMPORARY_PUBLISHER, batch_hash, era_of, era_start, loaded_gap,
 };
 pub use identity::Identity;
-pub use lineage::{Branch, History, Lineage, along, branch_after, conflict, contradicts};
+pub use lineage::{History, Lineage, conflict, saved_history};
 pub use message::{Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair};
 pub use outbox::{Action, Outbox};
 pub use rankcast_topology::{MAX_BATCH_BYTES, SEAL_BYTES};

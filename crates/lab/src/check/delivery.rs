@@ -117,7 +117,7 @@ impl Subscription<'_> {
                     judge.fail(Rule::OutOfOrder, || format!("{who}: the subscription ended: {cause}"));
                     continue;
                 }
-                Got::Live | Got::Behind | Got::Silent => continue,
+                Got::Unvouched | Got::Live | Got::Behind | Got::Silent => continue,
             };
             if first != expected {
                 judge.fail(Rule::OutOfOrder, || format!("{who}: got {first} when {expected} was next"));

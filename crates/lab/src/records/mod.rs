@@ -181,6 +181,8 @@ pub enum Got {
     Expired { first: u64, next: u64 },
     /// Notice that a restart of the log gave those numbers up.
     Voided { first: u64, next: u64 },
+    /// Notice that it resumed from a position with no history.
+    Unvouched,
     /// The source is live.
     Live,
     /// The subscription is catching up.

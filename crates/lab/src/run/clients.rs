@@ -230,9 +230,10 @@ fn got(kind: &Kind) -> Got {
         Kind::Gap { seqs, cause: GapCause::Expired, .. } => {
             Got::Expired { first: seqs.start, next: seqs.end }
         }
-        Kind::Gap { seqs, cause: GapCause::LogRestarted, .. } => {
+        Kind::Gap { seqs, cause: GapCause::LogRestarted | GapCause::Diverged, .. } => {
             Got::Voided { first: seqs.start, next: seqs.end }
         }
+        Kind::Gap { cause: GapCause::Unvouched, .. } => Got::Unvouched,
         Kind::State(State::Live) => Got::Live,
         Kind::State(State::Behind) => Got::Behind,
         Kind::State(State::Silent) => Got::Silent,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rankcast_sim::WALL_START;
 use rankcast_topology::{NodeId, StreamId};
 use rankcast_wire::{
-    Lane,
+    History, Lane,
     api::{Answer, Delivery, GapCause, Outcome, Publish, Reply, Request, Start, StreamState, Ticket},
     encode,
 };
@@ -75,6 +75,8 @@ pub struct Clients {
     /// The credit that slow readers will return, by when, and the stream that it is for.
     credits: BTreeMap<(Micros, NodeId, Ticket), (usize, u32)>,
     dead: Vec<NodeId>,
+    /// The history of each reader's position.
+    histories: BTreeMap<Reader, History>,
 }
 
 /// A scenario's streams keep their order in its topology.
@@ -117,6 +119,7 @@ impl Clients {
             slow_readers,
             credits: BTreeMap::new(),
             dead: Vec::new(),
+            histories: BTreeMap::new(),
         }
     }
 
@@ -210,7 +213,11 @@ impl Clients {
             Errand::Publish { stream, .. } => return self.fail_over(stage.now(), stream),
             Errand::Subscribe { stream, reader } => {
                 let next = stage.progress.position(&stage.deployment.mesh().node_name(node), stream, reader);
-                (lane(stream), Request::Subscribe { ticket, from: Start::At(next), credit: CREDIT })
+                let history = self.histories.get(&(node, stream, reader)).copied().unwrap_or_default();
+                (
+                    lane(stream),
+                    Request::Subscribe { ticket, from: Start::After { next, history }, credit: CREDIT },
+                )
             }
             Errand::Takeover { stream } => (Lane::Stream(stream), Request::Takeover { ticket }),
             Errand::Apply(topology) => (Lane::Mesh, Request::Apply { ticket, topology }),
@@ -285,14 +292,15 @@ impl Clients {
         match delivery {
             Delivery::State(state) => return self.standings.report(now, who, *state),
             Delivery::Begin(_) => self.standings.begin(who),
-            Delivery::Batch { .. } => {
+            Delivery::Batch { batch, .. } => {
+                self.histories.insert(who, batch.history());
                 let read = self.slow_readers.get_mut(&who).map_or(now, |reading| {
                     reading.ready = reading.pace.ready_after(reading.ready.max(seconds(now - zero)));
                     zero + micros(reading.ready)
                 });
                 self.credits.entry((read, node, ticket)).or_insert((stream, 0)).1 += 1;
             }
-            Delivery::Gap { .. } => {}
+            Delivery::Gap { .. } => drop(self.histories.remove(&who)),
         }
         stage.received(node, stream, reader, got(delivery));
     }
@@ -330,9 +338,10 @@ pub fn got(delivery: &Delivery) -> Got {
         Delivery::Gap { seqs, cause: GapCause::Expired, .. } => {
             Got::Expired { first: seqs.start, next: seqs.end }
         }
-        Delivery::Gap { seqs, cause: GapCause::LogRestarted, .. } => {
+        Delivery::Gap { seqs, cause: GapCause::LogRestarted | GapCause::Diverged, .. } => {
             Got::Voided { first: seqs.start, next: seqs.end }
         }
+        Delivery::Gap { cause: GapCause::Unvouched, .. } => Got::Unvouched,
         Delivery::State(StreamState::Live) => Got::Live,
         Delivery::State(StreamState::Behind) => Got::Behind,
         Delivery::State(StreamState::Silent) => Got::Silent,

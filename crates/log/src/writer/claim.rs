@@ -10,7 +10,7 @@ use rankcast_topology::NodeId;
 use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
     api::{Answer, Reply},
-    branch_after, era_of, era_start,
+    era_of, era_start,
 };
 
 use super::{
@@ -314,9 +314,7 @@ impl Writer {
         let is_restarted = era(epoch) > 0 || self.group.mesh.deleted_streams().any(|id| id < self.group.id);
         let (pipeline, register) =
             (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts, is_restarted));
-        let branch = branch_after(history, may_be_put_back);
-        self.role =
-            Role::Leading(Box::new(Lead { pipeline, register, boarding: None, branch, may_be_put_back }));
+        self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None, may_be_put_back }));
         // A keeper is counted for the opening only once it has echoed a mark.
         self.confirm(out);
     }

@@ -106,7 +106,10 @@ fn floods(event: &Event) -> bool {
 
 /// Whether an event is worth a sync of its own. The others are synced with the next that is.
 fn lasting(event: &Event) -> bool {
-    matches!(event, Event::Named { .. } | Event::Expired { .. } | Event::Topology { .. })
+    matches!(
+        event,
+        Event::Named { .. } | Event::Expired { .. } | Event::Voided { .. } | Event::Topology { .. }
+    )
 }
 
 #[derive(Serialize)]

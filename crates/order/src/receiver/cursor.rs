@@ -2,13 +2,14 @@
 
 use std::{ops::Range, time::Duration};
 
+use bytes::Bytes;
 use rankcast_wire::{
-    Batch, History, Outbox, Seq, Time, along,
+    Batch, History, Outbox, Seq, Time,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
-    contradicts, earliest, encode,
+    conflict, earliest, encode,
 };
 
-use super::{clock::Clock, horizon::Horizon, shares::Pace};
+use super::{clock::Clock, horizon::Horizon, losses::Owed, shares::Pace};
 use crate::{
     Reading,
     fetch::{Fetcher, Owner},
@@ -33,12 +34,14 @@ pub(super) struct Cursor {
     pub ticket: Ticket,
     /// Whose share of the links its requests take.
     pub owner: Owner,
-    /// Whether its client has been told so. Until then it is only fetched for.
-    pub begun: bool,
     /// The next number to deliver.
     pub position: Seq,
-    /// The log's up to there, as far as it is known.
+    /// The log's up to there, or 0 until a batch or a head has shown it.
     history: History,
+    /// Whether its client has yet to be told that nothing before `position` is vouched for.
+    unvouched: bool,
+    /// Which of the batches that expire before it has them are the receiver's loss.
+    pub owed: Owed,
     /// Whether the stream has given numbers below `position` to other batches than its client got.
     pub forked: bool,
     pub credit: u32,
@@ -72,9 +75,10 @@ impl Cursor {
         Self {
             ticket,
             owner,
-            begun: false,
             position,
             history,
+            unvouched: false,
+            owed: Owed::default(),
             forked: false,
             credit,
             fetched_to: position,
@@ -94,8 +98,13 @@ impl Cursor {
     }
 
     pub fn begin(&mut self, out: &mut Outbox) {
-        self.begun = true;
         self.send_with_history(Delivery::Begin(self.position), out);
+    }
+
+    /// Begins at a position that its client gave.
+    pub fn resume(&mut self, out: &mut Outbox) {
+        self.unvouched = self.history == 0 && self.position > 1;
+        self.begin(out);
     }
 
     /// Delivers what it can, and returns the gaps that it passed.
@@ -127,7 +136,11 @@ impl Cursor {
         self.held_until = None;
         // A gap takes no credit, but waits for some, or a stalled client would get one at each heartbeat.
         while self.credit > 0 && self.held_until.is_none() && !self.forked {
-            if let Some(batch) = store.get(self.position) {
+            if std::mem::take(&mut self.unvouched) {
+                self.history = horizon.history_at(self.position);
+                let (seqs, cause) = (self.position..self.position, GapCause::Unvouched);
+                self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);
+            } else if let Some(batch) = store.get(self.position) {
                 self.compare(batch.follows());
                 if !self.forked {
                     self.deliver(batch, clock, out);
@@ -141,12 +154,10 @@ impl Cursor {
                     break;
                 }
                 let history = match cause {
-                    GapCause::Expired if seqs.end == head.extent.next => head.history.unwrap_or_default(),
-                    GapCause::Expired => along(head.history.unwrap_or_default()),
-                    // The restarted log may end before the last batch that was taken.
-                    GapCause::LogRestarted if seqs.end == end => along(self.history),
-                    // It leads to a batch that the log has lost, and this receiver still holds.
-                    GapCause::LogRestarted => 0,
+                    // The restarted log goes on from this very position, so its next batch must follow the last one taken.
+                    GapCause::LogRestarted if seqs.end == end && self.history != 0 => self.history,
+                    _ if seqs.end == head.extent.next => head.history.unwrap_or_default(),
+                    _ => 0,
                 };
                 self.move_to(seqs.end, history, out.now);
                 self.send_with_history(
@@ -174,7 +185,10 @@ impl Cursor {
 
     /// Takes the log's history up to `position`.
     pub fn compare(&mut self, history: History) {
-        self.forked |= contradicts(history, self.history);
+        self.forked |= conflict(history, self.history);
+        if self.history == 0 {
+            self.history = history;
+        }
     }
 
     fn deliver(&mut self, batch: &Batch, clock: &Clock, out: &mut Outbox) {

@@ -13,6 +13,8 @@ pub(super) struct Horizon {
     pub next: Seq,
     /// The furthest that a heartbeat has said its writer had acknowledged, that writer's epoch, and when it was heard.
     acknowledged: (Seq, Epoch, Time),
+    /// Where a writer's latest head ends, and the history up to there.
+    end: (Seq, History),
     /// The head with the highest expiry mark.
     expiry: Option<Verified<Head>>,
     /// The head with the latest void.
@@ -21,7 +23,7 @@ pub(super) struct Horizon {
 
 impl Horizon {
     pub fn new() -> Self {
-        Self { next: 1, acknowledged: (1, 0, Time(0)), expiry: None, voids: None }
+        Self { next: 1, acknowledged: (1, 0, Time(0)), end: (1, 0), expiry: None, voids: None }
     }
 
     pub fn head(&mut self, head: &Verified<Head>, now: Time) {
@@ -30,6 +32,9 @@ impl Horizon {
             head.clock.filter(|_| head.serial > 0 && head.extent.next > self.acknowledged.0)
         {
             self.acknowledged = (head.extent.next, reading.epoch, now);
+        }
+        if head.clock.is_some() {
+            self.end = (head.extent.next, head.history.unwrap_or_default());
         }
         if head.extent.oldest > self.oldest() {
             self.expiry = Some(head.clone());
@@ -55,14 +60,18 @@ impl Horizon {
         self.expiry.as_ref().map_or(1, |head| head.extent.oldest)
     }
 
-    /// A history that those numbers lead up to.
-    pub fn history_at_expiry(&self) -> History {
-        self.expiry.as_ref().and_then(|head| head.history).unwrap_or_default()
+    /// The history up to `seq`, if a writer's latest head ends there, or else 0.
+    pub fn history_at(&self, seq: Seq) -> History {
+        if self.end.0 == seq { self.end.1 } else { 0 }
     }
 
     /// The numbers that restarts of the log have given up.
     pub fn voids(&self) -> &[Range<Seq>] {
         self.voids.as_ref().map_or(&[], |head| &head.extent.voids)
+    }
+
+    pub fn unexpired_voids(&self) -> &[Range<Seq>] {
+        &self.voids()[self.voids().partition_point(|void| void.end <= self.oldest())..]
     }
 
     pub fn is_void(&self, seq: Seq) -> bool {
@@ -72,7 +81,8 @@ impl Horizon {
     /// If `seq` is void or expired: the end of the run that it lies in, why, and the head that says so.
     pub fn gap(&self, seq: Seq) -> Option<(Seq, GapCause, &Verified<Head>)> {
         if let Some(void) = self.voids().iter().find(|void| void.contains(&seq)) {
-            return Some((void.end, GapCause::LogRestarted, self.voids.as_ref()?));
+            let cause = if seq == void.start { GapCause::LogRestarted } else { GapCause::Diverged };
+            return Some((void.end, cause, self.voids.as_ref()?));
         }
         let expiry = self.expiry.as_ref().filter(|head| seq < head.extent.oldest)?;
         let voids = self.voids().iter().map(|void| void.start).filter(|&start| start > seq);

@@ -6,15 +6,12 @@
 use std::time::Duration;
 
 use rankcast_topology::{NodeId, Role};
-use rankcast_wire::{Entropy, Seq, Time};
+use rankcast_wire::{Entropy, Time};
 
 use crate::{
     Head, Nonce,
     fetch::ASK_LIFE,
-    heads::{
-        ask_about, asked_about,
-        timing::{MAX_SHIFT, RENEWAL},
-    },
+    heads::timing::{MAX_SHIFT, RENEWAL},
     routes::Routes,
 };
 
@@ -71,15 +68,8 @@ impl Nonces {
         self.open.iter().any(|drawn| drawn.number >= number && now < drawn.at + ASK_LIFE)
     }
 
-    /// Whether one that still awaits its head asks about this position.
-    pub fn asks_about(&self, position: Seq, now: Time) -> bool {
-        self.open
-            .iter()
-            .any(|it| asked_about(&it.nonce, position) == Some(position) && now < it.at + ASK_LIFE)
-    }
-
-    /// A new nonce, unless too many are open. It asks about any `position` that is in doubt.
-    pub fn draw(&mut self, position: Option<Seq>, entropy: &mut Entropy, now: Time) -> Option<Nonce> {
+    /// A new nonce, unless too many are open.
+    pub fn draw(&mut self, entropy: &mut Entropy, now: Time) -> Option<Nonce> {
         self.next_tie = now + RENEWAL;
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
@@ -91,7 +81,6 @@ impl Nonces {
             .update(&entropy.draw().to_le_bytes())
             .finalize_xof()
             .fill(&mut nonce);
-        position.into_iter().for_each(|position| ask_about(&mut nonce, position));
         self.open.push(Drawn { nonce, number: self.drawn, at: now });
         self.drawn += 1;
         Some(nonce)

@@ -1,20 +1,27 @@
 //! A receiver's subscriptions: how each begins, what is fetched for it, and what is held for it.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     time::Duration,
 };
 
 use rankcast_wire::{
-    Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time, along,
+    Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
     api::{Answer, GapCause, NO_ROOM, Reply, Start, Ticket},
+    saved_history,
 };
 
-use super::{clock::Clock, cursor::Cursor, horizon::Horizon, pending::Pending, seen::Seen, shares};
+use super::{
+    clock::Clock,
+    cursor::Cursor,
+    horizon::Horizon,
+    losses::{Losses, Owed},
+    seen::Seen,
+    shares,
+};
 use crate::{
-    Head, Reading,
+    Head,
     fetch::{ASK_LIFE, Fetcher, Owner},
     routes::{CATCH_UP, Routes},
     store::Store,
@@ -22,15 +29,44 @@ use crate::{
 
 const MAX_SUBSCRIPTIONS: usize = 256;
 
-/// The position of the oldest batch, given a head that reaches it.
-fn oldest(head: &Head, horizon: &Horizon) -> (Seq, History) {
-    let history = head.history.unwrap_or_default();
-    match horizon.oldest() {
-        // Nothing comes before the first, and a void number may be that of a lost batch, which follows no log.
-        seq if seq == 1 || horizon.is_void(seq) => (seq, 0),
-        seq if seq == head.extent.next => (seq, history),
-        // The mark may be from a later head than this.
-        seq => (seq, along(history.max(horizon.history_at_expiry()))),
+/// A subscription whose start is not known yet, or is not known to have been reached.
+struct Pending {
+    ticket: Ticket,
+    owner: Owner,
+    from: Start,
+    credit: u32,
+    /// The first nonce that was drawn after it was made.
+    nonce: u64,
+    /// The expiry mark as the receiver knew it then.
+    oldest: Seq,
+    /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
+    awaits_writer: bool,
+    /// When the first heartbeat came since. Before that it may have been cut off, and no fresh head was due.
+    first_beat: Option<Time>,
+}
+
+impl Pending {
+    /// The position that it gave, with its history or 0.
+    fn position(&self) -> Option<(Seq, History)> {
+        match self.from {
+            Start::At(next) => Some((next, 0)),
+            Start::After { next, history } => Some((next, saved_history(history))),
+            Start::Now | Start::Oldest => None,
+        }
+    }
+
+    fn cursor(&self, position: (Seq, History)) -> Cursor {
+        let mut cursor = Cursor::new(self.ticket, self.owner, position, self.credit);
+        cursor.owed = Owed { from: self.oldest, resumed: position.1 != 0 };
+        cursor
+    }
+
+    /// Begins at a number that the receiver chose, on the word of `head`.
+    fn begin(&self, seq: Seq, head: &Head, out: &mut Outbox) -> Cursor {
+        let history = head.history.filter(|_| seq == head.extent.next).unwrap_or_default();
+        let mut cursor = self.cursor((seq, history));
+        cursor.begin(out);
+        cursor
     }
 }
 
@@ -41,14 +77,21 @@ pub(super) struct Subscriptions {
     cursors: Vec<Cursor>,
     store: Store,
     seen: Seen,
-    /// What any subscription has had an expiry notice for. It may have been held once, and not fitted.
-    expired: Seen,
+    losses: Losses,
     /// Whether the store has overflowed, and the foremost subscription still lags by more than it holds.
     overflows: bool,
 }
 
 impl Subscriptions {
-    pub fn subscribe(&mut self, ticket: Ticket, from: Start, credit: u32, nonce: u64, out: &mut Outbox) {
+    pub fn subscribe(
+        &mut self,
+        ticket: Ticket,
+        from: Start,
+        credit: u32,
+        nonce: u64,
+        horizon: &Horizon,
+        out: &mut Outbox,
+    ) {
         let taken = BTreeSet::from_iter(
             self.pending
                 .iter()
@@ -59,7 +102,17 @@ impl Subscriptions {
         if matches!(from, Start::At(0) | Start::After { next: 0, .. }) {
             fail(ticket, "batches are numbered from 1: subscribe from 1, `oldest` or `now`".into(), out);
         } else if let Some(owner) = free {
-            self.pending.push(Pending::new(ticket, owner, from, credit, nonce, out.now));
+            let (oldest, awaits_writer, first_beat) = (horizon.oldest(), false, None);
+            self.pending.push(Pending {
+                ticket,
+                owner,
+                from,
+                credit,
+                nonce,
+                oldest,
+                awaits_writer,
+                first_beat,
+            });
         } else {
             fail(ticket, format!("{NO_ROOM}, as it has {MAX_SUBSCRIPTIONS}: end one first"), out);
         }
@@ -82,36 +135,18 @@ impl Subscriptions {
 
     /// The number that a nonce needs at least, to start every subscription that waits.
     pub fn awaited_nonce(&self) -> Option<u64> {
-        self.pending.iter().rfind(|it| !it.awaits_writer && !it.settled).map(|pending| pending.nonce)
-    }
-
-    /// The position that the next nonce asks about, given which are `being_asked` about. They go in the order in which the
-    /// log was seen to reach them, and else highest first, as that answer mostly settles all below it.
-    pub fn question(&self, being_asked: impl Fn(Seq) -> bool) -> Option<Seq> {
-        let open =
-            self.pending.iter().filter_map(|it| Some((it.reached.unwrap_or(Time::NEVER), it.question()?)));
-        open.min_by_key(|&(reached, seq)| (being_asked(seq), reached, Reverse(seq))).map(|(_, seq)| seq)
+        self.pending.iter().rfind(|it| !it.awaits_writer).map(|pending| pending.nonce)
     }
 
     /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.
-    pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, clock: &Clock, out: &mut Outbox) {
-        let history = head.history.unwrap_or_default();
-        for mut pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
-            let position = match pending.from {
-                Start::Now => (head.extent.next, history),
-                Start::Oldest => oldest(head, horizon),
-                // `start_positions` starts it.
-                Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
-                    pending.answer(head, clock, out.now);
-                    self.pending.push(pending);
-                    continue;
-                }
+    pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, out: &mut Outbox) {
+        self.start_positions(horizon, out);
+        for pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
+            match pending.from {
+                Start::Now => self.cursors.push(pending.begin(head.extent.next, head, out)),
+                Start::Oldest => self.cursors.push(pending.begin(horizon.oldest(), head, out)),
                 // A keeper that is cut off may know of more commits than the majority, and have served those batches.
-                Start::At(_) | Start::After { .. } if head.clock.is_none() => {
-                    pending.awaits_writer = true;
-                    self.pending.push(pending);
-                    continue;
-                }
+                _ if head.clock.is_none() => self.pending.push(Pending { awaits_writer: true, ..pending }),
                 Start::At(seq) | Start::After { next: seq, .. } => {
                     let reason = format!(
                         "position {seq} is beyond the head, as the next batch will be number {}: \
@@ -119,46 +154,16 @@ impl Subscriptions {
                         horizon.next
                     );
                     fail(pending.ticket, reason, out);
-                    continue;
                 }
-            };
-            let mut cursor = pending.cursor(position);
-            cursor.begin(out);
-            self.cursors.push(cursor);
+            }
         }
     }
 
-    /// Starts or ends those whose positions the log has reached. Anything signed shows that, however old it is.
-    pub fn start_positions(
-        &mut self,
-        horizon: &Horizon,
-        clock: &Clock,
-        fetcher: &mut Fetcher<Seq>,
-        out: &mut Outbox,
-    ) {
-        self.pending.retain_mut(|pending| {
-            let Some(seq) = pending.seq().filter(|&seq| seq <= horizon.next) else { return true };
-            let was_ahead = pending.was_ahead(seq, horizon, clock, out.now);
-            if pending.reached.is_none() {
-                pending.reached = Some(out.now);
-                // It is fetched for even while in doubt, as its batches may be about to expire.
-                self.cursors.push(pending.cursor((seq, pending.history())));
-                if was_ahead.is_none() && pending.previous.is_none() {
-                    fetcher.want(seq - 1, Owner::Node, out.now + ASK_LIFE);
-                }
-            }
-            let Some(was_ahead) = was_ahead else { return true };
-            if was_ahead {
-                let reason = format!(
-                    "position {seq} was beyond the head when it was given, and would skip batches: \
-                     check that the position is from this stream and this deployment"
-                );
-                fail(pending.ticket, reason, out);
-                self.cursors.retain(|cursor| cursor.owner != pending.owner);
-                fetcher.release(pending.owner, ..);
-            }
-            self.cursors.iter_mut().filter(|it| it.owner == pending.owner).for_each(|it| it.begin(out));
-            false
+    /// Starts those whose positions the log has reached. Anything signed shows that, however old it is.
+    pub fn start_positions(&mut self, horizon: &Horizon, out: &mut Outbox) {
+        self.pending.retain(|pending| {
+            let reached = pending.position().filter(|&(seq, _)| seq <= horizon.next);
+            reached.inspect(|&position| self.cursors.push_mut(pending.cursor(position)).resume(out)).is_none()
         });
     }
 
@@ -171,7 +176,7 @@ impl Subscriptions {
                 && horizon.oldest() <= head.extent.next
         };
         for pending in Vec::from_iter(self.pending.extract_if(.., is_due)) {
-            self.cursors.push_mut(pending.cursor(oldest(head, horizon))).begin(out);
+            self.cursors.push(pending.begin(horizon.oldest(), head, out));
         }
     }
 
@@ -180,8 +185,9 @@ impl Subscriptions {
         self.cursors.iter_mut().for_each(|cursor| cursor.forked |= cursor.position > next);
     }
 
-    /// Looks again for what is missing, since numbers that were passed over as void may no longer be.
-    pub fn look_again(&mut self) {
+    /// The voids have changed. Numbers that were passed over as void may no longer be, so it looks again for what is missing.
+    pub fn voids_changed(&mut self, horizon: &Horizon, routes: &Routes, out: &mut Outbox) {
+        self.losses.voided(horizon.unexpired_voids().iter(), routes, out);
         self.cursors.iter_mut().for_each(|cursor| cursor.fetched_to = cursor.position);
     }
 
@@ -201,7 +207,6 @@ impl Subscriptions {
             );
             out.event(Event::Alarm { kind: "log_diverged".into(), detail: reason.clone() });
             fail(ticket, reason, out);
-            self.pending.retain(|pending| pending.owner != owner);
             fetcher.release(owner, ..);
         }
     }
@@ -209,9 +214,6 @@ impl Subscriptions {
     /// Holds a batch, and returns whether this receiver has it for the first time.
     pub fn insert(&mut self, batch: Batch, now: Time) -> bool {
         let seq = batch.seq();
-        for pending in self.pending.iter_mut().filter(|pending| pending.seq() == Some(seq + 1)) {
-            pending.previous = Some(Reading { epoch: batch.header().epoch, time: batch.header().accepted });
-        }
         self.store.insert(batch, now);
         self.seen.insert(seq..seq + 1) > 0
     }
@@ -253,11 +255,16 @@ impl Subscriptions {
         routes: &Routes,
         out: &mut Outbox,
     ) {
-        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.begun) {
+        for cursor in &mut self.cursors {
             for (seqs, cause) in cursor.advance(&self.store, fetcher, horizon, clock, out) {
                 if cause == GapCause::Expired {
-                    self.seen.insert(seqs.clone());
-                    note_expired(seqs, &mut self.expired, routes, out);
+                    self.losses.expired(seqs, cursor.owed, &mut self.seen, routes, out);
+                } else {
+                    self.losses.voided(
+                        horizon.voids().iter().filter(|void| void.contains(&seqs.start)),
+                        routes,
+                        out,
+                    );
                 }
             }
         }
@@ -346,15 +353,6 @@ impl Subscriptions {
         let gaps = self.store.gaps(&(self.front().map_or(end, |front| front.position)..end));
         // Void numbers are not needed, so each run is shortened by as many as it has.
         gaps.into_iter().map(|gap| gap.end - (horizon.lag(gap.start) - horizon.lag(gap.end))..gap.end)
-    }
-}
-
-fn note_expired(seqs: Range<Seq>, noted: &mut Seen, routes: &Routes, out: &mut Outbox) {
-    let new = noted.insert(seqs.clone());
-    if new > 0 {
-        out.count(Counter::Expired, new);
-        let stream = routes.mesh.stream_name(routes.stream);
-        out.event(Event::Expired { stream, first: seqs.start, last: seqs.end - 1 });
     }
 }
 

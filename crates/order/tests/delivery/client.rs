@@ -23,6 +23,8 @@ pub struct Client {
     pub next: Seq,
     pub batches: Vec<Got>,
     pub gaps: Vec<(Range<Seq>, GapCause)>,
+    /// Whether it was told, before anything else, that nothing before its start is vouched for.
+    pub unvouched: bool,
     pub states: Vec<StreamState>,
     /// The end of each lease, on the receiver's clock.
     pub leases: Vec<Time>,
@@ -50,6 +52,7 @@ impl Client {
             next: 0,
             batches: vec![],
             gaps: vec![],
+            unvouched: false,
             states: vec![],
             leases: vec![],
             lost: vec![],
@@ -98,13 +101,17 @@ impl Client {
                 self.batches.push(Got { latency, age, stale, live });
                 self.next += 1;
             }
+            Delivery::Gap { seqs, cause: GapCause::Unvouched, .. } => {
+                assert!(seqs.is_empty() && self.begin == Some(seqs.start) && self.next == seqs.start);
+                assert!(!std::mem::replace(&mut self.unvouched, true));
+            }
             Delivery::Gap { seqs, cause, notice } => {
                 assert!(seqs.start == self.next && !seqs.is_empty());
                 let head =
                     Head::verify(decode(&notice).unwrap(), mesh, StreamId(0)).expect("the notice is signed");
                 match cause {
                     GapCause::Expired => assert!(seqs.end <= head.extent.oldest.min(log.extent.oldest)),
-                    GapCause::LogRestarted => {
+                    _ => {
                         assert!(
                             head.extent
                                 .voids

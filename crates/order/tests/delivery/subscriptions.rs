@@ -1,10 +1,7 @@
 //! Where subscriptions start, and how they share a receiver.
 
-use std::{ops::Range, time::Duration};
-
-use rankcast_topology::{Format, Sample};
 use rankcast_wire::{
-    Counter, Time, Topic,
+    Counter, Event, Time, Topic,
     api::{Request, Start, StreamState},
 };
 
@@ -60,7 +57,7 @@ fn keepers_that_lack_the_last_commits_leave_a_position_to_the_writer() {
 }
 
 #[test]
-fn nor_does_a_writer_refuse_one_that_only_a_dead_keeper_has_the_mark_for() {
+fn a_writer_refuses_no_position_that_only_a_dead_keeper_has_the_mark_for() {
     let mut world = World::new(&chain(), 1);
     world.load(100, 100, secs(1));
     for name in ["s", "s-k2", "s-k3"] {
@@ -96,7 +93,7 @@ fn oldest_does_not_wait_for_a_majority_while_batches_expire() {
 }
 
 #[test]
-fn nor_does_it_begin_on_an_old_heartbeat_as_its_link_comes_up() {
+fn oldest_does_not_begin_on_an_old_heartbeat_as_its_link_comes_up() {
     let mut world = World::new(&chain(), 1);
     world.load(10, 100, secs(1));
     ["a--b", "b--x"].iter().for_each(|link| world.set_cut(link, true));
@@ -110,197 +107,6 @@ fn nor_does_it_begin_on_an_old_heartbeat_as_its_link_comes_up() {
     world.set_cut("a--b", false);
     world.run(secs(5));
     assert!(world.clients[client].begin > Some(100), "{:?}", world.clients[client].begin);
-}
-
-#[test]
-fn a_position_that_only_later_batches_reach_is_refused() {
-    for loss in [0.0, 1.0] {
-        let mut world = World::new(&chain(), 1);
-        world.load(100, 100, secs(1));
-        world.run(secs(1));
-        world.live.loss = loss;
-        world.kill("s");
-        world.run(secs(5));
-        let wrong = world.subscribe("x", Start::At(world.log.extent.next + 10));
-        world.run(secs(6));
-        world.start("s");
-        (0..6).for_each(|_| world.publish(5, 100));
-        world.run(secs(3));
-        assert_eq!(world.clients[wrong].begin, None);
-        assert!(world.clients[wrong].failed.as_ref().unwrap().contains("beyond the head"));
-    }
-}
-
-/// Gives a position in a halt, at whose start these nodes restart. Batches that are older then pass it.
-fn is_refused_after_a_halt(sample: &Sample, restarted: &[&str], beyond: u64) -> bool {
-    let mut world = World::new(sample, 1);
-    world.load(100, 100, secs(1));
-    world.run(secs(1));
-    world.halted = true;
-    restarted.iter().for_each(|name| world.start(name));
-    world.run(secs(1));
-    let made = world.now;
-    world.run(secs(4));
-    let client = world.subscribe("x", Start::At(world.log.extent.next + beyond));
-    world.run(secs(6));
-    world.halted = false;
-    world.input(world.id("s"), Input::Tick);
-    (0..6).for_each(|_| world.publish_dated(5, 100, made, made));
-    world.run(secs(5));
-    let client = &world.clients[client];
-    assert_ne!(
-        client.begin.is_some(),
-        client.failed.as_ref().is_some_and(|it| it.contains("beyond the head"))
-    );
-    client.begin.is_none()
-}
-
-#[test]
-fn so_is_one_that_is_passed_by_batches_which_waited_through_a_halt() {
-    for format in [Format::Three, Format::NEWEST] {
-        let mut sample = chain();
-        sample.draft.format = Some(format);
-        for restarted in [&[][..], &["s"], &["s", "s-k1", "s-k2", "s-k3"], &["s", "x"]] {
-            let refused = [0, 1, 10].map(|beyond| is_refused_after_a_halt(&sample, restarted, beyond));
-            assert_eq!(refused, [false, true, true], "{restarted:?}");
-        }
-    }
-}
-
-/// Gives a position at a receiver that is cut off, while batches are committed that were made `waited` before.
-fn is_refused_after_a_cut(beyond: u64, waited: Duration) -> bool {
-    let mut world = World::new(&chain(), 1);
-    world.run(secs(5));
-    let x = world.id("x");
-    let link = world.mesh.links[&world.mesh.neighbours(x)[0].link].name.clone();
-    world.set_cut(&link, true);
-    world.live.cut.insert(x);
-    world.load(100, 100, secs(1));
-    let client = world.subscribe("x", Start::At(world.log.extent.next + beyond));
-    world.run(secs(1));
-    let made = world.now - waited;
-    world.publish_dated(15, 100, made, made);
-    world.run(secs(5));
-    world.set_cut(&link, false);
-    world.run(secs(5));
-    let client = &world.clients[client];
-    assert_ne!(client.begin.is_some(), client.failed.is_some());
-    client.begin.is_none()
-}
-
-#[test]
-fn so_is_one_that_later_batches_pass_while_its_receiver_is_cut_off() {
-    assert_eq!([0, 1, 10].map(|beyond| is_refused_after_a_cut(beyond, ms(0))), [false, true, true]);
-}
-
-#[test]
-fn and_if_those_had_waited_for_a_source_that_pushed_back() {
-    assert_eq!([0, 1, 10].map(|beyond| is_refused_after_a_cut(beyond, secs(2))), [false, true, true]);
-}
-
-/// Gives positions at a receiver that is cut off, while a queue of old batches is worked off at 20 a second. `meanwhile`
-/// follows once the log has passed them all.
-fn refused_behind_a_queue<const N: usize>(beyond: [i64; N], meanwhile: fn(&mut World)) -> [bool; N] {
-    let mut world = World::new(&chain(), 1);
-    world.run(secs(5));
-    let (x, made) = (world.id("x"), world.now);
-    let work_off = |world: &mut World, batches| {
-        for _ in 0..batches {
-            world.publish_dated(1, 100, made, made);
-            world.run(ms(50));
-        }
-    };
-    world.set_cut("b--x", true);
-    world.live.cut.insert(x);
-    work_off(&mut world, 40);
-    let next = world.log.extent.next;
-    let clients = beyond.map(|beyond| world.subscribe("x", Start::At(next.strict_add_signed(beyond))));
-    work_off(&mut world, 400);
-    meanwhile(&mut world);
-    world.set_cut("b--x", false);
-    world.run(secs(2));
-    clients.map(|client| {
-        let client = &world.clients[client];
-        assert_ne!(client.begin.is_some(), client.failed.is_some());
-        client.begin.is_none()
-    })
-}
-
-#[test]
-fn however_long_the_cut_and_however_many_ask_at_once() {
-    let refused = refused_behind_a_queue([300, -30, 6, 0, 60, -1, 6], |_| ());
-    assert_eq!(refused, [true, false, true, false, true, false, true]);
-}
-
-/// Gives a position for each of `places`, counted from the head, at a far receiver that is cut off while a queue is worked off.
-/// Returns which have begun, so long after the cut.
-fn begun_in_a_crowd(places: Range<i64>, after: Duration) -> Vec<bool> {
-    let mut sample = chain();
-    sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap().delay_ms = 150.0;
-    let mut world = World::new(&sample, 1);
-    world.run(secs(5));
-    let made = world.now;
-    world.set_cut("b--x", true);
-    world.live.cut.insert(world.id("x"));
-    world.load(10, 100, secs(4));
-    let next = world.log.extent.next;
-    let clients =
-        Vec::from_iter(places.map(|place| world.subscribe("x", Start::At(next.strict_add_signed(place)))));
-    world.run(secs(1));
-    for _ in 0..40 {
-        world.publish_dated(1, 100, made, made);
-        world.run(ms(200));
-    }
-    world.set_cut("b--x", false);
-    world.run(after);
-    clients.iter().map(|&client| world.clients[client].begin.is_some()).collect()
-}
-
-#[test]
-fn good_positions_do_not_wait_for_each_other() {
-    assert_eq!(begun_in_a_crowd(-29..1, ms(1500)), [true; 30]);
-}
-
-#[test]
-fn nor_is_a_wrong_one_taken_for_having_waited() {
-    assert_eq!(begun_in_a_crowd(-29..31, secs(20)), [[true; 30], [false; 30]].concat());
-}
-
-#[test]
-fn nor_do_those_from_a_cut_wait_for_as_long_as_newer_ones_come() {
-    for gap in [ms(80), ms(160), ms(340)] {
-        let mut sample = chain();
-        sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap().delay_ms = 200.0;
-        let mut world = World::new(&sample, 1);
-        world.live.cut.insert(world.id("x"));
-        world.load(50, 100, secs(5));
-        let (start, mut clients) = (world.now, Vec::new());
-        while world.now < start + secs(15) {
-            world.set_cut("b--x", world.now < start + secs(2));
-            clients.push((world.now, world.subscribe("x", Start::At(world.log.extent.next))));
-            world.load(50, 100, gap);
-            let waiting = clients.iter().find(|&&(_, client)| world.clients[client].begin.is_none());
-            assert!(waiting.is_none_or(|&(made, _)| world.now < made + secs(5)), "{gap:?}: {waiting:?}");
-        }
-    }
-}
-
-/// Only the writer's memory holds when each batch was committed, so the receiver hears the same as for a good position.
-#[test]
-#[should_panic(expected = "known bug: a position beyond the head is taken")]
-fn or_if_the_writer_has_changed_since() {
-    let refused = refused_behind_a_queue([60], |world| {
-        world.start("s");
-        world.run(secs(3));
-    });
-    assert!(refused[0], "known bug: a position beyond the head is taken");
-}
-
-#[test]
-#[should_panic(expected = "known bug: a position beyond the head is taken")]
-fn or_if_it_is_dead() {
-    let refused = refused_behind_a_queue([60], |world| world.kill("s"));
-    assert!(refused[0], "known bug: a position beyond the head is taken");
 }
 
 #[test]
@@ -401,4 +207,38 @@ fn a_subscription_that_stalls_past_expiry_asks_for_nothing_that_is_gone() {
     world.load(100, 48_000, secs(1));
     world.run(ms(100));
     world.assert_complete(reading);
+}
+
+#[test]
+fn asking_for_batches_that_have_expired_is_no_loss_at_the_receiver() {
+    for (restarts, history) in [(false, 0), (false, 7), (true, 0)] {
+        let mut world = World::new(&chain(), 1);
+        world.load(10, 100, secs(60));
+        if restarts {
+            world.start("x");
+            world.run(secs(2));
+        }
+        let client = world.subscribe("x", Start::After { next: 5, history });
+        world.run(secs(2));
+        assert!(
+            !world.clients[client].gaps.is_empty() && world.clients[client].next == world.log.extent.next
+        );
+        assert_eq!(world.counter("x", Counter::Expired), 0);
+        assert!(!world.events.iter().any(|(_, event)| matches!(event, Event::Expired { .. })));
+    }
+}
+
+#[test]
+fn what_expired_while_a_receiver_was_down_is_its_loss_once_a_subscriber_resumes() {
+    let mut world = World::new(&chain(), 1);
+    world.kill("x");
+    world.load(10, 100, secs(60));
+    world.run(secs(1));
+    world.start("x");
+    world.run(secs(2));
+    let client = world.subscribe("x", Start::After { next: 5, history: 7 });
+    world.run(secs(2));
+    let missed: u64 = world.clients[client].gaps.iter().map(|(gap, _)| gap.end - gap.start).sum();
+    assert!(missed > 100);
+    assert_eq!(world.counter("x", Counter::Expired), missed);
 }

@@ -49,6 +49,7 @@ pub fn kind(event: &Event) -> &str {
         Event::Alarm { kind, .. } => kind,
         Event::Refused { .. } => "refused",
         Event::Expired { .. } => "expired",
+        Event::Voided { .. } => "voided",
         Event::BadLink { .. } => "bad_link",
         Event::Unverifiable { .. } => "unverifiable",
         _ => "other",

@@ -5,12 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rankcast_client::{Kind, Position, Publisher, Start, State, Subscriber};
+use rankcast_client::Publisher;
 use rankcast_topology::{Draft, Role, draft, text};
 
 use crate::{
     grid::{Grid, PATIENCE, eventually},
-    silence::next,
     upgrade::released,
 };
 
@@ -121,46 +120,5 @@ async fn a_publisher_gives_up_on_time_when_an_older_source_has_no_keepers() {
     for _ in 0..5 {
         let waited = time_to_give_up().await;
         assert!(waited < Duration::from_millis(1500), "known bug: it gives up late, after {waited:?}");
-    }
-}
-
-#[tokio::test]
-#[ignore = "needs a release's binary"]
-#[should_panic(expected = "known bug: a position beyond the head is taken")]
-async fn a_position_that_waiting_batches_pass_is_refused_though_the_source_is_older() {
-    const OTHERS: &str = "keeper-1 keeper-2 keeper-3 relay-1 relay-2";
-    let mut grid = Grid::empty();
-    let today = mem::replace(&mut grid.binary, released());
-    grid.ok(&format!("init . --address {}", grid.address));
-    grid.start("source-1");
-    grid.binary = today;
-    grid.start(&format!("{OTHERS} receiver-1"));
-    let mut publisher = Publisher::builder("test", grid.endpoints(["source-1"])).open().await.unwrap();
-    publisher.send("first".into(), None).await.unwrap().await.unwrap();
-    grid.ok("subscribe receiver-1 --from oldest --count 1 --position at");
-    let beyond = Position { next: 10, last: None, ..grid.read("at").parse().unwrap() };
-
-    grid.kill(OTHERS);
-    let mut waiting = Vec::new();
-    for _ in 0..20 {
-        waiting.push(publisher.send("later".into(), None).await.unwrap());
-    }
-    // They must be plainly older than the subscription.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    let mut reader = Subscriber::new(grid.endpoints(["receiver-1"]), [Start::At(beyond)]);
-    while next(&mut reader).await != Kind::State(State::Silent) {}
-    grid.start("keeper-1 keeper-2 keeper-3");
-    for batch in waiting {
-        batch.await.unwrap();
-    }
-    grid.start("relay-1 relay-2");
-    loop {
-        match tokio::time::timeout(PATIENCE, reader.next()).await.unwrap() {
-            Ok(event) => assert!(
-                !matches!(event.kind, Kind::Batch(_)),
-                "known bug: a position beyond the head is taken"
-            ),
-            Err(error) => return assert!(error.to_string().contains("beyond the head"), "{error}"),
-        }
     }
 }

@@ -10,7 +10,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from grid import LOG, RANKCAST, eventually, known_bug, sh, within
+from grid import LOG, RANKCAST, eventually, sh, within
 
 
 def test_a_monitor_whose_standard_error_is_blocked_logs_events_and_stops_when_told(grid):
@@ -76,15 +76,14 @@ def test_a_reader_gets_past_seventeen_restarts_of_the_log(grid):
     assert grid.first("receiver-1", seconds=60) == "0"
     words = ["subscribe", "receiver-1", "--from", "oldest", "--stale", "--count", "2", "--format", "lines"]
     given = grid.run(*words, under=["timeout", "10"]).stdout
-    with known_bug("it waits for the rest to expire"):
-        assert given.split() == ["0", "1"]
+    assert given.split() == ["0", "1"]
 
 
 def log_has(grid, version):
     return all(json.loads(grid.ok("status", name, "--json"))["version"] == version for name in LOG)
 
 
-def test_a_receiver_shows_a_gap_for_batches_that_were_lost_with_the_keepers_disks(grid):
+def test_a_receiver_logs_a_void_for_batches_that_were_lost_with_the_keepers_disks(grid):
     grid.init("--relays", "1")
     grid.start(*LOG, "relay-1", "monitor")
     grid.publish("lost")
@@ -98,8 +97,8 @@ def test_a_receiver_shows_a_gap_for_batches_that_were_lost_with_the_keepers_disk
     grid.start("receiver-1")
     deployment = tomllib.loads((grid / "topology.toml").read_text())["deployment"]
     assert grid.first("receiver-1", seconds=60, start=f"{deployment}/north/1") == "next"
-    with known_bug("only its subscriber is told"):
-        assert within(3, lambda: "gap" in grid.ok("status", "receiver-1"))
+    for node in ["receiver-1", "monitor"]:
+        eventually("the void", lambda node=node: grid.events(node, "voided"))
 
 
 def test_apply_does_not_go_over_a_version_that_came_while_it_asked(grid):

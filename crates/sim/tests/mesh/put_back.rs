@@ -1,7 +1,6 @@
 //! The disks of a source and all its keepers go back in time together.
 
 use std::{
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -13,7 +12,7 @@ use rankcast_sim::{Happening, World};
 use rankcast_topology::{Mesh, NodeId, Sample, StreamId, Topology, Verified};
 use rankcast_wire::{
     Counter, Event, Identity, Lane,
-    api::{Answer, Delivery, Outcome, Publish, Request, Start},
+    api::{Answer, Delivery, GapCause, Outcome, Publish, Request, Start},
     encode,
 };
 
@@ -35,6 +34,8 @@ struct Grid {
     history: u64,
     got: Vec<String>,
     ended: Option<String>,
+    /// Each gap's cause, and how many batches had come before it.
+    gaps: Vec<(GapCause, usize)>,
     committed: Vec<u64>,
     diverged: bool,
     source_diverged: bool,
@@ -82,6 +83,7 @@ impl Grid {
             history: 0,
             got,
             ended: None,
+            gaps: Vec::new(),
             committed,
             diverged: false,
             source_diverged: false,
@@ -173,9 +175,12 @@ impl Grid {
                         self.position = Start::After { next: batch.seq() + 1, history: batch.history() };
                     }
                     Answer::History(history) => self.history = history,
-                    Answer::Delivery(
-                        Delivery::Begin(next) | Delivery::Gap { seqs: Range { end: next, .. }, .. },
-                    ) => {
+                    Answer::Delivery(Delivery::Gap { seqs, cause, .. }) => {
+                        self.gaps.push((cause, self.got.len()));
+                        self.position =
+                            Start::After { next: seqs.end, history: std::mem::take(&mut self.history) };
+                    }
+                    Answer::Delivery(Delivery::Begin(next)) => {
                         self.position = Start::After { next, history: std::mem::take(&mut self.history) };
                     }
                     Answer::Outcome(Outcome::Committed(seq)) => self.committed.extend(seq),
@@ -184,6 +189,15 @@ impl Grid {
                 },
             }
         }
+    }
+
+    /// The subscriber had a notice with this cause just after it had taken the `lost` batches, and goes on with `then`.
+    fn assert_notice(&self, lost: &[&str], cause: GapCause, then: &[&str]) {
+        assert_eq!(
+            (&self.got, &self.ended),
+            (&Vec::from_iter([&["first"], lost, then].concat().iter().map(|it| it.to_string())), &None)
+        );
+        assert!(self.gaps.contains(&(cause, 1 + lost.len())), "{:?}", self.gaps);
     }
 
     fn assert_told(&self, lost: &[&str]) {
@@ -204,7 +218,7 @@ fn a_relay_that_is_heard_late_still_keeps_a_number_from_being_used_twice() {
 }
 
 #[test]
-fn so_does_a_witness_further_on_that_is_heard_after_the_source() {
+fn a_witness_further_on_that_is_heard_after_the_source_keeps_a_number_from_being_used_twice() {
     let mut grid = Grid::put_back();
     grid.world.pause(grid.id("x"));
     grid.restart(&["r"]);
@@ -402,7 +416,7 @@ fn expire(grid: &mut Grid) {
 }
 
 #[test]
-fn so_is_a_position_from_now_or_oldest_or_after_a_gap() {
+fn a_position_from_now_or_oldest_or_after_a_gap_is_told_of_a_fork() {
     for (arrival, clocks_go_back) in
         ARRIVALS.into_iter().flat_map(|arrival| [(arrival, false), (arrival, true)])
     {
@@ -461,12 +475,7 @@ fn a_restart_of_the_log_hides_no_number_that_was_used_again() {
             grid.world.resume(grid.id("x"));
         }
         grid.wait(8000);
-        grid.assert_told(&["old", "older"]);
-        // Nor does the position after the gap.
-        assert!(matches!(grid.position, Start::After { next: 5.., .. }));
-        grid.ended = None;
-        grid.resubscribe();
-        grid.assert_told(&["old", "older"]);
+        grid.assert_notice(&["old", "older"], GapCause::Diverged, if from_saved { &["later"] } else { &[] });
     }
 }
 
@@ -483,8 +492,7 @@ fn put_back_over_power_cuts(later: &[&'static str]) -> Grid {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it is not told")]
-fn nor_does_it_though_the_wall_clock_went_back_and_the_lost_batches_followed_a_power_cut() {
+fn a_restart_hides_nothing_though_the_wall_clock_went_back_and_the_lost_batches_followed_a_power_cut() {
     let mut grid = put_back_over_power_cuts(&["older"]);
     grid.put_clocks_back();
     grid.world.kill(grid.id("x"));
@@ -496,7 +504,34 @@ fn nor_does_it_though_the_wall_clock_went_back_and_the_lost_batches_followed_a_p
     grid.restart_log();
     grid.publish("later");
     grid.resubscribe();
-    assert!(grid.ended.is_some(), "known bug: it is not told");
+    grid.assert_notice(&["old", "older"], GapCause::Diverged, &["later"]);
+}
+
+#[test]
+fn a_restarted_log_that_ends_at_the_position_with_other_batches_fails_the_subscription() {
+    let mut grid = Grid::put_back();
+    grid.world.kill(grid.id("x"));
+    grid.restart(&["r"]);
+    grid.restart(&LOG);
+    grid.wait(4000);
+    grid.publish("new");
+    assert_eq!(grid.committed, [1, 2, 2]);
+    grid.restart_log();
+    grid.publish("later");
+    grid.resubscribe();
+    grid.assert_told(&["old"]);
+}
+
+#[test]
+fn restarts_that_lose_nothing_do_not_pass_for_a_divergence() {
+    Grid::put_back_after(&["old"], |grid| {
+        grid.restart_log();
+        grid.restart_log();
+        grid.publish("later");
+        grid.assert_notice(&["old"], GapCause::LogRestarted, &["later"]);
+        assert_eq!(grid.gaps.len(), 2);
+        assert_eq!(grid.gaps[0], grid.gaps[1]);
+    });
 }
 
 #[test]
@@ -513,7 +548,7 @@ fn a_log_that_only_went_back_is_restarted_with_no_subscription_failing() {
 }
 
 #[test]
-fn nor_if_there_were_power_cuts_among_the_batches_that_are_lost() {
+fn no_subscription_fails_for_power_cuts_among_the_batches_that_are_lost() {
     let mut grid = put_back_over_power_cuts(&["older", "still older", "oldest"]);
     grid.restart(&LOG);
     grid.wait(4000);
@@ -523,8 +558,7 @@ fn nor_if_there_were_power_cuts_among_the_batches_that_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a false fork")]
-fn nor_if_an_older_backup_was_restored_before_a_newer_one() {
+fn no_subscription_fails_if_an_older_backup_was_restored_before_a_newer_one() {
     let mut newer = Vec::new();
     let mut grid = Grid::put_back_after(&["old"], |grid| {
         for text in ["older", "oldest"] {
@@ -548,7 +582,7 @@ fn nor_if_an_older_backup_was_restored_before_a_newer_one() {
     grid.restart_log();
     grid.publish("later");
     assert!(grid.committed.is_sorted_by(|a, b| a < b) && grid.committed.len() == 6, "{:?}", grid.committed);
-    assert_eq!(grid.ended, None, "known bug: a false fork");
+    assert_eq!(grid.ended, None);
 }
 
 /// Comes to number 3, which follows expired batches, and does not take it.
@@ -581,11 +615,12 @@ fn a_position_between_expired_batches_and_the_next_is_told_though_the_wall_clock
     grid.publish("new");
     assert_eq!(grid.committed, [1, 2, 3, 2]);
     grid.resubscribe();
-    grid.assert_told(&["old", "older"]);
+    grid.publish("newer");
+    grid.assert_notice(&["old", "older"], GapCause::Unvouched, &["newer"]);
 }
 
 #[test]
-fn that_position_holds_though_there_was_a_power_cut_after_it() {
+fn a_position_at_the_expiry_mark_holds_though_there_was_a_power_cut_after_it() {
     Grid::put_back_after(&["old"], |grid| {
         stop_at_the_expiry_mark(grid, true);
         grid.got.clear();
@@ -639,7 +674,7 @@ fn batches_that_one_restart_gave_up_are_delivered_once_the_next_has_brought_them
 }
 
 #[test]
-fn nor_does_one_fail_that_is_given_a_lost_batch_which_its_receiver_still_holds() {
+fn no_subscription_fails_that_is_given_a_lost_batch_which_its_receiver_still_holds() {
     let mut grid = Grid::put_back_from(&[]);
     let disks = LOG.map(|name| grid.id(name)).map(|node| (node, grid.world.disk(node).clone()));
     grid.restart(&LOG);

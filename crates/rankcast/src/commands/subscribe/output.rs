@@ -104,14 +104,18 @@ impl<'a> Output<'a> {
             Kind::Begin(position) => tell(stream, format_args!("begins at {position}"))?,
             Kind::State(state) => tell(stream, format!("{state:?}").to_lowercase())?,
             Kind::Gap { seqs, cause, .. } => {
-                let why = match cause {
-                    GapCause::Expired => "they expired",
-                    GapCause::LogRestarted => "an operator restarted the log",
+                let lost = |why| format!("numbers {} to {} will never come: {why}", seqs.start, seqs.end - 1);
+                let words = match cause {
+                    GapCause::Expired => lost("they expired"),
+                    GapCause::LogRestarted => lost("an operator restarted the log"),
+                    GapCause::Diverged => {
+                        lost("an operator restarted the log, which also lacks earlier ones")
+                    }
+                    GapCause::Unvouched => {
+                        format!("the position has no history, so nothing before {} is vouched for", seqs.end)
+                    }
                 };
-                tell(
-                    stream,
-                    format_args!("numbers {} to {} will never come: {why}", seqs.start, seqs.end - 1),
-                )?;
+                tell(stream, format_args!("{words}"))?;
             }
         }
         Ok(self.files.as_ref().map_or_else(|| self.stdout.end_event(), |files| files.given))
@@ -178,7 +182,12 @@ fn to_json(Event { stream, kind }: &Event, as_of: Duration) -> Value {
             "stream": stream,
             "first": seqs.start,
             "next": seqs.end,
-            "cause": if *cause == GapCause::Expired { "expired" } else { "log_restarted" },
+            "cause": match cause {
+                GapCause::Expired => "expired",
+                GapCause::LogRestarted => "log_restarted",
+                GapCause::Diverged => "diverged",
+                GapCause::Unvouched => "unvouched",
+            },
             "notice": base64(notice),
         }),
         Kind::State(state) => {
