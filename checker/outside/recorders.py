@@ -122,9 +122,13 @@ def _record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.
                 case rankcast.Batch():
                     origin = {"publisher": event.publisher, "request": event.request}
                     age = {"age": event.age, "stale": event.stale, "valid_for": event.valid_for}
-                    add("batch", seq=event.seq, hash=_hash(event.payload), **origin, **age)
+                    position = str(event.position)
+                    add("batch", seq=event.seq, hash=_hash(event.payload), position=position, **origin, **age)
+                case rankcast.Gap() if not event.seqs:
+                    add("unvouched", next=event.seqs.stop)
                 case rankcast.Gap():
-                    add("gap", first=event.seqs.start, next=event.seqs.stop, cause=event.cause.name)
+                    seqs = {"first": event.seqs.start, "next": event.seqs.stop}
+                    add("gap", **seqs, cause=event.cause.name, position=str(event.position))
                 case rankcast.StateChange():
                     add("state", state=event.state.name)
             yield event
@@ -135,10 +139,7 @@ def _record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.
 
 def _resume(past: list[Line], stream: str) -> rankcast.Start:
     lines = [line for line in only(past, "begin", "batch", "gap") if line["stream"] == stream]
-    if not lines:
-        return rankcast.Oldest(stream)
-    following = lines[-1]["seq"] + 1 if lines[-1]["what"] == "batch" else lines[-1]["next"]
-    return rankcast.Position(rankcast.Position.parse(lines[0]["position"]).deployment, stream, following)
+    return rankcast.Position.parse(lines[-1]["position"]) if lines else rankcast.Oldest(stream)
 
 
 def _follow(

@@ -269,7 +269,7 @@ class Age(_message.Message):
     def __init__(self, at_most_us: _Optional[int] = ..., as_of_us: _Optional[int] = ...) -> None: ...
 
 class Gap(_message.Message):
-    __slots__ = ("first", "next", "cause", "notice", "history")
+    __slots__ = ("first", "next", "cause", "notice", "history", "diverged")
     class Cause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         CAUSE_UNSPECIFIED: _ClassVar[Gap.Cause]
@@ -283,12 +283,14 @@ class Gap(_message.Message):
     CAUSE_FIELD_NUMBER: _ClassVar[int]
     NOTICE_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    DIVERGED_FIELD_NUMBER: _ClassVar[int]
     first: int
     next: int
     cause: Gap.Cause
     notice: bytes
     history: int
-    def __init__(self, first: _Optional[int] = ..., next: _Optional[int] = ..., cause: _Optional[_Union[Gap.Cause, str]] = ..., notice: _Optional[bytes] = ..., history: _Optional[int] = ...) -> None: ...
+    diverged: bool
+    def __init__(self, first: _Optional[int] = ..., next: _Optional[int] = ..., cause: _Optional[_Union[Gap.Cause, str]] = ..., notice: _Optional[bytes] = ..., history: _Optional[int] = ..., diverged: bool = ...) -> None: ...
 
 class TakeoverRequest(_message.Message):
     __slots__ = ("stream",)
