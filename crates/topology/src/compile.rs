@@ -88,6 +88,9 @@ impl Draft {
         )?;
         topology.extensions.orders =
             orders.into_iter().filter_map(|(id, order)| Some((id, order?))).collect();
+        let spares =
+            streams.entries(&self.streams, |id| StreamId(id as u8), |it| nodes.node_ids(&it.spares))?;
+        topology.extensions.spares = spares.into_iter().filter(|(_, spares)| !spares.is_empty()).collect();
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });
         if let Some(previous) = previous {
@@ -154,13 +157,10 @@ fn compile_node(node: &draft::Node, streams: &Names) -> Result<Node, String> {
 }
 
 fn compile_stream(stream: &draft::Stream, nodes: &Names) -> Result<Stream, String> {
-    let ids = |names: &[String]| -> Result<_, String> {
-        names.iter().map(|name| nodes.find(name).map(|(_, id)| NodeId(id))).collect()
-    };
     Ok(Stream {
         name: stream.name.clone(),
-        sources: ids(&stream.sources)?,
-        keepers: ids(&stream.keepers)?,
+        sources: nodes.node_ids(&stream.sources)?,
+        keepers: nodes.node_ids(&stream.keepers)?,
         rate: stream.rate,
         batch_bytes: stream.batch_bytes,
         era: stream.era.max(stream.order.as_ref().map_or(0, |order| order.era)),
@@ -246,6 +246,10 @@ impl Names {
         entry
             .map(|&entry| (entry, self.ids[entry].1))
             .ok_or_else(|| format!("no {} is named {name:?}", self.kind))
+    }
+
+    fn node_ids(&self, names: &[String]) -> Result<Vec<NodeId>, String> {
+        names.iter().map(|name| self.find(name).map(|(_, id)| NodeId(id))).collect()
     }
 
     fn entries<D, I: Ord, T>(

@@ -60,6 +60,8 @@ pub struct Stream {
     pub name: String,
     pub sources: Vec<String>,
     pub keepers: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<String>,
     pub rate: u32,
     #[serde(default = "defaults::batch_bytes")]
     pub batch_bytes: u32,
@@ -212,6 +214,7 @@ impl Stream {
             batch_bytes: defaults::batch_bytes(),
             era: 0,
             order: None,
+            spares: Vec::new(),
         }
     }
 }

@@ -24,7 +24,7 @@ impl Topology {
             let before = previous.streams.get(&id).filter(|before| before.era == stream.era)?;
             let unchanged = Turnover { era: stream.era, ..Turnover::default() };
             let mut turnover = previous.turnover(id).unwrap_or(&unchanged).clone();
-            let is_new = |&&keeper: &&NodeId| previous.keeper_key(id, keeper) != self.key(keeper);
+            let is_new = |&&keeper: &&NodeId| !previous.lists_keeper(id, keeper, self);
             // Those who leave a shorter list may have been a quorum, so the rest can vouch for nothing either.
             let shrinks = stream.keepers.len() < before.keepers.len();
             turnover.new_keepers.extend(stream.keepers.iter().filter(|keeper| shrinks || is_new(keeper)));
@@ -59,7 +59,7 @@ impl Topology {
         if namesake == id {
             self.extensions.orders.extend(other.order(id).map(|order| (id, order.clone())));
             let mut turnover = other.turnover(id).cloned().unwrap_or(Turnover { era, ..Turnover::default() });
-            let is_new = |&&keeper: &&NodeId| other.keeper_key(id, keeper) != self.key(keeper);
+            let is_new = |&&keeper: &&NodeId| !other.lists_keeper(id, keeper, self);
             turnover.new_keepers.extend(self.streams[&id].keepers.iter().filter(is_new));
             self.additions.past.streams.turnover.insert(id, turnover);
         }
@@ -75,6 +75,11 @@ impl Topology {
     /// The keys of a stream's sources that have been revoked in its present era, each with the id that it signed as.
     pub fn revoked_signers(&self, id: StreamId) -> impl Iterator<Item = (NodeId, PublicKey)> {
         self.turnover(id).into_iter().flat_map(|turnover| turnover.revoked_signers.iter().copied())
+    }
+
+    /// Whether this version lists a keeper, not as a spare, under the key that it has in a `later` one.
+    fn lists_keeper(&self, id: StreamId, keeper: NodeId, later: &Self) -> bool {
+        self.streams[&id].keepers.contains(&keeper) && self.key(keeper) == later.key(keeper)
     }
 
     fn turnover(&self, id: StreamId) -> Option<&Turnover> {

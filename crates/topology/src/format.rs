@@ -45,6 +45,8 @@ impl Format {
 pub struct Extensions {
     /// The streams whose present eras `log restart` ordered, each with that order.
     pub orders: BTreeMap<StreamId, Founding>,
+    /// The streams that have spare keepers, each with those.
+    pub spares: BTreeMap<StreamId, Vec<NodeId>>,
 }
 
 /// The fields that format 3 adds. They end a signed topology, and take no byte while all have their defaults,

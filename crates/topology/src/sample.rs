@@ -78,9 +78,18 @@ impl Sample {
     pub fn standby(mut self, name: &str, relays: &[&str]) -> Self {
         let stream = self.draft.streams.last_mut().expect("add a stream first");
         stream.sources.push(name.into());
-        let keepers = stream.keepers.clone();
+        let keepers = [&stream.keepers[..], &stream.spares].concat();
         let neighbours: Vec<_> = keepers.iter().map(String::as_str).chain(relays.iter().copied()).collect();
         self.attach(name, Role::Source, &neighbours)
+    }
+
+    /// Adds a spare keeper to the last stream, linked to its other nodes and to `relays`.
+    pub fn spare(mut self, name: &str, relays: &[&str]) -> Self {
+        let stream = self.draft.streams.last_mut().expect("add a stream first");
+        let members = [&stream.sources[..], &stream.keepers, &stream.spares].concat();
+        stream.spares.push(name.into());
+        let neighbours: Vec<_> = members.iter().map(String::as_str).chain(relays.iter().copied()).collect();
+        self.attach(name, Role::Keeper, &neighbours)
     }
 
     /// Signs it as version 1.

@@ -15,6 +15,8 @@ use crate::{
 const FRAME_HEAD_BYTES: usize = 6;
 /// A source takes a keeper whose answer is this old to be away.
 const MAX_KEEPER_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// Enough to move a log of five keepers in one version.
+const MAX_SPARES: usize = 5;
 /// The field's degree, which bounds n.
 const MAX_N: usize = 51;
 /// The most links between a receiver and a source or keeper. No audit's route is longer, and a request for repair
@@ -72,7 +74,7 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
     nodes(topology, revoked)?;
     let adjacent = links(topology)?;
     for (&id, stream) in &topology.streams {
-        members(topology, Place::Stream(id), stream, &adjacent)?;
+        members(topology, id, stream, &adjacent)?;
         let before = previous.and_then(|previous| previous.streams.get(&id));
         seats(topology, id, stream, before)?;
         near_keepers(topology, Place::Stream(id), stream)?;
@@ -195,7 +197,9 @@ fn is_unicast(address: SocketAddr) -> bool {
     !ip.is_unspecified() && !ip.is_multicast() && ip != Ipv4Addr::BROADCAST && address.port() != 0
 }
 
-fn members(topology: &Topology, at: Place, stream: &Stream, adjacent: &Adjacent) -> Checked {
+fn members(topology: &Topology, id: StreamId, stream: &Stream, adjacent: &Adjacent) -> Checked {
+    let (at, keepers) = (Place::Stream(id), Vec::from_iter(topology.keepers_and_spares(id)));
+    require!(topology.spares(id).len() <= MAX_SPARES, at, "it may have {MAX_SPARES} spares at most");
     require!((1..=8).contains(&stream.sources.len()), at, "it needs a source, and may have 7 standbys");
     require!(
         (1..=1_000_000).contains(&stream.rate),
@@ -208,14 +212,12 @@ fn members(topology: &Topology, at: Place, stream: &Stream, adjacent: &Adjacent)
         "batch_bytes must be from 1 to {MAX_BATCH_BYTES}"
     );
     let mut seen = BTreeSet::new();
-    for (ids, role, word) in
-        [(&stream.sources, Role::Source, "source"), (&stream.keepers, Role::Keeper, "keeper")]
-    {
+    for (ids, role, word) in [(&stream.sources, Role::Source, "source"), (&keepers, Role::Keeper, "keeper")] {
         for id in ids {
             let node = &topology.nodes[id];
             require!(node.role == role, at, "{} is not a {word}", node.name);
             require!(seen.insert(id), at, "it lists {} twice", node.name);
-            for keeper in stream.keepers.iter().filter(|&keeper| keeper != id) {
+            for keeper in keepers.iter().filter(|&keeper| keeper != id) {
                 require!(
                     adjacent[id].contains(keeper),
                     at,
@@ -241,11 +243,12 @@ fn seats(topology: &Topology, id: StreamId, stream: &Stream, before: Option<&Str
         "it needs 3 or 5 keepers"
     );
     let Some(order) = topology.order(id) else { return Ok(()) };
+    let is_keeper = |&node: &NodeId| topology.keeper_key(id, node).is_some();
     require!(
-        !restarts
-            || (order.seats.len() > count / 2 && order.seats.keys().all(|it| stream.keepers.contains(it))),
+        !restarts || ((count / 2 + 1..=5).contains(&order.seats.len()) && order.seats.keys().all(is_keeper)),
         at,
-        "its order must name most of its keepers, and no other node"
+        "its order must name {} to 5 of its keepers and spares, and no other node",
+        count / 2 + 1
     );
     require!(
         !restarts || order.writer.is_none_or(|writer| stream.sources.contains(&writer)),
@@ -273,7 +276,7 @@ fn near_keepers(topology: &Topology, at: Place, stream: &Stream) -> Checked {
 
 /// Only relays forward, so each of a stream's sources and keepers must reach its receivers through them.
 fn reach(topology: &Topology, id: StreamId, stream: &Stream, adjacent: &Adjacent) -> Checked {
-    for &start in stream.sources.iter().chain(&stream.keepers) {
+    for start in stream.sources.iter().copied().chain(topology.keepers_and_spares(id)) {
         let mut hops = BTreeMap::from([(start, 0)]);
         let mut frontier = VecDeque::from([start]);
         while let Some(node) = frontier.pop_front() {

@@ -48,7 +48,7 @@ fn an_order_lasts_as_long_as_its_era_whatever_later_files_say() {
 fn a_mistaken_order_is_refused() {
     let first = sample().mesh();
     for (runs, cause) in [
-        (&[("s-k1", "1")][..], "most of its keepers"),
+        (&[("s-k1", "1")][..], "2 to 5 of its keepers"),
         (&[("s-k1", "1"), ("r", "2")], "no other node"),
         (&[("s-k1", "1"), ("s-k2", "g")], "hex digits"),
         (&[("s-k1", "1"), ("s-k9", "2")], "no node is named"),
@@ -95,4 +95,16 @@ fn a_merge_keeps_the_higher_era_with_its_order() {
         let merged = sample().draft.sign(Some(&base), &Sample::key("operator")).unwrap();
         assert_eq!((merged.streams[&STREAM].era, seats(&merged)), (9, seats(&high)));
     }
+}
+
+#[test]
+fn a_spare_keeps_its_stream_and_has_a_seat_only_by_an_order() {
+    let mut edited = ordering(1, &[("s-k1", "1"), ("spare", "2")]).spare("spare", &["r"]);
+    let first = sample().spare("spare", &["r"]).mesh();
+    let spare = first.node_named("spare").unwrap();
+    assert!(first.carries(spare, STREAM) && first.keeper_key(STREAM, spare).is_some());
+    assert_eq!(seats(&first), seats(&sample().mesh()));
+    assert!(edited.after(&first).founding(STREAM).unwrap().seats.contains_key(&spare));
+    edited.draft.links.retain(|link| link.name != "t--spare");
+    assert!(refusal(&edited, &first).contains("t needs a link to keeper spare"));
 }

@@ -29,7 +29,11 @@ pub(super) fn room(folder: &Folder) -> Finding {
     };
     let files = [folder.path.clone(), folder.path.join(DATA)].into_iter().flat_map(fs::read_dir).flatten();
     let held: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
-    let kept = folder.mesh.streams.iter().filter(|(_, stream)| stream.keepers.contains(&folder.node));
+    let kept = folder
+        .mesh
+        .streams
+        .iter()
+        .filter(|&(&stream, _)| folder.mesh.keeper_key(stream, folder.node).is_some());
     // Half as many again leave room for temporary ids, and for the filter of those displaced.
     let publishers = MAX_PUBLISHERS as u64 * 3 / 2;
     let log: u64 = kept.map(|(&stream, _)| folder.mesh.keeper_room(stream, publishers)).sum();

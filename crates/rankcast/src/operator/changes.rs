@@ -108,6 +108,7 @@ fn stream(topology: &Topology, id: StreamId, stream: &Stream) -> Fields {
     vec![
         ("sources", names(topology, &stream.sources)),
         ("keepers", names(topology, &stream.keepers)),
+        ("spares", names(topology, topology.spares(id))),
         ("rate", stream.rate.to_string()),
         ("batch_bytes", stream.batch_bytes.to_string()),
         ("era", stream.era.to_string()),
