@@ -84,7 +84,7 @@ impl Endpoint {
             Arc::new(server)
         });
         Self {
-            quic: quinn_proto::Endpoint::new(Arc::new(config), server, false, None),
+            quic: quinn_proto::Endpoint::new(Arc::new(config), server, true, None),
             far: terms.far,
             keys: shown,
             dialer,

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quinn_proto::{AckFrequencyConfig, TransportConfig};
+use quinn_proto::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig};
 
 use super::{
     FIRST_STREAMS,
@@ -11,11 +11,18 @@ use super::{
 };
 use crate::{Gate, Terms};
 
+/// A search takes about ten probes, which is little even for a slow link at one search a minute.
+const REDISCOVERY: Duration = Duration::from_secs(60);
+
 pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
     // Acknowledging at once keeps the probe timeout, which recovers a lost last packet, near one
     // round trip. Receive offload still makes that one acknowledgement for each batch.
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(0_u32.into()).max_ack_delay(Some(Duration::from_millis(1)));
+    // When full datagrams keep getting lost, QUIC falls back to 1,200 B. It must, since the topology that corrects a
+    // wrong MTU comes this way. Discovery then takes it back up, and sends nothing while it is at the declared size.
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery.upper_bound(terms.max_datagram as u16).black_hole_cooldown(REDISCOVERY).interval(REDISCOVERY);
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0_u32.into())
@@ -28,7 +35,7 @@ pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
         .packet_threshold(u32::MAX)
         .initial_rtt(terms.round_trip + terms.full_exchange() + HOST_DELAY)
         .initial_mtu(terms.max_datagram as u16)
-        .mtu_discovery_config(None)
+        .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(Yielding::new(terms, gate)));
     Arc::new(config)

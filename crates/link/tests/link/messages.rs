@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
+use rankcast_link::{Kind, runs};
 use rankcast_topology::StreamId;
 use rankcast_wire::{Lane, MAX_MESSAGE_BYTES, Topic};
 
@@ -161,4 +162,44 @@ fn an_end_that_takes_messages_more_slowly_than_they_come_keeps_its_session_and_h
     pair.run(ms(3_000));
     pair.assert_never_down();
     assert_eq!(got + pair.ends[1].messages.len(), sent);
+}
+
+/// The size of the datagrams in which the end of a large message crosses now.
+fn usual_datagram(pair: &mut Pair) -> usize {
+    let (sent, got) = (pair.ends[0].sent.len(), pair.ends[1].messages.len());
+    assert!(pair.send(0, LANE, Topic::Gossip, vec![1; 200_000]));
+    pair.run(ms(10_000));
+    assert_eq!(pair.ends[1].messages.len(), got + 1);
+    let is_message =
+        |datagram: &&Vec<u8>| runs(datagram, datagram.len()).all(|(kind, _)| matches!(kind, Kind::Messages));
+    let sizes = pair.ends[0].sent[sent..].iter().filter(is_message).map(Vec::len);
+    let mut last = Vec::from_iter(sizes.filter(|&size| size > 1000).rev().take(50));
+    last.sort();
+    last[last.len() / 2]
+}
+
+#[test]
+fn messages_cross_a_path_that_is_narrower_than_declared_and_fill_their_datagrams_once_it_widens() {
+    let mut pair = Pair::settled(|_| {});
+    let full = usual_datagram(&mut pair);
+    // The topology that corrects the MTU must come this way.
+    pair.max_datagram = 1300;
+    assert!(usual_datagram(&mut pair) <= 1300);
+    pair.max_datagram = 65_535;
+    pair.run(ms(130_000));
+    assert_eq!(usual_datagram(&mut pair), full);
+}
+
+#[test]
+fn a_spell_of_bursty_loss_does_not_shrink_datagrams_for_good() {
+    let mut pair = Pair::settled(|_| {});
+    let full = usual_datagram(&mut pair);
+    (pair.loss, pair.burst) = ([0.4; 2], Some(2.0));
+    for _ in 0..300 {
+        pair.send(0, LANE, Topic::Log, vec![1; 1_400]);
+        pair.run(ms(50));
+    }
+    pair.loss = [0.0; 2];
+    pair.run(ms(130_000));
+    assert_eq!(usual_datagram(&mut pair), full);
 }
