@@ -48,6 +48,8 @@ async fn a_call_takes_no_dated_offer_after_a_time_in_which_no_keeper_watched_the
 async fn a_call_shows_no_clock_before_it_has_opened() {
     let mut grid = Grid::running();
     grid.publish("first");
+    // A worker shows its counters after it has replied. A call that saw this one rise would say that the source is busy.
+    eventually("the count", || grid.ok("status source-1 --json").contains(r#""acknowledged":"#));
     grid.kill("keeper-1 keeper-2");
     let publisher = Some(proto::Publisher { id: "dated".into(), ..Default::default() });
     let open = Some(proto::Open { publisher, clock: true, progress: true, ..Default::default() });
