@@ -22,6 +22,7 @@ pub mod folder;
 mod handle;
 mod hooks;
 mod mailbox;
+mod manager;
 mod metrics;
 mod net;
 mod node;

@@ -3,7 +3,7 @@
 use std::{
     path::PathBuf,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
         atomic::{
             AtomicBool, AtomicU64,
             Ordering::{Relaxed, SeqCst},
@@ -19,6 +19,7 @@ use crate::{
     disk::DiskQueue,
     events::EventLog,
     mailbox::{Mail, Mailbox},
+    manager::Watchdog,
     sizing::Placement,
 };
 
@@ -45,8 +46,8 @@ pub(crate) struct Shared {
     /// Each open call holds a clone, so the count of clones is the count of calls.
     pub(crate) calls: Arc<()>,
     pub(crate) tickets: AtomicU64,
-    /// Whether a service manager wants to hear that the node is alive.
-    pub(crate) watched: AtomicBool,
+    /// Set once the node is ready.
+    pub(crate) watchdog: OnceLock<Watchdog>,
     pub(crate) stopped: AtomicBool,
 }
 

@@ -28,7 +28,9 @@ use crate::{access::Access, listen::Listeners};
 /// which serves every client.
 pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let stop = runtime.block_on(async { stop_signal() })?;
+    // Log rotation and certificate hooks send SIGHUP, whose default is to end the process.
+    let (stop, mut hangups) =
+        runtime.block_on(async { io::Result::Ok((stop_signal()?, signal(SignalKind::hangup())?)) })?;
     let opened = Folder::open(folder)?;
     let config = opened.config.api.clone();
     let console = opened.config.console.clone();
@@ -42,7 +44,12 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
         };
         // Last, so that a node whose socket answers is wholly ready.
         let listeners = Listeners::bind(folder, &config, access, &node.handle())?;
-        node.notify_ready();
+        node.notify_ready()?;
+        tokio::spawn(async move {
+            while hangups.recv().await.is_some() {
+                tracing::warn!("SIGHUP changes nothing: restart the node to have it read node.toml and certificates again");
+            }
+        });
         tokio::select! {
             served = listeners.serve(node.handle()) => served,
             served = console => Ok(served?),

@@ -1,6 +1,6 @@
 //! What worker 0 does a few times a second, and how it reports trouble with links.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_protocol::Input;
 use rankcast_topology::LinkId;
@@ -65,9 +65,8 @@ impl Net {
         let links = lock(&self.shared.view).links.iter().map(|&(link, _, health)| (link, health)).collect();
         let health = Input::Health { links, counters: Box::new(self.shared.totals()) };
         self.offer(Lane::Mesh, Mail::Input(Lane::Mesh, health), Class::Notes, 1 << 10, local);
-        if self.shared.watched.load(Relaxed) {
-            // If this fails, the service manager restarts the node and says why.
-            let _ = sd_notify::notify(&[sd_notify::NotifyState::Watchdog]);
+        if let Some(watchdog) = self.shared.watchdog.get() {
+            watchdog.feed();
         }
     }
 

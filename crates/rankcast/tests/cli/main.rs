@@ -17,6 +17,7 @@ mod ports;
 mod reshaping;
 mod retiring;
 mod setup;
+mod signals;
 mod silence;
 mod slips;
 mod stops;
