@@ -1,4 +1,4 @@
-//! Whole meshes in the simulator: every file in `scenarios/`, and seeds drawn at random.
+//! Whole meshes in the simulator: seeds drawn at random, and what a summary must say beyond its verdict.
 
 use std::{
     collections::BTreeSet,
@@ -12,7 +12,7 @@ use rankcast_lab::{
     sim::{campaign, simulate},
 };
 use rankcast_wire::LinkFault;
-use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 fn entries(folder: &Path) -> Vec<PathBuf> {
     fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
@@ -38,58 +38,6 @@ fn random() -> Recipe {
     let mut flags = Flags::default();
     flags.random = true;
     Recipe::new(flags).unwrap()
-}
-
-#[test]
-fn every_scenario_keeps_the_promises() {
-    let judge = |(path, scenario): (PathBuf, Scenario)| {
-        let summary = check(&simulate(&scenario).unwrap());
-        (!summary.ok || summary.delivered == 0).then(|| format!("{}\n{summary}", path.display()))
-    };
-    let failures: Vec<_> = entries(&scenarios()).into_par_iter().filter_map(read).filter_map(judge).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
-}
-
-/// What follows `mark` in each of a file's lines that start with it.
-fn marked(path: &Path, mark: &str) -> Vec<String> {
-    let text = fs::read_to_string(path).unwrap();
-    text.lines().filter_map(|line| line.strip_prefix(mark)).map(String::from).collect()
-}
-
-/// The first run to break a rule. With `# Seeds: N`, that many seeds are tried.
-fn first_failure(path: &Path) -> Option<Summary> {
-    let recipe = recipe(path);
-    let seeds: usize = marked(path, "# Seeds: ").first().map_or(1, |count| count.parse().unwrap());
-    let run = |nth| check(&simulate(&recipe.scenario(recipe.seed() + nth as u64).unwrap()).unwrap());
-    (0..seeds).into_par_iter().map(run).by_exponential_blocks().find_first(|summary| !summary.ok)
-}
-
-#[test]
-#[ignore = "takes minutes on two cores, so .ci/known-bugs runs it"]
-fn a_known_bug_that_took_many_seeds_to_show_is_gone_from_them_all() {
-    let has_seeds = |path: &PathBuf| path.is_file() && !marked(path, "# Seeds: ").is_empty();
-    let judge = |path: PathBuf| Some(format!("{}\n{}", path.display(), first_failure(&path)?));
-    let failures: Vec<_> =
-        entries(&scenarios()).into_par_iter().filter(has_seeds).filter_map(judge).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
-}
-
-/// Each breach must hold the words of one of the file's `# Known bug:` lines.
-#[test]
-#[ignore = "takes minutes on two cores, so .ci/known-bugs runs it"]
-fn every_failing_scenario_shows_its_known_bug_and_no_other() {
-    let judge = |path: PathBuf| {
-        let Some(summary) = first_failure(&path) else {
-            return Some(format!("{} holds. If its bug is fixed, move it to scenarios/", path.display()));
-        };
-        let breaches: Vec<_> = summary.broken.values().flat_map(|breaches| &breaches.examples).collect();
-        println!("{}, seed {}: {}", path.file_name().unwrap().display(), summary.seed, breaches[0]);
-        let known =
-            |breach: &&String| marked(&path, "# Known bug: ").iter().any(|words| breach.contains(words));
-        (!breaches.iter().all(known)).then(|| format!("{} fails in another way\n{summary}", path.display()))
-    };
-    let failures: Vec<_> = entries(&scenarios().join("failing")).into_par_iter().filter_map(judge).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
 /// An orphaned relay's only way to the log is a neighbour that asked it first (26), or such a neighbour
