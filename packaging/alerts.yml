@@ -77,9 +77,13 @@ groups:
     interval: 5s
     rules:
       - alert: RelayNamed
-        expr: max by (relay, evidence) (rankcast_named) > 0
+        expr: max by (relay) (rankcast_named{evidence="proof"}) > 0
         labels: { severity: critical }
-        annotations: { summary: "{{ $labels.relay }} lied ({{ $labels.evidence }})" }
+        annotations: { summary: "{{ $labels.relay }} lied, and a proof shows it" }
+      - alert: LinkSuspected
+        expr: max by (link, sender, accuser) (rankcast_suspected) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.accuser }} says that {{ $labels.sender }} sent false bytes: one of the two lies" }
       - alert: ErrorsWithoutAName
         # Two minutes hold a step of the counter even if it is scraped only once a minute. Where errors were lately
         # explained, or the node heard again, they must still be coming: a reinstated relay's last ones may be reported late.

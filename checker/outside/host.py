@@ -187,8 +187,10 @@ class Host:
     def _ask_monitors(self) -> None:
         for monitor in self._nodes.keys() & MONITORS:
             status = self._rankcast("status", self._work / monitor, "--json")
-            named = json.loads(status.stdout)["named"] if status.returncode == 0 else []
-            self._log.add("status", node=monitor, named=named)
+            shown = json.loads(status.stdout) if status.returncode == 0 else {}
+            self._log.add(
+                "status", node=monitor, named=shown.get("named", []), suspected=shown.get("suspected", [])
+            )
             for proof in (self._work / monitor / "data").glob("proof-*"):
                 check = self._rankcast("proof", "verify", proof, "--topology", self._records)
                 said = check.stdout + check.stderr

@@ -43,6 +43,8 @@ RULES: list[Callable[[Run], Iterator[str]]] = [
     states.live_is_current,
     states.live_again,
     naming.honest_never_named,
+    naming.monitors_name_on_proof,
+    naming.suspects_only_liars,
     naming.named_in_time,
     naming.proofs_hold,
     naming.refusals_reported,

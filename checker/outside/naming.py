@@ -24,15 +24,40 @@ def _namings(run: Run) -> Iterator[tuple[str, Line]]:
             yield node, line
 
 
-def honest_never_named(run: Run) -> Iterator[str]:
+def _began(run: Run) -> dict[str, float]:
     """A liar is honest until its first lie. Its own account is written a moment after the lie is sent."""
-    began = {lie.relay: run.zero + lie.start for lie in run.lies if run.confessions.get(lie.relay)}
+    return {lie.relay: run.zero + lie.start - 0.1 for lie in run.lies if run.confessions.get(lie.relay)}
+
+
+def honest_never_named(run: Run) -> Iterator[str]:
+    began = _began(run)
     for node, line in _namings(run):
-        if line["at"] < began.get(line["event"]["relay"], math.inf) - 0.1:
+        if line["at"] < began.get(line["event"]["relay"], math.inf):
             yield f"{node} named {line['event']['relay']} at {run.when(line['at'])}"
     for status in only(run.log, "status"):
         for relay in {entry["relay"] for entry in status["named"]} - began.keys():
             yield f"the status of {status['node']} names {relay}"
+
+
+def monitors_name_on_proof(run: Run) -> Iterator[str]:
+    for node, line in _namings(run):
+        if node in MONITORS and not line["event"].get("proof"):
+            yield f"{node} named {line['event']['relay']} without a proof at {run.when(line['at'])}"
+    for status in only(run.log, "status"):
+        for entry in (entry for entry in status["named"] if not entry.get("proof")):
+            yield f"the status of {status['node']} names {entry['relay']} without a proof"
+
+
+def suspects_only_liars(run: Run) -> Iterator[str]:
+    """No node here accuses falsely, so the sender on a suspected link has lied."""
+    began = _began(run)
+    for node, lines in run.events.items():
+        for line in only(lines, "suspected"):
+            if line["at"] < began.get(line["event"]["ends"][0], math.inf):
+                yield f"{node} suspected {line['event']['link']} at {run.when(line['at'])}"
+    for status in only(run.log, "status"):
+        for entry in (entry for entry in status["suspected"] if entry["ends"][0] not in began):
+            yield f"the status of {status['node']} suspects {entry['link']}"
 
 
 def _gave_up(run: Run, relay: str, neighbour: str, at: float) -> bool:
@@ -75,12 +100,20 @@ def _twentieth_lie(run: Run, relay: str) -> float | None:
 
 
 def delays(run: Run) -> dict[str, float]:
-    """For each liar within t that spoiled 20 generations, the time from the 20th to a monitor's naming it."""
-    named: dict[str, float] = {}
+    """For each liar within t that spoiled 20 generations, the time from the 20th to a monitor's naming it.
+    For lies that leave no proof, it ends once a victim has named it and a monitor suspects their link."""
+    times: list[tuple[str, float]] = []
+    unprovable = {lie.relay for lie in run.lies if not lie.provable}
     for node, line in _namings(run):
+        relay = line["event"]["relay"]
         if node in MONITORS:
-            relay = line["event"]["relay"]
-            named[relay] = min(named.get(relay, math.inf), line["at"])
+            times.append((relay, line["at"]))
+        elif relay in unprovable:
+            shown = (it for monitor in MONITORS for it in only(run.events[monitor], "suspected"))
+            times += [
+                (relay, max(line["at"], it["at"])) for it in shown if it["event"]["ends"] == [relay, node]
+            ]
+    named = dict(sorted(times, key=lambda each: -each[1]))
     twentieth = {lie.relay: _twentieth_lie(run, lie.relay) for lie in run.lies if lie.within_t}
     return {relay: named.get(relay, math.inf) - at for relay, at in twentieth.items() if at is not None}
 

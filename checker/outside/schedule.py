@@ -13,6 +13,8 @@ Kind: TypeAlias = Literal["intact", "old", "empty", "pause", "cut", "takeover"]
 KILLS: tuple[Kind, ...] = ("intact", "old", "empty")
 
 WITHIN_T = ["flip-bit", "error", "error", "coefficients", "false-bytes", "error", "incomplete-trail"]
+SEALED = {"false-bytes", "incomplete-trail"}
+"""These leave no proof. Only the node that gets them knows who lied."""
 
 CALM = 4
 """The first lies meet no fault, so that every run tests the naming deadline."""
@@ -43,6 +45,10 @@ class Lie:
     @property
     def within_t(self) -> bool:
         return self.rank <= T
+
+    @property
+    def provable(self) -> bool:
+        return self.kind not in SEALED
 
 
 def lies(mesh: Mesh) -> list[Lie]:

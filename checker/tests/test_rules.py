@@ -54,7 +54,7 @@ def clean() -> Run:
     for monitor in MONITORS:
         events[monitor].append(line(26, "named", event={"relay": "edge-1", "proof": "proof-edge-1"}))
         events[monitor].append(line(26, "entry_links", event={"links": ["edge-1--sub-1"]}))
-        log.append(line(139, "status", node=monitor, named=[{"relay": "edge-1"}]))
+        log.append(line(139, "status", node=monitor, named=[{"relay": "edge-1", "proof": "p"}], suspected=[]))
         log.append(line(139, "proof", node=monitor, file="proof-edge-1", holds=True, said="edge-1"))
         log.append(line(139, "progress", node=monitor, by=list(UPLINKS), holds=True, said=""))
     confessions = {
@@ -233,6 +233,9 @@ def name(run: Run, relay: str, at: float) -> None:
     run.events["sub-4"].append(line(at, "named", event={"relay": relay}))
 
 
+HONEST_LINK = {"link": "edge-4--sub-4", "ends": ["edge-4", "sub-4"]}
+
+
 def report(run: Run, what: str, **event: object) -> None:
     run.events["sub-4"].append(line(50, what, event=event))
 
@@ -318,6 +321,10 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("honest_never_named", lambda run: name(run, "edge-3", 50)),
     ("honest_never_named", lambda run: name(run, "edge-1", 0.5)),
     ("honest_never_named", lambda run: next(only(run.log, "status"))["named"].append({"relay": "core-2"})),
+    ("monitors_name_on_proof", lambda run: run.events[MONITORS[0]][0]["event"].update(proof=None)),
+    ("monitors_name_on_proof", lambda run: next(only(run.log, "status"))["named"][0].update(proof=None)),
+    ("suspects_only_liars", lambda run: report(run, "suspected", **HONEST_LINK)),
+    ("suspects_only_liars", lambda run: next(only(run.log, "status"))["suspected"].append(HONEST_LINK)),
     ("named_in_time", name_late),
     ("named_in_time", lambda run: lie_late(run, "edge-1", "sub-1", after=7)),
     ("named_in_time", lambda run: lie_late(run, "core-1", "edge-3", after=1)),
@@ -520,6 +527,27 @@ def test_a_relay_may_bring_back_a_heartbeat(told_at: float, breaks: bool) -> Non
     run.log.append(line(58, "cuts", host=0, wires=[]))
     wait_for_silence(run, told_at)
     assert ("falls_silent" in judge.breaches(run)) == breaks
+
+
+@pytest.mark.parametrize(
+    ("kind", "victim_at", "monitor_at", "breaks"),
+    [
+        ("false-bytes", 3, 26, False),
+        ("false-bytes", 3, 28, True),
+        ("false-bytes", 28, 3, True),
+        ("error", 3, 3, True),
+    ],
+)
+def test_only_a_lie_that_leaves_no_proof_may_be_suspected_instead_of_named(
+    kind: str, victim_at: float, monitor_at: float, breaks: bool
+) -> None:
+    run = clean()
+    run.lies[0] = replace(run.lies[0], kind=kind)
+    run.events["sub-1"].append(line(victim_at, "named", event={"relay": "edge-1"}))
+    event = {"link": "edge-1--sub-1", "ends": ["edge-1", "sub-1"]}
+    for monitor in MONITORS:
+        run.events[monitor][0] = line(monitor_at, "suspected", event=event)
+    assert ("named_in_time" in judge.breaches(run)) == breaks
 
 
 def test_a_default_run_hits_every_role_in_every_way() -> None:

@@ -14,3 +14,5 @@ pair of keys. A pair lapses when either key is replaced, so a framing by two lyi
 **Cost.** A new file, `data/witnesses`, and 80 B in a witness's progress. No format changes. A restart of the monitor no longer clears a false naming by two lying receivers: a new key for one of them does.
 
 **Tests.** In `crates/sim/tests/mesh/monitoring.rs`, the four about two witnesses, of which three were expected failures.
+
+**Since then** the rule of two witnesses is gone. [Suspicions](../naming-on-proof.md) are stored in its place, and last as long.

@@ -16,3 +16,5 @@ The rule of two receivers stays. The monitor shows each such link and its sender
 A link's first false packets now go out whatever is left of the share. That costs one report a minute for each link at most.
 
 **Tests.** Three expected failures in the simulator's `known_bugs.rs`, and `each_link_that_brings_false_bytes_is_shown_in_time_with_its_sender`.
+
+**Closed** by giving the answer that is true: [a monitor names only on proof](../naming-on-proof.md), and shows such a link as `suspected`.

@@ -46,3 +46,7 @@ A relay of an older release does not name what starves it, and a tester saw 2 to
 and a withholder that says it is starved keeps its place that much longer there.
 
 **Tests.** `crates/sim/tests/mesh/withholding.rs`, `only_a_withholders_own_links_are_reported_in_a_generated_mesh`, `scenarios/relay-delays-everything.toml`, and `a_charge_is_withdrawn_at_once_or_it_would_outlast_the_senders_excuse`.
+
+**A later hole, mended.** Relays in a row could find a feed short and excuse each other before the receiver charged the last of them. Their excuses had then passed while there was no courier,
+and a sound link was reported. One more file listing at a node's start moved the simulator's timing enough for `relays_in_a_row_that_hear_only_a_delayer_are_not_reported` to show it.
+A relay now sends, with its own excuse, those that it rests on.

@@ -28,6 +28,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'rankcast_named{node="m", relay="r", evidence="proof"}', values: 1x15 }
+      - { series: 'rankcast_suspected{node="m", link="q--x", sender="q", accuser="x"}', values: 1x15 }
       - { series: 'rankcast_errors_explained{node="m", subject="x"}', values: 1x15 }
       - { series: 'rankcast_unheard{node="m", subject="x"}', values: 0x15 }
       - { series: 'rankcast_unverifiable{node="m", relay="q"}', values: 1x15 }
@@ -39,6 +40,7 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{alertname="RelayNamed"}', value: 1 }
+          - { labels: '{alertname="LinkSuspected"}', value: 1 }
           - { labels: '{alertname="RelayUnverifiable"}', value: 1 }
           - { labels: '{alertname="ErrorsAtTheBound"}', value: 1 }
           - { labels: '{alertname="ReceptionsRefused"}', value: 1 }

@@ -63,6 +63,7 @@ function renderFigures(substations) {
     ["refused at relays, a second", number(byRelays, 1), byRelays && "silent"],
     ["by repair", percent(rate("repaired"), rate("timed"))],
     ["named relays", number(status.named.length), status.named.length && "liar"],
+    ["suspected links", number(status.suspected.length), status.suspected.length && "suspected"],
   ];
   const figure = ([name, value, colour]) => element("div", "", element("dt", "", name), element("dd", colour || "", value));
   byId("figures").replaceChildren(...figures.map(figure));
@@ -74,12 +75,10 @@ function listed(title, names, most = SHORT_LIST) {
 }
 
 function liarCard(named) {
-  const proof = named.proof
-    ? Object.assign(element("a", "", "download the proof"), {
-        href: `proofs/${encodeURIComponent(named.relay)}`,
-        download: `${named.relay}.proof`,
-      })
-    : element("span", "quiet", "witnessed, with no proof");
+  const proof = Object.assign(element("a", "", "download the proof"), {
+    href: `proofs/${encodeURIComponent(named.relay)}`,
+    download: `${named.relay}.proof`,
+  });
   const most = named.relay === selected ? Infinity : SHORT_LIST;
   const card = element(
     "article",
@@ -87,7 +86,6 @@ function liarCard(named) {
     element("p", "", element("strong", "liar", named.relay), `: ${named.offence} · `, proof),
     listed("Errors entered on", named.entry_links, most),
     listed("Substations affected", named.affected, most),
-    listed("Witnesses", named.witnesses, most),
   );
   card.onclick = () => {
     selected = named.relay;
@@ -106,6 +104,11 @@ function renderFaults() {
   const none = (tag, count) => (count ? "" : element(tag, "quiet", "None."));
   const doubted = listed("Neither cleared nor convicted", status.unverifiable);
   update("named", [...status.named.map(liarCard), none("p", status.named.length), doubted]);
+  const suspicion = ({ link, ends: [sender, accuser] }) =>
+    element("li", "", element("span", "suspected", link), `: ${accuser} says that ${sender} sent false bytes. One of the two lies.`);
+  update("suspected", status.suspected.slice(0, MOST_ROWS).map(suspicion));
+  byId("suspicions").hidden = status.suspected.length === 0;
+  byId("suspected-count").textContent = status.suspected.length;
   const item = ({ link, ends, kind, loss }) => {
     const fault = element("span", kind === "down" ? "down" : "faulty", kind.replace("_", " "));
     return element("li", "", fault, ` ${link}, toward ${ends[1]}`, loss ? `, losing up to ${percent(loss, 1)}` : "");
@@ -173,9 +176,11 @@ function renderMap(substations) {
     links: new Map([
       ...status.bad_links.map((bad) => [bad.link, bad.kind === "down" ? "down" : "faulty"]),
       ...(liar ?? status).entry_links.map((link) => [link, "entry"]),
+      ...status.suspected.map(({ link }) => [link, "suspected"]),
     ]),
     nodes: new Map([...substations.map((each) => [each.name, each.state]), ...unheard.map((node) => [node.name, "silent"])]),
     liars: new Set(status.named.map((named) => named.relay)),
+    suspects: new Set(status.suspected.flatMap(({ ends }) => ends)),
     ringed: new Set(liar ? liar.affected : [selected]),
   });
 }

@@ -88,7 +88,7 @@ export class MeshMap {
   drawLinks(pen, room) {
     const trunk = (link) => room > 150 || (link.from.role === "relay" && link.to.role === "relay");
     const kind = (link) => this.marks.links.get(link.name) ?? (trunk(link) ? "link" : "uplink");
-    for (const [name, width] of [["uplink", 1], ["link", 1.5], ["down", 2], ["faulty", 2], ["entry", 3]]) {
+    for (const [name, width] of [["uplink", 1], ["link", 1.5], ["down", 2], ["faulty", 2], ["entry", 3], ["suspected", 3]]) {
       pen.beginPath();
       for (const link of this.links.filter((link) => kind(link) === name)) {
         pen.moveTo(...this.point(link.from));
@@ -108,6 +108,10 @@ export class MeshMap {
     if (node.role === "source" || node.role === "keeper") pen.rect(x - radius, y - radius, 2 * radius, 2 * radius);
     else pen.arc(x, y, radius, 0, 2 * Math.PI);
     pen.fill();
+    if (this.marks.suspects.has(node.name)) {
+      Object.assign(pen, { strokeStyle: this.colour("suspected"), lineWidth: 2 });
+      pen.strokeRect(x - radius - 4, y - radius - 4, 2 * radius + 8, 2 * radius + 8);
+    }
     pen.beginPath();
     const liar = this.marks.liars.has(node.name);
     if (this.marks.ringed.has(node.name)) pen.arc(x, y, radius + 2.5, 0, 2 * Math.PI);

@@ -104,6 +104,18 @@ def test_selecting_a_liar_lists_every_substation_that_it_affected(page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_suspected_link_is_listed_with_both_its_ends_and_names_nobody(page):
+    def doctor(route):
+        status = route.fetch().json()
+        status |= {"named": [], "suspected": [{"link": "ridge--yard", "ends": ["ridge", "yard"]}]}
+        route.fulfill(json=status)
+
+    page.route("**/status.json", doctor)
+    expect(page.locator("#suspected")).to_contain_text("ridge--yard: yard says that ridge sent false bytes")
+    expect(page.locator("#named")).to_contain_text("None.")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_dead_source_is_listed_and_its_last_rate_is_not_counted(page):
     def doctor(route):
         status = route.fetch().json()

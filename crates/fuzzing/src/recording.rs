@@ -145,11 +145,11 @@ fn record() -> Recording {
 /// Files that so short a run does not leave.
 fn rare_files(siege: &Siege) -> [(NodeId, String, Bytes); 4] {
     let alarm = Event::Alarm { kind: "disk".into(), detail: "it is full".into() };
-    let witnesses = vec![(Sample::key("a").public(), Sample::key("x").public())];
+    let suspicions = vec![(Sample::key("a").public(), Sample::key("x").public())];
     [
         ("x", "alarm-disk", serde_json::to_vec(&alarm).expect("an event always encodes").into()),
         ("x", "missed", encode(&(3_u64, 1_u64))),
-        ("m", "witnesses", encode(&witnesses)),
+        ("m", "suspected-a-x", encode(&suspicions)),
         ("c", "operators-1", encode(siege.mesh.signed())),
     ]
     .map(|(node, file, bytes)| (siege.node(node), file.into(), bytes))

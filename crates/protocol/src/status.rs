@@ -17,8 +17,11 @@ pub struct Status {
     pub node: String,
     /// Its topology's version.
     pub version: u64,
-    /// Relays that lied.
+    /// Relays that a proof convicts.
     pub named: Vec<Named>,
+    /// Links of which one end lies.
+    #[serde(default)]
+    pub suspected: Vec<Suspected>,
     /// Receivers whose present errors a named relay can explain.
     #[serde(default)]
     pub explained: Vec<String>,
@@ -37,7 +40,7 @@ pub struct Status {
 pub struct Named {
     /// The relay.
     pub relay: String,
-    /// The proof's file in the answering node's folder, unless the relay is only witnessed.
+    /// The proof's file in the answering node's folder. Only a monitor of release 0.4.0 names without one.
     pub proof: Option<String>,
     /// What it did.
     pub offence: String,
@@ -45,8 +48,17 @@ pub struct Named {
     pub entry_links: Vec<String>,
     /// The receivers that have reported errors which it can explain.
     pub affected: Vec<String>,
-    /// The receivers that got bytes from it which it had not signed.
+    /// The neighbours that say that it also sealed false bytes.
     pub witnesses: Vec<String>,
+}
+
+/// A link on which one end says that the other sealed false bytes. Nothing shows which of them lies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Suspected {
+    /// The link.
+    pub link: String,
+    /// The sender, then its accuser.
+    pub ends: [String; 2],
 }
 
 /// A fault in one direction of a link.

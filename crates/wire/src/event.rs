@@ -10,8 +10,8 @@ use crate::Seq;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
-    /// A relay lied. `proof` is the proof's file in the node's folder. Without one, receivers
-    /// witnessed bytes that the relay had not signed.
+    /// A relay lied. `proof` is the proof's file in the node's folder. Without one, this node
+    /// itself got bytes that the relay had sealed and not signed. A monitor always has a proof.
     Named { relay: String, proof: Option<String> },
     /// A relay downstream of a liar can be neither cleared nor convicted. It may well be honest.
     Unverifiable { relay: String },
@@ -34,11 +34,13 @@ pub enum Event {
     /// On a monitor: how the receiver `by` stood with its streams. `signed` is its own word in base64,
     /// under the key that the topology's `version` lists for it.
     Progress { by: String, streams: BTreeMap<String, Standing>, version: u64, signed: String },
+    /// The second of `ends` says that the first sealed false bytes. One of them lies, and nothing shows which.
+    Suspected { link: String, ends: [String; 2] },
 }
 
 impl Event {
     /// Every value of a line's `event` field.
-    pub const NAMES: [&str; 11] = [
+    pub const NAMES: [&str; 12] = [
         "named",
         "unverifiable",
         "entry_links",
@@ -50,6 +52,7 @@ impl Event {
         "reported",
         "alarm",
         "progress",
+        "suspected",
     ];
 }
 
@@ -78,6 +81,9 @@ impl fmt::Display for Event {
             Self::Reported { by, what } => write!(f, "{by} reports: {what}"),
             Self::Alarm { kind, detail } => write!(f, "{kind}: {detail}"),
             Self::Progress { by, .. } => write!(f, "{by} signed its progress"),
+            Self::Suspected { link, ends: [from, to] } => {
+                write!(f, "link {link} is suspected: {to} says that {from} sent false bytes")
+            }
         }
     }
 }

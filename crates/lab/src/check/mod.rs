@@ -11,6 +11,7 @@ mod recovery;
 mod room;
 mod spans;
 mod summary;
+mod suspicion;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -59,6 +60,12 @@ pub enum Rule {
     LateNaming,
     /// A relay was named before it had lied.
     HonestNamed,
+    /// A monitor named a relay without a proof.
+    NamedUnproved,
+    /// A link was suspected before either of its ends had lied.
+    HonestSuspected,
+    /// A node named a relay without a proof, and a monitor within its reach showed their link late, or never.
+    LateSuspicion,
     /// A source with its keepers stopped acknowledging.
     Stalled,
     /// A node ended by itself.

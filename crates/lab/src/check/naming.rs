@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rankcast_topology::Role;
 use rankcast_wire::{Event, LinkFault};
 
-use super::{Judge, Named, Rule};
+use super::{Judge, Named, Rule, suspicion};
 use crate::{
     records::{Micros, SECOND, Seen, micros, seconds},
     scenario::{Liar, Lie, LieKind},
@@ -14,7 +14,7 @@ use crate::{
 /// The spoiled generations after which a liar must be named.
 const GENERATIONS: usize = 20;
 /// How soon after them.
-const DEADLINE: Micros = 5 * SECOND;
+pub(super) const DEADLINE: Micros = 5 * SECOND;
 /// How long an error may take to cross the mesh.
 const CROSSING: Micros = SECOND / 2;
 /// A node with no session knocks this often.
@@ -28,13 +28,20 @@ pub struct Verdicts {
 
 /// One relay's lies.
 #[derive(Default)]
-struct Offences {
+pub(super) struct Offences {
     /// When it first did wrong.
-    began: Option<Micros>,
+    pub began: Option<Micros>,
     /// When each generation was spoiled.
     spoiled: Vec<Micros>,
-    /// The same, for those that a receiver was in a position to audit.
+    /// The same, for those that an honest node was in a position to audit or check.
     exposed: Vec<Micros>,
+}
+
+impl Offences {
+    /// When the deadline for naming it began to run.
+    pub fn twentieth(&self) -> Option<Micros> {
+        self.exposed.get(GENERATIONS - 1).copied()
+    }
 }
 
 pub fn judge(judge: &mut Judge) -> Verdicts {
@@ -65,7 +72,7 @@ pub fn judge(judge: &mut Judge) -> Verdicts {
         });
     }
     for (relay, offences) in &offences {
-        let Some(twentieth) = offences.exposed.get(GENERATIONS - 1) else { continue };
+        let Some(twentieth) = offences.twentieth() else { continue };
         if namings.get(relay).unwrap_or(&judge.records.end) - twentieth > DEADLINE {
             let at = seconds(twentieth - judge.records.manifest.zero);
             judge.fail(Rule::LateNaming, || {
@@ -73,6 +80,7 @@ pub fn judge(judge: &mut Judge) -> Verdicts {
             });
         }
     }
+    suspicion::judge(judge, &offences);
     let lied = offences.iter().filter(|(_, offences)| offences.began.is_some());
     Verdicts { spoiled: lied.map(|(&relay, o)| (relay.to_owned(), o.spoiled.len() as u64)).collect(), named }
 }
@@ -137,7 +145,8 @@ fn offences(judge: &Judge, lies: &[Told], relay: &str) -> Offences {
             !rivals.iter().any(|other| other.liar.relay != relay && other.lie.stream == told.lie.stream);
         let mut witnesses = direct.into_iter().chain(seen.iter().filter(|_| alone).map(|seen| seen.1));
         let audited = witnesses.any(|receiver| can_audit(judge, told, receiver))
-            || reached(judge, told).is_some_and(|node| seen.iter().any(|seen| seen.1 == node));
+            || reached(judge, told).is_some_and(|node| seen.iter().any(|seen| seen.1 == node))
+            || is_checked_by_a_relay(judge, told);
         if audited && exposed.insert(generation) {
             offences.exposed.push(told.at);
         }
@@ -148,6 +157,25 @@ fn offences(judge: &Judge, lies: &[Told], relay: &str) -> Offences {
     let starts = spans.map(|liar| judge.records.manifest.zero + micros(liar.from));
     offences.began = starts.chain(offences.began).min();
     offences
+}
+
+/// Whether bytes that no valid statement vouches for went to an honest relay that could not do without them.
+fn is_checked_by_a_relay(judge: &Judge, told: &Told) -> bool {
+    let (Liar { relay, kind, spares_only, .. }, timeline) = (told.liar, judge.timeline);
+    let sealed = LieKind::UNVOUCHED.contains(kind) && *kind != LieKind::NoStatement && !spares_only;
+    let link = told.lie.onward.first().filter(|_| sealed).and_then(|link| judge.links.get(link.as_str()));
+    link.is_some_and(|link| {
+        let (from, to) = (told.at - CROSSING, told.at + DEADLINE);
+        let checks = |end: &String| {
+            end != relay
+                && judge.roles.get(end.as_str()) == Some(&Role::Relay)
+                && judge.scenario().liars.iter().all(|liar| liar.relay != *end)
+                && timeline.running[end].covers(from, to)
+        };
+        link.ends.iter().any(checks)
+            && timeline.working[&link.name].covers(from, told.at + CROSSING)
+            && timeline.running[relay].covers(from, told.at)
+    })
 }
 
 /// A relay drops packets that their sender did not sign, so only signed lies travel on.

@@ -108,7 +108,11 @@ fn floods(event: &Event) -> bool {
 fn lasting(event: &Event) -> bool {
     matches!(
         event,
-        Event::Named { .. } | Event::Expired { .. } | Event::Voided { .. } | Event::Topology { .. }
+        Event::Named { .. }
+            | Event::Suspected { .. }
+            | Event::Expired { .. }
+            | Event::Voided { .. }
+            | Event::Topology { .. }
     )
 }
 

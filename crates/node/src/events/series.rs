@@ -109,7 +109,7 @@ fn worth_keeping(part: &Path) -> io::Result<Vec<u8>> {
         let line = line?;
         let Ok(Fields { at_us, event, by }) = serde_json::from_slice(&line) else { continue };
         match event.as_str() {
-            "named" | "topology" => {}
+            "named" | "suspected" | "topology" => {}
             "progress" => {
                 drop(latest.insert((by, at_us / DAY_US), number).map(|earlier| kept.remove(&earlier)))
             }

@@ -131,11 +131,16 @@ impl Page {
     }
 
     fn faults(&mut self, status: &Status) {
-        let named = status.named.iter().map(|named| {
-            let evidence = if named.proof.is_some() { "proof" } else { "witnessed" };
-            (vec![("relay", named.relay.clone()), ("evidence", evidence.into())], 1.0)
+        let named = status
+            .named
+            .iter()
+            .map(|named| (vec![("relay", named.relay.clone()), ("evidence", "proof".into())], 1.0));
+        self.gauges("named", "Relays that a proof convicts", named);
+        let suspected = status.suspected.iter().map(|it| {
+            let [sender, accuser] = it.ends.clone();
+            (vec![("link", it.link.clone()), ("sender", sender), ("accuser", accuser)], 1.0)
         });
-        self.gauges("named", "Relays that lied", named);
+        self.gauges("suspected", "Links on which one end says that the other sealed false bytes", suspected);
         let unverifiable = status.unverifiable.iter().map(|relay| (vec![("relay", relay.clone())], 1.0));
         self.gauges("unverifiable", "Relays that audits could neither clear nor convict", unverifiable);
         let bad_links = status.bad_links.iter().map(|bad| {

@@ -67,7 +67,14 @@ fn a_monitor_alone_shows_everything_that_the_alert_rules_read() {
     let page = get(metrics, "/metrics");
     assert!(!page.contains(r#"subject="m""#), "a node must not vouch for itself");
     // A family shows only while it has a series, and these need a fault.
-    let faults = ["named", "unverifiable", "bad_link", "errors_explained", "last_alarm_timestamp_seconds"];
+    let faults = [
+        "named",
+        "suspected",
+        "unverifiable",
+        "bad_link",
+        "errors_explained",
+        "last_alarm_timestamp_seconds",
+    ];
     let words = RULES.split(|c: char| !c.is_alphanumeric() && c != '_');
     let names = words.filter_map(|word| word.strip_prefix("rankcast_")).filter(|name| !name.is_empty());
     for name in names.filter(|name| !faults.contains(name)) {

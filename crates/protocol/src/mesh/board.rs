@@ -1,7 +1,7 @@
 //! Every node's newest link report, flooded among relays, sources and monitors.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{RangeBounds, RangeInclusive},
     time::Duration,
 };
@@ -56,6 +56,10 @@ impl Held {
         forwards && (far.node == origin || (holds_all(far.role) && self.findings == self.report.findings))
     }
 
+    fn is_excuse(&self) -> bool {
+        !self.findings.starved.is_empty() && self.findings == self.report.findings
+    }
+
     fn group(&self) -> u8 {
         (self.report.node.0 % GROUPS) as u8
     }
@@ -75,7 +79,7 @@ impl Board {
     /// Signs this node's findings, if they are news. Those that must wait are offered again soon.
     pub fn publish(&mut self, me: &Identity, mut findings: Findings, now: Time) {
         let (last, version) = (self.held.get(&me.node).map(|held| &*held.report), me.mesh.version);
-        let dated = last.and_then(Report::version);
+        let dated = last.map(Report::version);
         // After its disk was put back, a node's numbers claim a version whose keys it does not know yet.
         findings.acquit(|_| dated > Some(version));
         // False packets count only under the reader's own version, so they are reported again under each.
@@ -100,7 +104,7 @@ impl Board {
         // The withdrawal of a charge may use one, or the charge would outlast the sender's excuse.
         let kept = REPORTS_IN_A_ROW - u64::from(charges.is_subset(&charged) && charges != charged);
         let afforded = (urgent || budget.has(now, kept)) && budget.take(now, 1);
-        // False packets never wait. That finding lasts a minute, so a link brings it no more often.
+        // False packets never wait. That finding lasts as long as the keys, so a link brings it once.
         let known = |link| said.accused().any(|said| said == link);
         if !afforded && findings.accused().all(known) {
             return;
@@ -143,7 +147,7 @@ impl Board {
         let (quiet_until, passed) =
             self.held.get(&node).map_or(fresh, |held| (held.quiet_until, held.passed));
         let mut findings = report.findings.clone();
-        findings.acquit(|_| report.version().is_some_and(|version| version != mesh.version));
+        findings.acquit(|_| report.version() != mesh.version);
         self.held.insert(node, Held { report, findings, quiet_until, passed });
         self.unsent.insert(node, from);
         self.revision += 1;
@@ -151,10 +155,7 @@ impl Board {
 
     /// Passes on what is due.
     pub fn flush(&mut self, me: &Identity, out: &mut Outbox) {
-        let is_excuse =
-            |held: &Held| !held.findings.starved.is_empty() && held.findings == held.report.findings;
-        let excuses = self.unsent.keys().filter_map(|origin| self.held.get(origin)).any(is_excuse);
-        let (courier, held) = (excuses.then(|| self.courier(me)).flatten(), &mut self.held);
+        let (held, mut excuses) = (&mut self.held, BTreeSet::new());
         self.unsent.retain(|origin, &mut from| {
             let Some(held) = held.get_mut(origin) else { return false };
             if out.now < held.quiet_until {
@@ -170,11 +171,22 @@ impl Board {
                     out.send_bytes(neighbour.link, Topic::Gossip, message.clone());
                 }
             }
-            if let Some(link) = courier.filter(|_| is_excuse(held)) {
-                out.send(link, Topic::Gossip, &Message::Excuse(held.report.signed().clone()));
-            }
+            excuses.extend(held.is_excuse().then_some(*origin));
             false
         });
+        let Some(link) = (!excuses.is_empty()).then(|| self.courier(me)).flatten() else { return };
+        // The excuses that this relay's own rests on may have passed before any receiver charged it.
+        let mut open = Vec::from_iter(excuses.get(&me.node).copied());
+        while let Some(relay) = open.pop() {
+            let short = self.findings_of(&me.mesh, relay..=relay).filter(|(_, it)| !it.withheld.is_empty());
+            let blamed = short.filter_map(|((link, _), _)| Some(me.mesh.neighbour(relay, link)?.node));
+            open.extend(
+                blamed.filter(|far| self.held.get(far).is_some_and(Held::is_excuse) && excuses.insert(*far)),
+            );
+        }
+        for origin in excuses {
+            out.send(link, Topic::Gossip, &Message::Excuse(self.held[&origin].report.signed().clone()));
+        }
     }
 
     /// The link to a receiver that charges this relay, and has another uplink. Whatever delays the relay's feed may
@@ -241,25 +253,15 @@ impl Board {
     pub fn set_mesh(&mut self, before: &Mesh, mesh: &Mesh) {
         self.held.retain(|&node, _| mesh.key(node) == before.key(node));
         for (&node, held) in self.held.iter_mut().filter(|(_, held)| held.report.findings.accuse()) {
-            match held.report.version() {
+            if held.report.version() == mesh.version {
                 // It came before its topology did.
-                Some(version) if version == mesh.version => {
-                    held.findings = held.report.findings.clone();
-                    self.unsent.entry(node).or_default();
-                }
-                Some(_) => {
-                    held.findings.acquit(|link| mesh.far_key(node, link) != before.far_key(node, link))
-                }
-                None => {}
+                held.findings = held.report.findings.clone();
+                self.unsent.entry(node).or_default();
+            } else {
+                held.findings.acquit(|link| mesh.far_key(node, link) != before.far_key(node, link));
             }
         }
         self.revision += 1;
-    }
-
-    /// Whether a node's findings are known to be about the keys now in force. A report that gives no version
-    /// may be of any age, so that holds for it only while no key can have changed.
-    pub fn is_about_present_keys(&self, mesh: &Mesh, node: NodeId) -> bool {
-        mesh.version == 1 || self.held.get(&node).is_some_and(|held| held.report.version().is_some())
     }
 
     /// Every finding that its signer may make.

@@ -1,4 +1,4 @@
-//! What operators are told: each node's progress, bad links, and witnessed relays.
+//! What operators are told: each node's progress, bad links, and who is named or suspected.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,14 +13,14 @@ use super::{
     board::{Board, Direction},
     calls::{Calls, Newest},
     charges::Charges,
-    docket::Docket,
+    docket::{Case, Docket},
     entries::Entries,
     heard::{Heard, node_status},
     progress::Progress,
     record::Recorder,
-    witnesses::{Witnesses, accused},
+    suspicions::Suspicions,
 };
-use crate::status::{BadLink, Named, Status};
+use crate::status::{BadLink, Named, Status, Suspected};
 
 /// How long a relay stays listed as unverifiable.
 const DOUBT: Duration = Duration::from_secs(60);
@@ -35,7 +35,7 @@ pub struct Overview {
     faults: BTreeSet<(Direction, LinkFault)>,
     /// Those that stand, and have yet to be logged.
     unlogged: BTreeSet<(Direction, LinkFault)>,
-    pub witnesses: Witnesses,
+    pub suspicions: Suspicions,
     entries: Entries,
     unverifiable: BTreeMap<NodeId, Time>,
 }
@@ -60,10 +60,11 @@ impl Overview {
         let fresh = progress.events.iter().filter(|&&(number, _)| number > logged);
         for event in fresh.filter_map(|(_, json)| serde_json::from_str::<Event>(json).ok()) {
             self.note(mesh, progress.node, &event, out.now);
-            // Naming a relay takes a proof or two witnesses, never one node's word.
+            // A monitor makes these itself: naming takes a proof, and a node can suspect only its own links.
             if !matches!(
                 event,
                 Event::Named { .. }
+                    | Event::Suspected { .. }
                     | Event::EntryLinks { .. }
                     | Event::Reported { .. }
                     | Event::Progress { .. }
@@ -72,7 +73,6 @@ impl Overview {
                 out.event(Event::Reported { by: mesh.node_name(progress.node), what: Box::new(event) });
             }
         }
-        accused(mesh, &progress).into_iter().for_each(|relay| self.witness(me, relay, progress.node, out));
         self.recorder.offer(mesh, &progress, out);
         let at = calls.said_by(me, &progress, out.now);
         self.keep(progress, at);
@@ -103,7 +103,6 @@ impl Overview {
         let same = |node: &NodeId| mesh.key(*node) == before.key(*node);
         self.heard.retain(|node, _| same(node));
         self.newest.retain(|node, _| same(node));
-        self.witnesses.retain(same);
         self.unverifiable.retain(|node, _| same(node));
         self.entries.forget(|relay| !same(&relay));
         self.faults.retain(|&((link, node), kind)| {
@@ -130,23 +129,13 @@ impl Overview {
             let BadLink { link, ends, .. } = bad_link(mesh, direction, kind);
             out.event(Event::BadLink { link, ends, kind });
         }
-        for &((link, node), kind) in faults.difference(&known) {
-            if kind == LinkFault::FalsePackets
-                && board.is_about_present_keys(mesh, node)
-                && let Some(sender) = mesh.neighbour(node, link).filter(|sender| sender.role == Role::Relay)
-            {
-                self.witness(me, sender.node, node, out);
+        for &(direction, _) in faults.iter().filter(|(_, kind)| *kind == LinkFault::FalsePackets) {
+            if self.suspicions.add(mesh, direction, out) {
+                out.event(suspicion(me, direction));
             }
         }
         self.faults = faults;
         self.entries.review(mesh, everyone, out);
-    }
-
-    /// The node that got false bytes knows who sent them. A monitor needs the word of two receivers.
-    fn witness(&mut self, me: &Identity, relay: NodeId, witness: NodeId, out: &mut Outbox) {
-        if self.witnesses.add(&me.mesh, relay, witness, out) == Some(true) || witness == me.node {
-            out.event(Event::Named { relay: me.mesh.node_name(relay), proof: None });
-        }
     }
 
     pub fn status(&self, me: &Identity, everyone: bool, board: &Board, docket: &Docket, now: Time) -> Status {
@@ -158,12 +147,14 @@ impl Overview {
             ..bad_link(mesh, direction, kind)
         };
         let nodes = mesh.nodes.keys().filter(|&&node| everyone || node == me.node);
-        let named = self.named(mesh, docket);
+        let suspected = Vec::from_iter(self.suspicions.all(mesh).map(|it| suspected(mesh, it)));
+        let named = self.named(mesh, docket, &suspected);
         let liars = named.iter().filter_map(|named| mesh.node_named(&named.relay)).collect();
         Status {
             node: mesh.node_name(me.node),
             version: mesh.version,
             named,
+            suspected,
             explained: self.entries.explained(&liars, now).map(|node| mesh.node_name(node)).collect(),
             bad_links: self.faults.iter().map(bad_link).collect(),
             entry_links: self.entries.links(mesh),
@@ -177,24 +168,32 @@ impl Overview {
         }
     }
 
-    fn named(&self, mesh: &Mesh, docket: &Docket) -> Vec<Named> {
-        let named = |relay, proof, offence| {
-            let (entry_links, affected) = self.entries.of(mesh, relay);
-            let witnesses = self.witnesses.of(relay).map(|node| mesh.node_name(node)).collect();
-            Named { relay: mesh.node_name(relay), proof, offence, entry_links, affected, witnesses }
+    fn named(&self, mesh: &Mesh, docket: &Docket, suspected: &[Suspected]) -> Vec<Named> {
+        let named = |(relay, case): (NodeId, &Case)| {
+            let ((entry_links, affected), relay) = (self.entries.of(mesh, relay), mesh.node_name(relay));
+            let accusations = suspected.iter().filter(|it| it.ends[0] == relay);
+            let witnesses = accusations.map(|it| it.ends[1].clone()).collect();
+            let (proof, offence) = (Some(case.path.clone()), case.offence.to_string());
+            Named { relay, proof, offence, entry_links, affected, witnesses }
         };
-        let cases = docket.cases();
-        let proven = cases
-            .iter()
-            .map(|(&relay, case)| named(relay, Some(case.path.clone()), case.offence.to_string()));
-        let witnessed = self.witnesses.named().filter(|relay| !cases.contains_key(relay));
-        proven
-            .chain(
-                witnessed
-                    .map(|relay| named(relay, None, "it sent receivers bytes that it had not signed".into())),
-            )
-            .collect()
+        docket.cases().into_iter().map(named).collect()
     }
+}
+
+/// The node that got false bytes knows who sealed them. To any other, it is one node's word against another's.
+fn suspicion(me: &Identity, direction @ (link, accuser): Direction) -> Event {
+    let from_relay = me.mesh.neighbour(accuser, link).is_some_and(|sender| sender.role == Role::Relay);
+    match suspected(&me.mesh, direction) {
+        Suspected { ends: [relay, _], .. } if accuser == me.node && from_relay => {
+            Event::Named { relay, proof: None }
+        }
+        Suspected { link, ends } => Event::Suspected { link, ends },
+    }
+}
+
+fn suspected(mesh: &Mesh, direction: Direction) -> Suspected {
+    let BadLink { link, ends, .. } = bad_link(mesh, direction, LinkFault::FalsePackets);
+    Suspected { link, ends }
 }
 
 fn bad_link(mesh: &Mesh, (link, node): Direction, kind: LinkFault) -> BadLink {

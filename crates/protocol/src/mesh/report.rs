@@ -1,6 +1,6 @@
 //! What a node signs about its own inbound links. A liar can take out only those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_plan::Loss;
 use rankcast_topology::{DeploymentId, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Verified};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Report {
     pub deployment: DeploymentId,
     pub node: NodeId,
-    /// The topology's version in the high half, and a count in the low half. Release 0.3.0 only counts.
+    /// The topology's version in the high half, and a count in the low half.
     pub number: u64,
     pub findings: Findings,
 }
@@ -35,8 +35,8 @@ impl Report {
     }
 
     /// The version of the topology that it was made under, which says whose keys it speaks of.
-    pub fn version(&self) -> Option<u64> {
-        Some(self.number >> u32::BITS).filter(|&version| version > 0)
+    pub fn version(&self) -> u64 {
+        self.number >> u32::BITS
     }
 }
 
@@ -66,6 +66,13 @@ impl Findings {
     /// Each link that withholds, with each of its streams.
     pub fn charges(&self) -> BTreeSet<(LinkId, StreamId)> {
         self.links.iter().flat_map(|(link, it)| it.withheld.iter().map(|&stream| (*link, stream))).collect()
+    }
+
+    /// Adds the finding of false packets to these links.
+    pub fn uphold(&mut self, accused: impl Iterator<Item = LinkId>) {
+        let mut links = BTreeMap::from_iter(std::mem::take(&mut self.links));
+        accused.for_each(|link| links.entry(link).or_default().false_packets = true);
+        self.links = links.into_iter().collect();
     }
 
     /// Withdraws the finding of false packets from the links that are `cleared`.

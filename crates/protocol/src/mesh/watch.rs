@@ -158,6 +158,15 @@ impl Watch {
 
     pub fn tallies(&mut self, id: StreamId, tallies: Tallies, now: Time) {
         let stream = self.streams.entry(id).or_default();
+        // False packets wait for no sample, or their sender could keep back the heartbeats that end one.
+        for (link, tally) in &tallies.links {
+            let before = &mut stream.judged.links.entry(*link).or_default().false_packets;
+            if replace(before, tally.false_packets) < tally.false_packets
+                && let Some(seen) = self.links.get_mut(link).filter(|seen| seen.key == tally.false_key)
+            {
+                seen.false_at = Some(now);
+            }
+        }
         let expected = tallies.expected.saturating_sub(stream.judged.expected);
         // A charge that nothing can renew would outlast the sender's excuse.
         if replace(&mut stream.judged.unplanned, tallies.unplanned) < tallies.unplanned {
@@ -178,9 +187,6 @@ impl Watch {
         for (link, tally) in &tallies.links {
             let Some(seen) = self.links.get_mut(link) else { continue };
             let before = stream.judged.links.get(link).copied().unwrap_or_default();
-            if tally.false_packets > before.false_packets && tally.false_key == seen.key {
-                seen.false_at = Some(now);
-            }
             let expected = tally.expected.saturating_sub(before.expected);
             let got = tally.came.saturating_sub(before.came);
             let good = got.saturating_sub(tally.late.saturating_sub(before.late));

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use anstream::println;
 use anyhow::Result;
-use rankcast_protocol::status::{NodeStatus, State, Status};
+use rankcast_protocol::status::{NodeStatus, State, Status, Suspected};
 use rankcast_topology::Role;
 
 use crate::{block_on, connect::NodeArgs};
@@ -38,6 +38,7 @@ pub fn run(args: Args) -> Result<()> {
     let limit = if args.all { usize::MAX } else { SHORT_LIST };
     println!("As {} sees it, under topology version {}", status.node, status.version);
     list("Named relays", named(&status), usize::MAX);
+    list("Suspected links", suspected(&status), usize::MAX);
     list("Errors enter on", status.entry_links.clone(), limit);
     list("Relays that refused errors above t", refusing(&status), limit);
     list("Bad links", bad_links(&status), limit);
@@ -58,7 +59,7 @@ fn list(title: &str, lines: Vec<String>, limit: usize) {
 fn named(status: &Status) -> Vec<String> {
     let named = status.named.iter().map(|named| match &named.proof {
         Some(proof) => format!("{}: {} (proof: {proof})", named.relay, named.offence),
-        None => format!("{}: {} (witnessed by {})", named.relay, named.offence, named.witnesses.join(", ")),
+        None => format!("{}: {} (no proof: upgrade this monitor)", named.relay, named.offence),
     });
     named
         .chain(
@@ -68,6 +69,13 @@ fn named(status: &Status) -> Vec<String> {
                 .map(|relay| format!("({relay} is not named, but could not be cleared)")),
         )
         .collect()
+}
+
+fn suspected(status: &Status) -> Vec<String> {
+    let line = |Suspected { link, ends: [sender, accuser] }: &Suspected| {
+        format!("{link}: {accuser} says that {sender} sent false bytes, and one of the two lies")
+    };
+    status.suspected.iter().map(line).collect()
 }
 
 /// Receivers behind such a relay only find the batch short, so their own counts do not show it.

@@ -6,13 +6,12 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
-    time::Duration,
 };
 
 use rankcast_protocol::{Input, MeshMessage};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Format, LinkId, Role, Sample, draft::Capacity};
-use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Time, Topic, decode};
+use rankcast_wire::{Action, Event, Identity, LinkFault, Time, Topic, decode};
 
 use crate::{
     rig::{Rig, two_paths},
@@ -435,110 +434,6 @@ fn a_keepers_alarm_outlasts_a_monitors_restart() {
     rig.wait(30_000);
     assert!(raised(&rig, "s-k1", "disk_refilled"));
     assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"], "the alarm never arrives");
-}
-
-fn two_witnesses() -> Sample {
-    let relays = Sample::new().stream("s", &["liar"]).link("liar", "a");
-    relays.receiver("x", &["liar"]).receiver("y", &["liar"]).attach("m", Role::Monitor, &["a"])
-}
-
-#[test]
-fn a_naming_by_two_witnesses_outlasts_a_monitors_restart() {
-    let mut rig = false_bytes(&two_witnesses());
-    rig.load(1000);
-    rig.wait(70_000);
-    assert_eq!(named(&mut rig), ["liar"]);
-    rig.world.kill(rig.id("m"));
-    rig.world.start(rig.id("m"));
-    rig.wait(30_000);
-    assert_eq!(named(&mut rig), ["liar"], "the naming is lost");
-}
-
-#[test]
-fn a_naming_by_two_witnesses_reaches_a_monitor_that_was_down_for_over_a_minute() {
-    let mut rig = false_bytes(&two_witnesses());
-    rig.world.kill(rig.id("m"));
-    rig.load(1000);
-    rig.wait(70_000);
-    rig.world.start(rig.id("m"));
-    rig.wait(30_000);
-    assert!(!unheard(&mut rig).contains(&"x".into()));
-    assert_eq!(named(&mut rig), ["liar"], "the naming is lost");
-}
-
-/// Each neighbour of `liar` has a thousandth of the mesh's links, as a substation of the whole grid has, and has spent
-/// its share of reports.
-fn after_flaps_in_a_large_mesh(sample: Sample) -> Rig {
-    let mut sample = sample.link("a", "hub0");
-    for hub in 1..46 {
-        sample =
-            (0..hub).fold(sample, |sample, other| sample.link(&format!("hub{other}"), &format!("hub{hub}")));
-    }
-    let mut rig = false_bytes(&sample);
-    for _ in 0..2 {
-        rig.world.kill(rig.id("liar"));
-        rig.wait(4000);
-        rig.world.start(rig.id("liar"));
-        rig.wait(2000);
-    }
-    rig
-}
-
-#[test]
-fn each_link_that_brings_false_bytes_is_shown_in_time_with_its_sender() {
-    let relays = Sample::new().stream("s", &["liar"]).link("liar", "a").link("liar", "r");
-    let sample =
-        relays.receiver("x", &["liar"]).receiver("y", &["r"]).attach("m", Role::Monitor, &["a", "liar"]);
-    let mut rig = after_flaps_in_a_large_mesh(sample);
-    while rig.world.counters(rig.id("x"))[Counter::FalsePackets] == 0 {
-        assert!(rig.world.now() < Time(60_000_000), "it never lied");
-        rig.load(20);
-    }
-    rig.load(5000);
-    let shown = rig.status("m").bad_links.into_iter().filter(|bad| bad.kind == LinkFault::FalsePackets);
-    assert_eq!(shown.map(|bad| bad.ends.join(">")).collect::<Vec<_>>(), ["liar>r", "liar>x"]);
-}
-
-#[test]
-fn two_witnesses_name_a_liar_in_time_after_their_links_flapped_in_a_large_mesh() {
-    let mut rig = after_flaps_in_a_large_mesh(two_witnesses());
-    rig.load(400);
-    let twentieth = rig.world.now();
-    let names = |(node, event): &(String, Event)| node == "m" && matches!(event, Event::Named { .. });
-    while !rig.events.iter().any(names) {
-        assert!(rig.world.now().since(twentieth).as_secs() < 60, "it is never named");
-        rig.load(200);
-    }
-    let took = rig.world.now().since(twentieth);
-    assert!(took <= Duration::from_secs(5), "the naming is late, at {took:?}");
-}
-
-#[test]
-fn a_naming_by_two_witnesses_is_stored_at_both_ends_until_a_witness_has_a_new_key() {
-    let mut rig = false_bytes(&two_witnesses());
-    rig.load(1000);
-    rig.wait(70_000);
-    let all = ["m", "x", "y"].map(|name| rig.id(name));
-    let restart = |rig: &mut Rig, nodes: &[_]| {
-        all.iter().for_each(|&node| rig.world.kill(node));
-        nodes.iter().for_each(|&node| rig.world.start(node));
-        rig.wait(5000);
-    };
-    restart(&mut rig, &all[..1]);
-    assert_eq!(named(&mut rig), ["liar"], "from the monitor's disk");
-    *rig.world.disk(all[0]) = Default::default();
-    restart(&mut rig, &all);
-    assert_eq!(named(&mut rig), ["liar"], "from the witnesses' disks");
-
-    let mut sample = two_witnesses();
-    sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().key =
-        Sample::key("next").public().to_string();
-    rig.world.prepare_key(all[1], Sample::key("next"));
-    rig.change(&sample, "operator");
-    rig.wait(5000);
-    assert_eq!(named(&mut rig), [""; 0]);
-    restart(&mut rig, &all);
-    assert_eq!(named(&mut rig), [""; 0]);
 }
 
 #[test]

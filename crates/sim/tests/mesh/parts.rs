@@ -121,10 +121,20 @@ fn anyone_names(rig: &Rig) -> bool {
     rig.events.iter().any(|(_, event)| matches!(event, Event::Named { .. }))
 }
 
+/// Its parts have no trail, and so leave no proof.
+fn assert_only_the_liar_is_accused(rig: &mut Rig) {
+    let namings = rig.events.iter().filter_map(|(node, event)| match event {
+        Event::Named { relay, .. } => Some(format!("{node} names {relay}")),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(BTreeSet::from_iter(namings)), ["x names liar", "y names liar"]);
+    assert_eq!(suspected(rig), ["liar>x", "liar>y"]);
+}
+
 #[test]
 fn errors_in_a_part_that_decodes_alone_name_its_sender() {
     let mut rig = catch_up(&["liar"], |_, shape, packets| spoil(shape, shape.t(), packets));
-    assert_eq!(named(&mut rig), ["liar"]);
+    assert_only_the_liar_is_accused(&mut rig);
 }
 
 #[test]
@@ -146,8 +156,8 @@ fn a_part_of_which_only_the_first_packets_decode_accuses_nobody() {
 #[test]
 fn errors_in_a_part_that_is_too_short_to_decode_name_their_maker() {
     let mut rig = catch_up(&["liar", "honest"], halves);
-    assert!(count(&rig, Counter::Corrected) >= 20 && !named(&mut rig).contains(&"honest".into()));
-    assert_eq!(named(&mut rig), ["liar"]);
+    assert!(count(&rig, Counter::Corrected) >= 20);
+    assert_only_the_liar_is_accused(&mut rig);
 }
 
 #[test]

@@ -1,14 +1,17 @@
 //! A relay that was named, and has a new key, answers for nothing that the old key did.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 use rankcast_lab::{
     liar,
     scenario::{Amount, Liar, LieKind},
 };
-use rankcast_protocol::{Finding, Findings, Input, Machine, MeshMessage, Note, Output, Report, machine};
-use rankcast_topology::{Role, Sample, Verified};
-use rankcast_wire::{Action, Event, Identity, Lane, LinkFault, Time, Topic, decode, encode};
+use rankcast_protocol::{Input, Machine, MeshMessage, Note, Output, machine};
+use rankcast_topology::{Role, Sample};
+use rankcast_wire::{Action, Event, Identity, Lane, LinkFault, Time, Topic, decode};
 
 use crate::rig::{Always, Rig};
 
@@ -55,13 +58,16 @@ fn false_bytes(keys: &'static [&str]) -> Rig {
     lying(keys, LieKind::FalseBytes, |_, _, lane| lane)
 }
 
-fn named(rig: &mut Rig) -> Vec<String> {
-    rig.status("m").named.into_iter().map(|named| named.relay).collect()
+/// The relays that the monitor names, and the senders on the links that it suspects.
+fn blamed(rig: &mut Rig) -> Vec<String> {
+    let status = rig.status("m");
+    let senders = status.suspected.into_iter().map(|it| it.ends[0].clone());
+    Vec::from_iter(BTreeSet::from_iter(status.named.into_iter().map(|named| named.relay).chain(senders)))
 }
 
 fn expose(rig: &mut Rig) {
     rig.load(1000);
-    assert_eq!(named(rig), ["liar"]);
+    assert_eq!(blamed(rig), ["liar"]);
 }
 
 /// Gives the liar a new key, by way of the relay `a`.
@@ -81,11 +87,16 @@ fn restart(rig: &mut Rig, name: &str) {
 fn assert_reinstated(rig: &mut Rig) {
     rig.load(3000);
     let blames = |event: &&(String, Event)| {
-        matches!(event.1, Event::Named { .. } | Event::BadLink { kind: LinkFault::FalsePackets, .. })
+        matches!(
+            event.1,
+            Event::Named { .. }
+                | Event::Suspected { .. }
+                | Event::BadLink { kind: LinkFault::FalsePackets, .. }
+        )
     };
     assert_eq!(rig.events.iter().find(blames), None);
     let status = rig.status("m");
-    assert_eq!((status.version, status.named), (2, Vec::new()));
+    assert_eq!((status.version, status.named, status.suspected), (2, Vec::new(), Vec::new()));
     assert!(status.nodes.iter().all(|node| node.unheard || node.version == Some(2)));
     assert!(status.bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets));
 }
@@ -200,13 +211,13 @@ fn errors_no_longer_enter_on_its_links() {
 }
 
 #[test]
-fn a_new_key_that_lies_is_named_again() {
+fn a_new_key_that_lies_is_blamed_again() {
     let mut rig = false_bytes(&["liar", "next"]);
     expose(&mut rig);
     rotate(&mut rig);
     rig.load(2000);
     expose(&mut rig);
-    assert!(rig.events.iter().any(|(node, event)| node == "m" && matches!(event, Event::Named { .. })));
+    assert!(rig.events.iter().any(|(node, event)| node == "m" && matches!(event, Event::Suspected { .. })));
 }
 
 #[test]
@@ -219,46 +230,5 @@ fn another_change_of_topology_reinstates_nobody() {
     assert!(!rig.events.iter().any(|(_, event)| matches!(event, Event::BadLink { .. })));
     restart(&mut rig, "m");
     rig.wait(2000);
-    assert_eq!(named(&mut rig), ["liar"]);
-}
-
-/// What the monitor makes of two receivers' reports that do not say which topology they were made under, as
-/// those of release 0.3.0 do not: who is named, and how many links carry false packets.
-fn told_by_older_receivers(rotated: bool) -> (Vec<String>, usize) {
-    let mut rig = lying(&[], LieKind::Error, |me, lane, machine| {
-        let mesh = me.mesh.clone();
-        let report = move |name| {
-            let node = mesh.node_named(name).unwrap();
-            let link = mesh.neighbours(node)[0].link;
-            let links = vec![(link, Finding { false_packets: true, ..Finding::default() })];
-            let findings = Findings { links, starved: Vec::new() };
-            let report = Report { deployment: mesh.deployment, node, number: 100, findings };
-            encode(&MeshMessage::Report(Verified::sign(report, &Sample::key(name)).signed().clone()))
-        };
-        let is_monitor = (lane, &*me.mesh.node_name(me.node)) == (Lane::Mesh, "m");
-        let tell = move |input: Input, _: &mut Output| match input {
-            Input::Link { link, up: true } if is_monitor => {
-                let told =
-                    ["x", "y"].map(|by| Input::Message { link, topic: Topic::Gossip, bytes: report(by) });
-                [input].into_iter().chain(told).collect()
-            }
-            _ => vec![input],
-        };
-        Box::new(Filtered(machine, tell))
-    });
-    ["x", "y"].into_iter().for_each(|witness| rig.world.kill(rig.id(witness)));
-    if rotated {
-        rotate(&mut rig);
-        rig.wait(2000);
-    }
-    restart(&mut rig, "m");
-    rig.wait(2000);
-    let bad_links = rig.status("m").bad_links.into_iter();
-    (named(&mut rig), bad_links.filter(|bad| bad.kind == LinkFault::FalsePackets).count())
-}
-
-#[test]
-fn reports_with_no_version_show_the_links_and_name_a_relay_only_if_no_key_can_have_changed() {
-    assert_eq!(told_by_older_receivers(false), (vec!["liar".into()], 2));
-    assert_eq!(told_by_older_receivers(true), (Vec::new(), 2));
+    assert_eq!(blamed(&mut rig), ["liar"]);
 }

@@ -54,6 +54,11 @@ pub fn named(rig: &mut Rig) -> Vec<String> {
     rig.status("m").named.into_iter().map(|named| named.relay).collect()
 }
 
+/// Each suspected link, as `sender>accuser`.
+pub fn suspected(rig: &mut Rig) -> Vec<String> {
+    rig.status("m").suspected.into_iter().map(|it| it.ends.join(">")).collect()
+}
+
 pub fn bad_links(rig: &mut Rig) -> Vec<String> {
     rig.status("m").bad_links.into_iter().map(|bad| bad.link).collect()
 }

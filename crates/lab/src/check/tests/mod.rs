@@ -98,11 +98,15 @@ fn lying(to: &str) -> Records {
 }
 
 fn name(records: &mut Records, by: &str, relay: &str, seconds: f64) {
-    records
-        .events
-        .entry(by.into())
-        .or_default()
-        .push(at(seconds, Event::Named { relay: relay.into(), proof: None }));
+    tell(records, by, seconds, Event::Named { relay: relay.into(), proof: Some("proof".into()) });
+}
+
+fn tell(records: &mut Records, by: &str, seconds: f64, event: Event) {
+    records.events.entry(by.into()).or_default().push(at(seconds, event));
+}
+
+fn suspected(ends: [&str; 2]) -> Event {
+    Event::Suspected { link: ends.join("--"), ends: ends.map(String::from) }
 }
 
 #[track_caller]
@@ -281,6 +285,48 @@ fn a_liar_must_be_named_within_five_seconds() {
     name(&mut records, "near", "a", 24.0);
     let named = &breaks(&records, &[]).named[0];
     assert_eq!((named.after_s, named.after_first_s), (4.5, 23.5));
+}
+
+#[test]
+fn a_naming_without_a_proof_must_be_a_suspicion_at_the_monitor_within_five_seconds() {
+    let unproved = || Event::Named { relay: "a".into(), proof: None };
+    for (shown, broken) in [
+        (None, &[Rule::LateSuspicion][..]),
+        (Some((24.6, suspected(["a", "near"]))), &[Rule::LateSuspicion]),
+        (Some((24.0, suspected(["a", "far"]))), &[Rule::LateSuspicion]),
+        (Some((24.0, unproved())), &[Rule::NamedUnproved, Rule::LateSuspicion]),
+        (Some((24.0, suspected(["a", "near"]))), &[]),
+    ] {
+        let mut records = lying("near");
+        tell(&mut records, "near", 1.0, unproved());
+        shown.into_iter().for_each(|(at, event)| tell(&mut records, "monitor", at, event));
+        breaks(&records, broken);
+    }
+}
+
+#[test]
+fn a_suspected_link_must_have_an_end_that_has_lied() {
+    for (ends, at, broken) in [
+        (["b", "far"], 5.0, &[Rule::HonestSuspected][..]),
+        (["b", "a"], 0.2, &[Rule::HonestSuspected]),
+        (["b", "a"], 5.0, &[]),
+    ] {
+        let mut records = lying("b");
+        tell(&mut records, "monitor", at, suspected(ends));
+        breaks(&records, broken);
+    }
+}
+
+#[test]
+fn a_relay_must_name_a_parent_that_seals_false_bytes() {
+    let mut records =
+        Records { seen: lying("b").seen, ..clean("liar = [{ relay = 'a', kind = 'false-bytes' }]") };
+    breaks(&records, &[]);
+    for line in records.seen.get_mut("a").unwrap() {
+        let Seen::Lie { lie, .. } = &mut line.what else { continue };
+        lie.onward = vec!["a--b".into(), "b--far".into()];
+    }
+    breaks(&records, &[Rule::LateNaming]);
 }
 
 #[test]
