@@ -70,6 +70,8 @@ pub struct Trailer {
     pub withholds: bool,
     /// In gossip, that a keeper has lost a disk which it had in this era. It may have carried out the order for that.
     pub saw_loss: bool,
+    /// In gossip, the number below which the keeper holds no batch.
+    pub floor: Seq,
 }
 
 /// What a source knows of the epochs that a keeper may have forgotten.
@@ -110,7 +112,7 @@ pub struct Serial {
 }
 
 /// The most stamps in [`Ages`].
-pub const MAX_STAMPS: usize = 24;
+pub const MAX_STAMPS: usize = 32;
 
 /// How long ago, at least, the unexpired batches were acknowledged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -192,6 +194,8 @@ pub struct Mark {
     pub sent: Position,
     pub commit: Option<Position>,
     pub oldest: Seq,
+    /// The retention time has passed for all below this number.
+    pub due: Seq,
 }
 
 /// What a keeper tells sources.

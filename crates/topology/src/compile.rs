@@ -91,6 +91,13 @@ impl Draft {
         let spares =
             streams.entries(&self.streams, |id| StreamId(id as u8), |it| nodes.node_ids(&it.spares))?;
         topology.extensions.spares = spares.into_iter().filter(|(_, spares)| !spares.is_empty()).collect();
+        let keeping = streams.entries(
+            &self.streams,
+            |id| StreamId(id as u8),
+            |stream| Ok(crate::Keeping { seconds: stream.keep_s, megabytes: stream.keep_mb }),
+        )?;
+        topology.extensions.keeping =
+            keeping.into_iter().filter(|(_, it)| it.matters_in(topology.format)).collect();
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });
         if let Some(previous) = previous {

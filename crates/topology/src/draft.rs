@@ -34,7 +34,7 @@ pub struct Draft {
     /// Whether plans avoid named relays.
     #[serde(default = "defaults::quarantine")]
     pub quarantine: bool,
-    /// Seconds from a batch's acknowledgement to its expiry.
+    /// Seconds for which a batch is sure to be kept after its acknowledgement.
     #[serde(default = "defaults::retention_s")]
     pub retention_s: u32,
     /// The form of statements: that of the version before, or the newest for a first version.
@@ -67,6 +67,10 @@ pub struct Stream {
     pub batch_bytes: u32,
     #[serde(default)]
     pub era: u16,
+    /// Seconds for which keepers hold a batch where they have room. Up to `retention_s` it changes nothing.
+    pub keep_s: Option<u32>,
+    /// The size of a keeper's log beyond which it holds batches only for `retention_s`.
+    pub keep_mb: Option<u32>,
     pub order: Option<Order>,
 }
 
@@ -213,6 +217,8 @@ impl Stream {
             rate,
             batch_bytes: defaults::batch_bytes(),
             era: 0,
+            keep_s: None,
+            keep_mb: None,
             order: None,
             spares: Vec::new(),
         }
@@ -255,7 +261,7 @@ impl Link {
     }
 }
 
-mod defaults {
+pub(crate) mod defaults {
     use crate::PlanKind;
 
     pub fn t() -> u8 {

@@ -43,6 +43,9 @@ impl Format {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Extensions {
+    /// The streams that give `keep_s` or `keep_mb`.
+    pub keeping: BTreeMap<StreamId, crate::Keeping>,
+
     /// The streams whose present eras `log restart` ordered, each with that order.
     pub orders: BTreeMap<StreamId, Founding>,
     /// The streams that have spare keepers, each with those.
@@ -195,7 +198,11 @@ mod tests {
     #[test]
     fn the_first_format_adds_no_byte_and_an_unknown_one_is_refused() {
         let new = Topology::clone(&Sample::new().stream("s", &["r"]).mesh());
-        let [one, four] = [Format::One, Format::Four].map(|format| Topology { format, ..new.clone() });
+        let [one, four] = [Format::One, Format::Four].map(|format| Topology {
+            format,
+            extensions: Extensions::default(),
+            ..new.clone()
+        });
         let bytes = postcard::to_stdvec(&one).unwrap();
         let ending_in = |end: &[u8]| read(&[&bytes, end].concat());
         assert_eq!([ending_in(&[]), ending_in(&[4]), ending_in(&[6])], [Some(one), Some(four), None]);
@@ -204,6 +211,7 @@ mod tests {
     #[test]
     fn a_topology_that_is_cut_within_its_additions_is_refused() {
         let mut topology = Topology::clone(&Sample::new().stream("s", &["r"]).mesh());
+        topology.extensions = Extensions::default();
         topology.additions.stores.insert(NodeId(1), 70_000);
         for format in [Format::Four, Format::Five] {
             topology.format = format;

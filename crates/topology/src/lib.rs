@@ -8,6 +8,7 @@ mod format;
 mod founding;
 mod handover;
 mod ids;
+mod keeping;
 mod keys;
 mod lineage;
 mod model;
@@ -26,10 +27,11 @@ pub use format::{Additions, Extensions, Format, Past, StreamsPast};
 pub use founding::Founding;
 pub use handover::all_operators;
 pub use ids::{DeploymentId, LinkId, NodeId, StreamId};
+pub use keeping::{Keeping, STORED_BATCH_BYTES, usable_room};
 pub use keys::{Hash, PublicKey, SecretKey, Signature};
 pub use model::{
     Code, End, Link, MAX_BATCH_BYTES, MAX_PUBLISHERS, Mesh, Neighbour, Node, PlanKind, Role, SEAL_BYTES,
-    STORED_BATCH_BYTES, Stream, Topology,
+    Stream, Topology,
 };
 pub use rewiring::{KnownLinks, Wiring};
 #[cfg(feature = "sample")]

@@ -70,7 +70,9 @@ impl Sample {
             self = self.attach(keeper, Role::Keeper, &neighbours);
             neighbours.push(keeper);
         }
-        self.draft.streams.push(draft::Stream::new(name, vec![name.into()], keepers, 100));
+        let stream = draft::Stream::new(name, vec![name.into()], keepers, 100);
+        // Batches that were kept for longer would hide slow repair from tests.
+        self.draft.streams.push(draft::Stream { keep_s: Some(0), ..stream });
         self
     }
 

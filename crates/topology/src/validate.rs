@@ -77,6 +77,7 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
         members(topology, id, stream, &adjacent)?;
         let before = previous.and_then(|previous| previous.streams.get(&id));
         seats(topology, id, stream, before)?;
+        topology.check_keeping(id, stream).map_err(|cause| (Place::Stream(id), cause))?;
         near_keepers(topology, Place::Stream(id), stream)?;
         reach(topology, id, stream, &adjacent)?;
     }

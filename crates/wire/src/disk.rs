@@ -40,6 +40,10 @@ pub enum Op {
     Truncate { file: String, len: u64 },
     /// Removes a file. A read of it that has not been answered may fail.
     Remove { file: String },
+    /// Atomically and durably gives a file another name, which needs no room.
+    Rename { file: String, to: String },
+    /// Asks how much more the disk would take.
+    Room,
 }
 
 /// The result of a [`Request`]. An error is the system's own message.
@@ -56,6 +60,8 @@ pub enum Outcome {
     Listed(Vec<(String, u64)>),
     /// The bytes, which end early where the file does.
     Read(Bytes),
+    /// The free bytes.
+    Room(u64),
     /// Any other operation succeeded.
     Changed,
 }

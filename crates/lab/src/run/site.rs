@@ -117,7 +117,10 @@ impl Site {
     }
 
     fn need(&self, scenario: &Scenario) -> f64 {
-        self.written(scenario, scenario.duration.min(f64::from(scenario.retention) + LINGER))
+        self.written(
+            scenario,
+            scenario.duration.min(f64::from(scenario.retention.max(scenario.keep)) + LINGER),
+        )
     }
 
     fn check_room(&self, scenario: &Scenario) -> Result<()> {

@@ -67,6 +67,10 @@ pub struct Flags {
     /// How long after its acknowledgement a batch expires [default: 45]
     #[arg(long, value_name = "SECONDS")]
     retention: Option<u32>,
+    /// How long keepers hold it if they have room. Deployments have 600 [default: the retention time]
+    // Off by default, as it would hide slow repair. See journal/keeping.md.
+    #[arg(long, value_name = "SECONDS")]
+    keep: Option<u32>,
     /// Relays that add errors, placed near the sources [default: 0]
     #[arg(long, value_name = "N")]
     liars: Option<usize>,
@@ -126,6 +130,7 @@ impl Flags {
         file.plan = self.plan.as_ref().map(plan).or(file.plan);
         file.duration = self.duration.or(file.duration);
         file.t = self.t.or(file.t);
+        file.keep = self.keep.or(file.keep);
         file.retention = self.retention.or(file.retention);
         file.quarantine = if self.no_quarantine { Some(false) } else { file.quarantine };
         file.chaos |= self.chaos;

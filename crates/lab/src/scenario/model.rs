@@ -24,6 +24,10 @@ pub struct Scenario {
     pub quarantine: bool,
     /// How long after its acknowledgement a batch expires.
     pub retention: u32,
+    /// Every stream's `keep_s`. With 0, batches are kept for the retention time alone.
+    pub keep: u32,
+    /// Every stream's `keep_mb`, if not the default.
+    pub keep_mb: Option<u32>,
     /// Whether links' conditions describe a real network, so that the lab need not impose them.
     pub real_links: bool,
     /// Every node.

@@ -132,6 +132,8 @@ fn settings(file: &File, seed: u64) -> Result<Scenario, Mistake> {
         plan: file.plan.unwrap_or(defaults.plan),
         quarantine: file.quarantine.unwrap_or(defaults.quarantine),
         retention: file.retention.unwrap_or(defaults.retention_s),
+        keep: file.keep.unwrap_or(0),
+        keep_mb: file.keep_mb,
         real_links: file.real_links,
         nodes: Vec::new(),
         links: Vec::new(),

@@ -352,7 +352,7 @@ impl Replica {
         (self.merge, self.whole) = (None, true);
         self.holders.join(&group.roster());
         // What had expired has lingered at its peers. Keepers refilled in turn would pass it round for ever.
-        self.lingering.push_front((out.now, self.oldest));
+        self.retention.forget_soon(self.oldest, out.now);
     }
 
     /// Tells operators what a long merge is waiting for.

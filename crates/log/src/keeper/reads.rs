@@ -18,7 +18,7 @@ use crate::{
     epoch::Position,
     group::Group,
     pieces,
-    store::{Place, token},
+    store::{Place, Span, token},
 };
 
 /// Reads are kept few and small, since each holds its bytes in memory.
@@ -32,6 +32,8 @@ const COPYING_READS: usize = 2;
 pub enum Reader {
     /// The caller of `Keeper::read`, by its ticket.
     Repair(u64),
+    /// The same, for these numbers in a span of the archive.
+    Archive(u64, Range<Seq>, Span),
     /// See [`Replica::vet`].
     Vetting,
     /// See [`Replica::give_up_damage`].
@@ -104,8 +106,11 @@ impl Replica {
     /// Starts reading committed flights. Returns whether there are any.
     pub fn serve(&mut self, ticket: u64, seqs: Range<Seq>, out: &mut Outbox) -> bool {
         let index = self.store.index();
-        if seqs.is_empty() || seqs.start < index.base().next {
+        if seqs.is_empty() {
             return false;
+        } else if seqs.start < index.base().next {
+            let Some((op, span)) = self.store.archived(seqs.start) else { return false };
+            return self.reads.start(Reader::Archive(ticket, seqs, span), (op, Vec::new()), out);
         }
         let last = (index.before(seqs.end - 1) + 1).min(self.commit);
         let mut slots = index.after(index.before(seqs.start));
@@ -116,9 +121,12 @@ impl Replica {
 
     pub fn finish_read(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
         let (reader, places) = self.reads.finish(done.token, out)?;
-        let sound = self.check(&places, done.result, !matches!(reader, Reader::Vetting), group, out);
+        let sound = match &reader {
+            Reader::Archive(_, seqs, span) => self.check_archived(seqs, span, done.result, group, out),
+            _ => self.check(&places, done.result, !matches!(reader, Reader::Vetting), group, out),
+        };
         match reader {
-            Reader::Repair(ticket) => {
+            Reader::Repair(ticket) | Reader::Archive(ticket, ..) => {
                 Some(Served { ticket, flights: flights(sound, &mut self.vetting, group, out) })
             }
             Reader::Vetting => {
@@ -144,6 +152,36 @@ impl Replica {
                 None
             }
         }
+    }
+
+    /// The flights of an archived span that hold any of `seqs`, unless it is damaged. Nothing mends the archive.
+    fn check_archived(
+        &mut self,
+        seqs: &Range<Seq>,
+        span: &Span,
+        result: Result<Outcome, String>,
+        group: &mut Group,
+        out: &mut Outbox,
+    ) -> Vec<Stored> {
+        let frames = match result {
+            Ok(Outcome::Read(bytes)) => span.pick(bytes).ok_or("a checksum fails".into()),
+            other => Err(other.err().unwrap_or_default()),
+        };
+        // Its segment may have gone while it was being read.
+        let is_held = self.store.archived(seqs.start).is_some();
+        self.probe.note(frames.is_ok() || !is_held);
+        if let (Err(cause), true) = (&frames, is_held) {
+            let detail = format!(
+                "stored flights are unreadable ({cause}), and will come from other keepers. Check the disk"
+            );
+            group.alarm("disk_damaged", detail, out);
+        }
+        let asked = |frame: Bytes| {
+            let (entry, payloads) = Entry::open(&frame)?;
+            let step = entry.step()?;
+            step.numbered().any(|(seq, _)| seqs.contains(&seq)).then_some(Stored { entry, frame, payloads })
+        };
+        frames.into_iter().flatten().filter_map(asked).collect()
     }
 
     /// The entries up to the first damaged one. Damaged ones are noted, to be mended or given up, if anybody `needs` them.

@@ -1,7 +1,7 @@
 //! A keeper that has read its disk: how it answers sources, and what it writes and tells.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -12,7 +12,8 @@ use rankcast_topology::NodeId;
 use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, decode, disk};
 
 use super::{
-    Served, catch_up::CatchUp, doubt::LEASE, merge::Merge, probe::Probe, reads::Reads, revoked::Vetting,
+    Served, catch_up::CatchUp, doubt::LEASE, expiry::Retention, merge::Merge, probe::Probe, reads::Reads,
+    revoked::Vetting,
 };
 use crate::{
     entry::{Body, Entry},
@@ -100,10 +101,7 @@ pub struct Replica {
     probed: bool,
     /// When the fence's holder was last heard.
     holder_heard: Time,
-    /// `oldest` at recent beats, and when what is below it goes.
-    pub lingering: VecDeque<(Time, Seq)>,
-    /// The rank of its bequest at the last beat.
-    pub aged: Option<(Epoch, Time)>,
+    pub retention: Retention,
     pub vetting: Vetting,
 }
 
@@ -115,6 +113,7 @@ impl Replica {
             (holders.era, holders.keepers) = (loaded.state.era, incarnations.keys().copied().collect());
         }
         let commit = if loaded.index.holds(commit) { commit.index } else { 0 };
+        let retention = Retention::new(oldest, loaded.index.base().next, now);
         let mut catch_up = CatchUp::default();
         loaded.missing.iter().for_each(|&at| catch_up.note_damage(at, now));
         Self {
@@ -151,9 +150,7 @@ impl Replica {
             hurried: false,
             probed: false,
             holder_heard: now,
-            // A keeper that keeps restarting would otherwise never see the end of a wait.
-            lingering: [(now, oldest)].into(),
-            aged: None,
+            retention,
             vetting: Vetting::default(),
         }
     }
@@ -211,6 +208,7 @@ impl Replica {
                     None if self.may_follow(from, &state, group) => group.roster(),
                     None => Roster::default(),
                 };
+                self.retention.floors.extend(trailer.as_ref().map(|trailer| (from, trailer.floor)));
                 let first_known = trailer.as_ref().and_then(|trailer| trailer.first_known);
                 let unmoved = trailer.as_ref().map(|trailer| trailer.unmoved.clone()).unwrap_or_default();
                 let saw_loss = trailer.as_ref().is_some_and(|trailer| trailer.saw_loss);
@@ -313,7 +311,7 @@ impl Replica {
         group: &Group,
         out: &mut Outbox,
     ) {
-        let Mark { epoch, beat, sent, commit, oldest } = mark;
+        let Mark { epoch, beat, sent, commit, oldest, due } = mark;
         if !self.obey(source, epoch, group, out.now) {
             return self.report(source, false, group, out);
         }
@@ -329,6 +327,7 @@ impl Replica {
         }
         (self.report_due, self.leased) = (true, out.now + LEASE);
         self.oldest = self.oldest.max(oldest);
+        self.retention.due = self.retention.due.max(due);
         self.marked = self.marked.max((commit.unwrap_or_default(), history));
         self.learn_commit(self.marked);
     }
@@ -370,8 +369,8 @@ impl Replica {
             self.probe.finish(done);
             return None;
         }
-        if done.token == token::TALLY {
-            // Without it, a restart only sets the count back.
+        if matches!(done.token, token::TALLY | token::ROOM | token::REINDEX) {
+            self.store.finish(done, self.oldest, out);
             return None;
         }
         if done.token == token::REMOVE {
@@ -507,6 +506,7 @@ impl Replica {
             first_known,
             unmoved,
             cannot_serve,
+            floor: self.retention.floor,
             saw_loss: self.lost_in == Some(state.era),
             ..group.trailer(state.commit_history, &[group.me, to], out.now)
         };

@@ -1,13 +1,18 @@
 //! A keeper's log on disk. Records gather while one group is being synced, and go out as the next.
 
+mod archive;
 mod index;
 mod load;
+mod reclaim;
+mod reindex;
 mod seal;
 mod segment;
 mod tally;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use archive::Archive;
+pub use archive::Span;
 use bytes::Bytes;
 use index::Slot;
 pub use index::{Index, Place};
@@ -16,10 +21,11 @@ use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
     disk::{BLOCK_BYTES, Op},
 };
+use reindex::Reindex;
 use seal::{Seal, Sealer};
 use segment::Checkpoint;
 pub use segment::Label;
-use tally::Tally;
+pub use tally::Tally;
 
 use crate::{
     entry::{Record, frame, frame_start},
@@ -37,7 +43,9 @@ pub mod token {
     pub const SWEEP: u64 = 4;
     pub const PROBE: u64 = 5;
     pub const TALLY: u64 = 6;
-    pub const FIRST_READ: u64 = 7;
+    pub const ROOM: u64 = 7;
+    pub const REINDEX: u64 = 8;
+    pub const FIRST_READ: u64 = 9;
 }
 
 /// The most that may wait for the disk.
@@ -46,6 +54,8 @@ const MAX_BACKLOG: u64 = 64 << 20;
 const TIDY_GAP: Duration = Duration::from_secs(5);
 /// How long to wait after a failed write.
 const RETRY_GAP: Duration = Duration::from_secs(1);
+/// The same, if the archive has made way, as it must where the disk has a quota that its free room does not show.
+const QUICK_RETRY_GAP: Duration = Duration::from_millis(50);
 
 /// About 5 s: longer than a busy disk's stalls, and publishers would long have been turned away if commits needed it.
 pub const HUNG_BEATS: u32 = 50;
@@ -102,6 +112,18 @@ pub struct Store {
     index: Index,
     /// Each segment, and the length of its checkpoint, or 0 if a start does not read that.
     segments: BTreeMap<u64, u64>,
+    /// Each segment's length.
+    lengths: BTreeMap<u64, u64>,
+    /// A start needs no segment below this one.
+    needs: u64,
+    archive: Archive,
+    /// Present until all that the archive held before the start has been found.
+    reindex: Option<Reindex>,
+    /// See [`Store::room`].
+    room: Option<u64>,
+    /// The bytes of segments that may be removed now.
+    credit: i64,
+    beats: u64,
     /// The segment of the last entry that this run has expired.
     expired_in: u64,
     /// None at the start, and after a failed write.
@@ -129,14 +151,21 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(label: Label, mut loaded: Loaded) -> Self {
+    pub fn new(label: Label, loaded: Loaded) -> Self {
         Self {
-            tally: Tally::load(label, loaded.files, loaded.bequest.as_mut()),
+            tally: loaded.tally,
             label,
             synced_entries: loaded.index.tip().index,
             index: loaded.index,
             segments: loaded.segments,
-            expired_in: 0,
+            lengths: loaded.lengths,
+            needs: loaded.needs,
+            archive: loaded.archive,
+            reindex: loaded.reindex,
+            room: None,
+            credit: 0,
+            beats: 0,
+            expired_in: loaded.expired_in,
             active: None,
             waiting: Vec::new(),
             waiting_bytes: 0,
@@ -264,14 +293,8 @@ impl Store {
         if self.push(frame(&(Record::Reset(base.clone()), base.annex()))).is_some() {
             self.cut(0);
             self.index = Index::new(base);
+            self.forget_archive();
         }
-    }
-
-    /// Forgets the entries up to `index`. Their segments go after the next checkpoint.
-    pub fn expire(&mut self, index: u64) {
-        let last = self.index.after(index.saturating_sub(1)).next().filter(|(at, _)| at.index == index);
-        self.expired_in = last.map_or(self.expired_in, |(_, slot)| slot.place.segment);
-        self.index.expire(index);
     }
 
     /// See [`Index::sum_towards`].
@@ -322,8 +345,7 @@ impl Store {
     }
 
     fn is_spent(&self, active: &Active, now: Time) -> bool {
-        let first_needed = self.index.after(0).next().map_or(active.number, |(_, slot)| slot.place.segment);
-        let untidy = self.segments.first_key_value().is_some_and(|(&first, _)| first < first_needed);
+        let untidy = self.is_untidy(active.needs, active.number);
         let tidies = untidy && (active.len >= active.limit / 2 || now.since(active.began) >= TIDY_GAP);
         active.len >= active.limit || tidies
     }
@@ -359,18 +381,6 @@ impl Store {
         self.push(frame);
     }
 
-    /// Frees what failed writes have left, and what has expired below segment `needs`.
-    fn make_room(&mut self, needs: u64, out: &mut Outbox) {
-        self.remove(|segment, last| segment > last, out);
-        // A full disk has no room for the checkpoint that lets expired segments go. Until that is synced,
-        // a start needs their checkpoints, so only their entries make way.
-        let expired = self.segments.range(..needs.min(self.synced_end.0).min(self.expired_in));
-        let expired = expired.map(|(&segment, &len)| (segment, len));
-        for (segment, len) in expired.chain([self.synced_end]).filter(|&(_, len)| len > 0) {
-            out.disk(token::REMOVE, Op::Truncate { file: self.label.file(segment), len });
-        }
-    }
-
     fn write(&mut self, state: State, out: &mut Outbox) {
         let sealed_at = self.active.as_ref().map_or(0, |active| active.len);
         self.end_group(state.clone());
@@ -378,7 +388,8 @@ impl Store {
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });
         out.disk(token::SYNC, Op::Sync { file });
-        self.waiting_bytes = 0;
+        self.lengths.insert(number, len);
+        self.credit += 2 * std::mem::take(&mut self.waiting_bytes) as i64;
         self.writing = Some(Writing {
             entries: state.tip.index,
             state,
@@ -409,14 +420,6 @@ impl Store {
         self.push_bytes(padding);
     }
 
-    /// Removes the segments that `unwanted` picks, given each and the last that was synced.
-    fn remove(&mut self, unwanted: impl Fn(u64, u64) -> bool, out: &mut Outbox) {
-        let last = self.synced_end.0;
-        for (segment, _) in self.segments.extract_if(.., |&segment, _| unwanted(segment, last)) {
-            out.disk(token::REMOVE, Op::Remove { file: self.label.file(segment) });
-        }
-    }
-
     /// Takes the result of an append or a sync. Returns how the group ended, once it has.
     pub fn written(
         &mut self,
@@ -433,7 +436,10 @@ impl Store {
             self.cut(self.synced_entries);
             self.waiting.clear();
             (self.active, self.waiting_bytes, self.listed) = (None, 0, self.listed.min(self.synced_listed));
-            self.retry = Some(out.now + RETRY_GAP);
+            let makes_way = self.segments.keys().next().is_some_and(|&first| first < self.needs);
+            self.retry = Some(out.now + if makes_way { QUICK_RETRY_GAP } else { RETRY_GAP });
+            self.forget_archive();
+            self.remove_unneeded(0, out);
             return Some(Err(error));
         }
         (self.synced, self.synced_end, self.synced_entries, self.retry) = (Some(state), end, entries, None);
@@ -442,7 +448,8 @@ impl Store {
         if self.active.as_ref().is_some_and(|active| active.number == end.0) {
             self.synced_listed = u64::MAX;
         }
-        self.remove(|segment, _| segment < needs, out);
+        self.needs = needs;
+        self.remove_unneeded(0, out);
         Some(Ok(()))
     }
 }

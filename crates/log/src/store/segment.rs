@@ -49,6 +49,11 @@ impl Label {
         format!("{}{}-", Self::PREFIX, self.stream.0)
     }
 
+    /// How the name of the stream's [tally](super::Tally) starts.
+    pub fn tally_prefix(&self) -> String {
+        format!("aged-{}-", self.stream.0)
+    }
+
     /// A segment's file name.
     pub fn file(&self, segment: u64) -> String {
         format!("{}{segment:012}", self.prefix())

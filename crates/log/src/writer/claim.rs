@@ -305,7 +305,7 @@ impl Writer {
         {
             self.expiry.resume(ages, next, out.now);
             // It may not live to its next beat.
-            self.expiry.advance(self.group.mesh.retention, out.now);
+            self.expiry.advance(&self.group, out.now);
             let charged = ledger.voids.last().map_or(charged, |void| void.end.max(charged));
             self.admission.resume(owed, ledger.next.saturating_sub(charged), out.now);
         }

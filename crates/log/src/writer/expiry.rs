@@ -1,4 +1,4 @@
-//! When batches expire. Time is kept on the log's clock, which each writer runs on from where the
+//! When batches are due, after the retention time, and when they expire, after `keep_s`. Time is kept on the log's clock, which each writer runs on from where the
 //! keepers last heard it. It stands still between writers and while most keepers are out of reach, and so
 //! never gains on real time.
 
@@ -10,7 +10,7 @@ use std::{
 use rankcast_wire::{Seq, Time, earliest};
 
 use crate::{
-    group::{BEAT, SILENCE},
+    group::{BEAT, Group, SILENCE},
     message::{Ages, MAX_STAMPS},
 };
 
@@ -18,6 +18,9 @@ use crate::{
 const GRAIN: Duration = Duration::from_millis(100);
 /// It hands them on rounded up to the retention time over this, so that they fit in every mark.
 const HANDED_GRAINS: u32 = 16;
+/// The same two for batches that are due, as parts of `keep_s`.
+const KEPT_GRAINS: u32 = 1024;
+const HANDED_KEPT_GRAINS: u32 = 8;
 /// How long a batch is owed after an acknowledgement. That is six sevenths of the shortest retention time.
 const OWED: Duration = Duration::from_secs(30);
 
@@ -33,15 +36,31 @@ impl Stamps {
             self.0.push_back((by, next));
         }
     }
+
+    /// Takes out those up to a time.
+    fn take_until(&mut self, until: Option<Time>) -> impl Iterator<Item = (Time, Seq)> {
+        self.0.drain(..self.0.iter().take_while(|&&(time, _)| Some(time) <= until).count())
+    }
+
+    /// Of those up to a time, keeps only the last in each grain.
+    fn thin_until(&mut self, until: Option<Time>, grain: Duration) {
+        let grain_of = |time: Time| time.0 / grain.as_micros().max(1) as u64;
+        let old = Vec::from_iter(self.take_until(until));
+        let last_ones = old.chunk_by(|a, b| grain_of(a.0) == grain_of(b.0)).filter_map(<[_]>::last);
+        last_ones.rev().for_each(|&stamp| self.0.push_front(stamp));
+    }
 }
 
-/// The expiry mark, and what will move it.
+/// The two marks, and what will move them.
 #[derive(Default)]
 pub struct Expiry {
     oldest: Seq,
-    /// Where the mark would be, but for `holds`.
     due: Seq,
-    /// Until each time, nothing expires from its number on.
+    /// Where `due` would be, but for `holds`.
+    aged: Seq,
+    /// Where `oldest` would be, but for `due`.
+    kept_out: Seq,
+    /// Until each time, nothing is due from its number on.
     holds: BTreeMap<Time, Seq>,
     /// The numbers at which the mark will wait. See [`Expiry::pause_at`].
     pauses: BTreeSet<Seq>,
@@ -51,7 +70,10 @@ pub struct Expiry {
     stops: Option<Time>,
     /// When it stops, unless a majority of the keepers is heard again. Without one, a batch may be out of reach.
     lapses: Option<Time>,
+    /// Of the batches within the retention time, and of the older ones.
     own: Stamps,
+    kept: Stamps,
+    /// Of both, for later writers.
     handed: Stamps,
 }
 
@@ -59,6 +81,16 @@ impl Expiry {
     /// Everything below this number has expired.
     pub fn oldest(&self) -> Seq {
         self.oldest.max(1)
+    }
+
+    /// The retention time has passed for everything below this number.
+    pub fn due(&self) -> Seq {
+        self.due.max(self.oldest())
+    }
+
+    /// `oldest` and `due`.
+    pub fn marks(&self) -> (Seq, Seq) {
+        (self.oldest(), self.due())
     }
 
     fn clock(&self, now: Time) -> Time {
@@ -72,7 +104,7 @@ impl Expiry {
 
     /// Forgets a mark that has run on while another was the writer, and held batches for retries.
     pub fn forget_mark(&mut self) {
-        (self.oldest, self.due) = (0, 0);
+        (self.oldest, self.due, self.aged, self.kept_out) = (0, 0, 0, 0);
     }
 
     /// Takes an earlier writer's mark.
@@ -83,7 +115,7 @@ impl Expiry {
     /// Goes on from an earlier writer's ages, in a log that ends before `next`.
     pub fn resume(&mut self, ages: Ages, next: Seq, now: Time) {
         let stamps: VecDeque<_> = ages.stamps.into_iter().map(|(by, seq)| (by, seq.min(next))).collect();
-        (self.own, self.handed) = (Stamps(stamps.clone()), Stamps(stamps));
+        (self.own, self.kept, self.handed) = (Stamps(stamps.clone()), Stamps::default(), Stamps(stamps));
         (self.set, self.stops, self.holds) = ((ages.clock, now), Some(now + BEAT), BTreeMap::new());
     }
 
@@ -96,7 +128,7 @@ impl Expiry {
     pub fn acknowledge(&mut self, next: Seq, retention: Duration, now: Time) {
         let clock = self.clock(now);
         (self.set, self.stops) = ((clock, now), None);
-        if next > self.oldest() {
+        if next > self.due() {
             self.own.add(clock, GRAIN, next);
             // The last answers may die with this process, and their publishers need time to ask again.
             self.handed.add(clock + SILENCE, retention / HANDED_GRAINS, next);
@@ -107,7 +139,7 @@ impl Expiry {
     /// Notes that a batch is acknowledged again, maybe with no number. Its publisher may have seen no other answer.
     /// Once its own time is up it is held no further, so repeats cannot put expiry off for ever.
     pub fn repeat(&mut self, seq: Option<Seq>, retention: Duration, now: Time) {
-        let (first, owed) = (self.due.max(self.oldest()), OWED.min(retention * 6 / 7));
+        let (first, owed) = (self.aged.max(self.due()), OWED.min(retention * 6 / 7));
         let until = self.clock(now) + owed;
         if seq.is_none_or(|seq| seq >= first) {
             self.hold(seq.unwrap_or(first), until);
@@ -136,14 +168,21 @@ impl Expiry {
         }
     }
 
-    /// Moves the mark.
-    pub fn advance(&mut self, retention: Duration, now: Time) {
-        let clock = self.clock(now);
-        while let Some((_, next)) = self.own.0.pop_front_if(|(time, _)| *time + retention <= clock) {
-            self.due = self.due.max(next);
+    /// Moves the marks.
+    pub fn advance(&mut self, group: &Group, now: Time) {
+        let (clock, retention, keep) = (self.clock(now), group.mesh.retention, group.mesh.keep(group.id));
+        let ago = |span: Duration| clock.0.checked_sub(span.as_micros() as u64).map(Time);
+        for (time, next) in self.own.take_until(ago(retention)) {
+            self.aged = self.aged.max(next);
+            self.kept.add(time, GRAIN.max(keep / KEPT_GRAINS), next);
         }
+        self.kept_out = self.kept.take_until(ago(keep)).fold(self.kept_out, |out, (_, next)| out.max(next));
         self.holds.retain(|&until, _| until > clock);
-        self.inherit(self.holds.values().chain(&self.pauses).copied().fold(self.due, Seq::min));
+        self.due = self.due.max(self.holds.values().chain(&self.pauses).copied().fold(self.aged, Seq::min));
+        self.inherit(if keep > retention { self.due.min(self.kept_out) } else { self.due });
+        if keep > retention {
+            self.handed.thin_until(ago(retention), keep / HANDED_KEPT_GRAINS);
+        }
         if self.pauses.contains(&self.oldest) {
             // The withheld flights may have gone a grain late, and subscribers have that much more to make up.
             let until = clock + OWED + retention / HANDED_GRAINS;

@@ -133,7 +133,7 @@ impl Intake {
         out.reply(Reply { ticket: queued.ticket, answer: queued.ask.refusal(reason) });
     }
 
-    /// Takes up the next request in `epoch`. Batches below `oldest` have expired.
+    /// Takes up the next request in `epoch`. Batches below `oldest` are past the retention time.
     pub fn take(
         &mut self,
         register: &mut Register,

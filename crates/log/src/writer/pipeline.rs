@@ -222,7 +222,14 @@ impl Pipeline {
     }
 
     /// Sends each keeper a mark: as a message, which is sure to be answered, unless it may `hurry`.
-    pub fn mark(&mut self, oldest: Seq, bequest: &Bequest, hurry: bool, group: &Group, out: &mut Outbox) {
+    pub fn mark(
+        &mut self,
+        (oldest, due): (Seq, Seq),
+        bequest: &Bequest,
+        hurry: bool,
+        group: &Group,
+        out: &mut Outbox,
+    ) {
         let mut followers = std::mem::take(&mut self.followers);
         followers.retain(|keeper, _| group.stream.keepers.contains(keeper));
         self.marks_due = None;
@@ -233,7 +240,7 @@ impl Pipeline {
             let trailer = group.trailer(self.history_at(index).unwrap_or_default(), &[keeper], out.now);
             let sent = self.position(follower.landed(out.now));
             let mark = Message::Mark(
-                Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest },
+                Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest, due },
                 bequest.clone(),
             );
             if hurry && follower.takes_hurried_marks() {
@@ -277,7 +284,7 @@ impl Pipeline {
     pub fn advance(
         &mut self,
         roll: &Roll,
-        oldest: Seq,
+        expired: (Seq, Seq),
         bequest: &Bequest,
         group: &Group,
         out: &mut Outbox,
@@ -302,7 +309,7 @@ impl Pipeline {
         self.confirmed = self.confirmed.max(roll.majority(group, out.now, |_, report| echoed(report)));
         if stored > self.stored {
             self.stored = stored;
-            self.mark(oldest, bequest, true, group, out);
+            self.mark(expired, bequest, true, group, out);
         }
         let mut flights = Vec::new();
         // After a long pause, a successor may be about to expire what these reports vouch for.

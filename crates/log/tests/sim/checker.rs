@@ -76,6 +76,9 @@ pub struct Survivor {
     keeper: Keeper,
     disk: MemoryDisk,
     pub bytes_read: u64,
+    /// How many reads it has made, and how many before it could run.
+    pub reads: u64,
+    pub loaded_after: u64,
 }
 
 impl Survivor {
@@ -83,8 +86,19 @@ impl Survivor {
         let mut disk = world.hosts[host].disk.clone();
         disk.crash(|| 0);
         disk.failing_syncs = None;
-        let mut survivor = Self { keeper: Keeper::new(&world.identity(host), STREAM), disk, bytes_read: 0 };
+        let mut survivor = Self {
+            keeper: Keeper::new(&world.identity(host), STREAM),
+            disk,
+            bytes_read: 0,
+            reads: 0,
+            loaded_after: 0,
+        };
         survivor.drive(Keeper::tick);
+        survivor.loaded_after = survivor.reads;
+        if world.mesh.keep(STREAM) > world.mesh.retention {
+            // Its first beat has it look for its archive.
+            survivor.drive(Keeper::tick);
+        }
         survivor
     }
 
@@ -95,6 +109,7 @@ impl Survivor {
             if let Action::Disk(request) = out.actions.remove(0) {
                 let done = self.disk.apply(request);
                 if let Ok(Outcome::Read(bytes)) = &done.result {
+                    self.reads += 1;
                     self.bytes_read += bytes.len() as u64;
                 }
                 flights.extend(self.keeper.disk(done, out).into_iter().flat_map(|read| read.flights));

@@ -1,12 +1,14 @@
-//! What a keeper holds in memory. See "Known bugs" in `docs/testing.md`.
+//! What a keeper holds in memory.
 
 use std::time::Duration;
 
+use rankcast_topology::Sample;
 use rankcast_wire::api::{Publish, Request};
 
 use crate::{
+    archiving::keeping,
     publisher::publish,
-    world::{KEEPER, RETENTION, SOURCE, STREAM, World, ms},
+    world::{KEEPER, RETENTION, SOURCE, STREAM, ms},
 };
 
 /// What `docs/promises.md` allows a node.
@@ -16,9 +18,9 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// Long enough for the usual retention time, and the receipts that a source remembers, to fill.
 const SPELL_S: u64 = 12;
 
-/// The MiB that a keeper holds after an hour, if it goes on growing as in the second spell. A whole hour is too slow.
-fn mib_after_an_hour(retention: Duration) -> i64 {
-    let world = &mut World::new(1, 3);
+/// The MiB that a keeper holds after `span`, if it goes on growing as in the second spell. The whole is too slow.
+fn mib_after(span: Duration, retention: Duration) -> i64 {
+    let world = &mut keeping(1, span.as_secs() as u32, Some(1_000_000));
     world.amend(|topology| {
         topology.retention = retention;
         topology.streams.get_mut(&STREAM).unwrap().rate = RATE as u32;
@@ -37,13 +39,24 @@ fn mib_after_an_hour(retention: Duration) -> i64 {
         assert_eq!(world.checker.released.len() as u64, request);
         -allocation_counter::measure(|| world.kill(host)).bytes_current
     });
-    (first + (second - first) * (HOUR.as_secs() / SPELL_S - 1) as i64) >> 20
+    (first + (second - first) * (span.as_secs() / SPELL_S - 1) as i64) >> 20
 }
 
 #[test]
-#[should_panic(expected = "known bug: it grows with the batches that it keeps")]
-fn a_keeper_stays_within_its_memory_at_a_retention_of_an_hour() {
-    let [short, long] = [RETENTION, HOUR].map(mib_after_an_hour);
-    assert!(short < PROMISED_MIB, "{short} MiB");
-    assert!(long < PROMISED_MIB, "known bug: it grows with the batches that it keeps, to {long} MiB");
+fn a_keeper_that_keeps_batches_for_an_hour_takes_little_more_memory() {
+    let mib = mib_after(HOUR, RETENTION);
+    assert!(mib < PROMISED_MIB / 10, "{mib} MiB");
+}
+
+#[test]
+fn a_keeper_stays_within_its_memory_at_the_longest_retention_time_that_its_rate_allows() {
+    let mut draft = Sample::new().stream("s", &["r"]).draft;
+    draft.streams[0].rate = RATE as u32;
+    let mut is_taken = |seconds: &u32| {
+        draft.retention_s = *seconds;
+        draft.compile(None, Sample::key("operator").public()).is_ok()
+    };
+    let longest = Duration::from_secs((45..=3600).rfind(&mut is_taken).unwrap().into());
+    let mib = mib_after(longest, longest);
+    assert!(mib < PROMISED_MIB, "{mib} MiB at {longest:?}");
 }

@@ -68,6 +68,15 @@ impl Files {
             }
             Op::Truncate { file, len } => self.truncate(file, len)?,
             Op::Remove { file } => self.remove(&file)?,
+            Op::Rename { file, to } => {
+                self.open.retain(|name, _| ![&file, &to].contains(&name));
+                fs::rename(self.path(&file)?, self.path(&to)?)?;
+                folder::sync_parent(&self.path(&to)?)?;
+            }
+            Op::Room => {
+                let disk = rustix::fs::statvfs(&self.folder)?;
+                return Ok(Outcome::Room(disk.f_bavail.saturating_mul(disk.f_frsize)));
+            }
         }
         Ok(Outcome::Changed)
     }

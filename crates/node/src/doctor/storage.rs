@@ -36,14 +36,23 @@ pub(super) fn room(folder: &Folder) -> Finding {
         .filter(|&(&stream, _)| folder.mesh.keeper_key(stream, folder.node).is_some());
     // Half as many again leave room for temporary ids, and for the filter of those displaced.
     let publishers = MAX_PUBLISHERS as u64 * 3 / 2;
-    let log: u64 = kept.map(|(&stream, _)| folder.mesh.keeper_room(stream, publishers)).sum();
+    let log: u64 = kept.clone().map(|(&stream, _)| folder.mesh.keeper_room(stream, publishers)).sum();
     let events = events::most_bytes(folder.mesh.nodes[&folder.node].role);
     let needed = (log + events).saturating_sub(held) as f64;
     let detail = format!("{:.1} GB free, and up to {:.1} GB more is needed", free / 1e9, needed / 1e9);
-    if free >= needed {
-        return finding(Verdict::Good, "disk room", detail);
+    if free < needed {
+        let advice = "Free some, or move the folder to a larger disk";
+        return finding(Verdict::Fault, "disk room", format!("{detail}. {advice}"));
     }
-    finding(Verdict::Fault, "disk room", format!("{detail}. Free some, or move the folder to a larger disk"))
+    let Some((&id, _)) = kept.into_iter().next() else { return finding(Verdict::Good, "disk room", detail) };
+    let [here, asked] = [free as u64 + held, u64::MAX].map(|room| folder.mesh.kept_for(id, room).as_secs());
+    let detail = format!("{detail}. At the declared rate it keeps batches for {here} s");
+    let is_given = folder.mesh.extensions.keeping.get(&id).is_some_and(|it| it.megabytes.is_some());
+    if is_given && here < asked {
+        let advice = format!("`keep_mb` asks for {asked} s: free some room, or lower that");
+        return finding(Verdict::Warning, "disk room", format!("{detail}, and {advice}"));
+    }
+    finding(Verdict::Good, "disk room", detail)
 }
 
 pub(super) fn speed(folder: &Folder) -> Option<Finding> {

@@ -38,8 +38,7 @@ fn each_neighbour_is_judged_by_how_it_answers() {
 
 #[test]
 fn faults_of_the_machine_say_how_to_fix_them() {
-    let site =
-        Site::with(|sample| (sample.draft.streams[0].rate, sample.draft.retention_s) = (1_000_000, 3_600));
+    let site = Site::with(|sample| sample.draft.streams[0].rate = 1_000_000);
     let path = site.folder("s-k1").path;
     fs::set_permissions(path.join(folder::KEY), Permissions::from_mode(0o644)).unwrap();
     let _squatter = UdpSocket::bind(site.address("s-k1")).unwrap();
@@ -54,7 +53,7 @@ fn faults_of_the_machine_say_how_to_fix_them() {
 #[test]
 fn a_store_of_a_terabyte_is_found_too_large() {
     let site = Site::with(|sample| {
-        (sample.draft.streams[0].rate, sample.draft.retention_s) = (1_000_000, 3_600);
+        sample.draft.streams[0].rate = 1_000_000;
         sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().store_mb = Some(1_000_000);
     });
     let findings = examine(&site.folder("x").path);

@@ -40,6 +40,11 @@ impl Display for Report {
             &format!("Catching up after {OUTAGE_S} s"),
             self.streams.iter().filter_map(catching_up).collect(),
         )?;
+        let disks =
+            self.streams.iter().map(|StreamReport { name, keeper_mb: [needed, filled], kept_s, .. }| {
+                format!("{name}: needs {needed} MB each, and keeps {kept_s} s in up to {filled} MB")
+            });
+        section(f, "Keepers' disks", disks.collect())?;
         section(f, "Stores", self.stores())?;
         section(f, "Stores that are too small for the links above them", self.small_stores())?;
         let rotas = self.streams.iter().filter(|stream| stream.turns > 1);

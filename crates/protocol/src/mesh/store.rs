@@ -48,7 +48,7 @@ impl Loader {
                 }
             }
             Ok(Outcome::Read(bytes)) => return Some((file?, bytes)),
-            Ok(Outcome::Changed) => {}
+            Ok(Outcome::Changed | Outcome::Room(_)) => {}
             Err(_) if done.token == TRIED => {}
             Err(cause) => {
                 let detail = format!("the data folder failed: {cause}; check the disk and its free space");

@@ -155,6 +155,12 @@ impl MemoryDisk {
                 file.truncate(len);
                 file.synced = file.synced.min(Some(len));
             }
+            Op::Rename { file, to } => {
+                let moved = std::mem::take(self.file(&file)?);
+                self.files.remove(&file);
+                self.files.insert(to, moved);
+            }
+            Op::Room => return Ok(Outcome::Room(self.room())),
             Op::Remove { file } => {
                 self.removed = std::mem::take(self.file(&file)?);
                 self.files.remove(&file);

@@ -1,0 +1,103 @@
+//! Finding the archive's flights again after a start. A keeper starts on the checkpoints that its index needs, and
+//! follows the rest of their chain backwards while it runs.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rankcast_wire::{Seq, disk::Op};
+
+use super::{
+    archive::Archive,
+    segment::{Checkpoint, Label},
+};
+use crate::{
+    entry::{FRAME_HEAD, frame_len},
+    epoch::Position,
+    ledger::Ledger,
+};
+
+/// A walk under way. It has one read outstanding.
+#[derive(Debug)]
+pub struct Reindex {
+    /// The segment whose checkpoint comes next, and whether its length has been read.
+    segment: u64,
+    sized: bool,
+    /// The index of the last entry that has yet to be found.
+    wanted: u64,
+    /// What that entry must lead to, if it is a base. The log may have started afresh from a peer's there, and the
+    /// checkpoints before then list a log that has lost.
+    base: Option<Ledger>,
+    /// Segments below this one have been given up.
+    pub first_segment: u64,
+}
+
+impl Reindex {
+    /// A walk back from an index's base.
+    pub fn new(base: &Ledger) -> Self {
+        Self {
+            segment: u64::MAX,
+            sized: false,
+            wanted: base.at.index,
+            base: Some(base.clone()),
+            first_segment: 0,
+        }
+    }
+
+    /// The next read.
+    pub fn read(&self, label: Label) -> Op {
+        Op::Read { file: label.file(self.segment), offset: 0, len: FRAME_HEAD }
+    }
+
+    /// Takes the last read's bytes, and returns the next read unless the walk has ended. Batches below `oldest` are of no use.
+    pub fn advance(
+        &mut self,
+        bytes: Bytes,
+        (label, lengths): (Label, &BTreeMap<u64, u64>),
+        oldest: Seq,
+        archive: &mut Archive,
+    ) -> Option<Op> {
+        if !std::mem::replace(&mut self.sized, true) {
+            let stored = *lengths.get(&self.segment)?;
+            let len = frame_len(&bytes).filter(|&len| len as u64 <= stored)?;
+            return Some(Op::Read { file: label.file(self.segment), offset: 0, len });
+        }
+        let goes_on = self.take(label.read(&bytes).ok()??, lengths, archive);
+        (goes_on && archive.first().is_none_or(|first| first > oldest)).then(|| self.read(label))
+    }
+
+    /// Adds what a checkpoint lists. Returns whether an earlier one may list more.
+    pub fn take(
+        &mut self,
+        checkpoint: Checkpoint,
+        lengths: &BTreeMap<u64, u64>,
+        archive: &mut Archive,
+    ) -> bool {
+        let Checkpoint { base, previous, listed, slots, .. } = checkpoint;
+        let Some(slots) = slots.get(..self.wanted.saturating_sub(listed) as usize) else { return false };
+        if let Some(last) = slots.last()
+            && let Some(base) = self.base.take()
+            && (last.step.epoch, last.step.next, last.step.history)
+                != (base.at.epoch, base.next, base.history)
+        {
+            return false;
+        }
+        let is_stored = |place: super::Place| {
+            place.segment >= self.first_segment
+                && lengths.get(&place.segment).is_some_and(|&len| place.end() <= len)
+        };
+        let gone = slots.iter().rposition(|slot| !is_stored(slot.place)).map_or(0, |last| last + 1);
+        let mut earlier = Archive::default();
+        for (slot, index) in slots.iter().zip(listed.saturating_add(1)..).skip(gone) {
+            earlier.push(Position { epoch: slot.step.epoch, index }, slot);
+        }
+        archive.prepend(earlier);
+        self.wanted -= slots.len() as u64;
+        if self.wanted == base.at.index {
+            self.base.get_or_insert(base);
+        }
+        let goes_on =
+            gone == 0 && self.wanted > 0 && previous < self.segment && lengths.contains_key(&previous);
+        (self.segment, self.sized) = (previous, false);
+        goes_on
+    }
+}
