@@ -63,6 +63,17 @@ pub enum Start {
     Now,
 }
 
+/// How a feed reads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FeedOptions {
+    /// Whether a stream that the receiver does not take is silent until it does.
+    pub wait_for_missing: bool,
+    /// Whether it skips, with a gap, batches that have outlived the topology's `retention_s`.
+    // It is current sooner after a long outage. Off by default, as it gives up batches that the log still keeps. Turn it on
+    // where only recent commands matter. See journal/complete-or-timely.md.
+    pub timely: bool,
+}
+
 /// One event of one stream.
 #[derive(Clone, Debug)]
 pub struct Event {
@@ -88,6 +99,7 @@ pub struct Feed {
     alarm: Option<(Time, Delay)>,
     /// Whether it goes on with no stream at all.
     waits: bool,
+    timely: bool,
     /// When to look for the streams that the receiver does not take.
     look_again: Option<Time>,
     missing: Vec<Arc<str>>,
@@ -110,21 +122,14 @@ impl Feed {
     /// Subscribes to streams of a running receiver, by name. One that the receiver does not take is an error,
     /// unless it starts at a position and another is taken.
     pub fn new<'a>(node: &Handle, starts: impl IntoIterator<Item = (&'a str, Start)>) -> Result<Self, Error> {
-        Self::open(node, starts, false)
+        Self::open(node, starts, FeedOptions::default())
     }
 
-    /// Like [`new`](Self::new), but any stream that the receiver does not take is silent until it does.
-    pub fn waiting_for_missing<'a>(
+    /// Like [`new`](Self::new), with options.
+    pub fn open<'a>(
         node: &Handle,
         starts: impl IntoIterator<Item = (&'a str, Start)>,
-    ) -> Result<Self, Error> {
-        Self::open(node, starts, true)
-    }
-
-    fn open<'a>(
-        node: &Handle,
-        starts: impl IntoIterator<Item = (&'a str, Start)>,
-        waits: bool,
+        FeedOptions { wait_for_missing: waits, timely }: FeedOptions,
     ) -> Result<Self, Error> {
         let mesh = node.mesh();
         if mesh.nodes.get(&node.node()).is_none_or(|node| node.role != Role::Receiver) {
@@ -140,6 +145,7 @@ impl Feed {
             wakeful_until: Time(0),
             alarm: None,
             waits,
+            timely,
             look_again: None,
             missing: Vec::new(),
             history: 0,
@@ -185,7 +191,7 @@ impl Feed {
         };
         let from = self.queue.resume(index).unwrap_or(stream.from);
         let subscription =
-            self.node.subscribe(id, from, CREDIT, on_answer).map_err(|_| Error::Interrupted)?;
+            self.node.subscribe(id, from, CREDIT, self.timely, on_answer).map_err(|_| Error::Interrupted)?;
         stream.subscription = Some((id, subscription));
         Ok(())
     }

@@ -23,7 +23,7 @@ mod queue;
 
 use std::path::Path;
 
-pub use feed::{Event, Feed, Start};
+pub use feed::{Event, Feed, FeedOptions, Start};
 use rankcast_node::{Folder, Handle, Hooks, Node};
 pub use rankcast_topology::DeploymentId;
 pub use rankcast_wire::{

@@ -174,7 +174,7 @@ impl Siege {
                 world.request(
                     id,
                     STREAM,
-                    Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX },
+                    Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX, timely: false },
                 );
                 delivered.insert(id, 0);
             }

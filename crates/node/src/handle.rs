@@ -117,11 +117,12 @@ impl Handle {
         stream: StreamId,
         from: Start,
         credit: u32,
+        timely: bool,
         on_answer: impl FnMut(Answer, Time) -> u32 + Send + 'static,
     ) -> Result<Subscription, Unavailable> {
         let (lane, ticket) = (Lane::Stream(stream), self.shared.ticket());
         let callback = Callback::Subscriber(Box::new(on_answer));
-        self.call(lane, ticket, Request::Subscribe { ticket, from, credit }, callback)?;
+        self.call(lane, ticket, Request::Subscribe { ticket, from, credit, timely }, callback)?;
         Ok(Subscription { shared: self.shared.clone(), lane, ticket, unsent: Arc::default() })
     }
 

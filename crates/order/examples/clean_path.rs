@@ -48,7 +48,10 @@ fn main() {
         stream,
     );
     let mut out = Outbox::new(Lane::Stream(stream));
-    receiver.request(Request::Subscribe { ticket: 1, from: Start::At(1), credit: u32::MAX }, &mut out);
+    receiver.request(
+        Request::Subscribe { ticket: 1, from: Start::At(1), credit: u32::MAX, timely: false },
+        &mut out,
+    );
     let is_batch = |action: &Action| matches!(action, Action::Reply(reply) if matches!(reply.answer, Answer::Delivery(Delivery::Batch { .. })));
     let (started, mut delivered) = (Instant::now(), 0);
     for batch in batches {

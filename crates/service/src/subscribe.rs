@@ -16,7 +16,7 @@ use rankcast_client::{
     proto::{self, event, gap},
     transport::EVENT_BYTES,
 };
-use rankcast_embed::{Delivery, Event, Feed, GapCause, Start, StreamState};
+use rankcast_embed::{Delivery, Event, Feed, FeedOptions, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
 use rankcast_wire::{api::NO_ROOM, encode};
 use tonic::{Status, Streaming};
@@ -32,8 +32,9 @@ pub async fn open(
     let first = requests.message().await?.unwrap_or_default();
     let clock = PeerClock::new(first.clock_us, now().into());
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
-    let open = if first.wait_for_missing { Feed::waiting_for_missing } else { Feed::new };
-    let feed = open(node, starts.iter().map(|(name, start)| (name.as_str(), *start))).map_err(status)?;
+    let options = FeedOptions { wait_for_missing: first.wait_for_missing, timely: first.timely };
+    let feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
+        .map_err(status)?;
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];

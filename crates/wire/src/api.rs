@@ -25,8 +25,9 @@ pub enum Request {
     LastRequest { ticket: Ticket, publisher: String },
     /// To a source: makes it the stream's writer.
     Takeover { ticket: Ticket },
-    /// To a receiver: starts a subscription that may be handed `credit` batches.
-    Subscribe { ticket: Ticket, from: Start, credit: u32 },
+    /// To a receiver: starts a subscription that may be handed `credit` batches. A `timely` one skips those that have
+    /// outlived the retention time, and any other gets all that the log still keeps.
+    Subscribe { ticket: Ticket, from: Start, credit: u32, timely: bool },
     /// To a receiver: allows a subscription more batches.
     Credit { ticket: Ticket, credit: u32 },
     /// To a receiver: ends a subscription.

@@ -185,7 +185,7 @@ class Start(_message.Message):
     def __init__(self, at: _Optional[_Union[Position, _Mapping]] = ..., oldest: _Optional[str] = ..., now: _Optional[str] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("starts", "headers", "clock_us", "window_bytes", "read", "leases", "wait_for_missing", "leave")
+    __slots__ = ("starts", "headers", "clock_us", "window_bytes", "read", "leases", "wait_for_missing", "leave", "timely")
     STARTS_FIELD_NUMBER: _ClassVar[int]
     HEADERS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -194,6 +194,7 @@ class SubscribeRequest(_message.Message):
     LEASES_FIELD_NUMBER: _ClassVar[int]
     WAIT_FOR_MISSING_FIELD_NUMBER: _ClassVar[int]
     LEAVE_FIELD_NUMBER: _ClassVar[int]
+    TIMELY_FIELD_NUMBER: _ClassVar[int]
     starts: _containers.RepeatedCompositeFieldContainer[Start]
     headers: bool
     clock_us: int
@@ -202,7 +203,8 @@ class SubscribeRequest(_message.Message):
     leases: bool
     wait_for_missing: bool
     leave: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ..., window_bytes: _Optional[int] = ..., read: _Optional[int] = ..., leases: bool = ..., wait_for_missing: bool = ..., leave: _Optional[_Iterable[str]] = ...) -> None: ...
+    timely: bool
+    def __init__(self, starts: _Optional[_Iterable[_Union[Start, _Mapping]]] = ..., headers: bool = ..., clock_us: _Optional[int] = ..., window_bytes: _Optional[int] = ..., read: _Optional[int] = ..., leases: bool = ..., wait_for_missing: bool = ..., leave: _Optional[_Iterable[str]] = ..., timely: bool = ...) -> None: ...
 
 class SubscribeReply(_message.Message):
     __slots__ = ("events", "as_of_us", "leases", "missing")

@@ -58,6 +58,15 @@ impl Subscriber {
         self
     }
 
+    /// Sets whether batches that have outlived the topology's `retention_s` are skipped, with a gap.
+    // It is current sooner after a long outage. Off by default, as it gives up batches that the log still keeps. Turn it on
+    // where only recent commands matter. See journal/complete-or-timely.md.
+    #[must_use]
+    pub fn timely(mut self, timely: bool) -> Self {
+        self.readings.iter_mut().for_each(|reading| reading.timely = timely);
+        self
+    }
+
     /// Where each stream resumes after the events returned so far. Save it with their effects.
     pub fn positions(&self) -> impl Iterator<Item = &Position> {
         let mut cursors: Vec<_> = self.readings.iter().flat_map(|reading| &reading.cursors).collect();

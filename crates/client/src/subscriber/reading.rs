@@ -18,6 +18,7 @@ pub(super) struct Reading {
     receivers: Rotation,
     pub cursors: Vec<Cursor>,
     pub headers: bool,
+    pub timely: bool,
     /// When the age of its last batch held.
     pub as_of: Duration,
     /// Whether the subscriber has several streams, so that the deletion of one must not end it.
@@ -57,6 +58,7 @@ impl Reading {
             several: cursors.len() > 1,
             cursors,
             headers: false,
+            timely: false,
             as_of: Duration::ZERO,
             accepted: false,
             refusals: 0,
@@ -70,7 +72,14 @@ impl Reading {
     /// One for another stream at the same receivers, which no refusal to open ends.
     pub fn optional(&self, cursor: Cursor) -> Self {
         let alone = Self::new(self.receivers.clone(), vec![cursor]);
-        Self { headers: self.headers, several: true, accepted: true, is_optional: true, ..alone }
+        Self {
+            headers: self.headers,
+            timely: self.timely,
+            several: true,
+            accepted: true,
+            is_optional: true,
+            ..alone
+        }
     }
 
     /// The next notice, or else if `batches`, the next batch or gap. This is cancel safe.
@@ -122,6 +131,7 @@ impl Reading {
         let first = proto::SubscribeRequest {
             starts: self.cursors.iter_mut().map(|cursor| cursor.ask().into()).collect(),
             headers: self.headers,
+            timely: self.timely,
             wait_for_missing: self.several && self.accepted,
             ..Default::default()
         };
@@ -191,7 +201,8 @@ impl Reading {
         let cursor = self.cursors.remove(index);
         intake.leave(cursor.start.stream());
         let alone = Self::new(self.receivers.clone(), vec![cursor]);
-        let mut split = Self { headers: self.headers, several: true, accepted: true, ..alone };
+        let mut split =
+            Self { headers: self.headers, timely: self.timely, several: true, accepted: true, ..alone };
         split.try_next();
         Some(split)
     }

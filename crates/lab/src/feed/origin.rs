@@ -58,6 +58,7 @@ impl Origin {
     /// Does what is due, and returns what the relay gets.
     pub fn advance(&mut self) -> Vec<Input> {
         let writing = Writing {
+            due: 0,
             epoch: EPOCH,
             extent: self.extent.clone(),
             history: 0,

@@ -216,7 +216,12 @@ impl Clients {
                 let history = self.histories.get(&(node, stream, reader)).copied().unwrap_or_default();
                 (
                     lane(stream),
-                    Request::Subscribe { ticket, from: Start::After { next, history }, credit: CREDIT },
+                    Request::Subscribe {
+                        ticket,
+                        from: Start::After { next, history },
+                        credit: CREDIT,
+                        timely: false,
+                    },
                 )
             }
             Errand::Takeover { stream } => (Lane::Stream(stream), Request::Takeover { ticket }),

@@ -189,7 +189,7 @@ fn subscriptions_pass_on_credit_and_end_when_dropped_or_stopped() {
     let (handle, (answers, answered)) = (x.node.handle(), mpsc::channel());
     let subscribe = |stream| {
         let answers = answers.clone();
-        handle.subscribe(StreamId(stream), Start::Now, 1, move |answer, _| {
+        handle.subscribe(StreamId(stream), Start::Now, 1, false, move |answer, _| {
             answers.send(answer).map_or(0, |()| 5)
         })
     };

@@ -21,13 +21,13 @@ pub(crate) struct Stretch {
 }
 
 impl Stretch {
-    /// Sets [`Routes::stretch`] from when a wanted batch nears its expiry, and [`Routes::message_stretch`] from when one is
+    /// Sets [`Routes::stretch`] from when a wanted batch nears the end of its retention time, and [`Routes::message_stretch`] from when one is
     /// as old as a request's life. Both last until nothing is wanted.
     pub fn update(&mut self, fetcher: &Fetcher<Seq>, heads: &Heads, routes: &mut Routes, now: Time) {
         if let Some(first) = fetcher.first_wanted(..) {
             let held = heads.known(routes).held;
-            let at_stake = held.start > 1
-                && first.saturating_sub(held.start) <= routes.batches_in(routes.mesh.retention / PARTS);
+            let at_stake = heads.due() > 1
+                && first.saturating_sub(heads.due()) <= routes.batches_in(routes.mesh.retention / PARTS);
             let lags = held.end.saturating_sub(first) > routes.batches_in(ASK_LIFE);
             for (until, begins) in [(&mut self.all, at_stake), (&mut self.messages, at_stake || lags)] {
                 if begins || now < *until {

@@ -162,7 +162,7 @@ impl Board {
             routes.seen_rate = Some(
                 lately
                     .max(surge)
-                    .max(rate(next.saturating_sub(oldest), routes.mesh.retention))
+                    .max(rate(next.saturating_sub(self.due()), routes.mesh.retention))
                     .min(routes.rate()),
             );
             self.earlier_oldest = before.start;
@@ -207,6 +207,11 @@ impl Board {
     pub fn is_void(&self, seq: Seq) -> bool {
         let furthest = self.latest.values().map(|head| &head.extent).max_by_key(|extent| extent.next);
         furthest.is_some_and(|extent| extent.voids.iter().any(|void| void.contains(&seq)))
+    }
+
+    /// See [`Head::due`].
+    pub fn due(&self) -> Seq {
+        self.latest.values().map(|head| head.due()).max().unwrap_or_default()
     }
 
     fn oldest(&self) -> Seq {

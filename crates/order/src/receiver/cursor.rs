@@ -44,6 +44,10 @@ pub(super) struct Cursor {
     pub owed: Owed,
     /// Whether the stream has given numbers below `position` to other batches than its client got.
     pub forked: bool,
+    /// Whether it skips batches that have outlived the retention time.
+    pub timely: bool,
+    /// It takes no batch below this number, even one that is held or on its way. That is 0 unless it is timely.
+    pub floor: Seq,
     pub credit: u32,
     /// Everything from `position` up to this number is held or wanted.
     pub fetched_to: Seq,
@@ -80,6 +84,8 @@ impl Cursor {
             unvouched: false,
             owed: Owed::default(),
             forked: false,
+            timely: false,
+            floor: 0,
             credit,
             fetched_to: position,
             state: None,
@@ -140,16 +146,17 @@ impl Cursor {
                 self.history = horizon.history_at(self.position);
                 let (seqs, cause) = (self.position..self.position, GapCause::Unvouched);
                 self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);
-            } else if let Some(batch) = store.get(self.position) {
+            } else if let Some(batch) = store.get(self.position).filter(|_| self.position >= self.floor) {
                 self.compare(batch.follows());
                 if !self.forked {
                     self.deliver(batch, clock, out);
                 }
-            } else if let Some((end, cause, head)) = horizon.gap(self.position) {
+            } else if let Some((end, cause, head)) = horizon.gap(self.position, self.timely) {
                 // What is on its way is worth waiting for, even though it has expired.
-                let awaited = fetcher.first_wanted(self.position..end).filter(|_| cause == GapCause::Expired);
-                let seqs = self.position
-                    ..store.first_from(self.position).into_iter().chain(awaited).fold(end, Seq::min);
+                let from = self.floor.clamp(self.position, end);
+                let awaited = fetcher.first_wanted(from..end).filter(|_| cause == GapCause::Expired);
+                let seqs =
+                    self.position..store.first_from(from).into_iter().chain(awaited).fold(end, Seq::min);
                 if seqs.is_empty() {
                     break;
                 }

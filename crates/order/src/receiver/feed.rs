@@ -16,12 +16,22 @@ const UNSEEN: Duration = Duration::from_millis(250);
 /// the feed on a faded link, where one batch takes seconds and the feed only drowns it.
 const FRUITLESS: Duration = ASK_LIFE.saturating_mul(3);
 
+/// A receiver that falls behind this soon after it rejoined the feed has a way that carries the stream, but not its coded
+/// packets. A few seconds of queue and a slow timeout or two lie between the cause and the falling behind.
+const RELAPSE: Duration = Duration::from_secs(15);
+/// It then stays on repair for this long, so that it spends at most a third of its time on a feed that stalls it.
+const STAY: Duration = RELAPSE.saturating_mul(2);
+
 /// Decides when a receiver leaves the live feed, and when it merges into it again.
 #[derive(Default)]
 pub(super) struct Merge {
     pub behind: bool,
     /// The newest batches that were known when it last merged into the feed.
     merged_at: Option<Range<Seq>>,
+    /// Falling behind before this time is a relapse.
+    on_trial_until: Time,
+    /// After a relapse, it does not merge again before this time.
+    stays_until: Time,
     /// Since when it has lacked too much.
     short_since: Option<Time>,
     /// Since when it has been behind and asked in vain.
@@ -85,10 +95,15 @@ impl Merge {
         if !self.behind {
             self.short_since = self.short_since.or(Some(now)).filter(|_| lacks > in_flight + unseen);
             if must_leave || self.short_since.is_some_and(|since| now >= since + UNSEEN) {
-                *self = Self { behind: true, arrived: self.arrived, ..Self::default() };
+                let stays_until = if now < self.on_trial_until && !must_leave { now + STAY } else { now };
+                *self = Self { behind: true, arrived: self.arrived, stays_until, ..Self::default() };
             }
-        } else if lacks <= in_flight && newest.end <= newest.start + in_flight + unseen && !must_leave {
-            (self.behind, self.merged_at) = (false, Some(newest));
+        } else if lacks <= in_flight
+            && newest.end <= newest.start + in_flight + unseen
+            && !must_leave
+            && now >= self.stays_until
+        {
+            (self.behind, self.merged_at, self.on_trial_until) = (false, Some(newest), now + RELAPSE);
         }
     }
 }

@@ -17,13 +17,15 @@ pub(super) struct Horizon {
     end: (Seq, History),
     /// The head with the highest expiry mark.
     expiry: Option<Verified<Head>>,
+    /// The head with the highest [`Head::due`].
+    due: Option<Verified<Head>>,
     /// The head with the latest void.
     voids: Option<Verified<Head>>,
 }
 
 impl Horizon {
     pub fn new() -> Self {
-        Self { next: 1, acknowledged: (1, 0, Time(0)), end: (1, 0), expiry: None, voids: None }
+        Self { next: 1, acknowledged: (1, 0, Time(0)), end: (1, 0), expiry: None, due: None, voids: None }
     }
 
     pub fn head(&mut self, head: &Verified<Head>, now: Time) {
@@ -38,6 +40,9 @@ impl Horizon {
         }
         if head.extent.oldest > self.oldest() {
             self.expiry = Some(head.clone());
+        }
+        if head.due() > self.first(true) {
+            self.due = Some(head.clone());
         }
         let end = |voids: &[Range<Seq>]| voids.iter().map(|void| void.end).max();
         if end(&head.extent.voids) > end(self.voids()) {
@@ -60,6 +65,11 @@ impl Horizon {
         self.expiry.as_ref().map_or(1, |head| head.extent.oldest)
     }
 
+    /// The first number that has not expired, for a subscription that is `timely` or not.
+    pub fn first(&self, timely: bool) -> Seq {
+        if timely { self.due.as_ref().map_or(1, |head| head.due()) } else { self.oldest() }
+    }
+
     /// The history up to `seq`, if a writer's latest head ends there, or else 0.
     pub fn history_at(&self, seq: Seq) -> History {
         if self.end.0 == seq { self.end.1 } else { 0 }
@@ -79,14 +89,15 @@ impl Horizon {
     }
 
     /// If `seq` is void or expired: the end of the run that it lies in, why, and the head that says so.
-    pub fn gap(&self, seq: Seq) -> Option<(Seq, GapCause, &Verified<Head>)> {
+    pub fn gap(&self, seq: Seq, timely: bool) -> Option<(Seq, GapCause, &Verified<Head>)> {
         if let Some(void) = self.voids().iter().find(|void| void.contains(&seq)) {
             let cause = if seq == void.start { GapCause::LogRestarted } else { GapCause::Diverged };
             return Some((void.end, cause, self.voids.as_ref()?));
         }
-        let expiry = self.expiry.as_ref().filter(|head| seq < head.extent.oldest)?;
+        let first = self.first(timely);
+        let expiry = if timely { &self.due } else { &self.expiry }.as_ref().filter(|_| seq < first)?;
         let voids = self.voids().iter().map(|void| void.start).filter(|&start| start > seq);
-        Some((voids.fold(expiry.extent.oldest, Seq::min), GapCause::Expired, expiry))
+        Some((voids.fold(first, Seq::min), GapCause::Expired, expiry))
     }
 
     /// How many batches there are from `seq` on.

@@ -45,7 +45,7 @@ impl Rest {
             return;
         }
         let from = self.from.get_or_insert(horizon.next);
-        if missed(horizon.oldest().max(*from)) > routes.batches_in(MISSED) {
+        if missed(horizon.first(true).max(*from)) > routes.batches_in(MISSED) {
             // Receivers' wall clocks mostly agree, so all that share a link try at once, and not one after another.
             let gone = Duration::from_micros(out.wall % PERIOD.as_micros() as u64);
             *self = Self { until: out.now + (2 * PERIOD - gone), ..Self::default() };

@@ -35,6 +35,7 @@ struct Pending {
     owner: Owner,
     from: Start,
     credit: u32,
+    timely: bool,
     /// The first nonce that was drawn after it was made.
     nonce: u64,
     /// The expiry mark as the receiver knew it then.
@@ -57,6 +58,7 @@ impl Pending {
 
     fn cursor(&self, position: (Seq, History)) -> Cursor {
         let mut cursor = Cursor::new(self.ticket, self.owner, position, self.credit);
+        cursor.timely = self.timely;
         cursor.owed = Owed { from: self.oldest, resumed: position.1 != 0 };
         cursor
     }
@@ -86,8 +88,7 @@ impl Subscriptions {
     pub fn subscribe(
         &mut self,
         ticket: Ticket,
-        from: Start,
-        credit: u32,
+        (from, credit, timely): (Start, u32, bool),
         nonce: u64,
         horizon: &Horizon,
         out: &mut Outbox,
@@ -108,6 +109,7 @@ impl Subscriptions {
                 owner,
                 from,
                 credit,
+                timely,
                 nonce,
                 oldest,
                 awaits_writer,
@@ -144,7 +146,7 @@ impl Subscriptions {
         for pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             match pending.from {
                 Start::Now => self.cursors.push(pending.begin(head.extent.next, head, out)),
-                Start::Oldest => self.cursors.push(pending.begin(horizon.oldest(), head, out)),
+                Start::Oldest => self.cursors.push(pending.begin(horizon.first(pending.timely), head, out)),
                 // A keeper that is cut off may know of more commits than the majority, and have served those batches.
                 _ if head.clock.is_none() => self.pending.push(Pending { awaits_writer: true, ..pending }),
                 Start::At(seq) | Start::After { next: seq, .. } => {
@@ -173,10 +175,10 @@ impl Subscriptions {
         let is_due = |pending: &mut Pending| {
             matches!(pending.from, Start::Oldest)
                 && *pending.first_beat.get_or_insert(out.now) + ASK_LIFE <= out.now
-                && horizon.oldest() <= head.extent.next
+                && horizon.first(pending.timely) <= head.extent.next
         };
         for pending in Vec::from_iter(self.pending.extract_if(.., is_due)) {
-            self.cursors.push(pending.begin(horizon.oldest(), head, out));
+            self.cursors.push(pending.begin(horizon.first(pending.timely), head, out));
         }
     }
 
@@ -218,6 +220,10 @@ impl Subscriptions {
         self.seen.insert(seq..seq + 1) > 0
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.store.weight()
+    }
+
     pub fn has_seen(&self, seq: Seq) -> bool {
         self.seen.first_unseen(seq) > seq
     }
@@ -251,14 +257,26 @@ impl Subscriptions {
         &mut self,
         horizon: &Horizon,
         clock: &Clock,
-        fetcher: &Fetcher<Seq>,
+        fetcher: &mut Fetcher<Seq>,
         routes: &Routes,
         out: &mut Outbox,
     ) {
         for cursor in &mut self.cursors {
+            if cursor.timely {
+                // On a slow way, it would get nothing at all if it did not wait for what it had asked for in time.
+                let on_its_way = routes.batches_in(2 * (ASK_LIFE + routes.distance()));
+                let floor = horizon.first(true).saturating_sub(on_its_way).max(cursor.floor);
+                fetcher.release(cursor.owner, std::mem::replace(&mut cursor.floor, floor)..floor);
+            }
             for (seqs, cause) in cursor.advance(&self.store, fetcher, horizon, clock, out) {
                 if cause == GapCause::Expired {
-                    self.losses.expired(seqs, cursor.owed, &mut self.seen, routes, out);
+                    self.losses.expired(
+                        seqs.start..seqs.end.min(horizon.oldest()),
+                        cursor.owed,
+                        &mut self.seen,
+                        routes,
+                        out,
+                    );
                 } else {
                     self.losses.voided(
                         horizon.voids().iter().filter(|void| void.contains(&seqs.start)),
@@ -317,10 +335,12 @@ impl Subscriptions {
             // The foremost one cannot wait to show its pace, as the stream runs on ahead of it.
             let reach =
                 if Some(cursor.position) == front { reach } else { reach.min(cursor.appetite() + in_flight) };
+            let due = horizon.first(true);
+            let lately_expired = if cursor.timely { due..due } else { lately_expired.clone() };
             let start = cursor.fetched_to.max(cursor.position);
             let start = if start < lately_expired.start { lately_expired.end } else { start };
             // What it has yet to read counts even once expired, or a slow reader would fetch at the pace of expiry.
-            let held = self.store.first_from(cursor.position).unwrap_or(Seq::MAX);
+            let held = self.store.first_from(cursor.position.max(cursor.floor)).unwrap_or(Seq::MAX);
             let end = ripe.min(cursor.position.max(held.min(lately_expired.end)) + reach);
             let mut missing =
                 self.store.gaps(&(start..end)).into_iter().flatten().filter(|&seq| !horizon.is_void(seq));

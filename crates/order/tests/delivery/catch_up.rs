@@ -1,6 +1,6 @@
 //! Receivers that are far behind.
 
-use rankcast_topology::{Format, Sample, draft::Capacity};
+use rankcast_topology::{Sample, draft::Capacity};
 use rankcast_wire::{
     Counter,
     api::{GapCause, Request, Start, StreamState},
@@ -354,9 +354,8 @@ fn a_stall_further_up_costs_no_more_than_its_own_time() {
 }
 
 /// While a receiver is cut off: sends 1,500 batches a second for `job` seconds, pauses, and lowers the rate.
-fn lower_the_rate(format: Format, job: u64, pause: u64, relays_restart: bool) {
+fn lower_the_rate(job: u64, pause: u64, relays_restart: bool) {
     let mut sample = chain();
-    sample.draft.format = Some(format);
     (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (2000, 200);
     let mut world = World::new(&sample, 1);
     let client = world.subscribe("x", Start::At(1));
@@ -375,35 +374,26 @@ fn lower_the_rate(format: Format, job: u64, pause: u64, relays_restart: bool) {
     }
     world.set_cut("a--b", false);
     world.run(secs(45));
-    assert!(world.clients[client].gaps.is_empty(), "known bug: batches expire after a job of {job} s");
+    assert!(world.clients[client].gaps.is_empty(), "batches expire after a job of {job} s");
     world.assert_complete(client);
 }
 
 #[test]
 fn a_lower_rate_does_not_slow_the_repair_of_what_came_before_it() {
-    for format in [Format::Three, Format::Four] {
-        lower_the_rate(format, 25, 0, false);
-        lower_the_rate(format, 25, 0, true);
-        lower_the_rate(format, 4, 34, false);
-    }
+    lower_the_rate(25, 0, false);
+    lower_the_rate(25, 0, true);
+    lower_the_rate(4, 34, false);
 }
 
 #[test]
-fn nor_that_of_a_short_job_through_relays_that_have_restarted_since() {
-    lower_the_rate(Format::Four, 4, 34, true);
-}
-
-#[test]
-#[should_panic(expected = "known bug: batches expire")]
-fn nor_through_those_below_format_four() {
-    lower_the_rate(Format::Three, 4, 34, true);
+fn a_lower_rate_does_not_slow_the_repair_of_a_short_job_through_relays_that_have_restarted_since() {
+    lower_the_rate(4, 34, true);
 }
 
 /// The same short job, but the rate is raised for it. Relay `b` and what lies beyond get only the last version, and
 /// then `restarted` restart before the way is whole again.
-fn raise_and_lower_the_rate(format: Format, restarted: &[&str]) {
+fn raise_and_lower_the_rate(restarted: &[&str]) {
     let mut sample = chain();
-    sample.draft.format = Some(format);
     (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 200);
     let mut world = World::new(&sample, 1);
     let client = world.subscribe("x", Start::At(1));
@@ -429,20 +419,14 @@ fn raise_and_lower_the_rate(format: Format, restarted: &[&str]) {
     world.run(secs(1));
     world.set_cut("a--b", false);
     world.run(secs(45));
-    assert!(world.clients[client].gaps.is_empty(), "known bug: batches expire");
+    assert!(world.clients[client].gaps.is_empty(), "batches expire");
     world.assert_complete(client);
 }
 
 #[test]
-fn nor_through_nodes_that_never_saw_the_higher_rate() {
-    raise_and_lower_the_rate(Format::Four, &[]);
-    raise_and_lower_the_rate(Format::Four, &["b"]);
-}
-
-#[test]
-#[should_panic(expected = "known bug: batches expire")]
-fn nor_through_such_nodes_below_format_four() {
-    raise_and_lower_the_rate(Format::Three, &[]);
+fn a_lower_rate_does_not_slow_repair_through_nodes_that_never_saw_the_higher_one() {
+    raise_and_lower_the_rate(&[]);
+    raise_and_lower_the_rate(&["b"]);
 }
 
 #[test]

@@ -17,6 +17,7 @@ pub struct Client {
     pub node: NodeId,
     /// Whether it returns credit as it goes.
     pub reads: bool,
+    pub timely: bool,
     /// Until when a stop of a clock may make ages too low.
     pub excused_until: Duration,
     pub begin: Option<Seq>,
@@ -47,6 +48,7 @@ impl Client {
         Self {
             node,
             reads: true,
+            timely: false,
             excused_until: Duration::ZERO,
             begin: None,
             next: 0,
@@ -110,6 +112,7 @@ impl Client {
                 let head =
                     Head::verify(decode(&notice).unwrap(), mesh, StreamId(0)).expect("the notice is signed");
                 match cause {
+                    GapCause::Expired if self.timely => assert!(seqs.end <= head.due().min(log.due)),
                     GapCause::Expired => assert!(seqs.end <= head.extent.oldest.min(log.extent.oldest)),
                     _ => {
                         assert!(

@@ -14,6 +14,9 @@ pub struct Log {
     pub writer: NodeId,
     pub epoch: Epoch,
     pub extent: Extent,
+    /// How long batches are kept, and the mark that the retention time has reached.
+    pub keep: Duration,
+    pub due: Seq,
     /// Each flight by its first number, with the true time at which it was accepted.
     flights: BTreeMap<Seq, (Duration, Flight)>,
     /// Every batch is a different window into this.
@@ -25,7 +28,15 @@ impl Log {
         let mut noise = vec![0; 1 << 17];
         blake3::Hasher::new().finalize_xof().fill(&mut noise);
         let extent = Extent { oldest: 1, next: 1, voids: Vec::new() };
-        Self { writer, epoch: 1, extent, flights: BTreeMap::new(), noise: noise.into() }
+        Self {
+            writer,
+            epoch: 1,
+            extent,
+            keep: RETENTION,
+            due: 1,
+            flights: BTreeMap::new(),
+            noise: noise.into(),
+        }
     }
 
     /// Commits `count` batches of `len` bytes, each valid for a second.
@@ -62,9 +73,10 @@ impl Log {
     }
 
     pub fn expire(&mut self, now: Duration) {
-        let old = self.flights.range(self.extent.oldest..).take_while(|(_, (at, _))| *at + RETENTION <= now);
-        self.extent.oldest =
-            old.last().map_or(self.extent.oldest, |(_, (_, flight))| flight.header().seqs().end);
+        for (mark, life) in [(&mut self.extent.oldest, self.keep), (&mut self.due, RETENTION)] {
+            let old = self.flights.range(*mark..).take_while(|(_, (at, _))| *at + life <= now);
+            *mark = old.last().map_or(*mark, |(_, (_, flight))| flight.header().seqs().end);
+        }
     }
 
     /// An operator restarts the log, which loses nothing here.
@@ -80,7 +92,7 @@ impl Log {
     }
 
     pub fn read(&self, seqs: Range<Seq>, now: Duration) -> Vec<Flight> {
-        let kept = seqs.filter_map(|seq| self.holding(seq)).filter(|(at, _)| now < *at + RETENTION + GRACE);
+        let kept = seqs.filter_map(|seq| self.holding(seq)).filter(|(at, _)| now < *at + self.keep + GRACE);
         let mut flights: Vec<_> = kept.map(|(_, flight)| flight.clone()).collect();
         flights.dedup_by_key(|flight| flight.header().first);
         flights

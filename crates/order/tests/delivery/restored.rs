@@ -72,7 +72,8 @@ fn a_recorded_head_does_not_tell_a_receiver_where_now_is() {
     let run = |run| {
         let (mut receiver, mut out) = (Receiver::new(&me, STREAM), outbox(run));
         receiver.link(uplink, true, &mut out);
-        receiver.request(Request::Subscribe { ticket: 1, from: Start::Now, credit: 1 }, &mut out);
+        receiver
+            .request(Request::Subscribe { ticket: 1, from: Start::Now, credit: 1, timely: false }, &mut out);
         let beat = HeadMessage::Beat { head: sign(1, Vec::new()), distance_us: 0 };
         receiver.message(uplink, Topic::Head, &encode(&beat), &mut out);
         let asked = sent(&out).flat_map(|message| match message {

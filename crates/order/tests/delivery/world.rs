@@ -197,9 +197,16 @@ impl World {
 
     /// Returns the index of a new client.
     pub fn subscribe(&mut self, name: &str, from: Start) -> usize {
+        self.subscribe_as(name, from, false)
+    }
+
+    pub fn subscribe_as(&mut self, name: &str, from: Start, timely: bool) -> usize {
         let (node, ticket) = (self.id(name), self.clients.len());
-        self.clients.push(Client::new(node));
-        self.input(node, Input::Request(Request::Subscribe { ticket: ticket as u64, from, credit: CREDIT }));
+        self.clients.push(Client { timely, ..Client::new(node) });
+        self.input(
+            node,
+            Input::Request(Request::Subscribe { ticket: ticket as u64, from, credit: CREDIT, timely }),
+        );
         ticket
     }
 
@@ -349,6 +356,7 @@ impl World {
                     epoch: self.log.epoch,
                     extent: self.stuck.get(&id).map_or(&self.log.extent, |(extent, _)| extent).clone(),
                     history: 0,
+                    due: self.log.due,
                     marked: (self.log.extent.next, 0),
                     confirmed: out.now,
                 };
@@ -359,6 +367,7 @@ impl World {
                     .stuck
                     .get(&id)
                     .map_or((&self.log.extent, true), |(extent, counts)| (extent, *counts));
+                keeper.set_due(self.log.due);
                 keeper.set_extent(extent, 0, counts, out);
                 while let Some(read) = keeper.next_read().filter(|_| !self.hung_disks.contains(&id)) {
                     self.after(DISK_READ, id, Input::Read(read.ticket, self.log.read(read.seqs, self.now)));

@@ -204,7 +204,8 @@ fn an_embedded_receiver_whose_lane_is_stuck() {
     // Callbacks run on the lane's thread.
     let (node, (release, released)) = (receiver.handle(), mpsc::channel::<()>());
     let north = node.mesh().stream_named("north").unwrap();
-    let _stuck = node.subscribe(north, api::Start::Now, 0, move |_, _| released.recv().map_or(0, |()| 0));
+    let _stuck =
+        node.subscribe(north, api::Start::Now, 0, false, move |_, _| released.recv().map_or(0, |()| 0));
     reaches(StreamState::Silent);
     drop(release);
     reaches(StreamState::Live);

@@ -29,7 +29,7 @@ fn a_position_is_good_once_keepers_have_served_the_batch_before_though_the_write
     keepers.iter().for_each(|keeper| rig.set(keeper, "s", blocked));
     rig.wait(5000);
     assert_eq!(rig.world.counters(rig.id("x"))[Counter::Repaired], 1, "a reader has had it");
-    let subscribe = Request::Subscribe { ticket: 1, from: Start::At(2), credit: 0 };
+    let subscribe = Request::Subscribe { ticket: 1, from: Start::At(2), credit: 0, timely: false };
     rig.world.request(y, Lane::Stream(StreamId(0)), subscribe);
     rig.wait(500);
     keepers.iter().for_each(|keeper| rig.set(keeper, "s", Conditions::default()));

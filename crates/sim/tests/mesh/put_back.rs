@@ -132,7 +132,7 @@ impl Grid {
         self.world.request(
             self.id("x"),
             STREAM,
-            Request::Subscribe { ticket: 0, from: self.position, credit: 99 },
+            Request::Subscribe { ticket: 0, from: self.position, credit: 99, timely: false },
         );
     }
 
@@ -599,7 +599,7 @@ fn stop_at_the_expiry_mark(grid: &mut Grid, power_cut: bool) {
     grid.world.request(
         grid.id("x"),
         STREAM,
-        Request::Subscribe { ticket: 0, from: Start::Oldest, credit: 0 },
+        Request::Subscribe { ticket: 0, from: Start::Oldest, credit: 0, timely: false },
     );
     grid.wait(3000);
     assert!(matches!(grid.position, Start::After { next: 3, .. }), "{:?}", grid.position);
@@ -646,7 +646,7 @@ fn batches_that_one_restart_gave_up_are_delivered_once_the_next_has_brought_them
         grid.restart(&["r", "s", "s-k1", "s-k2", "s-k3"]);
         grid.restart_log();
         if reader == "had no credit" {
-            let subscribe = Request::Subscribe { ticket: 0, from: grid.position, credit: 0 };
+            let subscribe = Request::Subscribe { ticket: 0, from: grid.position, credit: 0, timely: false };
             grid.world.request(grid.id("x"), STREAM, subscribe);
         }
         // The keepers' heartbeats stay on the relay, as those of a standby that had taken over would.
@@ -682,7 +682,11 @@ fn no_subscription_fails_that_is_given_a_lost_batch_which_its_receiver_still_hol
     grid.wait(2000);
     grid.publish("old");
     // For this subscription the receiver holds the next batch, and not the last.
-    grid.world.request(grid.id("x"), STREAM, Request::Subscribe { ticket: 9, from: Start::Now, credit: 0 });
+    grid.world.request(
+        grid.id("x"),
+        STREAM,
+        Request::Subscribe { ticket: 9, from: Start::Now, credit: 0, timely: false },
+    );
     grid.wait(1000);
     grid.publish("older");
     for (node, disk) in disks {

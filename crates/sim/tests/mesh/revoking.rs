@@ -109,7 +109,7 @@ impl Grid {
     fn subscribe(&mut self) {
         // The relay forgets what it held.
         self.restart(&["r", "x"]);
-        let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX };
+        let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX, timely: false };
         self.world.request(self.id("x"), STREAM, subscribe);
         self.wait(5000);
     }
@@ -117,7 +117,11 @@ impl Grid {
     /// Reads from the first batch too. Only the foremost subscription is fetched for far ahead.
     fn subscribe_behind_another(&mut self) {
         for (ticket, from) in [(4, Start::Now), (0, Start::At(1))] {
-            self.world.request(self.id("x"), STREAM, Request::Subscribe { ticket, from, credit: u32::MAX });
+            self.world.request(
+                self.id("x"),
+                STREAM,
+                Request::Subscribe { ticket, from, credit: u32::MAX, timely: false },
+            );
             self.wait(1000);
         }
     }

@@ -86,7 +86,7 @@ impl Rig {
             self.world.request(
                 node,
                 STREAM,
-                Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX },
+                Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX, timely: false },
             );
         }
     }

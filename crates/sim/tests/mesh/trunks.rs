@@ -64,7 +64,7 @@ impl Trunk {
     }
 
     fn subscribe(&mut self, receiver: &str, from: Start) {
-        self.request(receiver, Request::Subscribe { ticket: 0, from, credit: u32::MAX });
+        self.request(receiver, Request::Subscribe { ticket: 0, from, credit: u32::MAX, timely: false });
     }
 
     fn block(&mut self, blocked: bool) {

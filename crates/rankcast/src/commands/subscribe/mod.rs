@@ -49,6 +49,11 @@ pub struct Args {
     // not measured. See journal/bugs/03-subscribe-repeats-and-drops.md.
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
+    /// Skip batches that have outlived retention_s, though the log still keeps them
+    // On, it is current sooner after a long outage. Off by default, as it gives up batches. Turn it on where only recent
+    // commands matter. See journal/complete-or-timely.md.
+    #[arg(long)]
+    timely: bool,
     /// Stop after this many batches
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
@@ -95,7 +100,10 @@ pub fn run(args: Args) -> Result<()> {
         let [starts, others] = [streams, others].map(|streams| -> Result<Vec<_>> {
             streams.into_iter().map(|stream| start(stream, saved.as_ref(), args.from.as_ref())).collect()
         });
-        let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.output.headers);
+        let subscriber = Subscriber::new(receivers, starts?)
+            .also(others?)
+            .headers(args.output.headers)
+            .timely(args.timely);
         follow(subscriber, Output::new(&args.output)?, saved, args.count.unwrap_or(u64::MAX), stop).await
     })
 }
