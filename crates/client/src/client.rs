@@ -140,6 +140,24 @@ impl Client {
         }
     }
 
+    /// A receiver's consumer of this name, if it has one.
+    pub async fn consumer(&mut self, name: &str) -> Result<Option<proto::Consumer>, Error> {
+        match self.0.get_consumer(proto::ConsumerName { name: name.into() }).await {
+            Err(status) if matches!(status.code(), Code::NotFound | Code::Unimplemented) => Ok(None),
+            reply => Ok(Some(reply?.into_inner())),
+        }
+    }
+
+    /// All of a receiver's consumers.
+    pub async fn consumers(&mut self) -> Result<Vec<proto::Consumer>, Error> {
+        Ok(self.0.list_consumers(proto::ListConsumersRequest {}).await?.into_inner().consumers)
+    }
+
+    /// Makes a receiver forget a consumer that is not connected.
+    pub async fn delete_consumer(&mut self, name: &str) -> Result<(), Error> {
+        Ok(self.0.delete_consumer(proto::ConsumerName { name: name.into() }).await.map(drop)?)
+    }
+
     /// Makes this source the stream's only writer, and returns its epoch.
     pub async fn takeover(&mut self, stream: &str) -> Result<u64, Error> {
         Ok(self.0.takeover(proto::TakeoverRequest { stream: stream.into() }).await?.into_inner().epoch)

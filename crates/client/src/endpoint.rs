@@ -150,6 +150,10 @@ impl Rotation {
         self.endpoints.get(self.current).ok_or_else(|| Error::Refused("list at least one node".into()))
     }
 
+    pub(crate) fn all(&self) -> &[Endpoint] {
+        &self.endpoints
+    }
+
     pub(crate) fn others(&self) -> usize {
         self.endpoints.len().saturating_sub(1)
     }

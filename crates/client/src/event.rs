@@ -23,6 +23,9 @@ pub struct Event {
 pub enum Kind {
     /// Where the stream begins. It comes once, before any batch or gap.
     Begin(Position),
+    /// No receiver that answered knows the consumer to have acknowledged anything in this stream, so the beginning that
+    /// follows is not a resumption. If it has, its position was lost, and batches may be repeated or left out.
+    NewConsumer,
     /// The next batch.
     Batch(Batch),
     /// These numbers will never come.
@@ -90,6 +93,7 @@ impl Event {
     pub(crate) fn read(event: proto::Event, clock: Duration) -> Result<Self, Error> {
         let kind = match event.kind.ok_or_else(|| Error::unexpected("an unknown kind of event"))? {
             event::Kind::Begin(position) => Kind::Begin(position),
+            event::Kind::NewConsumer(_) => Kind::NewConsumer,
             event::Kind::Batch(batch) => Kind::Batch(Batch::read(batch, clock)),
             event::Kind::Gap(gap) => {
                 let cause = match gap.cause() {

@@ -45,4 +45,4 @@ pub use error::Error;
 pub use event::{Batch, Event, GapCause, Kind, State};
 pub use position::{Position, Start};
 pub use publisher::{Committed, MAX_BATCH_BYTES, Publisher, PublisherBuilder, Receipt};
-pub use subscriber::Subscriber;
+pub use subscriber::{Consumer, Subscriber};

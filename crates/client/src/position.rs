@@ -9,6 +9,13 @@ use crate::{
 
 pub use proto::Position;
 
+impl Position {
+    /// The stream's history up to it, or 0 if it has none, or its number has been changed since.
+    pub fn history(&self) -> u64 {
+        self.last.filter(|last| last.seq.checked_add(1) == Some(self.next)).map_or(0, |last| last.history)
+    }
+}
+
 /// Shows as `deployment/stream/next`, which parses back. If it knows its last batch, `+seq.history` follows
 /// the deployment.
 impl fmt::Display for Position {

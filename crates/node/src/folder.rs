@@ -34,6 +34,8 @@ pub const KEPT_EVENTS: &str = "events-kept.jsonl";
 pub const PROGRESS: &str = "progress.jsonl";
 /// Each receiver's last word of each day, from parts of [`PROGRESS`] which are gone.
 pub const KEPT_PROGRESS: &str = "progress-kept.jsonl";
+/// A receiver's named consumers, and their positions.
+pub const CONSUMERS: &str = "consumers";
 /// The client service's socket.
 pub const API_SOCKET: &str = "api.sock";
 /// The folder that lanes work on.

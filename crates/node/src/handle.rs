@@ -16,6 +16,7 @@ use rankcast_wire::{
 
 use crate::{
     Error,
+    consumers::Consumers,
     mailbox::{Class, Mail},
     net::listen_ahead,
     now,
@@ -124,6 +125,11 @@ impl Handle {
         let callback = Callback::Subscriber(Box::new(on_answer));
         self.call(lane, ticket, Request::Subscribe { ticket, from, credit, timely }, callback)?;
         Ok(Subscription { shared: self.shared.clone(), lane, ticket, unsent: Arc::default() })
+    }
+
+    /// The node's named consumers.
+    pub fn consumers(&self) -> Consumers {
+        Consumers::new(self.shared.clone())
     }
 
     /// The node's id.

@@ -14,6 +14,7 @@ mod certificate;
 mod clock;
 mod config;
 mod console_config;
+pub mod consumers;
 mod disk;
 pub mod doctor;
 mod error;

@@ -16,6 +16,7 @@ use rankcast_topology::{LinkId, Mesh, NodeId};
 use rankcast_wire::{Counter, Counters, Event, Lane, LinkHealth, Time};
 
 use crate::{
+    consumers,
     disk::DiskQueue,
     events::EventLog,
     mailbox::{Mail, Mailbox},
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     pub(crate) mailboxes: Vec<Arc<Mailbox>>,
     pub(crate) disk: DiskQueue,
     pub(crate) events: EventLog,
+    pub(crate) consumers: consumers::Store,
     pub(crate) view: Mutex<View>,
     /// Each worker's lanes' totals.
     pub(crate) lane_counters: Vec<Mutex<Counters>>,

@@ -15,6 +15,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::{
     access::caller,
     connection::{Connection, Connections},
+    consumers,
     lanes::{ask, failure, own_stream},
     publish::{self, Publisher, check_sent},
     sessions::Sessions,
@@ -38,6 +39,7 @@ impl Calls {
 impl Rankcast for Calls {
     type PublishStream = BoxStream<'static, Result<proto::PublishReply, Status>>;
     type SubscribeStream = BoxStream<'static, Result<proto::SubscribeReply, Status>>;
+    type ConsumeStream = Self::SubscribeStream;
 
     async fn describe(&self, _: Request<proto::DescribeRequest>) -> Reply<proto::Description> {
         let (mesh, id) = (self.node.mesh(), self.node.node());
@@ -95,7 +97,36 @@ impl Rankcast for Calls {
         &self,
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::SubscribeStream> {
-        subscribe::open(&self.node, request.into_inner()).await.map(Response::new)
+        subscribe::open(&self.node, None, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn consume(
+        &self,
+        request: Request<Streaming<proto::SubscribeRequest>>,
+    ) -> Reply<Self::ConsumeStream> {
+        let owner = caller(&request)?.clone();
+        subscribe::open(&self.node, Some(&owner), request.into_inner()).await.map(Response::new)
+    }
+
+    async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<proto::Consumer> {
+        let owner = caller(&request)?.clone();
+        consumers::acknowledge(&self.node, &owner, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn get_consumer(&self, request: Request<proto::ConsumerName>) -> Reply<proto::Consumer> {
+        consumers::get(&self.node, &request.get_ref().name).map(Response::new)
+    }
+
+    async fn list_consumers(&self, _: Request<proto::ListConsumersRequest>) -> Reply<proto::ConsumerList> {
+        consumers::list(&self.node).map(Response::new)
+    }
+
+    async fn delete_consumer(
+        &self,
+        request: Request<proto::ConsumerName>,
+    ) -> Reply<proto::DeleteConsumerReply> {
+        consumers::delete(&self.node, caller(&request)?, &request.get_ref().name).await?;
+        Ok(Response::new(proto::DeleteConsumerReply {}))
     }
 
     async fn takeover(&self, request: Request<proto::TakeoverRequest>) -> Reply<proto::TakeoverReply> {

@@ -5,6 +5,7 @@ mod bars;
 mod bundle;
 mod calls;
 mod connection;
+mod consumers;
 mod lanes;
 mod listen;
 mod progress;

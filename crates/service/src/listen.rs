@@ -21,6 +21,7 @@ use rankcast_client::{
     transport::{CALL_WINDOW, CONNECTION_WINDOW, FRAME_BYTES, ShortPath},
 };
 use rankcast_node::{ApiConfig, Handle, Porch, TlsConfig, folder::API_SOCKET, is_unwritable};
+use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{
     net::{TcpListener, UnixListener, UnixStream},
     sync::Semaphore,
@@ -50,8 +51,11 @@ const MAX_CALLS_ON_A_CONNECTION: u32 = 64;
 const MAX_STRANGERS: usize = 8;
 const STRANGER_TIME: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
-/// The kernel notices a remote client that has vanished, so a paused one keeps its connection.
-const TCP_KEEPALIVE: Duration = Duration::from_secs(30);
+/// A remote client is dropped once its machine has taken nothing for this long, whether data or probes. One that is
+/// only paused keeps its connection until its buffer is full. Its calls hold places that others may need.
+const TCP_SILENCE: Duration = Duration::from_secs(30);
+/// How often an idle connection is probed: often enough that a few lost probes do not end it.
+const TCP_PROBES: Duration = Duration::from_secs(5);
 
 pub struct Listeners {
     access: Arc<Access>,
@@ -111,6 +115,7 @@ impl Listeners {
         let remote = async {
             let Some((server, incoming)) = remote else { return Ok(()) };
             let incoming = paced(incoming, &node, |stream| {
+                set_tcp_user_timeout(&stream, TCP_SILENCE.as_millis() as u32).ok()?;
                 let address = porch.enter(&stream).and(stream.peer_addr()).ok()?;
                 Some(connections.accept(stream, Peer::Address(address)))
             });
@@ -177,8 +182,8 @@ fn bind_remote(folder: &Path, config: &TlsConfig, node: &Handle) -> Result<(Serv
     let server = tls_server(folder, config)?;
     let listener = node.listen(config.listen, "`listen` under [api.tls]")?;
     listener.set_nonblocking(true)?;
-    let incoming = TcpIncoming::from(TcpListener::from_std(listener)?);
-    Ok((server, incoming.with_nodelay(Some(true)).with_keepalive(Some(TCP_KEEPALIVE))))
+    let incoming = TcpIncoming::from(TcpListener::from_std(listener)?).with_nodelay(Some(true));
+    Ok((server, incoming.with_keepalive(Some(TCP_PROBES)).with_keepalive_interval(Some(TCP_PROBES))))
 }
 
 /// The connections that `take` lets in. It reports a failure to accept, such as a lack of descriptors, and waits

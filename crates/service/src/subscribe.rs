@@ -1,4 +1,4 @@
-//! The `Subscribe` call. HTTP/2 polls it only while the client's window has room, so the feed's
+//! The `Subscribe` and `Consume` calls. HTTP/2 polls one only while the client's window has room, so the feed's
 //! credit follows the client's reading. A client that gives a window of its own is always sent states.
 
 use std::{
@@ -21,30 +21,45 @@ use rankcast_node::{Handle, now};
 use rankcast_wire::{api::NO_ROOM, encode};
 use tonic::{Status, Streaming};
 
-use crate::bundle::BUNDLE_BYTES;
+use crate::{access::Identity, bundle::BUNDLE_BYTES, consumers::Consuming};
 
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
+/// A call of `Consume` has an `owner`.
 pub async fn open(
     node: &Handle,
+    owner: Option<&Identity>,
     mut requests: Streaming<proto::SubscribeRequest>,
 ) -> Result<BoxStream<'static, Result<proto::SubscribeReply, Status>>, Status> {
-    let first = requests.message().await?.unwrap_or_default();
+    let mut first = requests.message().await?.unwrap_or_default();
     let clock = PeerClock::new(first.clock_us, now().into());
+    if owner.is_none() && first.holder.is_some() {
+        return Err(Status::invalid_argument("Subscribe keeps no positions: call Consume"));
+    }
+    let consuming = owner.map(|owner| Consuming::open(node, owner, &mut first)).transpose()?;
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
     let options = FeedOptions { wait_for_missing: first.wait_for_missing, timely: first.timely };
     let feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
-        .map_err(status)?;
+        .map_err(|error| Consuming::advise(consuming.as_ref(), status(error)))?;
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];
-    let mut call =
-        Call { feed, requests: requests.fuse(), clock, window, leases, headers: first.headers, owed };
+    let mut call = Call {
+        feed,
+        consuming,
+        requests: requests.fuse(),
+        clock,
+        window,
+        leases,
+        headers: first.headers,
+        owed,
+    };
     Ok(stream::poll_fn(move |context| call.poll_reply(context).map(Some)).boxed())
 }
 
 struct Call {
     feed: Feed,
+    consuming: Option<Consuming>,
     requests: Fuse<Streaming<proto::SubscribeRequest>>,
     clock: PeerClock,
     window: Option<Window>,
@@ -58,10 +73,14 @@ struct Call {
 impl Call {
     /// The events that are ready. It never waits for more.
     fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<proto::SubscribeReply, Status>> {
+        self.consuming.iter_mut().try_for_each(|consuming| consuming.check_held(context))?;
         while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
             let request = request?;
             self.clock.hear(request.clock_us, now().into());
-            request.leave.iter().for_each(|stream| self.feed.leave(stream));
+            for stream in &request.leave {
+                self.feed.leave(stream);
+                self.consuming.iter_mut().for_each(|consuming| consuming.leave(stream));
+            }
             if let Some(window) = &mut self.window {
                 self.feed.confirm(window.advance(request.read));
                 self.owed = true;
@@ -73,13 +92,16 @@ impl Call {
         while bytes < BUNDLE_BYTES {
             let event = match self.poll_event(context) {
                 Poll::Ready(Ok(event)) => to_proto(event, &self.feed, as_of_us, self.headers),
-                Poll::Ready(Err(error)) if events.is_empty() => return Poll::Ready(Err(status(error))),
+                Poll::Ready(Err(error)) if events.is_empty() => {
+                    return Poll::Ready(Err(Consuming::advise(self.consuming.as_ref(), status(error))));
+                }
                 // A feed that has ended says so again at the next poll.
                 _ => break,
             };
             bytes += event.encoded_len();
             events.push(event);
         }
+        self.consuming.iter_mut().try_for_each(|consuming| consuming.note_sent(&mut events))?;
         // Read after the states, so that none goes out ahead of its lease.
         let leases = self.changed_leases();
         let missing: Vec<_> = self.feed.take_missing().iter().map(ToString::to_string).collect();
@@ -151,12 +173,12 @@ impl Window {
 fn read_start(start: proto::Start) -> Result<(String, Start), Status> {
     use proto::start::Kind;
     match start.kind {
-        Some(Kind::At(proto::Position { deployment, stream, next, last })) => {
+        Some(Kind::At(position)) => {
+            let history = position.history();
+            let proto::Position { deployment, stream, next, .. } = position;
             let deployment = deployment.parse().map_err(|cause| {
                 Status::invalid_argument(format!("the position in stream {stream:?} is damaged: {cause}"))
             })?;
-            let history =
-                last.filter(|last| last.seq.checked_add(1) == Some(next)).map_or(0, |last| last.history);
             Ok((stream, Start::After { deployment, next, history }))
         }
         Some(Kind::Oldest(stream)) => Ok((stream, Start::Oldest)),

@@ -13,7 +13,7 @@ pub(super) struct Cursor {
     /// Its place among the subscriber's starts.
     pub place: usize,
     pub start: Start,
-    begun: bool,
+    pub begun: bool,
     pub state: Option<State>,
     /// When it last had news, or was last asked for.
     pub stirred: Duration,
@@ -46,6 +46,7 @@ impl Cursor {
         let last = |seq| (history != 0).then_some(LastBatch { seq, history });
         match (kind, &mut self.start) {
             (Kind::State(state), _) => news = self.state.replace(*state) != Some(*state),
+            (Kind::NewConsumer, _) => news = !self.begun,
             (Kind::Begin(begin), Start::At(at))
                 if (&begin.deployment, begin.next) == (&at.deployment, at.next) =>
             {

@@ -1,5 +1,6 @@
 //! A subscription that outlives its connections.
 
+mod consumer;
 mod cursor;
 mod intake;
 mod reading;
@@ -7,6 +8,7 @@ mod standings;
 
 use std::{future::poll_fn, task::Poll, time::Duration};
 
+pub use self::consumer::Consumer;
 use self::{
     cursor::Cursor,
     reading::{Reading, Step},
@@ -26,6 +28,7 @@ pub struct Subscriber {
     /// One, until a silent stream goes its own way.
     readings: Vec<Reading>,
     as_of: Duration,
+    consumer: Option<Consumer>,
 }
 
 impl Subscriber {
@@ -36,7 +39,7 @@ impl Subscriber {
     ) -> Self {
         let cursors = starts.into_iter().enumerate().map(|(place, start)| Cursor::new(place, start));
         let readings = vec![Reading::new(Rotation::new(receivers), cursors.collect())];
-        Self { readings, as_of: clock::boot_time() }
+        Self { readings, as_of: clock::boot_time(), consumer: None }
     }
 
     /// Adds streams that its receivers may not take. They have a call of their own, and are silent while that is refused.
@@ -67,12 +70,45 @@ impl Subscriber {
         self
     }
 
+    /// Reads as the consumer of this name, and ends any other program that does. Each stream resumes after the last
+    /// event that was [acknowledged](Self::ack) under it, and its start counts only if no receiver knows of one.
+    #[must_use]
+    pub fn named(mut self, name: impl Into<String>) -> Self {
+        let consumer = Consumer::new(name.into(), self.readings[0].receivers.all());
+        self.readings.iter_mut().for_each(|reading| reading.consumer = Some(consumer.clone()));
+        self.consumer = Some(consumer);
+        self
+    }
+
+    /// If it is [named](Self::named): a handle that acknowledges from elsewhere, or only up to an earlier position.
+    pub fn consumer(&self) -> Option<&Consumer> {
+        self.consumer.as_ref()
+    }
+
+    /// Acknowledges every event returned so far, and waits for nothing. It must be [named](Self::named).
+    pub fn ack(&self) -> Result<(), Error> {
+        let consumer = self.require_name()?;
+        self.positions().filter(|it| consumer.has_returned(it)).try_for_each(|it| consumer.ack(it))
+    }
+
+    /// See [`Consumer::flush`].
+    pub fn flush(&self) -> impl Future<Output = Result<(), Error>> + use<> {
+        let consumer = self.require_name().cloned();
+        async { consumer?.flush().await }
+    }
+
+    fn require_name(&self) -> Result<&Consumer, Error> {
+        self.consumer()
+            .ok_or_else(|| Error::Refused("only a subscriber with a consumer's name acknowledges".into()))
+    }
+
     /// Where each stream resumes after the events returned so far. Save it with their effects.
     pub fn positions(&self) -> impl Iterator<Item = &Position> {
         let mut cursors: Vec<_> = self.readings.iter().flat_map(|reading| &reading.cursors).collect();
         cursors.sort_unstable_by_key(|cursor| cursor.place);
         cursors.into_iter().filter_map(|cursor| match &cursor.start {
-            Start::At(position) => Some(position),
+            // A consumer's start may yet give way to its position.
+            Start::At(position) if cursor.begun || self.consumer.is_none() => Some(position),
             _ => None,
         })
     }
@@ -100,12 +136,14 @@ impl Subscriber {
                 [only] => (0, only.next(batches).await),
                 several => race(several, batches).await,
             };
+            self.consumer.iter().try_for_each(Consumer::check_held)?;
             match step? {
                 Step::Split(reading) => self.readings.push(reading),
                 Step::Event(event) => {
                     if matches!(event.kind, Kind::Batch(_)) {
                         self.as_of = self.readings[index].as_of;
                     }
+                    self.consumer.iter().for_each(|consumer| consumer.returned(&event));
                     // It goes last next time, so that a busy one starves no other.
                     self.readings[index..].rotate_left(1);
                     return Ok(event);

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, pin::Pin, time::Duration};
 
 use tokio::time::{Instant, timeout};
 
-use super::{cursor::Cursor, intake::Intake};
+use super::{Consumer, cursor::Cursor, intake::Intake};
 use crate::{Error, Event, Kind, State, clock, endpoint::Rotation, proto};
 
 /// How long a receiver may bring nothing of a silent stream before the next is tried: enough to fetch a batch from the
@@ -15,7 +15,8 @@ use crate::{Error, Event, Kind, State, clock, endpoint::Rotation, proto};
 const STAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Reading {
-    receivers: Rotation,
+    pub receivers: Rotation,
+    pub consumer: Option<Consumer>,
     pub cursors: Vec<Cursor>,
     pub headers: bool,
     pub timely: bool,
@@ -55,6 +56,7 @@ impl Reading {
     pub fn new(receivers: Rotation, cursors: Vec<Cursor>) -> Self {
         Self {
             receivers,
+            consumer: None,
             several: cursors.len() > 1,
             cursors,
             headers: false,
@@ -71,15 +73,13 @@ impl Reading {
 
     /// One for another stream at the same receivers, which no refusal to open ends.
     pub fn optional(&self, cursor: Cursor) -> Self {
-        let alone = Self::new(self.receivers.clone(), vec![cursor]);
-        Self {
-            headers: self.headers,
-            timely: self.timely,
-            several: true,
-            accepted: true,
-            is_optional: true,
-            ..alone
-        }
+        Self { is_optional: true, ..self.beside(cursor) }
+    }
+
+    /// One for another of the subscriber's streams.
+    fn beside(&self, cursor: Cursor) -> Self {
+        let (alone, consumer) = (Self::new(self.receivers.clone(), vec![cursor]), self.consumer.clone());
+        Self { headers: self.headers, timely: self.timely, consumer, several: true, accepted: true, ..alone }
     }
 
     /// The next notice, or else if `batches`, the next batch or gap. This is cancel safe.
@@ -128,6 +128,7 @@ impl Reading {
 
     fn open_if_due(&mut self) -> Result<(), Error> {
         let Call::Due(time) = self.call else { return Ok(()) };
+        self.consumer.iter().try_for_each(Consumer::check_held)?;
         let first = proto::SubscribeRequest {
             starts: self.cursors.iter_mut().map(|cursor| cursor.ask().into()).collect(),
             headers: self.headers,
@@ -135,10 +136,10 @@ impl Reading {
             wait_for_missing: self.several && self.accepted,
             ..Default::default()
         };
-        let receiver = self.receivers.current()?.clone();
+        let (receiver, consumer) = (self.receivers.current()?.clone(), self.consumer.clone());
         self.call = Call::Opening(Box::pin(async move {
             tokio::time::sleep_until(time).await;
-            Intake::open(&receiver, first).await
+            Intake::open(&receiver, first, consumer.as_ref()).await
         }));
         Ok(())
     }
@@ -167,6 +168,10 @@ impl Reading {
             _ => {}
         }
         let mut event = Event::read(event, clock::now())?;
+        if let (Some(consumer), Kind::Begin(position), false) = (&self.consumer, &event.kind, cursor.begun) {
+            cursor.start = crate::Start::At(position.clone());
+            consumer.begin(position.clone());
+        }
         Ok(cursor.advance(&mut event.kind, history)?.then_some(event))
     }
 
@@ -200,9 +205,7 @@ impl Reading {
         }
         let cursor = self.cursors.remove(index);
         intake.leave(cursor.start.stream());
-        let alone = Self::new(self.receivers.clone(), vec![cursor]);
-        let mut split =
-            Self { headers: self.headers, timely: self.timely, several: true, accepted: true, ..alone };
+        let mut split = self.beside(cursor);
         split.try_next();
         Some(split)
     }

@@ -2,6 +2,7 @@
 
 mod bench;
 mod completions;
+mod consumers;
 mod doctor;
 mod events;
 mod init;
@@ -37,8 +38,11 @@ pub enum Command {
     Doctor(doctor::Args),
     /// Send files, or standard input, as batches
     Publish(publish::Args),
-    /// Write the batches of streams to standard output, or to files
+    /// Write the batches of streams to standard output or to files, or give them to a command
     Subscribe(subscribe::Args),
+    /// List or delete the consumers whose positions a receiver keeps
+    #[command(subcommand)]
+    Consumers(consumers::Args),
     /// Show named relays, bad links and each receiver's lag, as a monitor sees them
     Status(status::Args),
     /// Make a standby source its stream's only writer
@@ -97,6 +101,7 @@ impl Command {
             Self::Doctor(args) => doctor::run(args)?,
             Self::Publish(args) => publish::run(args)?,
             Self::Subscribe(args) => subscribe::run(args)?,
+            Self::Consumers(args) => consumers::run(args)?,
             Self::Status(args) => status::run(args)?,
             Self::Takeover(args) => takeover::run(args)?,
             Self::Topology(args) => topology::run(args)?,

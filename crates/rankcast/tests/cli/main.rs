@@ -3,6 +3,7 @@
 mod access;
 mod ages;
 mod clients;
+mod consumers;
 mod defaults;
 mod grid;
 #[cfg(feature = "lab")]

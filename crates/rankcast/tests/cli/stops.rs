@@ -1,6 +1,7 @@
 //! However `subscribe` stops, its next start repeats and skips nothing. However `publish` does, it says what it sent.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
@@ -45,23 +46,90 @@ fn a_batch_that_is_not_text_stops_it_after_those_before() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug: half a batch stays")]
-fn half_a_batch_that_a_crash_has_left_is_joined_to_no_other() {
-    let grid = Grid::running();
+/// Kills a run that has appended one batch to `out`, adds what is `left` there, and runs again for a second batch.
+fn appended_after_a_crash(grid: &Grid, format: &str, left: &[u8]) -> String {
     let open = || File::options().append(true).create(true).open(grid.path("out")).unwrap();
-    let run = |words: &str| Running(grid.command(words).stdout(open()).spawn().unwrap());
+    let run = |more: &str| {
+        Running(grid.command(&format!("{SUBSCRIBE} --format {format}{more}")).stdout(open()).spawn().unwrap())
+    };
     grid.publish("a");
-    let mut first = run(SUBSCRIBE);
+    let mut first = run("");
     eventually("the position", || grid.path("at").exists() && grid.read("at").trim().ends_with("/2"));
     first.signal(Signal::KILL);
     first.wait();
-    // What the signal leaves of a write that it meets.
-    open().write_all(b"b").unwrap();
+    open().write_all(left).unwrap();
     grid.publish("bb");
-    run(&format!("{SUBSCRIBE} --format lines --count 1")).wait();
-    assert!(grid.read("out").ends_with("bb\n"));
-    assert_eq!(grid.read("out"), "a\nbb\n", "known bug: half a batch stays");
+    assert!(run(" --count 1").wait().success());
+    grid.read("out")
+}
+
+#[test]
+fn half_a_batch_that_a_crash_has_left_is_joined_to_no_other() {
+    for (format, left, expected) in [
+        ("lines", "b", "a\nbb\n"),
+        ("lines", "another program's\nb", "a\nanother program's\nbb\n"),
+        ("raw", "b", "abb"),
+        ("framed", "\0\0", "\0\0\0\x01a\0\0\0\x02bb"),
+    ] {
+        assert_eq!(appended_after_a_crash(&Grid::running(), format, left.as_bytes()), expected);
+    }
+}
+
+#[test]
+fn a_write_that_a_fatal_signal_cuts_short_is_taken_back_at_the_next_start() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 100, 999);
+    // The limit ends a write within a line, and the next brings SIGXFSZ.
+    let script = format!("(ulimit -c 0 -f 41; exec \"$0\" {SUBSCRIBE}) >> out; cp out cut");
+    let mut shell = Command::new("bash");
+    shell.current_dir(grid.path("")).arg("-c").arg(script).arg(&grid.binary).stderr(Stdio::null());
+    assert!(Running(shell.spawn().unwrap()).wait().success());
+    assert!(!grid.read("cut").ends_with('\n'));
+    let out = File::options().append(true).open(grid.path("out")).unwrap();
+    let _next = Running(grid.command(SUBSCRIBE).stdout(out).spawn().unwrap());
+    eventually("the last line", || grid.read("out").ends_with(&sent[99_000..]));
+    let lines = |text: &str| BTreeSet::from_iter(text.lines().map(String::from));
+    assert!(lines(&grid.read("out")) == lines(&sent));
+}
+
+#[test]
+fn nothing_is_cut_off_a_file_after_a_run_that_ended_well_or_off_another_file() {
+    let grid = Grid::running();
+    grid.publish("a b");
+    let append = |more: &str| {
+        let out = File::options().append(true).create(true).open(grid.path("out")).unwrap();
+        Running(grid.command(&format!("{SUBSCRIBE} --format raw{more}")).stdout(out).spawn().unwrap())
+    };
+    append(" --count 1").wait();
+    grid.write("out", "a, and more ");
+    let killed = append("");
+    eventually("the position", || grid.read("at").trim().ends_with("/3"));
+    drop(killed);
+    assert_eq!(grid.read("out"), "a, and more b");
+    std::fs::rename(grid.path("out"), grid.path("old")).unwrap();
+    grid.write("out", "a new file that is longer ");
+    grid.publish("c");
+    append(" --count 1").wait();
+    assert_eq!(grid.read("out"), "a new file that is longer c");
+}
+
+#[test]
+fn two_subscribers_with_positions_cannot_share_a_file() {
+    let grid = Grid::running();
+    let open = || File::options().append(true).create(true).open(grid.path("out")).unwrap();
+    let _first = Running(grid.command(SUBSCRIBE).stdout(open()).spawn().unwrap());
+    eventually("a position", || grid.path("at").exists());
+    let second = grid.command(&format!("{SUBSCRIBE}2")).stdout(open()).output().unwrap();
+    assert!(String::from_utf8(second.stderr).unwrap().contains("give each its own"));
+}
+
+#[test]
+fn an_empty_position_file_is_an_error() {
+    let grid = Grid::running();
+    for empty in ["", "\n\n", "\u{feff}"] {
+        grid.write("at", empty);
+        grid.fails(SUBSCRIBE, "at is empty");
+    }
 }
 
 #[test]
@@ -119,7 +187,7 @@ fn a_reader_that_goes_is_given_what_it_had_not_read() {
 }
 
 #[test]
-fn so_is_the_reader_of_a_socket() {
+fn the_reader_of_a_socket_that_goes_is_given_what_it_had_not_read() {
     let grid = Grid::running();
     let sent = publish(&grid, 300, 999);
     for (lines, signal) in [(100, None), (100, Some(Signal::INT)), (300, Some(Signal::INT))] {
@@ -155,70 +223,107 @@ fn saved_after_one_packet(kind: SocketType) -> u64 {
 }
 
 #[test]
-fn and_of_one_that_keeps_packets_apart() {
+fn packets_that_a_reader_leaves_in_a_socket_are_not_skipped() {
     assert!(saved_after_one_packet(SocketType::SEQPACKET) <= 1);
 }
 
 #[test]
-#[should_panic(expected = "known bug: unread datagrams are skipped")]
-fn and_of_one_for_datagrams() {
-    assert!(saved_after_one_packet(SocketType::DGRAM) <= 1, "known bug: unread datagrams are skipped");
-}
-
-/// Writes the next ten batches into a TCP socket, and returns its other end with all of them unread.
-fn ten_into_tcp(grid: &Grid) -> TcpStream {
+fn a_position_is_refused_on_a_socket_that_does_not_show_what_has_been_read() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 10, 9);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let near = listener.accept().unwrap().0;
-    let command = format!("{SUBSCRIBE} --count 10");
-    assert!(Running(grid.command(&command).stdout(OwnedFd::from(far)).spawn().unwrap()).wait().success());
-    near
+    let tcp = || OwnedFd::from(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+    let (_near, datagrams) =
+        socketpair(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None).unwrap();
+    for socket in [tcp(), datagrams] {
+        let run = grid.command(SUBSCRIBE).stdout(socket).output().unwrap();
+        assert_eq!(run.status.code(), Some(1));
+        assert!(
+            String::from_utf8(run.stderr).unwrap().contains("use --consumer") && !grid.path("at").exists()
+        );
+    }
+    let read = || std::io::read_to_string(listener.accept().unwrap().0).unwrap();
+    assert_eq!(read(), "");
+    assert!(
+        grid.command("subscribe receiver-1 --from oldest --count 10")
+            .stdout(tcp())
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_eq!(read(), sent);
 }
 
-#[test]
-fn the_reader_of_a_tcp_socket_resumes_after_what_it_was_sent() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 20, 9);
-    assert_eq!([(); 2].map(|()| std::io::read_to_string(ten_into_tcp(&grid)).unwrap()).concat(), sent);
+/// A pipe and a Unix socket, each as its reader's end and its writer's.
+fn pipe_and_socket() -> [(File, OwnedFd); 2] {
+    let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+    [(OwnedFd::from(pipe.0).into(), pipe.1.into()), (OwnedFd::from(socket.0).into(), socket.1.into())]
 }
 
-#[test]
-#[should_panic(expected = "known bug: what a TCP reader left unread is skipped")]
-fn and_is_given_what_it_had_not_read() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 20, 9);
-    let mut read = vec![0; 10];
-    ten_into_tcp(&grid).read_exact(&mut read).unwrap();
-    let got = String::from_utf8(read).unwrap() + &rest(&grid, &sent);
-    assert!(got == sent, "known bug: what a TCP reader left unread is skipped");
-}
-
-#[test]
-fn a_signal_ends_it_on_a_full_pipe_with_no_batch_cut_short() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 40, 48_000);
-    let mut subscribe = grid.spawn(SUBSCRIBE);
-    let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), String::new());
-    eventually("a full pipe", || ioctl_fionread(&pipe).unwrap() > 48_001);
-    subscribe.signal(Signal::TERM);
-    assert!(subscribe.wait().success());
-    pipe.read_to_string(&mut read).unwrap();
-    assert!(read + &rest(&grid, &sent) == sent);
-}
-
-#[test]
-fn nor_on_a_full_socket() {
-    let grid = Grid::running();
-    let sent = publish(&grid, 40, 48_000);
-    let ((mut near, far), mut read) = (UnixStream::pair().unwrap(), String::new());
-    let mut subscribe = Running(grid.command(SUBSCRIBE).stdout(OwnedFd::from(far)).spawn().unwrap());
-    eventually("a batch in the socket", || ioctl_fionread(&near).unwrap() > 48_000);
+/// Starts a run from the oldest batch, and signals it once it has filled its output.
+fn signalled_when_full(grid: &Grid, near: &File, far: OwnedFd) -> Running {
+    _ = std::fs::remove_file(grid.path("at"));
+    let subscribe = Running(grid.command(SUBSCRIBE).stdout(far).stderr(Stdio::piped()).spawn().unwrap());
+    eventually("a full output", || ioctl_fionread(near).unwrap() > 48_001);
     // Time to fill it.
     std::thread::sleep(Duration::from_millis(500));
     subscribe.signal(Signal::TERM);
-    assert!(subscribe.wait().success());
-    near.read_to_string(&mut read).unwrap();
-    assert!(read + &rest(&grid, &sent) == sent);
+    subscribe
+}
+
+#[test]
+fn a_signal_on_a_full_output_cuts_no_batch_short_and_repeats_none_that_its_reader_then_takes() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 40, 48_000);
+    for (near, far) in pipe_and_socket() {
+        let mut subscribe = signalled_when_full(&grid, &near, far);
+        let read = std::io::read_to_string(near).unwrap();
+        assert!(subscribe.wait().success());
+        assert!(read + &rest(&grid, &sent) == sent);
+    }
+}
+
+#[test]
+fn what_lies_unread_at_the_end_is_whole_and_comes_again_with_a_notice() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 40, 48_000);
+    for (near, far) in pipe_and_socket() {
+        let mut subscribe = signalled_when_full(&grid, &near, far);
+        assert!(subscribe.wait().success());
+        assert!(
+            std::io::read_to_string(subscribe.0.stderr.take().unwrap()).unwrap().contains("repeats the rest")
+        );
+        let unread = std::io::read_to_string(near).unwrap();
+        assert!(unread.ends_with('\n') && sent.starts_with(&unread));
+        assert!(rest(&grid, &sent) == sent);
+    }
+}
+
+#[test]
+fn the_last_batches_of_a_count_are_not_skipped_if_their_reader_goes_without_them() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 10, 9);
+    let mut subscribe = grid.spawn(&format!("{SUBSCRIBE} --count 10"));
+    let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 10]);
+    pipe.read_exact(&mut read).unwrap();
+    eventually("the others", || ioctl_fionread(&pipe).unwrap() == 90);
+    subscribe.wait();
+    drop(pipe);
+    assert_eq!(String::from_utf8(read).unwrap() + &rest(&grid, &sent), sent);
+}
+
+#[test]
+fn a_kill_leaves_no_half_batch_in_a_pipe_that_is_not_paced_or_takes_long_lines() {
+    let grid = Grid::running();
+    publish(&grid, 40, 49_152);
+    for flags in ["--format lines", "--format lines --count 40", "--format json"] {
+        let mut subscribe = grid.spawn(&format!("subscribe receiver-1 --from oldest {flags}"));
+        let pipe = subscribe.0.stdout.take().unwrap();
+        eventually("a second batch", || ioctl_fionread(&pipe).unwrap() > 50_000);
+        std::thread::sleep(Duration::from_millis(200));
+        drop(subscribe);
+        assert!(std::io::read_to_string(pipe).unwrap().ends_with('\n'), "{flags}");
+    }
 }
 
 #[test]
@@ -281,7 +386,7 @@ fn a_position_holds_however_its_stream_is_spelt() {
 }
 
 #[test]
-fn so_it_does_with_letters_that_are_not_ascii() {
+fn a_position_holds_when_letters_that_are_not_ascii_change_case() {
     let grid = Grid::running();
     grid.edit("topology.toml", "\"north\"", "\"Öst\"");
     grid.ok("topology apply --yes --all --wait 50s");
@@ -394,7 +499,7 @@ fn a_disk_that_stalls_holds_back_no_state() {
 }
 
 #[test]
-fn nor_does_a_standard_error_that_is_stuck() {
+fn a_standard_error_that_is_stuck_holds_back_no_state() {
     let mut grid = Grid::running();
     let (_unread, mut stderr) = std::io::pipe().unwrap();
     stderr.write_all(&vec![0; rustix::pipe::fcntl_getpipe_size(&stderr).unwrap()]).unwrap();

@@ -1,32 +1,31 @@
 //! `rankcast subscribe`
 
-mod disk;
-mod files;
-mod output;
-mod positions;
+mod append;
+mod exec;
+mod folder;
+mod format;
+mod position_file;
+mod pump;
+mod sink;
 mod socket;
-mod spout;
-mod terminal;
+mod stdout;
 
-use std::{path::PathBuf, str::FromStr, time::Duration};
+use std::{path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use rankcast_client::{Client, Endpoint, Kind, Position, Start, Subscriber};
-use tokio::time::MissedTickBehavior;
+use rankcast_client::{Client, Endpoint, Position, Start, Subscriber};
 
 use self::{
-    disk::Disk,
-    files::Files,
-    output::{Output, OutputArgs},
-    positions::PositionFile,
-    terminal::KeepOutput,
+    append::Note,
+    exec::Exec,
+    folder::Folder,
+    format::Format,
+    position_file::{PositionFile, key},
+    pump::Pump,
+    sink::{Flags, Sink},
+    stdout::Stdout,
 };
 use crate::{block_on, connect::TlsArgs, stop};
-
-/// A crash repeats at most this much of the output.
-const SAVE_INTERVAL: Duration = Duration::from_millis(200);
-/// The last batches of a `--count` go into a pipe unpaced, as its reader may be waiting for the end.
-const LAST_BATCHES: u64 = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,8 +40,13 @@ pub struct Args {
     #[arg(long = "stream", value_name = "STREAM")]
     streams: Vec<String>,
     /// Where to start if no position is saved: oldest, now or DEPLOYMENT/STREAM/NUMBER
-    #[arg(long, value_name = "START", required_unless_present = "position")]
+    #[arg(long, value_name = "START", required_unless_present_any = ["position", "consumer"])]
     from: Option<Origin>,
+    /// Resume after the last batch that was acknowledged under this name, which the receivers keep. Needs --exec or
+    /// --out. A new name starts at --from, or else at the oldest batch
+    // Off by default, as only you can name it. Turn it on wherever batches are acted on. See journal/consumers.md.
+    #[arg(long, value_name = "NAME", conflicts_with = "position")]
+    consumer: Option<String>,
     /// Resume from the positions in this file, and keep them there
     // On, a run goes on where the last one stopped. Off by default, as it needs a file of its own, so without
     // it `--from` must be given. Turn it on wherever a restart must not repeat or skip a batch. The gain was
@@ -57,8 +61,33 @@ pub struct Args {
     /// Stop after this many batches
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
-    #[command(flatten)]
-    output: OutputArgs,
+    /// How to write batches to standard output
+    #[arg(long, value_enum, default_value_t = Format::Text, ignore_case = true, conflicts_with_all = ["out", "exec"])]
+    format: Format,
+    /// Write each batch to FOLDER/STREAM-NUMBER.batch instead
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+    /// Run this shell command for each batch instead, with the batch as its input. Exit status 0 acknowledges the
+    /// batch, and any other ends the run
+    #[arg(long, value_name = "CMD", conflicts_with = "out")]
+    exec: Option<String>,
+    /// Keep each batch's signed header, for `rankcast verify`. Needs --out or --format json
+    // On, a third party can check each batch later. Off by default, as the receiver has checked it, and a
+    // header adds bytes to each. Turn it on for an archive. The gain was not measured, and has no journal
+    // entry.
+    #[arg(long)]
+    headers: bool,
+    /// Take a batch for stale past this age, whatever its publisher set, as in 10s
+    // On, old batches are left out even if their publisher set no limit. Off by default, as no one limit
+    // suits every use. Turn it on where acting late does harm. The gain was not measured. See
+    // journal/ages.md.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    max_age: Option<Duration>,
+    /// Write stale batches too. Otherwise only --format json does, which can mark them
+    // On, the output is complete. Off by default, as a reader could not tell a stale command from a fresh
+    // one. Turn it on for a record that nothing acts on. The gain was not measured. See journal/ages.md.
+    #[arg(long)]
+    stale: bool,
     #[command(flatten)]
     tls: TlsArgs,
 }
@@ -83,146 +112,79 @@ impl FromStr for Origin {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let has_headers = args.out.is_some() || args.format == Format::Json;
+    ensure!(has_headers || !args.headers, "--headers needs --out or --format json");
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
-    let saved = args.position.as_deref().map(PositionFile::open).transpose()?;
-    let stop =
-        stop::signal(|| "stopped while a write was stuck, so the next start may repeat some batches".into())?;
+    let file = args.position.as_deref().map(PositionFile::open).transpose()?;
+    let sink = open_sink(&args, file.as_ref())?;
+    let stop = stop::signal(|| {
+        "stopped while the output was busy, so the next start may repeat some batches".into()
+    })?;
+    let flags = Arc::new(Flags { ending: false.into(), stopped: rankcast_service::stop_flag()? });
     block_on(async {
         let mut stop = std::pin::pin!(stop);
-        let (streams, others) = match &args.from {
+        let from = args.from.as_ref().or(args.consumer.as_ref().map(|_| &Origin::Oldest));
+        let (streams, others) = match from {
             _ if !args.streams.is_empty() => (args.streams.clone(), Vec::new()),
             Some(Origin::At(position)) => (vec![position.stream.clone()], Vec::new()),
             _ => tokio::select! {
-                streams = streams_taken(&receivers, saved.as_ref(), args.from.is_some()) => streams?,
+                streams = streams_taken(&receivers, file.as_ref(), &args) => streams?,
                 () = &mut stop => return Ok(()),
             },
         };
         let [starts, others] = [streams, others].map(|streams| -> Result<Vec<_>> {
-            streams.into_iter().map(|stream| start(stream, saved.as_ref(), args.from.as_ref())).collect()
+            streams.into_iter().map(|stream| start(stream, file.as_ref(), from)).collect()
         });
-        let subscriber = Subscriber::new(receivers, starts?)
-            .also(others?)
-            .headers(args.output.headers)
-            .timely(args.timely);
-        follow(subscriber, Output::new(&args.output)?, saved, args.count.unwrap_or(u64::MAX), stop).await
+        let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.headers);
+        let subscriber = args.consumer.iter().fold(subscriber.timely(args.timely), Subscriber::named);
+        Pump::new(&args, subscriber, sink, file, flags).run(stop).await
     })
 }
 
-/// Writes events until `stop`, a failure, or `count` batches are out. However it ends, it saves the position after the
-/// last event that was written whole.
-async fn follow(
-    mut subscriber: Subscriber,
-    mut output: Output<'_>,
-    mut saved: Option<PositionFile>,
-    count: u64,
-    stop: impl Future<Output = ()>,
-) -> Result<()> {
-    let _terminal = (saved.is_some() && output.files.is_none()).then(KeepOutput::new);
-    let mut disk = Disk::default();
-    let writing = async {
-        let end = pump(&mut subscriber, &mut output, saved.as_mut(), &mut disk, count).await;
-        // What was accepted before a bad batch or a refusal is still written.
-        if end.is_ok() {
-            output.stdout.finish();
-            output.stdout.drain().await?;
-            disk.finish().await?;
-            disk.start(output.files.as_mut().map(Files::write));
-            disk.finish().await?;
+fn open_sink(args: &Args, file: Option<&PositionFile>) -> Result<Arc<dyn Sink>> {
+    // A batch that is the only one cannot be confused with another.
+    let format = if args.format == Format::Text && args.count == Some(1) { Format::Raw } else { args.format };
+    Ok(match (&args.exec, &args.out, &args.consumer) {
+        (Some(script), ..) if script.trim().is_empty() => {
+            bail!("--exec is empty, and would pass over every batch")
         }
-        end?
-    };
-    let end = tokio::select! {
-        biased;
-        () = stop => None,
-        end = writing => Some(end),
-    };
-    output.files.iter().for_each(Files::halt);
-    let halted = output.stdout.halt().await;
-    let finished = disk.finish().await;
-    if let Some(file) = &mut saved {
-        if end.is_none() {
-            output.stdout.await_reader().await?;
+        (Some(script), ..) => Arc::new(Exec { script: script.clone(), succeeded: 0.into() }),
+        (_, Some(folder), consumer) => Arc::new(Folder::new(folder, file.is_some() || consumer.is_some())?),
+        (.., Some(_)) => {
+            bail!("--consumer needs --exec CMD or --out FOLDER, as standard output acknowledges nothing")
         }
-        // An error may have been that of a save.
-        if finished.is_err() || matches!(end, Some(Err(_))) {
-            file.doubt();
-        }
-        file.save(output.delivered()?, output.sync()).map_or(Ok(()), |save| save())?;
-    }
-    end.unwrap_or(Ok(halted?)).and(finished)
-}
-
-/// Gives events to the output. The outer error is that of a write or a save, after which nothing more may be written.
-async fn pump(
-    subscriber: &mut Subscriber,
-    output: &mut Output<'_>,
-    mut saved: Option<&mut PositionFile>,
-    disk: &mut Disk,
-    mut left: u64,
-) -> Result<Result<()>> {
-    let mut saves = tokio::time::interval(SAVE_INTERVAL);
-    saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut save_due, only, is_saved) = (false, left == 1, saved.is_some());
-    while left > 0 {
-        if left <= LAST_BATCHES {
-            output.stdout.finish();
-        }
-        if let Some(file) = saved.as_mut().filter(|_| !disk.is_busy() && std::mem::take(&mut save_due)) {
-            disk.start(file.save(output.taken()?, output.sync()));
-        }
-        let busy =
-            output.stdout.is_full() || output.files.as_ref().is_some_and(Files::is_full) || disk.is_busy();
-        let files_wait = output.files.as_ref().is_some_and(Files::is_waiting) && !disk.is_busy();
-        tokio::select! {
-            biased;
-            finished = disk.finish(), if disk.is_busy() => finished?,
-            _ = saves.tick(), if is_saved && !disk.is_busy() => save_due = true,
-            event = async { if busy { subscriber.next_notice().await } else { subscriber.next().await } } => {
-                let written = event.map_err(Into::into).and_then(|mut event| {
-                    Ok((output.write(&mut event, subscriber.as_of(), only)?, event))
-                });
-                let Ok((bytes, event)) = written else { return Ok(written.map(drop)) };
-                left -= u64::from(matches!(event.kind, Kind::Batch(_)));
-                let Some(file) = &mut saved else { continue };
-                let after = subscriber.positions().find(|position| position.stream == event.stream);
-                match (event.kind, after) {
-                    // A crash before the first save would let `--from now` skip all until the restart.
-                    (Kind::Begin(_), Some(position)) => {
-                        file.set(position.clone());
-                        save_due = true;
-                    }
-                    (Kind::Batch(_) | Kind::Gap { .. }, Some(position)) => file.set_after(bytes, position.clone()),
-                    _ => {}
-                }
-            }
-            drained = output.stdout.drain(), if !output.stdout.is_written() => drained?,
-            () = async {}, if files_wait => disk.start(output.files.as_mut().map(Files::write)),
-        }
-    }
-    Ok(Ok(()))
+        _ => Arc::new(Stdout::new(format, file.map(|file| file.lock.try_clone().map(Note)).transpose()?)?),
+    })
 }
 
 /// Asks the first receiver that answers. A fallback may take fewer, so the streams that were read before come beside its.
-/// It may take more too, which are read only if it `can_begin` them.
+/// It may take more too, which are read only if there is a start for them.
 async fn streams_taken(
     receivers: &[Endpoint],
-    saved: Option<&PositionFile>,
-    can_begin: bool,
+    file: Option<&PositionFile>,
+    args: &Args,
 ) -> Result<(Vec<String>, Vec<String>)> {
     let mut failures = Vec::new();
     for receiver in receivers {
-        match async { Client::connect(receiver).await?.describe().await }.await {
-            Ok(node) => {
+        let ask = async {
+            let (mut client, mut read) = (Client::connect(receiver).await?, file.map(PositionFile::streams));
+            if let Some(name) = args.consumer.as_ref().filter(|_| !failures.is_empty()) {
+                read = client
+                    .consumer(name)
+                    .await?
+                    .map(|it| it.acknowledged.into_iter().map(|it| it.stream).collect());
+            }
+            anyhow::Ok((client.describe().await?, read.filter(|_| !failures.is_empty()).unwrap_or_default()))
+        };
+        match ask.await {
+            Ok((mut node, mut read)) => {
                 ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
-                let saved = saved.filter(|_| !failures.is_empty());
-                let others = saved.map(|file| file.streams_other_than(&node.streams)).unwrap_or_default();
-                let mut streams = node.streams;
-                if let Some(file) =
-                    saved.filter(|file| !can_begin && streams.iter().any(|it| file.get(it).is_some()))
-                {
-                    streams.retain(|stream| file.get(stream).is_some());
+                let is_among = |all: &[String], stream: &String| all.iter().any(|it| key(it) == key(stream));
+                if args.from.is_none() && node.streams.iter().any(|stream| is_among(&read, stream)) {
+                    node.streams.retain(|stream| is_among(&read, stream));
                 }
-                return Ok((streams, others));
+                read.retain(|stream| !is_among(&node.streams, stream));
+                return Ok((node.streams, read));
             }
             Err(error) => failures.push(error.to_string()),
         }

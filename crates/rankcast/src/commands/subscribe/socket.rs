@@ -5,7 +5,7 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io,
     os::fd::AsRawFd,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
@@ -33,11 +33,11 @@ impl Socket {
     }
 
     /// A write that is under way as the reader goes takes the error, and fails with it or ends short.
-    pub fn write(&self, mut file: &File, bytes: &[u8]) -> io::Result<usize> {
+    pub fn watch(&self, wanted: usize, write: impl FnOnce() -> io::Result<usize>) -> io::Result<usize> {
         let before = self.unsure.swap(true, SeqCst);
-        let result = file.write(bytes);
+        let result = write();
         let unsure = match &result {
-            Ok(len) => *len < bytes.len(),
+            Ok(len) => *len < wanted,
             Err(error) => before || error.kind() == io::ErrorKind::ConnectionReset,
         };
         self.unsure.store(unsure, SeqCst);
@@ -48,13 +48,18 @@ impl Socket {
     pub fn taken(&self, file: &File, written: u64) -> io::Result<u64> {
         let queued = queued(file)?;
         // Looked at second, as the queue is dropped only after the error is set.
-        let mut look = [PollFd::new(file, PollFlags::empty())];
-        rustix::io::retry_on_intr(|| poll(&mut look, Some(&Timespec::default())))?;
-        let events = look[0].revents();
+        let events = events(file, PollFlags::empty())?;
         let dropped = events.contains(PollFlags::ERR) || (!events.is_empty() && self.unsure.load(SeqCst));
         let taken = if dropped { 0 } else { written.saturating_sub(queued) };
         Ok(self.taken.fetch_max(taken, SeqCst).max(taken))
     }
+}
+
+/// Which of the `wanted` events hold now, with those that show that the reader has gone.
+pub fn events(file: &File, wanted: PollFlags) -> io::Result<PollFlags> {
+    let mut look = [PollFd::new(file, wanted)];
+    rustix::io::retry_on_intr(|| poll(&mut look, Some(&Timespec::default())))?;
+    Ok(look[0].revents())
 }
 
 /// The memory that unread bytes take.

@@ -1,28 +1,24 @@
 //! The position file: one line for each stream.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rankcast_client::Position;
 use rankcast_node::folder;
 use rankcast_topology::text;
-
-use super::disk::Work;
 
 pub struct PositionFile {
     path: PathBuf,
     /// By [`key`].
     positions: BTreeMap<String, Position>,
     unsaved: bool,
-    /// Positions that hold once so many bytes of the output have been taken.
-    ahead: VecDeque<(u64, Position)>,
-    /// Two subscribers would overwrite each other's progress.
-    _lock: File,
+    /// Two subscribers would overwrite each other's progress. It holds the output's [`Note`](super::append::Note).
+    pub lock: File,
 }
 
 impl PositionFile {
@@ -32,12 +28,19 @@ impl PositionFile {
         let linked = |target| path.canonicalize().unwrap_or_else(|_| path.with_file_name(target));
         let path = &fs::read_link(path).map_or_else(|_| path.into(), linked);
         let name = path.display();
-        let lock = File::create(path.with_added_extension("lock"))
+        let lock = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(path.with_added_extension("lock"))
             .with_context(|| format!("cannot write beside {name}"))?;
         lock.try_lock().with_context(|| format!("another subscriber uses {name}; give each its own file"))?;
 
         let exists = path.try_exists().with_context(|| format!("cannot read {name}"))?;
         let text = if exists { text::read(path)?.text } else { String::new() };
+        let remedy = "restore it, or delete it and give --from";
+        ensure!(!exists || !text.trim().is_empty(), "{name} is empty, so its positions are lost: {remedy}");
         let mut spellings = BTreeMap::new();
         for (number, line) in (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()) {
             let position: Position = line.parse().with_context(|| format!("{name}:{number}"))?;
@@ -49,40 +52,28 @@ impl PositionFile {
         let mut saved: Vec<_> = spellings.into_values().collect();
         saved.sort_by_key(|position| position.next);
         let positions = saved.into_iter().map(|position| (key(&position.stream), position)).collect();
-        Ok(Self { path: path.into(), positions, unsaved: false, ahead: VecDeque::new(), _lock: lock })
+        Ok(Self { path: path.into(), positions, unsaved: false, lock })
     }
 
     pub fn get(&self, stream: &str) -> Option<&Position> {
         self.positions.get(&key(stream))
     }
 
-    pub fn streams_other_than(&self, streams: &[String]) -> Vec<String> {
-        let is_other = |(saved, _): &(&String, _)| streams.iter().all(|stream| key(stream) != **saved);
-        self.positions.iter().filter(is_other).map(|(_, position)| position.stream.clone()).collect()
+    pub fn streams(&self) -> Vec<String> {
+        self.positions.values().map(|position| position.stream.clone()).collect()
     }
 
-    /// Notes a position that holds at once.
     pub fn set(&mut self, position: Position) {
         let key = key(&position.stream);
         self.unsaved |= self.positions.get(&key) != Some(&position);
         self.positions.insert(key, position);
     }
 
-    /// Notes a position that holds once `bytes` of the output have been taken.
-    pub fn set_after(&mut self, bytes: u64, position: Position) {
-        self.ahead.push_back((bytes, position));
-    }
-
-    /// If any stream has moved within the bytes `taken`: the work that makes the output durable with `sync_output`, and
-    /// then the positions.
-    pub fn save(&mut self, taken: u64, sync_output: Work) -> Option<Work> {
-        while let Some((_, position)) = self.ahead.pop_front_if(|(bytes, _)| *bytes <= taken) {
-            self.set(position);
-        }
+    /// If any stream has moved: the work that saves the positions.
+    pub fn save(&mut self) -> Option<impl FnOnce() -> Result<()> + use<>> {
         let text: String = self.positions.values().map(|position| format!("{position}\n")).collect();
         let path = self.path.clone();
         let work = move || {
-            sync_output()?;
             match folder::replace(&path, text.as_bytes()) {
                 Err(full) if matches!(full.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
                     overwrite(&path, &text).or(Err(full))
@@ -91,12 +82,7 @@ impl PositionFile {
             }
             .with_context(|| format!("cannot write {}", path.display()))
         };
-        std::mem::take(&mut self.unsaved).then(|| Box::new(work) as Work)
-    }
-
-    /// Has the next save write the positions, as the last may have failed.
-    pub fn doubt(&mut self) {
-        self.unsaved |= !self.positions.is_empty();
+        std::mem::take(&mut self.unsaved).then_some(work)
     }
 }
 
@@ -109,6 +95,6 @@ fn overwrite(path: &Path, text: &str) -> io::Result<()> {
 }
 
 /// Nodes take a stream's name in any letter case.
-fn key(stream: &str) -> String {
+pub fn key(stream: &str) -> String {
     stream.to_lowercase()
 }

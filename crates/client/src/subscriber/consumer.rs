@@ -1,0 +1,249 @@
+//! A subscriber's name, and the acknowledgements that it sends to every listed receiver.
+
+use std::{
+    sync::{
+        Arc, Once, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::{Duration, SystemTime},
+};
+
+use tokio::{
+    sync::{OnceCell, watch},
+    task::JoinSet,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tonic::{Code, Status};
+
+use crate::{
+    Client, Endpoint, Error, Event, Kind, Position,
+    proto::{self, start},
+};
+
+/// Acknowledgements within this time go together, so that a quick reader makes few calls.
+const GATHER: Duration = Duration::from_millis(1);
+/// How soon a receiver that failed is tried again, and how often an idle one is told again, in case it has lost its disk.
+const RETRY: Duration = Duration::from_millis(250);
+const REPEAT: Duration = Duration::from_secs(5);
+/// How long a start or a flush waits for the other receivers, once one has answered.
+const TO_FOLLOW: Duration = Duration::from_secs(1);
+/// How long it waits for any: less than a service manager's patience with a stop.
+const TO_ANSWER: Duration = Duration::from_secs(4);
+
+/// Acknowledges for a [`Subscriber`](crate::Subscriber), from any task or thread. Clones share their state.
+#[derive(Clone)]
+pub struct Consumer {
+    run: Arc<Run>,
+    streams: watch::Sender<Vec<Stream>>,
+}
+
+/// What the tasks that send acknowledgements share. They end when the last [`Consumer`] does.
+struct Run {
+    name: String,
+    started_us: u64,
+    receivers: Vec<(Endpoint, OnceCell<Client>)>,
+    tasks: Once,
+    /// Whether a receiver has given it the name.
+    has_held: AtomicBool,
+    replaced: OnceLock<String>,
+}
+
+struct Stream {
+    /// Its beginning, until something is acknowledged.
+    position: Position,
+    /// The first number that the application has not had, once it has had the beginning.
+    returned: Option<u64>,
+}
+
+impl Consumer {
+    pub(super) fn new(name: String, receivers: &[Endpoint]) -> Self {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let run = Run {
+            name,
+            started_us: (since_1970.as_micros() as u64).max(1),
+            receivers: receivers.iter().map(|receiver| (receiver.clone(), OnceCell::new())).collect(),
+            tasks: Once::new(),
+            has_held: false.into(),
+            replaced: OnceLock::new(),
+        };
+        Self { run: run.into(), streams: watch::Sender::default() }
+    }
+
+    /// Acknowledges all that came before a position which [`positions`](crate::Subscriber::positions) gave. It waits for
+    /// nothing. A position below an earlier one has no effect.
+    pub fn ack(&self, position: &Position) -> Result<(), Error> {
+        self.check_held()?;
+        if !self.has_returned(position) {
+            return Err(Error::Refused(format!("the subscriber has not reached {position}")));
+        }
+        self.streams.send_if_modified(|streams| {
+            let mut kept = streams.iter_mut().map(|stream| &mut stream.position);
+            let moved =
+                kept.find(|it| it.stream == position.stream && it.next <= position.next && *it != position);
+            moved.map(|kept| (kept.next, kept.last) = (position.next, position.last)).is_some()
+        });
+        Ok(())
+    }
+
+    /// Waits until all that has been acknowledged is on a receiver's disk, and gives the other receivers a second more.
+    /// Call it before you exit. If it fails, as it does after 4 s, the next start may repeat batches.
+    pub async fn flush(&self) -> Result<(), Error> {
+        let positions = acknowledged(&self.streams.borrow());
+        if positions.is_empty() {
+            return Ok(());
+        }
+        let answers = self.run.tell_all(positions, true).await;
+        self.check_held()?;
+        let none = Err(Error::Unavailable("no receiver has saved the position in time".into()));
+        answers.into_iter().map(|answer| answer.map(drop)).reduce(Result::or).unwrap_or(none)
+    }
+
+    /// Whether the application has had all before this position.
+    pub(super) fn has_returned(&self, position: &Position) -> bool {
+        self.streams.borrow().iter().any(|stream| stream.has_returned(position))
+    }
+
+    /// Fails once the name has a newer holder.
+    pub(super) fn check_held(&self) -> Result<(), Error> {
+        self.run.replaced.get().map_or(Ok(()), |reason| Err(Error::Refused(reason.clone())))
+    }
+
+    /// Notes where a stream has begun.
+    pub(super) fn begin(&self, position: Position) {
+        self.streams.send_modify(|streams| streams.push(Stream { position, returned: None }));
+    }
+
+    /// Notes that the application has had an event. A beginning then counts as acknowledged.
+    pub(super) fn returned(&self, Event { stream, kind }: &Event) {
+        let next = match kind {
+            Kind::Begin(position) => position.next,
+            Kind::Batch(batch) => batch.seq + 1,
+            Kind::Gap { seqs, .. } => seqs.end,
+            _ => return,
+        };
+        self.streams.send_if_modified(|streams| {
+            let stream = streams.iter_mut().find(|it| it.position.stream == *stream);
+            stream.is_some_and(|stream| stream.returned.replace(next).is_none())
+        });
+        self.run.tasks.call_once(|| {
+            for receiver in 0..self.run.receivers.len() {
+                tokio::spawn(self.run.clone().keep_told(receiver, self.streams.subscribe()));
+            }
+        });
+    }
+
+    /// Makes a subscription's first request into this consumer's.
+    pub(super) async fn introduce(&self, first: &mut proto::SubscribeRequest) {
+        let begun: Vec<_> = self.streams.borrow().iter().map(|stream| stream.position.clone()).collect();
+        let mut answers = None;
+        for kind in first.starts.iter_mut().filter_map(|start| start.kind.as_mut()) {
+            let (start::Kind::At(Position { stream, .. })
+            | start::Kind::Oldest(stream)
+            | start::Kind::Now(stream)) = kind;
+            let stream = stream.clone();
+            if let Some(position) = begun.iter().find(|position| position.stream == stream) {
+                first.acknowledged.push(position.clone());
+            } else if self.run.receivers.len() > 1 {
+                // The receiver that is called may have been away, or have lost its disk.
+                let answers = match &answers {
+                    Some(answers) => answers,
+                    None => answers.insert(self.run.tell_all(Vec::new(), false).await),
+                };
+                let kept = answers.iter().flatten().flat_map(|consumer| &consumer.acknowledged);
+                let same = kept.filter(|position| position.stream.to_lowercase() == stream.to_lowercase());
+                let heard = answers.iter().filter(|answer| !matches!(answer, Err(Error::Unavailable(_))));
+                if let Some(furthest) = same.max_by_key(|position| position.next) {
+                    let position = Position { stream, ..furthest.clone() };
+                    first.acknowledged.push(position.clone());
+                    *kind = start::Kind::At(position);
+                } else if matches!(kind, start::Kind::Now(_)) && heard.count() < self.run.receivers.len() {
+                    // One that has not answered may hold a position, which `now` would pass.
+                    *kind = start::Kind::Oldest(stream);
+                }
+            }
+        }
+        first.holder = Some(self.run.holder());
+    }
+
+    /// Takes note of how a call began.
+    pub(super) fn opened<T>(&self, call: Result<T, Status>) -> Result<T, Error> {
+        let call = call.map_err(|status| self.run.failed(status))?;
+        self.run.has_held.store(true, SeqCst);
+        Ok(call)
+    }
+}
+
+impl Stream {
+    fn has_returned(&self, position: &Position) -> bool {
+        (&self.position.deployment, &self.position.stream) == (&position.deployment, &position.stream)
+            && self.returned >= Some(position.next)
+    }
+}
+
+impl Run {
+    fn holder(&self) -> proto::Holder {
+        proto::Holder {
+            name: self.name.clone(),
+            started_us: self.started_us,
+            returning: self.has_held.load(SeqCst),
+        }
+    }
+
+    fn failed(&self, status: Status) -> Error {
+        match status.code() {
+            Code::Aborted => Error::Refused(self.replaced.get_or_init(|| status.message().into()).clone()),
+            Code::Unimplemented => Error::Refused("this receiver keeps no consumers; upgrade it".into()),
+            _ => status.into(),
+        }
+    }
+
+    async fn tell(
+        &self,
+        receiver: usize,
+        positions: Vec<Position>,
+        sync: bool,
+    ) -> Result<proto::Consumer, Error> {
+        let (endpoint, client) = &self.receivers[receiver];
+        // It connects again by itself.
+        let mut client = client.get_or_try_init(|| Client::connect(endpoint)).await?.0.clone();
+        let request = proto::AcknowledgeRequest { holder: Some(self.holder()), positions, sync };
+        Ok(client.acknowledge(request).await.map_err(|status| self.failed(status))?.into_inner())
+    }
+
+    /// The answers that come in time.
+    async fn tell_all(
+        self: &Arc<Self>,
+        positions: Vec<Position>,
+        sync: bool,
+    ) -> Vec<Result<proto::Consumer, Error>> {
+        let (mut calls, mut answers, mut due) = (JoinSet::new(), Vec::new(), Instant::now() + TO_ANSWER);
+        for receiver in 0..self.receivers.len() {
+            let (run, positions) = (self.clone(), positions.clone());
+            calls.spawn(async move { run.tell(receiver, positions, sync).await });
+        }
+        while let Ok(Some(Ok(answer))) = timeout_at(due, calls.join_next()).await {
+            if answer.is_ok() {
+                due = due.min(Instant::now() + TO_FOLLOW);
+            }
+            answers.push(answer);
+        }
+        answers
+    }
+
+    /// Sends one receiver each acknowledgement, or the latest of those that came while it was busy.
+    async fn keep_told(self: Arc<Self>, receiver: usize, mut streams: watch::Receiver<Vec<Stream>>) {
+        while self.replaced.get().is_none() {
+            let positions = acknowledged(&streams.borrow_and_update());
+            let is_told = self.tell(receiver, positions, false).await.is_ok();
+            let [pause, patience] = if is_told { [GATHER, REPEAT] } else { [RETRY, Duration::ZERO] };
+            sleep(pause).await;
+            if let Ok(Err(_)) = timeout(patience, streams.changed()).await {
+                break;
+            }
+        }
+    }
+}
+
+fn acknowledged(streams: &[Stream]) -> Vec<Position> {
+    streams.iter().filter(|stream| stream.returned.is_some()).map(|stream| stream.position.clone()).collect()
+}

@@ -1,0 +1,47 @@
+//! The consumers' file: a line with the hash of the rest, which is JSON. A damaged number could skip batches.
+
+use serde::{Deserialize, Serialize};
+
+use super::Consumer;
+
+/// Well above what a full table takes, even if every byte of its names needs an escape.
+pub(super) const MAX_BYTES: u64 = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    consumers: Vec<Consumer>,
+}
+
+pub(super) fn encode(consumers: Vec<Consumer>) -> String {
+    let json = serde_json::to_string(&Contents { consumers }).expect("every key is text") + "\n";
+    format!("{}\n{json}", blake3::hash(json.as_bytes()))
+}
+
+pub(super) fn decode(bytes: &[u8]) -> Option<Vec<Consumer>> {
+    let (hash, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+    let is_whole = *blake3::hash(json.as_bytes()).to_hex() == *hash;
+    is_whole.then(|| serde_json::from_str::<Contents>(json).ok())?.map(|contents| contents.consumers)
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::DeploymentId;
+
+    use super::{super::Position, *};
+
+    #[test]
+    fn a_file_reads_back_and_none_that_is_cut_short_or_has_a_bit_flipped_does() {
+        let (deployment, stream) = (DeploymentId([7; 16]), "Öst\n".into());
+        let positions =
+            vec![Position { deployment, stream, next: 12, history: u64::MAX, acknowledged: true }];
+        let consumers =
+            vec![Consumer { name: "a".into(), owner: "user:1".into(), positions, connected: false }];
+        let bytes = encode(consumers.clone()).into_bytes();
+        assert_eq!(decode(&bytes), Some(consumers));
+        for bit in 0..8 * bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!((decode(&flipped), decode(&bytes[..bit / 8])), (None, None));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Keeps the table on the disk, from a thread that runs only while there are changes.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Read},
+    sync::{Arc, Condvar, Mutex},
+    thread,
+    time::Duration,
+};
+
+use tokio::sync::watch;
+
+use super::{file, table::Table};
+use crate::{
+    folder,
+    shared::{Shared, lock},
+};
+
+/// The pause after a save, unless somebody waits for the next. It spares flash, and bounds what is repeated when the
+/// receiver and a client crash together.
+const REST: Duration = Duration::from_millis(200);
+/// How long a node that stops waits for the last save. Its clients bring what that would have held.
+const TO_CLOSE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Store {
+    state: Mutex<State>,
+    /// Rung when a save is wanted at once, and when the thread ends.
+    bell: Condvar,
+    saves: watch::Sender<Saves>,
+}
+
+#[derive(Default)]
+struct State {
+    table: Table,
+    has_thread: bool,
+    /// Whether somebody waits for the next save.
+    is_urgent: bool,
+}
+
+#[derive(Clone, Default)]
+struct Saves {
+    /// The version of the table that the disk holds.
+    version: u64,
+    /// Why the last save failed, if it did.
+    failure: Option<String>,
+}
+
+impl Store {
+    pub(super) fn read<T>(&self, read: impl FnOnce(&Table) -> T) -> T {
+        read(&lock(&self.state).table)
+    }
+
+    pub(super) async fn sync(&self) -> Result<(), String> {
+        let (mut saves, version) = (self.saves.subscribe(), self.read(Table::version));
+        // The first look does not take a failure from before this call for its answer.
+        let mut last = Saves { failure: None, ..saves.borrow_and_update().clone() };
+        while last.version < version {
+            last.failure.map_or(Ok(()), Err)?;
+            lock(&self.state).is_urgent = true;
+            self.bell.notify_all();
+            saves.changed().await.expect("the sender is ours");
+            last = saves.borrow_and_update().clone();
+        }
+        Ok(())
+    }
+
+    /// Waits a little for the last save of a node that has stopped.
+    pub(crate) fn close(&self) {
+        let mut state = lock(&self.state);
+        state.is_urgent = true;
+        self.bell.notify_all();
+        drop(self.bell.wait_timeout_while(state, TO_CLOSE, |state| state.has_thread));
+    }
+}
+
+/// Reads the file. One that cannot be used is set aside, and the node goes on without it.
+pub(crate) fn load(shared: &Shared) {
+    let (path, mut bytes) = (shared.folder.join(folder::CONSUMERS), Vec::new());
+    let read = File::open(&path).and_then(|opened| opened.take(file::MAX_BYTES).read_to_end(&mut bytes));
+    match read.and_then(|_| file::decode(&bytes).ok_or_else(|| io::Error::other("it is damaged"))) {
+        Ok(consumers) => lock(&shared.consumers.state).table = Table::restore(consumers),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+        Err(cause) => {
+            _ = fs::rename(&path, path.with_extension("damaged"));
+            let effect = "Each consumer that does not bring its position is told that it is new";
+            shared.alarm("consumers_lost", format!("cannot read {}: {cause}. {effect}", path.display()));
+        }
+    }
+}
+
+/// Works on the table, and has it saved if that changed it.
+pub(super) fn change<T>(shared: &Arc<Shared>, work: impl FnOnce(&mut Table) -> T) -> T {
+    let mut state = lock(&shared.consumers.state);
+    let result = work(&mut state.table);
+    let is_unsaved = state.table.version() > shared.consumers.saves.borrow().version;
+    if is_unsaved && !state.has_thread && !shared.is_stopped() {
+        let own = shared.clone();
+        let spawned = thread::Builder::new().name("consumers".into()).spawn(move || run(&own));
+        state.has_thread = spawned.map_err(|cause| report(shared, Err(cause))).is_ok();
+    }
+    result
+}
+
+fn run(shared: &Shared) {
+    let store = &shared.consumers;
+    let mut state = lock(&store.state);
+    while state.table.version() > store.saves.borrow().version {
+        let (version, mut consumers, is_last) =
+            (state.table.version(), state.table.list(), shared.is_stopped());
+        state.is_urgent = false;
+        drop(state);
+        consumers.retain(|consumer| !consumer.positions.is_empty());
+        let saved =
+            folder::replace(&shared.folder.join(folder::CONSUMERS), file::encode(consumers).as_bytes());
+        report(shared, saved.map(|()| version));
+        state = lock(&store.state);
+        if is_last {
+            break;
+        }
+        let rested = store.bell.wait_timeout_while(state, REST, |state| !state.is_urgent);
+        state = rested.unwrap_or_else(std::sync::PoisonError::into_inner).0;
+    }
+    state.has_thread = false;
+    store.bell.notify_all();
+}
+
+/// Tells those who wait how a save went, and operators when saves begin to fail.
+fn report(shared: &Shared, saved: io::Result<u64>) {
+    let saves = &shared.consumers.saves;
+    let before = saves.borrow().clone();
+    saves.send_replace(match saved {
+        Ok(version) => Saves { version, failure: None },
+        Err(cause) => {
+            let failure = format!("the receiver cannot save its consumers' positions: {cause}");
+            if before.failure.is_none() {
+                shared.alarm(
+                    "consumers_unsaved",
+                    format!("{failure}. After a restart they may repeat batches"),
+                );
+            }
+            Saves { failure: Some(failure), ..before }
+        }
+    });
+}

@@ -1,0 +1,411 @@
+//! The rules for names, holders and positions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rankcast_topology::DeploymentId;
+use rankcast_wire::{History, Seq};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+/// Four for each subscription that a stream allows.
+const MAX_NAMES: usize = 1024;
+/// Sixteen streams for each name. Every save writes them all, which is about 2 MB.
+const MAX_POSITIONS: usize = 16 * MAX_NAMES;
+const MAX_NAME_BYTES: usize = 64;
+/// A client may bring the position of a stream that this node has yet to hear of.
+const MAX_STREAM_BYTES: usize = 256;
+
+/// One run of a program that reads as a consumer.
+#[derive(Clone, Debug)]
+pub struct Holder {
+    /// The consumer's name, in any letter case.
+    pub name: String,
+    /// Who it is. A name belongs to the first who uses it, since a position that another moved would skip batches.
+    pub owner: String,
+    /// When the run began, by its own wall clock. It tells runs apart, and orders those that return.
+    pub started_us: u64,
+    /// Whether it has held the name before, here or elsewhere. If so it gives way to a later run.
+    pub returning: bool,
+}
+
+/// Where a consumer resumes in one stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The deployment that it belongs to.
+    pub deployment: DeploymentId,
+    /// The stream's name, in any letter case.
+    pub stream: String,
+    /// The first number that has not been dealt with.
+    pub next: Seq,
+    /// The stream's history up to there, or 0.
+    pub history: History,
+    /// If not, it is only where the consumer first began.
+    pub acknowledged: bool,
+}
+
+/// A consumer as it stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consumer {
+    /// Its name, in lower case.
+    pub name: String,
+    /// Who may hold it.
+    pub owner: String,
+    /// One for each stream.
+    pub positions: Vec<Position>,
+    /// Whether a subscription holds it.
+    #[serde(skip)]
+    pub connected: bool,
+}
+
+/// Why a call about a consumer failed. It has moved no position.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The name is not one.
+    #[error("a consumer's name is 1 to {MAX_NAME_BYTES} bytes of letters, digits, `-`, `_` and `.`")]
+    BadName,
+    /// The position is not one.
+    #[error("a position needs a number of 1 or more, and a stream's name of 1 to {MAX_STREAM_BYTES} bytes")]
+    BadPosition,
+    /// There is no such consumer.
+    #[error("this receiver has no consumer named {0:?}")]
+    Unknown(String),
+    /// It is another's.
+    #[error("consumer {name} belongs to {owner}: use another name, or have an operator delete it")]
+    NotOwner {
+        /// The consumer.
+        name: String,
+        /// Whose it is.
+        owner: String,
+    },
+    /// It has a newer holder.
+    #[error("another program has taken over consumer {0}; give each its own name")]
+    Replaced(String),
+    /// The position is beyond what the holder has been sent.
+    #[error("position {next} of stream {stream} is beyond what has been sent")]
+    NotSent {
+        /// The stream.
+        stream: String,
+        /// The position's number.
+        next: Seq,
+    },
+    /// There is no room for it.
+    #[error(
+        "a receiver keeps {MAX_NAMES} consumers and {MAX_POSITIONS} positions at most: \
+         delete some with `rankcast consumers delete`"
+    )]
+    Full,
+    /// A subscription holds it.
+    #[error("consumer {0} is connected: stop its program first")]
+    Connected(String),
+}
+
+/// Names and streams are keyed in lower case. A name is kept while it has a position or a call.
+#[derive(Default)]
+pub(super) struct Table {
+    entries: BTreeMap<String, Entry>,
+    /// How many positions they have between them.
+    positions: usize,
+    /// Counts the changes to what is saved.
+    version: u64,
+}
+
+#[derive(Default)]
+struct Entry {
+    owner: String,
+    positions: BTreeMap<String, Position>,
+    /// The latest holder's `started_us`, since the node started.
+    holder: u64,
+    /// The streams that it has acknowledged in.
+    moved: BTreeSet<String>,
+    calls: BTreeMap<u64, Call>,
+}
+
+struct Call {
+    /// The first number that it has not sent, in each stream that it has begun.
+    sent: BTreeMap<String, Seq>,
+    _end: oneshot::Sender<()>,
+}
+
+impl Table {
+    pub fn restore(consumers: Vec<Consumer>) -> Self {
+        let entry = |Consumer { name, owner, positions, .. }| {
+            let positions = positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
+            (name, Entry { owner, positions, ..Entry::default() })
+        };
+        let entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
+        Self { positions: entries.values().map(|entry| entry.positions.len()).sum(), entries, version: 0 }
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn get(&self, name: &str) -> Result<Consumer, Refusal> {
+        let key = key(name)?;
+        self.entries.get(&key).map(|entry| entry.view(&key)).ok_or(Refusal::Unknown(key))
+    }
+
+    pub fn list(&self) -> Vec<Consumer> {
+        self.entries.iter().map(|(name, entry)| entry.view(name)).collect()
+    }
+
+    pub fn delete(&mut self, name: &str) -> Result<(), Refusal> {
+        let consumer = self.get(name)?;
+        if consumer.connected {
+            return Err(Refusal::Connected(consumer.name));
+        }
+        self.entries.remove(&consumer.name);
+        self.positions -= consumer.positions.len();
+        self.version += 1;
+        Ok(())
+    }
+
+    pub fn acknowledge(&mut self, holder: &Holder, positions: Vec<Position>) -> Result<Consumer, Refusal> {
+        self.claim(holder, |table, name| {
+            let calls = &table.entries[name].calls;
+            for Position { stream, next, .. } in &positions {
+                let key = stream.to_lowercase();
+                if calls.values().filter_map(|call| call.sent.get(&key)).max().is_some_and(|sent| sent < next)
+                {
+                    return Err(Refusal::NotSent { stream: stream.clone(), next: *next });
+                }
+            }
+            table.store(name, positions)
+        })
+    }
+
+    pub fn open(
+        &mut self,
+        holder: &Holder,
+        brought: Vec<Position>,
+        call: u64,
+        end: oneshot::Sender<()>,
+    ) -> Result<Consumer, Refusal> {
+        self.claim(holder, |table, name| {
+            table.store(name, brought)?;
+            table.entry(name).calls.insert(call, Call { sent: BTreeMap::new(), _end: end });
+            Ok(())
+        })
+    }
+
+    pub fn begin(&mut self, name: &str, call: u64, position: Position) -> Result<(), Refusal> {
+        let name = key(name)?;
+        let entry = self.entries.get(&name).filter(|entry| entry.calls.contains_key(&call));
+        let entry = entry.ok_or_else(|| Refusal::Replaced(name.clone()))?;
+        if entry.positions.contains_key(&position.stream.to_lowercase()) {
+            return Ok(());
+        }
+        self.store(&name, vec![position])
+    }
+
+    pub fn sent(&mut self, name: &str, call: u64, stream: &str, next: Option<Seq>) {
+        let entry = self.entries.get_mut(&name.to_lowercase());
+        let Some(call) = entry.and_then(|entry| entry.calls.get_mut(&call)) else { return };
+        match next {
+            Some(next) => call.sent.insert(stream.to_lowercase(), next),
+            None => call.sent.remove(&stream.to_lowercase()),
+        };
+    }
+
+    pub fn close(&mut self, name: &str, call: u64) {
+        let name = name.to_lowercase();
+        self.entries.get_mut(&name).and_then(|entry| entry.calls.remove(&call));
+        self.prune(&name);
+    }
+
+    /// Makes `holder` the name's holder, which ends the calls of any other, and then does `work` under the name's key.
+    fn claim(
+        &mut self,
+        holder: &Holder,
+        work: impl FnOnce(&mut Self, &str) -> Result<(), Refusal>,
+    ) -> Result<Consumer, Refusal> {
+        let name = key(&holder.name)?;
+        if !self.entries.contains_key(&name) && self.entries.len() >= MAX_NAMES {
+            return Err(Refusal::Full);
+        }
+        let new = || Entry { owner: holder.owner.clone(), ..Entry::default() };
+        let entry = self.entries.entry(name.clone()).or_insert_with(new);
+        if entry.owner != holder.owner {
+            return Err(Refusal::NotOwner { name, owner: entry.owner.clone() });
+        }
+        if holder.returning && holder.started_us < entry.holder {
+            return Err(Refusal::Replaced(name));
+        }
+        if std::mem::replace(&mut entry.holder, holder.started_us) != holder.started_us {
+            entry.calls.clear();
+            entry.moved.clear();
+        }
+        let consumer = work(self, &name).map(|()| self.entries[&name].view(&name));
+        self.prune(&name);
+        consumer
+    }
+
+    /// A holder's first word on a stream stands, even if it is lower: what was kept may be from a history that is gone.
+    /// Its later ones may overtake each other, so they only raise the position.
+    fn store(&mut self, name: &str, positions: Vec<Position>) -> Result<(), Refusal> {
+        if positions.iter().any(|it| it.next == 0 || !(1..=MAX_STREAM_BYTES).contains(&it.stream.len())) {
+            return Err(Refusal::BadPosition);
+        }
+        let positions: BTreeMap<_, _> =
+            positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
+        let kept = &self.entries[name].positions;
+        let total = self.positions + positions.keys().filter(|&stream| !kept.contains_key(stream)).count();
+        if total > MAX_POSITIONS {
+            return Err(Refusal::Full);
+        }
+        self.positions = total;
+        for (stream, position) in positions {
+            let entry = self.entry(name);
+            let is_first = position.acknowledged && entry.moved.insert(stream.clone());
+            let moves = |kept: &Position| *kept != position && (is_first || kept.next <= position.next);
+            if entry.positions.get(&stream).is_none_or(moves) {
+                entry.positions.insert(stream, position);
+                self.version += 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn entry(&mut self, name: &str) -> &mut Entry {
+        self.entries.get_mut(name).expect("the name is held")
+    }
+
+    fn prune(&mut self, name: &str) {
+        if self.entries.get(name).is_some_and(|entry| entry.positions.is_empty() && entry.calls.is_empty()) {
+            self.entries.remove(name);
+        }
+    }
+}
+
+impl Entry {
+    fn view(&self, name: &str) -> Consumer {
+        let positions = self.positions.values().cloned().collect();
+        Consumer {
+            name: name.into(),
+            owner: self.owner.clone(),
+            positions,
+            connected: !self.calls.is_empty(),
+        }
+    }
+}
+
+fn key(name: &str) -> Result<String, Refusal> {
+    let is_plain = |text: &str| text.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it));
+    let key =
+        Some(name.to_lowercase()).filter(|key| (1..=MAX_NAME_BYTES).contains(&key.len()) && is_plain(key));
+    key.ok_or(Refusal::BadName)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    fn holder(started_us: u64, returning: bool) -> Holder {
+        Holder { name: "Relays".into(), owner: "user:1".into(), started_us, returning }
+    }
+
+    fn at(next: Seq) -> Vec<Position> {
+        let deployment = DeploymentId([1; 16]);
+        vec![Position { deployment, stream: "North".into(), next, history: next, acknowledged: true }]
+    }
+
+    fn next(table: &Table) -> Seq {
+        table.get("relays").unwrap().positions[0].next
+    }
+
+    fn open(table: &mut Table, holder: &Holder, call: u64) -> Result<oneshot::Receiver<()>, Refusal> {
+        let (end, ended) = oneshot::channel();
+        table.open(holder, Vec::new(), call, end).map(|_| ended)
+    }
+
+    #[test]
+    fn a_new_holder_ends_the_old_one_which_cannot_return_or_acknowledge() {
+        let mut table = Table::default();
+        let mut old = open(&mut table, &holder(1, false), 1).unwrap();
+        table.acknowledge(&holder(1, true), at(5)).unwrap();
+        let mut new = open(&mut table, &holder(2, false), 2).unwrap();
+        assert_eq!(old.try_recv(), Err(TryRecvError::Closed));
+        let replaced = Some(Refusal::Replaced("relays".into()));
+        assert_eq!(open(&mut table, &holder(1, true), 3).err(), replaced);
+        assert_eq!(table.acknowledge(&holder(1, true), at(9)).err(), replaced);
+        assert_eq!(table.begin("relays", 1, at(9).remove(0)).err(), replaced);
+        assert_eq!((new.try_recv(), next(&table)), (Err(TryRecvError::Empty), 5));
+    }
+
+    #[test]
+    fn a_new_holder_wins_though_its_clock_is_behind() {
+        let mut table = Table::default();
+        let mut old = open(&mut table, &holder(9, false), 1).unwrap();
+        open(&mut table, &holder(1, false), 2).unwrap();
+        assert_eq!(old.try_recv(), Err(TryRecvError::Closed));
+        table.acknowledge(&holder(1, true), at(2)).unwrap();
+    }
+
+    #[test]
+    fn only_a_holders_first_acknowledgement_can_lower_a_position() {
+        let mut table = Table::default();
+        for (run, acknowledged, kept) in [(1, 50, 50), (1, 40, 50), (2, 7, 7), (2, 6, 7), (2, 8, 8)] {
+            table.acknowledge(&holder(run, true), at(acknowledged)).unwrap();
+            assert_eq!(next(&table), kept);
+        }
+    }
+
+    #[test]
+    fn what_an_open_call_has_not_sent_cannot_be_acknowledged() {
+        let mut table = Table::default();
+        let _call = open(&mut table, &holder(1, false), 1).unwrap();
+        table.sent("RELAYS", 1, "NORTH", Some(5));
+        table.acknowledge(&holder(1, true), at(5)).unwrap();
+        assert!(matches!(table.acknowledge(&holder(1, true), at(6)), Err(Refusal::NotSent { next: 6, .. })));
+        assert_eq!(next(&table), 5);
+        table.sent("relays", 1, "north", None);
+        table.acknowledge(&holder(1, true), at(6)).unwrap();
+    }
+
+    #[test]
+    fn a_beginning_moves_no_position() {
+        let mut table = Table::default();
+        let _call = open(&mut table, &holder(1, false), 1).unwrap();
+        for begun in [3, 8] {
+            table.begin("relays", 1, Position { acknowledged: false, ..at(begun).remove(0) }).unwrap();
+            assert_eq!(next(&table), 3);
+        }
+        assert!(table.acknowledge(&holder(1, true), at(3)).unwrap().positions[0].acknowledged);
+    }
+
+    #[test]
+    fn another_owner_can_neither_end_a_holder_nor_move_its_position() {
+        let mut table = Table::default();
+        let mut call = open(&mut table, &holder(1, false), 1).unwrap();
+        let other = Holder { owner: "user:2".into(), ..holder(2, false) };
+        assert!(matches!(table.acknowledge(&other, at(9)), Err(Refusal::NotOwner { .. })));
+        assert_eq!(call.try_recv(), Err(TryRecvError::Empty));
+    }
+
+    #[test]
+    fn names_and_positions_are_bounded_and_deleting_makes_room() {
+        let mut table = Table::default();
+        let named = |number: usize| Holder { name: format!("n{number}"), ..holder(1, true) };
+        let streams = |count: usize| {
+            (0..count).map(|stream| Position { stream: stream.to_string(), ..at(1).remove(0) }).collect()
+        };
+        (0..MAX_NAMES).for_each(|number| drop(table.acknowledge(&named(number), streams(16)).unwrap()));
+        assert_eq!(table.acknowledge(&named(MAX_NAMES), streams(0)), Err(Refusal::Full));
+        assert_eq!(table.acknowledge(&named(0), streams(17)), Err(Refusal::Full));
+        table.acknowledge(&named(0), streams(16)).unwrap();
+        table.delete("N0").unwrap();
+        table.acknowledge(&named(MAX_NAMES), streams(16)).unwrap();
+    }
+
+    #[test]
+    fn a_name_that_never_got_a_position_is_not_kept() {
+        let mut table = Table::default();
+        let _call = open(&mut table, &holder(1, false), 1).unwrap();
+        assert_eq!(table.delete("relays"), Err(Refusal::Connected("relays".into())));
+        table.close("Relays", 1);
+        assert_eq!(table.acknowledge(&holder(2, false), at(0)), Err(Refusal::BadPosition));
+        assert_eq!(table.list(), []);
+    }
+}

@@ -1,0 +1,162 @@
+//! Moves events from a subscriber to a sink, and the position along behind what the sink has acknowledged.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Write},
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use rankcast_client::{Event, Kind, Position, Subscriber};
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::{
+    Args,
+    format::{self, Format},
+    position_file::PositionFile,
+    sink::{Flags, Record, Sink, Task},
+};
+
+/// A crash repeats at most this much of the output.
+const SAVE_INTERVAL: Duration = Duration::from_millis(200);
+/// The last batches of a `--count` go into a pipe unpaced, as its reader may be waiting for the end.
+const LAST_BATCHES: u64 = 64;
+
+pub struct Pump<'a> {
+    args: &'a Args,
+    subscriber: Subscriber,
+    sink: Arc<dyn Sink>,
+    file: Option<PositionFile>,
+    flags: Arc<Flags>,
+    /// The records that wait for the sink, and their size.
+    group: (Vec<Record>, usize),
+    /// How many records there have been, and the positions that hold once so many are acknowledged.
+    records: u64,
+    ahead: VecDeque<(u64, Position)>,
+    writing: Task,
+    saving: Task,
+    /// Whether a save comes before the next write.
+    must_save: bool,
+}
+
+impl<'a> Pump<'a> {
+    pub fn new(
+        args: &'a Args,
+        subscriber: Subscriber,
+        sink: Arc<dyn Sink>,
+        file: Option<PositionFile>,
+        flags: Arc<Flags>,
+    ) -> Self {
+        let (group, records, ahead, writing, saving, must_save) = Default::default();
+        Self { args, subscriber, sink, file, flags, group, records, ahead, writing, saving, must_save }
+    }
+
+    /// Runs until `stop`, a failure or the count's end. However it ends, it saves what has been acknowledged.
+    pub async fn run(mut self, stop: impl Future<Output = ()>) -> Result<()> {
+        let end = tokio::select! {
+            biased;
+            () = stop => Ok(()),
+            end = self.follow() => end,
+        };
+        let end = end.and(self.writing.join().await);
+        self.advance()?;
+        if self.subscriber.consumer().is_some() {
+            return end.and(self.subscriber.flush().await.context("the next start may repeat batches"));
+        }
+        self.saving.join().await?;
+        if self.file.is_some() {
+            self.sink.linger(&self.flags)?;
+            self.save()?;
+            self.saving.join().await?;
+        }
+        end.and_then(|()| self.sink.close())
+    }
+
+    async fn follow(&mut self) -> Result<()> {
+        let (mut saves, mut left, mut end) =
+            (interval(SAVE_INTERVAL), self.args.count.unwrap_or(u64::MAX), Ok(()));
+        saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // What was accepted before a refusal is still written.
+        while left > 0 || self.writing.is_running() || !self.group.0.is_empty() {
+            self.flags.ending.store(left <= LAST_BATCHES, SeqCst);
+            if !self.saving.is_running() && std::mem::take(&mut self.must_save) {
+                self.save()?;
+            }
+            let is_idle = !self.writing.is_running() && !self.saving.is_running();
+            let has_room = is_idle && !self.sink.is_full(self.group.0.len(), self.group.1);
+            let subscriber = &mut self.subscriber;
+            let next =
+                async { if has_room { subscriber.next().await } else { subscriber.next_notice().await } };
+            tokio::select! {
+                biased;
+                written = self.writing.join(), if self.writing.is_running() => written.and_then(|()| self.advance())?,
+                // Linux reports a failed write to the disk only once, so no later save may pass it.
+                saved = self.saving.join(), if self.saving.is_running() => saved.inspect_err(|_| self.file = None)?,
+                _ = saves.tick(), if !self.saving.is_running() => self.must_save = true,
+                event = next, if left > 0 => {
+                    left -= u64::from(matches!(event, Ok(Event { kind: Kind::Batch(_), .. })));
+                    end = event.map_err(Into::into).and_then(|event| self.accept(event));
+                    left = if end.is_ok() { left } else { 0 };
+                }
+                () = async {}, if is_idle && !self.group.0.is_empty() => {
+                    let (sink, flags, (group, _)) = (self.sink.clone(), self.flags.clone(), std::mem::take(&mut self.group));
+                    self.writing.start(move || sink.write(&group, &flags));
+                }
+            }
+        }
+        end
+    }
+
+    fn accept(&mut self, mut event: Event) -> Result<()> {
+        if let (Kind::Batch(batch), Some(max_age)) = (&mut event.kind, self.args.max_age) {
+            batch.stale = !batch.is_fresh(max_age);
+        }
+        let is_kept = self.args.position.is_some() || self.args.consumer.is_some();
+        let moves = is_kept && matches!(event.kind, Kind::Begin(_) | Kind::Batch(_) | Kind::Gap { .. });
+        let after = moves
+            .then(|| self.subscriber.positions().find(|it| it.stream == event.stream).cloned())
+            .flatten();
+        let is_begin = matches!(event.kind, Kind::Begin(_));
+        if self.args.format == Format::Json
+            || matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale)
+        {
+            let record = Record { event, as_of: self.subscriber.as_of() };
+            (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
+            self.group.0.push(record);
+        } else {
+            // Nobody need be reading notices, but a gap or a silence must not pass untold otherwise.
+            match writeln!(anstream::stderr(), "{}: {}", event.stream, format::notice(&event.kind)) {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+                told => told.context("cannot write to standard error")?,
+            }
+        }
+        match (after, &mut self.file) {
+            // A crash before the first save would let `--from now` skip all until the restart.
+            (Some(begin), Some(file)) if is_begin => {
+                file.set(begin);
+                self.must_save = true;
+            }
+            (after, _) => self.ahead.extend(after.map(|position| (self.records, position))),
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        let acknowledged = self.sink.acknowledged()?;
+        while let Some((_, position)) = self.ahead.pop_front_if(|(records, _)| *records <= acknowledged) {
+            self.subscriber.consumer().map(|consumer| consumer.ack(&position)).transpose()?;
+            self.file.iter_mut().for_each(|file| file.set(position.clone()));
+        }
+        Ok(())
+    }
+
+    fn save(&mut self) -> Result<()> {
+        self.advance()?;
+        if let (Some(save), sink) = (self.file.as_mut().and_then(PositionFile::save), self.sink.clone()) {
+            let unsynced = "the output did not reach its disk, so the position stays where it was";
+            self.saving.start(move || sink.sync().context(unsynced).and_then(|()| save()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! Standard output, fed no faster than it is read. A record is acknowledged by being read, or by lying in a file.
+//!
+//! What lies in a pipe goes on ageing, and no state can overtake it. So a pipe is given about a tenth
+//! of a second of its reader's work, and must have run dry before the next event is taken. A Unix socket counts as a pipe.
+
+use std::{
+    collections::VecDeque,
+    fs::{File, FileType},
+    io::{self, IsTerminal, Write},
+    os::{fd::AsFd, unix::fs::FileTypeExt},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use rustix::{event::PollFlags, pipe};
+
+use super::{
+    append::{self, Note},
+    format::Format,
+    sink::{Flags, Record, Sink},
+    socket::{Socket, events},
+};
+use crate::blocking::Blocking;
+
+const ROUND: Duration = Duration::from_millis(100);
+/// How often a pipe is looked at: often at first, for a quick reader's sake. Linux has no event for a dry one.
+const LOOKS: [Duration; 2] = [Duration::from_micros(50), Duration::from_millis(10)];
+/// A pipe that has never been read by then is filled, as its reader may be waiting for the end.
+const FIRST_READ: Duration = Duration::from_secs(1);
+/// At the end, how long a pipe's reader has for the rest: in all after a signal, and otherwise for each record.
+const TO_READ: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+const MAX_GROUP_BYTES: usize = 1 << 20;
+/// Holds any record, and enough large ones that the two ends need not take turns.
+const PIPE_BYTES: usize = 512 << 10;
+/// A pipe takes so much whole or not at all, so records are written in runs of this size, and larger ones alone.
+const RUN_BYTES: usize = 4096;
+
+pub struct Stdout {
+    /// Not `io::Stdout`, which would search every batch for line feeds.
+    file: File,
+    kind: FileType,
+    socket: Option<Socket>,
+    format: Format,
+    note: Option<Note>,
+    opened: Instant,
+    group_bytes: AtomicUsize,
+    written: AtomicU64,
+    /// A file's length after the last whole record.
+    whole: AtomicU64,
+    /// How many records are acknowledged, and where each later one ends.
+    ends: Mutex<(u64, VecDeque<u64>)>,
+}
+
+impl Stdout {
+    /// It has a `note` if a position rests on it.
+    pub fn new(format: Format, note: Option<Note>) -> Result<Self> {
+        let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let (kind, socket) = (file.metadata()?.file_type(), Socket::of(&file));
+        let is_short = kind.is_fifo()
+            && pipe::fcntl_getpipe_size(&file)? < PIPE_BYTES
+            && pipe::fcntl_setpipe_size(&file, PIPE_BYTES).is_err();
+        if let Some(note) = &note {
+            let instead = "use --consumer NAME with --exec CMD or --out FOLDER";
+            let is_blind = file.is_terminal() || kind.is_socket() && socket.is_none();
+            ensure!(
+                !is_blind,
+                "--position could skip batches, as this terminal or socket does not show what has been read: {instead}"
+            );
+            ensure!(
+                !is_short || format != Format::Json,
+                "--position could leave half a line in a pipe this short: {instead}"
+            );
+            kind.is_file().then(|| note.repair(&file, format)).transpose()?;
+        }
+        let (note, whole) = (note.filter(|_| kind.is_file()), file.metadata()?.len().into());
+        let (opened, (group_bytes, written, ends)) = (Instant::now(), Default::default());
+        Ok(Self { file, kind, socket, format, note, opened, group_bytes, written, whole, ends })
+    }
+
+    /// Writes records that end at `ends`. None is begun until there is room for it, since a kill would cut a wait short.
+    fn write_runs(&self, bytes: &[u8], mut ends: &[usize], flags: &Flags) -> Result<()> {
+        let (limit, mut start) = (if self.kind.is_file() { bytes.len() } else { RUN_BYTES }, 0);
+        while let Some(run) = ends.split_off(..ends.partition_point(|&end| end <= start + limit).max(1)) {
+            let (end, mut at) = (run[run.len() - 1], start);
+            self.wait_until(|| Ok(flags.is_stopped() || self.has_room(end - start)?))?;
+            let mut result = Ok(());
+            while at < end && result.is_ok() && !(at == start && flags.is_stopped()) {
+                result = self.write_some(&bytes[at..end]).map(|len| at += len);
+            }
+            let whole = &run[..run.partition_point(|&end| end <= at)];
+            let len = whole.last().map_or(0, |end| end - start);
+            if self.kind.is_file() && at > start {
+                self.whole.store(append::take_back(&self.file, (at - start - len) as u64)?, SeqCst);
+            }
+            let before = self.written.fetch_add(len as u64, SeqCst);
+            self.ends
+                .lock()
+                .expect("never poisoned")
+                .1
+                .extend(whole.iter().map(|end| before + (end - start) as u64));
+            if at < end {
+                return Ok(result?);
+            }
+            start = end;
+        }
+        Ok(())
+    }
+
+    fn write_some(&self, bytes: &[u8]) -> io::Result<usize> {
+        let write = || Blocking(&self.file).write(bytes);
+        self.socket.as_ref().map_or_else(write, |socket| socket.watch(bytes.len(), write))
+    }
+
+    fn has_room(&self, len: usize) -> Result<bool> {
+        if !self.kind.is_fifo() {
+            return Ok(!events(&self.file, PollFlags::OUT)?.is_empty());
+        }
+        // A pipe's pages may be half empty.
+        let (unread, size) = (self.unread()? as usize, pipe::fcntl_getpipe_size(&self.file)?);
+        Ok(unread == 0 || 2 * unread + len + 2 * RUN_BYTES <= size)
+    }
+
+    /// At most how many of the bytes written so far its reader has not taken.
+    fn unread(&self) -> io::Result<u64> {
+        let written = self.written.load(SeqCst);
+        match &self.socket {
+            Some(socket) => Ok(written.saturating_sub(socket.taken(&self.file, written)?)),
+            None if self.kind.is_fifo() => Ok(rustix::io::ioctl_fionread(&self.file)?),
+            None => Ok(0),
+        }
+    }
+
+    /// It also ends when the reader goes.
+    fn wait_until(&self, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
+        let mut pause = LOOKS[0];
+        while !holds()? && events(&self.file, PollFlags::empty())?.is_empty() {
+            thread::sleep(pause);
+            pause = LOOKS[1].min(pause + pause / 4);
+        }
+        Ok(())
+    }
+}
+
+impl Sink for Stdout {
+    fn is_full(&self, _: usize, bytes: usize) -> bool {
+        bytes > self.group_bytes.load(SeqCst)
+    }
+
+    fn write(&self, records: &[Record], flags: &Flags) -> Result<()> {
+        let (began, mut bytes, mut ends) = (Instant::now(), Vec::new(), Vec::new());
+        // Those before a bad one are still written.
+        let encoded = records
+            .iter()
+            .try_for_each(|it| self.format.encode(it, &mut bytes).map(|()| ends.push(bytes.len())));
+        self.write_runs(&bytes, &ends, flags)?;
+        self.wait_until(|| {
+            let unread = self.unread()?;
+            let is_unheeded = unread >= self.written.load(SeqCst) && self.opened.elapsed() >= FIRST_READ;
+            Ok(unread == 0 || is_unheeded || flags.ending.load(SeqCst) || flags.is_stopped())
+        })?;
+        let size = records.iter().map(Record::size).sum::<usize>() as f64;
+        let next = size * ROUND.div_duration_f64(began.elapsed()).min(2.0);
+        self.group_bytes.store(MAX_GROUP_BYTES.min(next as usize), SeqCst);
+        self.acknowledged().and(encoded)
+    }
+
+    fn acknowledged(&self) -> Result<u64> {
+        // Read first, so that a write meanwhile only lowers the count.
+        let taken = self.written.load(SeqCst).saturating_sub(self.unread()?);
+        let (count, ends) = &mut *self.ends.lock().expect("never poisoned");
+        *count += ends.drain(..ends.partition_point(|&end| end <= taken)).count() as u64;
+        Ok(*count)
+    }
+
+    fn sync(&self) -> Result<()> {
+        let (Some(note), whole) = (&self.note, self.whole.load(SeqCst)) else { return Ok(()) };
+        self.file.sync_data()?;
+        note.write(&self.file, self.format, whole)
+    }
+
+    /// The reader may have had the same signal, and go without the rest.
+    fn linger(&self, flags: &Flags) -> Result<()> {
+        let (mut last, mut since) = (None, Instant::now());
+        self.wait_until(|| {
+            let now = Some(if flags.is_stopped() { u64::MAX } else { self.acknowledged()? });
+            since = if std::mem::replace(&mut last, now) == now { since } else { Instant::now() };
+            Ok(self.unread()? == 0 || since.elapsed() >= TO_READ[usize::from(!flags.is_stopped())])
+        })?;
+        if self.unread()? > 0 && events(&self.file, PollFlags::empty())?.is_empty() {
+            tracing::warn!("the output has not all been read, so the next start repeats the rest");
+        }
+        Ok(())
+    }
+
+    fn close(&self) -> Result<()> {
+        Ok(self.note.iter().try_for_each(Note::clear)?)
+    }
+}

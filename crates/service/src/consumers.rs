@@ -1,0 +1,198 @@
+//! Named consumers: their calls, and what `Consume` adds to a subscription.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    task::Context,
+};
+
+use rankcast_client::proto::{self, event, start};
+use rankcast_node::{
+    Handle,
+    consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal},
+};
+use rankcast_topology::Role;
+use tonic::{Code, Status};
+
+use crate::access::Identity;
+
+/// A subscription's part as a consumer.
+pub struct Consuming {
+    node: Handle,
+    name: String,
+    hold: Hold,
+    /// The streams in which the consumer has acknowledged anything, in lower case.
+    acknowledged: BTreeSet<String>,
+    /// The streams that the client now reads elsewhere. Some of their events may still go out.
+    left: BTreeSet<String>,
+}
+
+impl Consuming {
+    /// Takes the name, and puts the consumer's positions in place of the request's starts.
+    pub fn open(
+        node: &Handle,
+        owner: &Identity,
+        first: &mut proto::SubscribeRequest,
+    ) -> Result<Self, Status> {
+        let holder = read_holder(first.holder.take(), owner)?;
+        let brought = read_positions(node, std::mem::take(&mut first.acknowledged))?;
+        let own: BTreeSet<_> = brought.iter().map(|position| position.stream.to_lowercase()).collect();
+        let (hold, consumer) = consumers(node)?.hold(&holder, brought).map_err(status)?;
+        let kept: BTreeMap<_, _> =
+            consumer.positions.iter().map(|it| (it.stream.to_lowercase(), it)).collect();
+        for kind in first.starts.iter_mut().filter_map(|start| start.kind.as_mut()) {
+            let (start::Kind::At(proto::Position { stream, .. })
+            | start::Kind::Oldest(stream)
+            | start::Kind::Now(stream)) = kind;
+            let key = stream.to_lowercase();
+            if let Some(position) = kept.get(&key).filter(|_| !own.contains(&key)) {
+                *kind =
+                    start::Kind::At(proto::Position { stream: stream.clone(), ..write_position(position) });
+            }
+        }
+        let acknowledged = kept.into_iter().filter(|(_, it)| it.acknowledged).map(|(key, _)| key).collect();
+        Ok(Self { node: node.clone(), name: consumer.name, hold, acknowledged, left: BTreeSet::new() })
+    }
+
+    /// Fails once the name has a newer holder.
+    pub fn check_held(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
+        self.hold.check(context).map_err(status)
+    }
+
+    pub fn leave(&mut self, stream: &str) {
+        self.hold.sent(stream, None);
+        self.left.insert(stream.into());
+    }
+
+    /// Takes note of a reply's events, and adds the notice to each beginning that no acknowledgement led to.
+    pub fn note_sent(&self, events: &mut Vec<proto::Event>) -> Result<(), Status> {
+        let (mut sent, mut notices) = (BTreeMap::new(), Vec::new());
+        for proto::Event { stream, kind } in events.iter().filter(|event| !self.left.contains(&event.stream))
+        {
+            let next = match kind {
+                Some(event::Kind::Batch(batch)) => batch.seq + 1,
+                Some(event::Kind::Gap(gap)) => gap.next,
+                Some(event::Kind::Begin(begin)) if self.acknowledged.contains(&stream.to_lowercase()) => {
+                    begin.next
+                }
+                Some(event::Kind::Begin(begin)) => {
+                    self.hold.begin(read_position(&self.node, begin.clone(), false)?).map_err(status)?;
+                    let (name, next) = (&self.name, begin.next);
+                    self.node.log(
+                        "client",
+                        format!("consumer {name} is new in stream {stream}, and begins at {next}"),
+                    );
+                    let kind = Some(event::Kind::NewConsumer(proto::NewConsumer {}));
+                    notices.push(proto::Event { stream: stream.clone(), kind });
+                    begin.next
+                }
+                _ => continue,
+            };
+            sent.insert(stream, next);
+        }
+        sent.into_iter().for_each(|(stream, next)| self.hold.sent(stream, Some(next)));
+        events.splice(..0, notices);
+        Ok(())
+    }
+
+    /// Adds the way out to a refusal, since no other start takes the place of a position that is refused.
+    pub fn advise(consuming: Option<&Self>, refusal: Status) -> Status {
+        match consuming.filter(|it| refusal.code() == Code::FailedPrecondition && !it.acknowledged.is_empty())
+        {
+            Some(Self { name, .. }) => Status::failed_precondition(format!(
+                "{}. To start consumer {name} afresh, run `rankcast consumers delete` at each of its receivers",
+                refusal.message()
+            )),
+            None => refusal,
+        }
+    }
+}
+
+pub async fn acknowledge(
+    node: &Handle,
+    owner: &Identity,
+    request: proto::AcknowledgeRequest,
+) -> Result<proto::Consumer, Status> {
+    let (consumers, holder) = (consumers(node)?, read_holder(request.holder, owner)?);
+    let consumer =
+        consumers.acknowledge(&holder, read_positions(node, request.positions)?).map_err(status)?;
+    if request.sync {
+        consumers.sync().await.map_err(Status::unavailable)?;
+    }
+    Ok(write_consumer(consumer))
+}
+
+pub fn get(node: &Handle, name: &str) -> Result<proto::Consumer, Status> {
+    consumers(node)?.get(name).map(write_consumer).map_err(status)
+}
+
+pub fn list(node: &Handle) -> Result<proto::ConsumerList, Status> {
+    Ok(proto::ConsumerList { consumers: consumers(node)?.list().into_iter().map(write_consumer).collect() })
+}
+
+pub async fn delete(node: &Handle, operator: &Identity, name: &str) -> Result<(), Status> {
+    let consumers = consumers(node)?;
+    consumers.delete(name).map_err(status)?;
+    node.log("operator", format!("consumer {name} deleted by {operator}"));
+    let unsaved = |failure| Status::unavailable(format!("{name} is deleted until a restart, as {failure}"));
+    consumers.sync().await.map_err(unsaved)
+}
+
+fn consumers(node: &Handle) -> Result<Consumers, Status> {
+    let mesh = node.mesh();
+    if mesh.nodes.get(&node.node()).is_some_and(|node| node.role == Role::Receiver) {
+        return Ok(node.consumers());
+    }
+    let name = mesh.node_name(node.node());
+    Err(Status::failed_precondition(format!("{name} is not a receiver; consumers are kept at one that is")))
+}
+
+fn read_holder(holder: Option<proto::Holder>, owner: &Identity) -> Result<Holder, Status> {
+    let proto::Holder { name, started_us, returning } = holder
+        .filter(|holder| holder.started_us > 0)
+        .ok_or_else(|| Status::invalid_argument("give a holder, with a name and `started_us`"))?;
+    Ok(Holder { name, owner: owner.to_string(), started_us, returning })
+}
+
+fn read_positions(node: &Handle, acknowledged: Vec<proto::Position>) -> Result<Vec<Position>, Status> {
+    acknowledged.into_iter().map(|position| read_position(node, position, true)).collect()
+}
+
+fn read_position(node: &Handle, position: proto::Position, acknowledged: bool) -> Result<Position, Status> {
+    let (deployment, history) = (node.mesh().deployment, position.history());
+    if position.deployment.parse() != Ok(deployment) {
+        return Err(Status::failed_precondition(format!(
+            "the position is not from deployment {deployment}, which this receiver is in"
+        )));
+    }
+    Ok(Position { deployment, stream: position.stream, next: position.next, history, acknowledged })
+}
+
+fn write_position(position: &Position) -> proto::Position {
+    let &Position { next, history, .. } = position;
+    let last = (history != 0).then(|| proto::LastBatch { seq: next - 1, history });
+    proto::Position {
+        deployment: position.deployment.to_string(),
+        stream: position.stream.clone(),
+        next,
+        last,
+    }
+}
+
+fn write_consumer(Consumer { name, owner, positions, connected }: Consumer) -> proto::Consumer {
+    let [acknowledged, begun] = [true, false]
+        .map(|wanted| positions.iter().filter(|it| it.acknowledged == wanted).map(write_position).collect());
+    proto::Consumer { name, owner, connected, acknowledged, begun }
+}
+
+fn status(refusal: Refusal) -> Status {
+    let code = match refusal {
+        Refusal::BadName | Refusal::BadPosition => Code::InvalidArgument,
+        Refusal::Unknown(_) => Code::NotFound,
+        Refusal::NotOwner { .. } => Code::PermissionDenied,
+        Refusal::Replaced(_) => Code::Aborted,
+        Refusal::NotSent { .. } => Code::OutOfRange,
+        Refusal::Full => Code::ResourceExhausted,
+        Refusal::Connected(_) => Code::FailedPrecondition,
+    };
+    Status::new(code, refusal.to_string())
+}
