@@ -4,7 +4,10 @@
 use std::collections::BTreeMap;
 
 use rankcast_topology::{Format, Mesh, Role};
-use rankcast_wire::LinkFault;
+use rankcast_wire::{
+    LinkFault,
+    charter::{Charter, LogStatus},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::mesh::progress::{NEWEST_FORMAT, TOPOLOGY_HASH, short_hash};
@@ -105,6 +108,46 @@ pub struct NodeStatus {
     /// The kinds of alarm that it raised in the last ten minutes.
     #[serde(default)]
     pub alarms: Vec<String>,
+    /// From a source or a keeper, under format 5: who keeps and writes its log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log: Option<Log>,
+}
+
+/// What a source or a keeper knows of its stream's log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Log {
+    /// The era of the best log that it knows of.
+    pub era: u16,
+    /// The source that writes it, once it has begun.
+    pub writer: Option<String>,
+    /// The keepers that vote. There are two lists while they change, and a quorum of each is needed.
+    pub seats: Vec<Seats>,
+    /// The run of each keeper that it has heard in the last second.
+    pub runs: BTreeMap<String, u64>,
+}
+
+/// A list of the keepers that vote.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seats {
+    /// How many are a quorum.
+    pub need: usize,
+    /// The run that holds each seat.
+    pub runs: BTreeMap<String, u64>,
+}
+
+impl Log {
+    pub(crate) fn new(LogStatus { era, charter, runs }: &LogStatus, mesh: &Mesh) -> Self {
+        let seats = charter.iter().flat_map(Charter::lists).map(|seats| Seats {
+            need: seats.need,
+            runs: seats.runs.iter().map(|(&node, run)| (mesh.node_name(node), run.id)).collect(),
+        });
+        Self {
+            era: *era,
+            writer: charter.as_ref().map(|charter| mesh.node_name(charter.writer)),
+            seats: seats.collect(),
+            runs: runs.iter().map(|(&node, &run)| (mesh.node_name(node), run)).collect(),
+        }
+    }
 }
 
 impl NodeStatus {

@@ -9,7 +9,7 @@ use super::{
     missed,
     progress::{ALARM_SHOWN, PERIOD, Progress, QUIET, TOPOLOGY_HASH, alarm_counter, is_word},
 };
-use crate::status::NodeStatus;
+use crate::status::{Log, NodeStatus};
 
 /// How long a receiver that missed batches is shown so. That outlasts an outage of the monitor or its scraper.
 const GAP_SHOWN: Duration = Duration::from_secs(3600);
@@ -102,6 +102,9 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
         missed_seconds_ago: missed_ago.map(|ago| ago.as_secs()),
         gap: missed_ago.is_some_and(|ago| ago < GAP_SHOWN),
         alarms: alarms.filter(|&(_, &until)| now < until).map(|(kind, _)| kind.clone()).collect(),
+        log: heard
+            .filter(|_| matches!(role, Role::Source | Role::Keeper))
+            .and_then(|heard| Some(Log::new(heard.progress.more.0.log.as_ref()?, mesh))),
         counters,
         rates,
     }

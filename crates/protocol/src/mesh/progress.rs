@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_evidence::Sighting;
 use rankcast_topology::{
-    DeploymentId, Format, Mesh, NodeId, Rejected, Role, Signable, Signed, StreamId, Verified,
+    DeploymentId, Format, Mesh, NodeId, Rejected, Role, Signable, Signed, StreamId, Tail, Verified,
 };
-use rankcast_wire::{Counter, Counters, Event, Identity, Outbox, Time, decode, encode};
+use rankcast_wire::{Counter, Counters, Event, Identity, Outbox, Time, charter::LogStatus, decode, encode};
 pub use rankcast_wire::{Standing, State};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,16 @@ pub struct Progress {
     pub sightings: Vec<Sighting>,
     /// Recent events as JSON, numbered within the run.
     pub events: Vec<(u64, String)>,
+    /// Empty below format 5.
+    pub more: Tail<More>,
+}
+
+/// What format 5 adds to an account.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct More {
+    /// From a source or a keeper, who keeps and writes its log.
+    pub log: Option<LogStatus>,
 }
 
 impl Signable for Progress {
@@ -112,6 +122,7 @@ pub struct Teller {
     pub missed: Missed,
     /// With when each stream's lane last spoke.
     pub streams: BTreeMap<StreamId, (Standing, Time)>,
+    log: Option<LogStatus>,
     /// How many accounts this run has given.
     pub told: u64,
     number: (u64, u64),
@@ -160,6 +171,14 @@ impl Teller {
             until: matches!(event, Event::Alarm { kind, .. } if is_word(kind)).then_some(now),
         });
         self.hurry(now);
+    }
+
+    /// Operators' commands wait for news of a log, so a change goes out soon.
+    pub fn log(&mut self, log: LogStatus, now: Time) {
+        if self.log.as_ref() != Some(&log) {
+            self.log = Some(log);
+            self.hurry(now);
+        }
     }
 
     pub fn sighting(&mut self, sighting: Sighting, now: Time) {
@@ -220,6 +239,7 @@ impl Teller {
             streams: self.streams.iter().map(|(&stream, &said)| (stream, believed(said))).collect(),
             sightings: self.sightings.iter().map(|(sighting, _)| sighting.clone()).collect(),
             events: self.events.iter().map(|event| (event.number, event.json.clone())).collect(),
+            more: Tail(More { log: self.log.clone().filter(|_| me.mesh.format >= Format::Five) }),
         };
         Some(Verified::sign(progress, &me.key))
     }

@@ -83,6 +83,7 @@ mod tests {
                 streams: vec![(StreamId(0), Standing { state: State::Live, newest: minute, lag: 0 })],
                 sightings: Vec::new(),
                 events: Vec::new(),
+                more: Default::default(),
             };
             change(minute, &mut progress);
             recorder.offer(&mesh, &Verified::sign(progress, &key), &mut out);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankcast_carry::Tallies;
 use rankcast_topology::StreamId;
-use rankcast_wire::{Lane, Time};
+use rankcast_wire::{Lane, Time, charter::LogStatus};
 
 use crate::{Note, Output, mesh::progress, status::Standing};
 
@@ -20,6 +20,10 @@ pub struct Bulletin {
     tallies: Tallies,
     /// When a backlog may be told of again.
     backlog_due: Time,
+    /// With when to say it again.
+    log: Option<(LogStatus, Time)>,
+    /// When to look at the log again. Its beats wake the lane for that.
+    log_due: Time,
 }
 
 impl Bulletin {
@@ -31,6 +35,8 @@ impl Bulletin {
             standing: None,
             tallies: Tallies::default(),
             backlog_due: Time(0),
+            log: None,
+            log_due: Time(0),
         }
     }
 
@@ -58,6 +64,20 @@ impl Bulletin {
         }
         if out.notes.len() > before {
             self.due = out.io.now + PERIOD;
+        }
+    }
+
+    /// Says who keeps and writes the log when that changes, and again each period to make up for a dropped note.
+    #[allow(dead_code)]
+    pub fn post_log(&mut self, log: impl FnOnce() -> LogStatus, out: &mut Output) {
+        let now = out.io.now;
+        if now >= self.log_due {
+            self.log_due = now + PERIOD;
+            let log = log();
+            if self.log.as_ref().is_none_or(|(last, again)| *last != log || *again <= now) {
+                out.notes.push((Lane::Mesh, Note::Log(self.stream, log.clone())));
+                self.log = Some((log, now + progress::PERIOD));
+            }
         }
     }
 

@@ -127,6 +127,7 @@ pub fn progress(me: &Identity, beat: u64) -> Progress {
         streams: Vec::new(),
         sightings: Vec::new(),
         events: Vec::new(),
+        more: Default::default(),
     }
 }
 
