@@ -58,6 +58,8 @@ def main() -> None:
                         report = f"begins at {event.position.next}"
                     case Batch():
                         report = f"command {event.seq}: {carry_out(database, event, args.max_age)}"
+                    case Gap(seqs=seqs) if not seqs:
+                        report = f"nothing before command {seqs.start} is vouched for"
                     case Gap():
                         report = f"commands {event.seqs[0]} to {event.seqs[-1]} will never come"
                 database.execute("replace into positions values (?, ?)", (event.stream, str(event.position)))

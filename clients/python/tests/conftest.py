@@ -1,5 +1,6 @@
 """A real mesh for each test. `RANKCAST` names the binary, unless it is on the path."""
 
+import contextlib
 import os
 import socket
 import subprocess
@@ -52,13 +53,19 @@ class Mesh:
             return False
 
 
-@pytest.fixture
-def mesh(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Mesh]:
+@contextlib.contextmanager
+def running_mesh(folder: Path, *flags: str) -> Iterator[Mesh]:
     # Too deep for a socket address, and with characters that a URI would misread.
-    mesh = Mesh(tmp_path / ("deep %41 #?" * 10))
-    subprocess.run([RANKCAST, "init", mesh.root, *getattr(request, "param", [])], check=True)
+    mesh = Mesh(folder / ("deep %41 #?" * 10))
+    subprocess.run([RANKCAST, "init", mesh.root, *flags], check=True)
     try:
         mesh.start(*(config.parent.name for config in mesh.root.glob("*/node.toml")))
         yield mesh
     finally:
         mesh.kill(*mesh.nodes)
+
+
+@pytest.fixture
+def mesh(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Mesh]:
+    with running_mesh(tmp_path, *getattr(request, "param", [])) as mesh:
+        yield mesh

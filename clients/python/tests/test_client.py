@@ -1,6 +1,8 @@
+import math
 import os
+import pickle
 import signal
-import subprocess
+import threading
 import time
 from dataclasses import replace
 from itertools import islice
@@ -145,26 +147,70 @@ def test_bad_requests_name_their_cause(mesh: Mesh) -> None:
         next(Subscriber([mesh / "receiver-1"], [Now("south")]))
 
 
-def test_mutual_tls(mesh: Mesh) -> None:
-    folder = mesh / "source-1"
-    for name, alias in [("node", "IP:127.0.0.1"), ("client", "DNS:ems.test")]:
-        request = f"req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name}"
-        extensions = f"-addext subjectAltName={alias} -addext basicConstraints=CA:FALSE"
-        files = f"-keyout {name}-tls.key -out {name}.pem"
-        subprocess.run(["openssl", *f"{request} {extensions} {files}".split()], cwd=folder, check=True)
-    address = f"127.0.0.1:{mesh.free_port()}"
-    (folder / "node.toml").write_text(
-        'name = "source-1"\n[api]\npublish = ["cert:ems.test"]\n[api.tls]\n'
-        f'listen = "{address}"\ncertificate = "node.pem"\nkey = "node-tls.key"\nclient_ca = "client.pem"\n'
-    )
-    mesh.kill("source-1")
-    mesh.start("source-1")
+@pytest.mark.parametrize("receivers", [["receiver-1"], ["nowhere", "receiver-1"]])
+def test_now_is_when_the_subscriber_is_made(mesh: Mesh, receivers: list[str]) -> None:
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        publisher.send(b"before").result()
+        with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+            batches(subscriber, 1)
+        with Subscriber([mesh / name for name in receivers], [Now("north")]) as subscriber:
+            publisher.send(b"after").result()
+            # The start outlives its call.
+            mesh.kill("receiver-1")
+            mesh.start("receiver-1")
+            threading.Timer(0.5, publisher.send, [b"last"]).start()
+            assert next(event for event in subscriber if isinstance(event, Begin)).position.next == 2
+            assert [batch.payload for batch in batches(subscriber, 2)] == [b"after", b"last"]
 
-    remote = rankcast.Remote(address, folder / "node.pem", folder / "client.pem", folder / "client-tls.key")
-    with Publisher("test", [remote]) as publisher:
-        assert publisher.send(b"remote").result() == 1
-    with Client(remote) as client, pytest.raises(rankcast.Refused, match="may not operate"):
-        client.takeover()
+
+def test_a_subscriber_that_is_first_read_late_is_not_told_an_old_state(mesh: Mesh) -> None:
+    with Subscriber([mesh / "receiver-1"], [Now("north")]) as prompt:
+        assert StateChange("north", State.LIVE) in prompt
+        with Subscriber([mesh / "receiver-1"], [Now("north")]) as late:
+            mesh.kill("source-1")
+            assert StateChange("north", State.SILENT) in prompt
+            time.sleep(0.5)
+            assert next(event for event in late if isinstance(event, StateChange)).state is State.SILENT
+
+
+def test_events_are_whole_dataclasses(mesh: Mesh) -> None:
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        assert publisher.send(b"command", valid_for=math.inf).request == 1
+        for bad in -1, math.nan:
+            with pytest.raises(ValueError, match="0 s or more"):
+                publisher.send(b"command", valid_for=bad)
+    with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
+        for kind in Begin, Batch:
+            event = next(event for event in subscriber if isinstance(event, kind))
+            assert pickle.loads(pickle.dumps(event)) == replace(event)
+
+
+def test_a_client_outlasts_its_node(mesh: Mesh) -> None:
+    with Client(mesh / "source-1", timeout=1) as client:
+        assert client.describe().streams == ("north",)
+        mesh.nodes["source-1"].send_signal(signal.SIGSTOP)
+        for _ in range(2):
+            with pytest.raises(rankcast.Unavailable):
+                client.describe()
+        mesh.kill("source-1")
+        mesh.start("source-1")
+        assert client.describe().node == "source-1"
+    with pytest.raises(rankcast.Refused, match="closed"):
+        client.describe()
+
+
+def test_warnings_go_to_the_log(mesh: Mesh, caplog: pytest.LogCaptureFixture) -> None:
+    with Subscriber([mesh / "nowhere"], [Oldest("north")]) as subscriber:
+        next(subscriber)
+    assert "cannot reach a node" in caplog.text
+    with Publisher("test", [mesh / "source-1"], give_up_after=5) as publisher:
+        caplog.clear()
+        mesh.kill("source-1")
+        publisher.send(b"command")
+    assert [(record.name, record.levelname) for record in caplog.records] == [
+        ("rankcast", "WARNING"),
+        ("rankcast", "ERROR"),
+    ]
 
 
 def test_a_late_reader_is_behind_though_new_batches_keep_coming(mesh: Mesh) -> None:

@@ -1,21 +1,53 @@
 """Ages stay true when the client's clocks are slewed or stand still."""
 
+import ctypes
+import os
+import subprocess
+import sys
 import time
+import traceback
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
-from conftest import Mesh
+from conftest import Mesh, running_mesh
 from test_client import batches
 from test_leases import slow_line
 
 from rankcast import Oldest, Publisher, Subscriber
 
-TRUE_NS = time.clock_gettime_ns
+SKEW = ctypes.CDLL(None)
+"""Has the functions of skew.c, in a test that is `skewed`."""
 
 
-def fake(monkeypatch: pytest.MonkeyPatch, lost_ns: Callable[[int], int]) -> None:
-    """Makes each clock show so much less."""
-    monkeypatch.setattr(time, "clock_gettime_ns", lambda clock: TRUE_NS(clock) - lost_ns(clock))
+def skewed(test: Callable[[Mesh], None]) -> Callable[..., None]:
+    """Runs a test in a process of its own, with skew.c preloaded, and passes on how it failed."""
+
+    def run(tmp_path: Path) -> None:
+        shim, here = tmp_path / "skew.so", Path(__file__).parent
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, here / "skew.c"], check=True)
+        program = f"import test_clocks; test_clocks.run_skewed({test.__name__!r}, {str(tmp_path)!r})"
+        environment = os.environ | {"LD_PRELOAD": str(shim)}
+        child = subprocess.run([sys.executable, "-B", "-c", program], cwd=here, env=environment)
+        assert child.returncode != FAILED
+        child.check_returncode()
+
+    TESTS[test.__name__] = test
+    return run
+
+
+TESTS: dict[str, Callable[[Mesh], None]] = {}
+FAILED = 3
+
+
+def run_skewed(name: str, folder: str) -> None:
+    del os.environ["LD_PRELOAD"]
+    try:
+        with running_mesh(Path(folder)) as mesh:
+            TESTS[name](mesh)
+    except AssertionError:
+        traceback.print_exc()
+        sys.exit(FAILED)
 
 
 def assert_wait_is_counted(mesh: Mesh, disturb: Callable[[], None]) -> None:
@@ -34,32 +66,29 @@ def assert_wait_is_counted(mesh: Mesh, disturb: Callable[[], None]) -> None:
     assert batch.payload == b"waits" and batch.age and batch.age >= least
 
 
-def test_a_stop_is_counted_in_the_age_of_what_was_unread(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> None:
+@skewed
+def test_a_stop_is_counted_in_the_age_of_what_was_unread(mesh: Mesh) -> None:
     def stop() -> None:
-        began = TRUE_NS(time.CLOCK_MONOTONIC_RAW)
-        fake(monkeypatch, lambda _: min(TRUE_NS(time.CLOCK_MONOTONIC_RAW) - began, 1_500_000_000))
+        SKEW.stop_clocks(1500)
         time.sleep(1.5)
 
     assert_wait_is_counted(mesh, stop)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="known bug: a slow line hides the stop")
-def test_so_it_is_for_what_was_on_a_slow_line(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> None:
-    with slow_line(mesh, monkeypatch) as line:
-        began = TRUE_NS(time.CLOCK_MONOTONIC_RAW)
-        fake(monkeypatch, lambda _: min(TRUE_NS(time.CLOCK_MONOTONIC_RAW) - began, 1_500_000_000))
+@skewed
+def test_a_stop_is_counted_in_the_age_of_what_was_on_a_slow_line(mesh: Mesh) -> None:
+    with slow_line(mesh, pytest.MonkeyPatch()) as line:
+        SKEW.stop_clocks(1500)
         time.sleep(3.5)
         age = line.tenth().age
         # Allows for the moment since the age was worked out.
         assert age is None or age + 0.1 >= time.monotonic() - line.committed
 
 
-def test_slewing_changes_no_age(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> None:
-    def slew() -> None:
-        began, raw = TRUE_NS(time.CLOCK_MONOTONIC_RAW), time.CLOCK_MONOTONIC_RAW
-        fake(monkeypatch, lambda clock: 0 if clock == raw else (TRUE_NS(raw) - began) // 12)
-
-    assert_wait_is_counted(mesh, slew)
+@skewed
+def test_slewing_changes_no_age(mesh: Mesh) -> None:
+    assert_wait_is_counted(mesh, lambda: SKEW.slew_clocks(12))
 
 
 def assert_wait_in_a_publisher_is_counted(mesh: Mesh, disturb: Callable[[], None]) -> None:
@@ -83,9 +112,6 @@ def test_a_wait_in_a_publisher_is_counted(mesh: Mesh) -> None:
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="known bug: the batch looks younger by the stop")
-def test_even_if_its_machine_stops_meanwhile(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> None:
-    def stop() -> None:
-        began = TRUE_NS(time.CLOCK_MONOTONIC_RAW)
-        fake(monkeypatch, lambda _: min(TRUE_NS(time.CLOCK_MONOTONIC_RAW) - began, 2_000_000_000))
-
-    assert_wait_in_a_publisher_is_counted(mesh, stop)
+@skewed
+def test_a_wait_in_a_publisher_is_counted_though_its_machine_stops(mesh: Mesh) -> None:
+    assert_wait_in_a_publisher_is_counted(mesh, lambda: SKEW.stop_clocks(2000))

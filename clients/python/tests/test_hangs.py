@@ -61,6 +61,41 @@ assert (status, receipt.result()) == (0, 1)
     assert run(program, mesh) == 0
 
 
+def test_a_forked_child_makes_its_own_and_its_exit_leaves_the_parents_alone(mesh: Mesh) -> None:
+    program = """
+import logging, sys
+publisher = rankcast.Publisher("parent", ["source-1"])
+subscriber = rankcast.Subscriber(["receiver-1"], [rankcast.Oldest("north")])
+next(subscriber)
+logging.getLogger("rankcast").addFilter(lambda record: os._exit(3))
+for _ in range(20):
+    receipt = publisher.send(b"parent")
+    if not (child := os.fork()):
+        del publisher, subscriber, receipt
+        with rankcast.Publisher("child", ["source-1"]) as own:
+            sys.exit(not own.send(b"child").result())
+    assert os.waitpid(child, 0)[1] == 0 and receipt.result()
+assert any(isinstance(event, rankcast.Batch) and event.seq == 40 for event in subscriber)
+"""
+    assert run(program, mesh) == 0
+
+
+def test_a_program_exits_while_its_daemon_threads_are_busy(mesh: Mesh) -> None:
+    program = """
+import collections, itertools, threading, time
+publisher, client = rankcast.Publisher("test", ["source-1"]), rankcast.Client("source-1")
+subscriber = rankcast.Subscriber(["receiver-1"], [rankcast.Oldest("north")])
+for work in subscriber, map(publisher.send, itertools.repeat(b"command")), iter(client.describe, None):
+    threading.Thread(target=collections.deque, args=[work, 0], daemon=True).start()
+time.sleep(0.2)
+"""
+    assert [run(program, mesh) for _ in range(10)] == [0] * 10
+
+
+def test_a_publisher_that_is_dropped_lets_its_batches_finish(mesh: Mesh) -> None:
+    assert Publisher("test", [mesh / "source-1"]).send(b"command").result(PATIENCE) == 1
+
+
 @pytest.mark.parametrize("read", ["for event in {}:", "kept = {}\nfor event in kept:"])
 def test_a_program_exits_with_its_subscriber_open(mesh: Mesh, read: str) -> None:
     loop = read.format('rankcast.Subscriber(["receiver-1"], [rankcast.Oldest("north")])')

@@ -7,11 +7,12 @@ import subprocess
 import threading
 import time
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import RANKCAST, Mesh
+from lines import Fields, decode, encode, line_to
 
 from rankcast import (
     Batch,
@@ -29,12 +30,8 @@ from rankcast import (
     State,
     StateChange,
     Subscriber,
-    Unavailable,
     Unknown,
 )
-from rankcast import rankcast_pb2 as pb
-from rankcast._intake import Intake
-from rankcast._publisher import _Call
 
 PATIENCE = 60
 two_streams = pytest.mark.parametrize("mesh", [["--streams", "2"]], indirect=True)
@@ -194,11 +191,10 @@ def test_a_short_timeout_leaves_time_for_a_standby(mesh: Mesh) -> None:
 @pytest.mark.parametrize("mesh", [["--rate", "20"]], indirect=True)
 def test_a_publisher_that_reconnects_waits_behind_its_own_offers(mesh: Mesh) -> None:
     send(mesh, "source-1", b"first")
-    with Publisher("bulk", [mesh / "source-1"], give_up_after=4) as publisher:
+    with line_to(mesh, "source-1") as line, Publisher("bulk", [line.path], give_up_after=4) as publisher:
         receipts = [publisher.send(bytes(48_000)) for _ in range(180)]
         receipts[40].result()
-        assert publisher._call
-        publisher._call.close()
+        line.cut()
         assert receipts[-1].result() == 181
 
 
@@ -224,46 +220,44 @@ def test_a_fallback_that_refuses_does_not_end_a_subscriber_whose_receiver_is_awa
         assert read == [b"back"]
 
 
-def test_nor_one_whose_receiver_takes_it_and_tells_it_nothing(
-    mesh: Mesh, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """One of an earlier release does so while it is cut off."""
+def test_a_fallback_that_refuses_does_not_end_a_subscriber_that_is_told_nothing(mesh: Mesh) -> None:
     mesh.kill("receiver-2")
     (mesh / "receiver-2/node.toml").write_text("name = 'receiver-2'\n[api]\nsubscribe = []")
     mesh.start("receiver-2")
-    true_poll = Intake.poll
+    with line_to(mesh, "receiver-1") as line:
+        # Only `as_of_us` is left.
+        line.doctor = lambda reply: [field for field in reply if field[0] == 2]
+        with subscribe(mesh, ["line.sock", "receiver-2"], Oldest("north")) as subscriber:
 
-    def drop_events(intake: Intake, batches: bool, live: Callable[[], bool]) -> None:
-        while true_poll(intake, batches, live):
-            pass
+            def close_after_two_refusals() -> None:
+                deadline = time.monotonic() + PATIENCE
+                while len(line.ends) < 2 * 3 and time.monotonic() < deadline:
+                    time.sleep(0.1)
+                subscriber.close()
 
-    monkeypatch.setattr(Intake, "poll", drop_events)
-    monkeypatch.setattr(Intake, "holds", lambda *_: False)
-    monkeypatch.setattr("rankcast._reading._STAY_US", 200_000)
-    with subscribe(mesh, ["receiver-1", "receiver-2"], Oldest("north")) as subscriber:
-        threading.Timer(7, subscriber.close).start()
-        assert list(subscriber) == [StateChange("north", State.SILENT)]
+            threading.Thread(target=close_after_two_refusals, daemon=True).start()
+            assert list(subscriber) == [StateChange("north", State.SILENT)]
+        assert len(line.ends) >= 2 * 3
 
 
-def test_no_batch_is_offered_again_once_the_log_may_have_forgotten_it(
-    mesh: Mesh, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    true_reply = _Call.reply
-
-    def forgetful(call: _Call) -> pb.PublishReply:
-        """The answer is lost, and a thousand other temporary ids go by."""
-        reply = true_reply(call)
-        if reply.outcomes and not lost:
-            lost.append(reply)
-            raise Unavailable("cut off")
-        if reply.HasField("opened") and lost:
-            reply.opened.request, reply.opened.forgotten_below = 0, reply.opened.next
+def test_no_batch_is_offered_again_once_the_log_may_have_forgotten_it(mesh: Mesh) -> None:
+    def lose_the_outcome(reply: Fields) -> Fields:
+        if 2 in dict(reply):
+            line.doctor = forget
+            raise ConnectionError
         return reply
 
-    lost = list[pb.PublishReply]()
-    monkeypatch.setattr(_Call, "reply", forgetful)
-    with Publisher("tmp~a", [mesh / "source-1"]) as publisher, pytest.raises(Unknown, match="forgotten"):
-        publisher.send(b"command").result()
+    def forget(reply: Fields) -> Fields:
+        """A thousand other temporary ids have gone by."""
+        if isinstance(opened := dict(reply).get(1), bytes):
+            next_seq = dict(decode(opened))[2]
+            return list({**dict(reply), 1: encode([(2, next_seq), (3, next_seq)])}.items())
+        return reply
+
+    with line_to(mesh, "source-1") as line, Publisher("tmp~a", [line.path]) as publisher:
+        line.doctor = lose_the_outcome
+        with pytest.raises(Unknown, match="forgotten"):
+            publisher.send(b"command").result()
 
 
 def test_a_position_from_now_or_after_a_gap_has_a_history(mesh: Mesh) -> None:

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_stream::{Stream, StreamExt, wrappers::ReceiverStream};
-use tonic::{Code, transport::Channel};
+use tonic::transport::Channel;
 
 use crate::{
     Endpoint, Error,
@@ -132,12 +132,8 @@ impl Client {
                     .is_ok();
             }
         };
-        match tokio::join!(give, self.0.check_sent(ReceiverStream::new(outgoing))).1 {
-            Err(status) if status.code() == Code::Unimplemented => {
-                Err(Error::Refused("this source cannot check what was sent before; upgrade it".into()))
-            }
-            reply => Ok(reply.map(drop)?),
-        }
+        tokio::join!(give, self.0.check_sent(ReceiverStream::new(outgoing))).1?;
+        Ok(())
     }
 
     /// A receiver's consumer of this name, if it has one.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::time::{ClockId, clock_gettime};
+use nix::time::ClockId;
 
 /// How often each end of a call sends a reading of its clock.
 pub const INTERVAL: Duration = Duration::from_millis(500);
@@ -20,13 +20,15 @@ const DRIFT: u32 = 5_000;
 
 /// The clocks that count through a suspend, that do not, and that no time daemon slews.
 #[cfg(target_os = "linux")]
-const CLOCKS: [ClockId; 3] = [ClockId::Boottime, ClockId::Monotonic, ClockId::MonotonicRaw];
+const CLOCKS: [ClockId; 3] =
+    [ClockId::CLOCK_BOOTTIME, ClockId::CLOCK_MONOTONIC, ClockId::CLOCK_MONOTONIC_RAW];
 #[cfg(not(target_os = "linux"))]
-const CLOCKS: [ClockId; 3] = [ClockId::Monotonic; 3];
+const CLOCKS: [ClockId; 3] = [ClockId::CLOCK_MONOTONIC; 3];
 
+/// It goes through libc, where tests can stop or slew a clock.
 fn nanos(clock: ClockId) -> i64 {
-    let time = clock_gettime(clock);
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
+    let time = Duration::from(clock.now().expect("the system has this clock"));
+    time.as_nanos() as i64
 }
 
 /// The clock of ages and leases. Unlike `Instant`, it is not slewed, and counts through a suspend.

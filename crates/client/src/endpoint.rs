@@ -8,11 +8,11 @@ use std::{
 
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use tokio::net::UnixStream;
-use tonic::transport::{self, Certificate, Channel, ClientTlsConfig, Identity};
+use tonic::transport::{self, Channel};
 use tower::ServiceExt;
 
 use crate::{
-    Error,
+    Error, Tls,
     error::root_cause,
     transport::{CALL_WINDOW, CONNECTION_WINDOW, FRAME_BYTES, SOCKET_FILE, ShortPath},
     watched::Watched,
@@ -33,26 +33,6 @@ pub enum Endpoint {
     Local(PathBuf),
     /// `host:port`, with mutual TLS.
     Remote(String, Tls),
-}
-
-/// The credentials for mutual TLS.
-#[derive(Clone)]
-pub struct Tls {
-    authority: Certificate,
-    identity: Identity,
-}
-
-impl Tls {
-    /// Takes, as PEM, the authority that vouches for nodes, and the client's certificate and key.
-    pub fn from_pem(authority: &[u8], certificate: &[u8], key: &[u8]) -> Self {
-        Self { authority: Certificate::from_pem(authority), identity: Identity::from_pem(certificate, key) }
-    }
-}
-
-impl fmt::Debug for Tls {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Tls").finish_non_exhaustive()
-    }
 }
 
 impl Endpoint {
@@ -77,8 +57,8 @@ impl Endpoint {
                     .connect_with_connector(connector)
                     .await
             }
-            Self::Remote(address, Tls { authority, identity }) => {
-                let tls = ClientTlsConfig::new().ca_certificate(authority.clone()).identity(identity.clone());
+            Self::Remote(address, tls) => {
+                let tls = tls.config()?;
                 let endpoint =
                     transport::Endpoint::from_shared(format!("https://{address}")).map_err(unusable)?;
                 let mut tcp = HttpConnector::new();

@@ -33,8 +33,12 @@ impl From<Status> for Error {
             return Self::Unavailable(format!("the connection to the node failed: {}", root_cause(cause)));
         }
         match status.code() {
-            Code::Unavailable | Code::Unknown | Code::Cancelled | Code::Internal => {
+            // A node says only the first of these. The rest come from a broken call, or a proxy on the way.
+            Code::Unavailable | Code::Unknown | Code::Cancelled | Code::Internal | Code::DeadlineExceeded => {
                 Self::Unavailable(status.message().into())
+            }
+            Code::Unimplemented => {
+                Self::Refused("the node is older than this client, and cannot do that; upgrade it".into())
             }
             _ => Self::Refused(status.message().into()),
         }
@@ -46,4 +50,15 @@ pub(crate) fn root_cause<'a>(
     error: &'a (dyn std::error::Error + 'static),
 ) -> &'a (dyn std::error::Error + 'static) {
     error.source().map_or(error, root_cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxys_timeout_is_worth_retrying_and_a_refusal_is_not() {
+        assert!(matches!(Status::deadline_exceeded("").into(), Error::Unavailable(_)));
+        assert!(matches!(Status::permission_denied("").into(), Error::Refused(_)));
+    }
 }

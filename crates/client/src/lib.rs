@@ -31,6 +31,7 @@ mod position;
 mod publisher;
 mod replies;
 mod subscriber;
+mod tls;
 pub mod transport;
 mod watched;
 
@@ -40,9 +41,10 @@ pub mod proto {
 }
 
 pub use client::{Client, Outcome};
-pub use endpoint::{Endpoint, Tls};
+pub use endpoint::Endpoint;
 pub use error::Error;
 pub use event::{Batch, Event, GapCause, Kind, State};
 pub use position::{Position, Start};
 pub use publisher::{Committed, MAX_BATCH_BYTES, Publisher, PublisherBuilder, Receipt};
 pub use subscriber::{Consumer, Subscriber};
+pub use tls::Tls;

@@ -4,7 +4,8 @@ from ._client import Client, Description
 from ._endpoint import Endpoint, Remote
 from ._errors import Error, NotSent, Refused, Unavailable, Unknown
 from ._events import Batch, Begin, Event, Gap, GapCause, Now, Oldest, Position, Start, State, StateChange
-from ._publisher import MAX_BATCH_BYTES, Publisher
+from ._native import MAX_BATCH_BYTES
+from ._publisher import Publisher
 from ._receipt import Receipt
 from ._subscriber import Subscriber
 

@@ -19,7 +19,3 @@ class NotSent(Error):
 
 class Unknown(Error):
     """The batch may yet be committed. `Client.outcome` can tell."""
-
-
-def unexpected(what: str) -> Refused:
-    return Refused(f"the node sent {what}; check that it is no newer than this client")

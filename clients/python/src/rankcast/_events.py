@@ -1,9 +1,10 @@
 """Where a subscription starts, and what it is told."""
 
 import enum
-import re
 from dataclasses import dataclass, field
 from typing import Self, TypeAlias
+
+from . import _native
 
 
 @dataclass(frozen=True)
@@ -18,16 +19,12 @@ class Position:
     """The number and history of the batch before it. Resuming fails if that number has been used again."""
 
     def __str__(self) -> str:
-        last = "+{}.{:016x}".format(*self.last) if self.last else ""
-        return f"{self.deployment}{last}/{self.stream}/{self.next}"
+        return _native.format_position(self)
 
     @classmethod
     def parse(cls, text: str) -> Self:
         """Reads what `str` wrote."""
-        if found := re.fullmatch(r"([^/+]*)(?:\+(\d+)\.([0-9a-fA-F]{1,16}))?/([^/]*)/(\d+)", text.strip()):
-            deployment, seq, history, stream, number = found.groups()
-            return cls(deployment, stream, int(number), (int(seq), int(history, 16)) if seq else None)
-        raise ValueError(f"{text!r} is not a position: write DEPLOYMENT/STREAM/NUMBER")
+        return cls(**vars(_native.parse_position(text)))
 
 
 @dataclass(frozen=True)
@@ -39,7 +36,7 @@ class Oldest:
 
 @dataclass(frozen=True)
 class Now:
-    """Starts at the next batch to be committed."""
+    """Starts at the first batch to be committed after the `Subscriber` is made."""
 
     stream: str
 
@@ -86,6 +83,10 @@ class GapCause(enum.Enum):
     EXPIRED = 1
     LOG_RESTARTED = 2
     """An operator restarted the log. Batches that had these numbers may be lost."""
+    DIVERGED = 3
+    """The restarted log ended before this position. Batches that the subscriber took are not in it."""
+    UNVOUCHED = 4
+    """No number is skipped, but the position had no history, so nothing before it is vouched for."""
 
 
 @dataclass(frozen=True, slots=True)

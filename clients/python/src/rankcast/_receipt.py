@@ -1,47 +1,59 @@
 """What a publisher gives for each batch."""
 
-import logging
 import queue
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 
-from ._endpoint import Owner
-from ._errors import Unknown
+from . import _native
+from ._errors import Error, Unknown
+from ._owner import Owner
 from ._threads import Condition, shielded
+from ._waiting import log, log_warnings, wait
 
-_log = logging.getLogger("rankcast")
 
+class Settler:
+    """One thread gives receipts their outcomes. Another runs their callbacks, which may wait for outcomes."""
 
-class Callbacks:
-    """Runs callbacks in order, but not on the `driver`, as they may wait for outcomes that it has to read."""
-
-    def __init__(self, driver: threading.Thread) -> None:
-        self._driver = driver
-        self._queue: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
-        self._thread = threading.Thread(target=self._work, name="rankcast-callbacks", daemon=True)
-        self._thread.start()
+    def __init__(self, outcomes: _native.Outcomes) -> None:
+        self._outcomes = outcomes
+        self._callbacks: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
+        self._settling = threading.Thread(target=self._settle, name="rankcast-receipts", daemon=True)
+        self._calling = threading.Thread(target=self._call_back, name="rankcast-callbacks", daemon=True)
+        self._settling.start()
+        self._calling.start()
 
     def run(self, callback: Callable[[], object]) -> None:
-        if threading.current_thread() is self._driver:
-            self._queue.put(callback)
+        if threading.current_thread() is self._settling:
+            self._callbacks.put(callback)
         else:
             callback()
 
-    def end(self) -> None:
-        self._queue.put(None)
-
     def wait(self) -> None:
-        if threading.current_thread() is not self._thread:
-            shielded(self._thread.join)
+        """Returns once a closed publisher's receipts are settled, and all other callbacks have run."""
+        shielded((self._settling if threading.current_thread() is self._calling else self._calling).join)
 
-    def _work(self) -> None:
-        for callback in iter(self._queue.get, None):
+    def _settle(self) -> None:
+        while settled := wait(self._outcomes.next):
+            failures = []
+            for receipt, outcome in settled:
+                if isinstance(outcome, Error):
+                    failures.append(outcome)
+                    receipt.set_exception(outcome)
+                else:
+                    receipt.set_result(outcome)
+            if failures:
+                log.error("%d batches were not sent, or are in doubt: %s", len(failures), failures[0])
+        log_warnings()
+        self._callbacks.put(None)
+
+    def _call_back(self) -> None:
+        for callback in iter(self._callbacks.get, None):
             try:
                 callback()
             except Exception:
-                _log.exception("a receipt's callback failed")
+                log.exception("a receipt's callback failed")
 
 
 class Receipt(Future[int | None]):
@@ -51,16 +63,18 @@ class Receipt(Future[int | None]):
     callbacks one at a time, and they may use it.
     """
 
-    def __init__(self, request: int, owner: Owner, callbacks: Callbacks) -> None:
+    request: int
+    """The publisher's number for the batch."""
+
+    def __init__(self, owner: Owner, settler: Settler) -> None:
         super().__init__()
         # With its own, an interrupted `result` could keep the publisher from ever settling it.
         self._condition = Condition()  # type: ignore[assignment]
-        self.request = request
-        self._owner, self._runner = owner, callbacks
+        self._owner, self._settler = owner, settler
         self.set_running_or_notify_cancel()
 
     def add_done_callback(self, fn: Callable[[Future[int | None]], object]) -> None:
-        super().add_done_callback(lambda receipt: self._runner.run(partial(fn, receipt)))
+        super().add_done_callback(lambda receipt: self._settler.run(partial(fn, receipt)))
 
     def result(self, timeout: float | None = None) -> int | None:
         self._check_owner()

@@ -1,7 +1,7 @@
 """Starting, waking and waiting for threads, from one that a signal's handler may interrupt.
 
-The handler runs on the main thread, as a Python function begins or a built-in one returns. gRPC and
-`threading` take their locks in Python, where its exception can leave one held, or a call half made.
+The handler runs on the main thread, as a Python function begins or a built-in one returns. `threading`
+takes its locks in Python, where the handler's exception can leave one held.
 """
 
 import _thread
@@ -18,8 +18,6 @@ class Cue:
     """Wakes one thread."""
 
     def __init__(self) -> None:
-        self.lock = threading.RLock()
-        """For whatever the cue is about."""
         self._withheld = threading.Lock()
         self._withheld.acquire()
 
@@ -38,10 +36,6 @@ class Condition(_thread.RLock):  # type: ignore[misc]
 
     def __init__(self) -> None:
         self._waiting: set[Cue] = set()
-
-    def is_held(self) -> bool:
-        """Whether this thread holds it."""
-        return bool(self._is_owned())  # type: ignore[attr-defined]
 
     def wait(self, timeout: float | None = None) -> bool:
         cue, held = Cue(), list[object]()
@@ -104,7 +98,3 @@ def shielded(work: Callable[[], _Result]) -> _Result:
     if failures:
         raise failures.pop()
     return results.pop()
-
-
-def start_thread(name: str, work: Callable[[], object]) -> None:
-    shielded(lambda: threading.Thread(target=work, name=f"rankcast-{name}", daemon=True).start())

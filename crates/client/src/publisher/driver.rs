@@ -181,7 +181,7 @@ impl Driver {
             in_doubt &= pending.in_doubt > 0;
             let error =
                 if in_doubt { Error::Unknown(reason.clone()) } else { Error::NotSent(reason.clone()) };
-            let _ = pending.outcome.send(Err(error));
+            pending.settle(Err(error));
         }
     }
 
@@ -349,7 +349,7 @@ impl Driver {
             Outcome::Committed(seq) => {
                 self.committed = Some(oldest.offer.request);
                 if let Some(pending) = self.offered.pop_front() {
-                    let _ = pending.outcome.send(Ok(Committed { seq }));
+                    pending.settle(Ok(Committed { seq }));
                 }
                 self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
                 (self.progressed, self.failing, self.warned) = (clock::now(), None, false);

@@ -100,7 +100,15 @@ struct Pending {
     outcome: oneshot::Sender<Result<Committed, Error>>,
     /// How many times it was offered with no word that it was not sent.
     in_doubt: u32,
-    _slot: OwnedSemaphorePermit,
+    slot: OwnedSemaphorePermit,
+}
+
+impl Pending {
+    /// Whoever learns the outcome finds room in the window.
+    fn settle(self, outcome: Result<Committed, Error>) {
+        drop(self.slot);
+        let _ = self.outcome.send(outcome);
+    }
 }
 
 impl Publisher {
@@ -123,13 +131,20 @@ impl Publisher {
 
     /// Takes from the start of `batches` those that this id has committed, so that a restarted program
     /// can send the rest. It fails unless they are exactly those. Call it before any `send`.
-    pub async fn skip_sent(&self, batches: impl Stream<Item = Bytes>) -> Result<(), Error> {
-        check_not_forgotten(self.id(), self.forgotten_below)?;
-        if self.last_request == 0 {
-            return Ok(());
+    pub fn skip_sent<S: Stream<Item = Bytes>>(
+        &self,
+        batches: S,
+    ) -> impl Future<Output = Result<(), Error>> + use<S> {
+        let remembered = check_not_forgotten(self.id(), self.forgotten_below);
+        let (source, name) = (self.source.clone(), self.name.clone());
+        let (instance, count) = (self.instance, self.last_request);
+        async move {
+            remembered?;
+            if count == 0 {
+                return Ok(());
+            }
+            Client::connect(&source).await?.check_sent(name, instance, batches.take(count as usize)).await
         }
-        let sent = batches.take(self.last_request as usize);
-        Client::connect(&self.source).await?.check_sent(self.name.clone(), self.instance, sent).await
     }
 
     /// Its id.
@@ -170,7 +185,7 @@ impl Publisher {
         let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();
         let offer = proto::Offer { request, payload, valid_for_ms, made_us: None };
-        if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, _slot: slot }).is_err() {
+        if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, slot }).is_err() {
             return Err(Error::NotSent(self.ended.get().map_or(RUNTIME_STOPPED, String::as_str).into()));
         }
         self.last_request = request;

@@ -13,7 +13,10 @@ use self::{
     cursor::Cursor,
     reading::{Reading, Step},
 };
-use crate::{Endpoint, Error, Event, Kind, Position, Start, clock, endpoint::Rotation};
+use crate::{
+    Endpoint, Error, Event, Kind, Position, Start, clock,
+    endpoint::{Rotation, TO_NOTICE},
+};
 
 /// Reads streams in order, with no repeat and no silent skip.
 ///
@@ -32,7 +35,8 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    /// Subscribes to one stream for each start. It connects at the first [`next`](Self::next).
+    /// Subscribes to one stream for each start. It connects at [`begin`](Self::begin), or the first
+    /// [`next`](Self::next).
     pub fn new(
         receivers: impl IntoIterator<Item = Endpoint>,
         starts: impl IntoIterator<Item = Start>,
@@ -117,6 +121,15 @@ impl Subscriber {
     /// adds the time since then.
     pub fn as_of(&self) -> Duration {
         self.as_of
+    }
+
+    /// Waits until a receiver has said where each [`Start::Now`] is, so that whatever is committed from then on is
+    /// read. After 3 s or a refusal it leaves the rest to [`next`](Self::next), which reports why. This is cancel safe.
+    pub async fn begin(&mut self) {
+        let due = tokio::time::Instant::now() + TO_NOTICE;
+        for reading in &mut self.readings {
+            let _ = tokio::time::timeout_at(due, reading.begin()).await;
+        }
     }
 
     /// The next event. It fails only for a cause that retrying cannot cure, and is cancel safe.

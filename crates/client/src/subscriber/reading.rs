@@ -8,7 +8,7 @@ use std::{collections::VecDeque, pin::Pin, time::Duration};
 use tokio::time::{Instant, timeout};
 
 use super::{Consumer, cursor::Cursor, intake::Intake};
-use crate::{Error, Event, Kind, State, clock, endpoint::Rotation, proto};
+use crate::{Error, Event, Kind, Start, State, clock, endpoint::Rotation, proto};
 
 /// How long a receiver may bring nothing of a silent stream before the next is tried: enough to fetch a batch from the
 /// keepers of a dead source, and a small part of the usual retention time.
@@ -100,30 +100,50 @@ impl Reading {
             match read {
                 Ok(Some(event)) => return Ok(Step::Event(event)),
                 Ok(None) => {}
-                Err(Error::Unavailable(reason)) => {
-                    // This one may take it when it is back, unless nothing shows that any would.
-                    self.refusals = if self.accepted { 0 } else { self.refusals };
-                    self.lost(&reason);
-                }
-                Err(error)
-                    if (self.is_optional || self.refusals < self.receivers.others())
-                        && matches!(self.call, Call::Opening(_)) =>
-                {
-                    if !std::mem::replace(&mut self.warned, true) {
-                        tracing::warn!("{error}; trying the next receiver");
-                    }
-                    self.refusals += 1;
-                    self.try_next();
-                }
-                Err(error) => {
-                    // The leases go with the call, and a caller may read on.
-                    let told = self.cursors.iter_mut().filter(|cursor| cursor.state.is_some());
-                    self.notices.extend(told.filter_map(silence));
-                    self.call = Call::Due(Instant::now());
-                    return Err(error);
-                }
+                Err(error) => self.recover(error)?,
             }
         }
+    }
+
+    /// Reads beginnings, and keeps them as notices, until no stream is left to start at `Now`. This is cancel safe.
+    pub async fn begin(&mut self) -> Result<(), Error> {
+        while self.cursors.iter().any(|cursor| matches!(cursor.start, Start::Now(_))) {
+            self.open_if_due()?;
+            match async { self.intake().await?.beginning().await }.await.and_then(|event| self.take(event)) {
+                Ok(beginning) => self.notices.extend(beginning),
+                Err(error) => self.recover(error)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives up a call that has failed, and returns the error if no other can do better.
+    fn recover(&mut self, error: Error) -> Result<(), Error> {
+        match error {
+            Error::Unavailable(reason) => {
+                // This one may take it when it is back, unless nothing shows that any would.
+                self.refusals = if self.accepted { 0 } else { self.refusals };
+                self.lost(&reason);
+            }
+            error
+                if (self.is_optional || self.refusals < self.receivers.others())
+                    && matches!(self.call, Call::Opening(_)) =>
+            {
+                if !std::mem::replace(&mut self.warned, true) {
+                    tracing::warn!("{error}; trying the next receiver");
+                }
+                self.refusals += 1;
+                self.try_next();
+            }
+            error => {
+                // The leases go with the call, and a caller may read on.
+                let told = self.cursors.iter_mut().filter(|cursor| cursor.state.is_some());
+                self.notices.extend(told.filter_map(silence));
+                self.call = Call::Due(Instant::now());
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     fn open_if_due(&mut self) -> Result<(), Error> {
@@ -144,19 +164,30 @@ impl Reading {
         Ok(())
     }
 
-    /// The call's next event, if that is news.
-    async fn read(&mut self, batches: bool) -> Result<Option<Event>, Error> {
+    /// The call, once it has opened. It must not be merely due.
+    async fn intake(&mut self) -> Result<&mut Intake, Error> {
         if let Call::Opening(opening) = &mut self.call {
             self.call = Call::Open(Box::new(opening.await?));
             (self.accepted, self.refusals, self.warned) = (true, 0, false);
         }
-        let Call::Open(intake) = &mut self.call else { return Ok(None) };
+        let Call::Open(intake) = &mut self.call else { unreachable!("a call that is due is opened first") };
+        Ok(intake)
+    }
+
+    /// The call's next event, if that is news.
+    async fn read(&mut self, batches: bool) -> Result<Option<Event>, Error> {
         let live = self.cursors.iter().all(|cursor| cursor.state == Some(State::Live));
-        let event = intake.next(batches, live).await?;
+        let event = self.intake().await?.next(batches, live).await?;
+        self.take(event)
+    }
+
+    /// Moves past an event, and returns it if it is news.
+    fn take(&mut self, event: proto::Event) -> Result<Option<Event>, Error> {
         self.receivers.served();
         let Some(cursor) = self.cursors.iter_mut().find(|cursor| cursor.start.stream() == event.stream)
         else {
-            let left = intake.has_left(&event.stream).then_some(None);
+            let left =
+                matches!(&self.call, Call::Open(intake) if intake.has_left(&event.stream)).then_some(None);
             return left.ok_or_else(|| Error::unexpected("a stream that was not asked for"));
         };
         let mut history = 0;
@@ -169,7 +200,7 @@ impl Reading {
         }
         let mut event = Event::read(event, clock::now())?;
         if let (Some(consumer), Kind::Begin(position), false) = (&self.consumer, &event.kind, cursor.begun) {
-            cursor.start = crate::Start::At(position.clone());
+            cursor.start = Start::At(position.clone());
             consumer.begin(position.clone());
         }
         Ok(cursor.advance(&mut event.kind, history)?.then_some(event))

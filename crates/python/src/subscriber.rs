@@ -1,0 +1,98 @@
+//! A subscriber, and its events as the package's dataclasses.
+
+use pyo3::{prelude::*, types::PyBytes};
+use rankcast_client::{GapCause, Kind, Position, State};
+use tokio::sync::Mutex;
+
+use crate::{
+    process::Process,
+    values::{Endpoint, from_position, named, record, to_start},
+    wait::{Closable, Wait},
+};
+
+#[pyclass(frozen)]
+pub(crate) struct Subscriber(Closable<Mutex<rankcast_client::Subscriber>>);
+
+#[pymethods]
+impl Subscriber {
+    #[new]
+    #[pyo3(signature = (receivers, starts, *, headers))]
+    fn new(receivers: Vec<Endpoint>, starts: Vec<Bound<'_, PyAny>>, headers: bool) -> PyResult<Self> {
+        let starts = starts.iter().map(to_start).collect::<PyResult<Vec<_>>>()?;
+        let _runtime = Process::current()?.runtime.enter();
+        let subscriber = rankcast_client::Subscriber::new(receivers.into_iter().map(|node| node.0), starts);
+        Ok(Self(Closable::new(Mutex::new(subscriber.headers(headers)))?))
+    }
+
+    fn begin(&self) -> PyResult<Wait> {
+        Wait::new(self.0.run(async |subscriber| {
+            subscriber.lock().await.begin().await;
+            Ok(())
+        }))
+    }
+
+    /// The next event, or `None` once it is closed.
+    fn next(&self) -> PyResult<Wait> {
+        Wait::new(self.0.run(async |subscriber| {
+            let mut subscriber = subscriber.lock().await;
+            let event = subscriber.next().await?;
+            let after = subscriber.positions().find(|position| position.stream == event.stream).cloned();
+            Ok(Event { event, after: after.unwrap_or_default() })
+        }))
+    }
+
+    fn close(&self) {
+        self.0.close();
+    }
+}
+
+struct Event {
+    event: rankcast_client::Event,
+    /// Where to resume after a batch or a gap.
+    after: Position,
+}
+
+impl<'py> IntoPyObject<'py> for Event {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
+        let stream = self.event.stream;
+        Ok(match self.event.kind {
+            Kind::Begin(at) => record!(py, "Begin" { stream: stream, position: from_position(py, &at)? }),
+            Kind::Batch(batch) => record!(py, "Batch" {
+                stream: stream,
+                position: from_position(py, &self.after)?,
+                seq: batch.seq,
+                payload: PyBytes::new(py, &batch.payload),
+                publisher: batch.publisher,
+                request: batch.request,
+                valid_for: batch.valid_for.map(|time| time.as_secs_f64()),
+                age: batch.age.map(|time| time.as_secs_f64()),
+                stale: batch.stale,
+                header: PyBytes::new(py, &batch.header),
+            }),
+            Kind::Gap { seqs, cause, notice } => record!(py, "Gap" {
+                           stream: stream,
+                           position: from_position(py, &self.after)?,
+                           seqs: named!(py, "range").call1((seqs.start, seqs.end))?,
+                           cause: match cause {
+                               GapCause::Expired => named!(py, "EXPIRED"),
+                               GapCause::LogRestarted => named!(py, "LOG_RESTARTED"),
+            GapCause::Diverged => named!(py, "DIVERGED"),
+            GapCause::Unvouched => named!(py, "UNVOUCHED"),
+                           },
+                           notice: PyBytes::new(py, &notice),
+                       }),
+            Kind::State(state) => record!(py, "StateChange" {
+                stream: stream,
+                state: match state {
+                    State::Live => named!(py, "LIVE"),
+                    State::Behind => named!(py, "BEHIND"),
+                    State::Silent => named!(py, "SILENT"),
+                },
+            }),
+        })
+    }
+}
