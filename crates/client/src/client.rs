@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_stream::{Stream, StreamExt, wrappers::ReceiverStream};
-use tonic::transport::Channel;
+use tonic::{Code, transport::Channel};
 
 use crate::{
     Endpoint, Error,

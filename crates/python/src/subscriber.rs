@@ -61,6 +61,7 @@ impl<'py> IntoPyObject<'py> for Event {
         let stream = self.event.stream;
         Ok(match self.event.kind {
             Kind::Begin(at) => record!(py, "Begin" { stream: stream, position: from_position(py, &at)? }),
+            Kind::NewConsumer => record!(py, "NewConsumer" { stream: stream }),
             Kind::Batch(batch) => record!(py, "Batch" {
                 stream: stream,
                 position: from_position(py, &self.after)?,

@@ -53,6 +53,13 @@ class Begin:
 
 
 @dataclass(frozen=True, slots=True)
+class NewConsumer:
+    """No receiver that answered knows the consumer, so the `Begin` that follows is not a resumption."""
+
+    stream: str
+
+
+@dataclass(frozen=True, slots=True)
 class Batch:
     """Exactly the bytes that the source signed."""
 
