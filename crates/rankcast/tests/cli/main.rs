@@ -24,4 +24,3 @@ mod slips;
 mod stops;
 mod stored;
 mod upgrade;
-mod upgrade_bugs;

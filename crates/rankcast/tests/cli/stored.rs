@@ -1,10 +1,18 @@
 //! Today's build opens what released builds stored. See `tests/stored/README.md`.
 
-use std::{fs, path::Path};
+use std::{
+    env,
+    fs::{self, File},
+    path::Path,
+};
+
+use rustix::process::getuid;
 
 use crate::grid::{Grid, NODES, copy, eventually};
 
-const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e"];
+const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "df1fb0e", "0.4.0"];
+/// The first release whose topology runs as it is.
+const OLDEST_LIVE: usize = 4;
 
 fn left_by(release: &str) -> Grid {
     let grid = Grid::empty();
@@ -12,15 +20,24 @@ fn left_by(release: &str) -> Grid {
     grid
 }
 
-/// Only the addresses change, so that tests can run side by side.
-fn ready_to_start(release: &str) -> Grid {
-    let grid = left_by(release);
-    grid.write("topology.toml", grid.read("topology.toml").replace("127.77.0.1", &grid.address));
-    grid.ok("topology sign");
-    for node in NODES.split(' ') {
-        fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
+/// Runs a test on what each release from the `first` on left, made ready as the manual says.
+fn on_each_from(first: usize, test: impl Fn(&mut Grid)) {
+    for release in &RELEASES[first..OLDEST_LIVE] {
+        // The addresses change too, so that tests can run side by side.
+        let mut grid = left_by(release);
+        let draft = grid.read("topology.toml").replace("127.77.0.1", &grid.address);
+        grid.write("topology.toml", draft);
+        grid.ok("topology sign");
+        for node in NODES.split(' ') {
+            fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();
+        }
+        test(&mut grid);
     }
-    grid
+    // These start as they were left, at the same addresses, so tests take turns.
+    let turn =
+        File::create(env::temp_dir().join(format!("rankcast-stored-{}.lock", getuid().as_raw()))).unwrap();
+    turn.lock().unwrap();
+    RELEASES[OLDEST_LIVE..].iter().for_each(|release| test(&mut left_by(release)));
 }
 
 #[test]
@@ -62,7 +79,7 @@ fn signed_progress_opens() {
 
 #[test]
 fn a_mesh_goes_on_from_its_folders() {
-    for mut grid in RELEASES.map(ready_to_start) {
+    on_each_from(0, |grid| {
         let events = grid.read("monitor/events.jsonl");
 
         // With no neighbour up, the conviction can only come from its own disk.
@@ -82,27 +99,27 @@ fn a_mesh_goes_on_from_its_folders() {
             let events = grid.ok(&format!("events {node}"));
             assert!(!events.contains(r#""kind":"disk"#), "{node} found fault with its files: {events}");
         }
-    }
+    });
 }
 
 #[test]
 fn a_stored_digest_refuses_a_job_that_began_otherwise() {
     // Earlier releases kept none.
-    for mut grid in RELEASES[3..].iter().copied().map(ready_to_start) {
+    on_each_from(3, |grid| {
         grid.start_all();
         let run = grid.run("publish standby-1 --format lines --id job --resume --timeout 50s", b"x\ne\nh\n");
         assert!(run.status.code() == Some(1) && run.err.contains("nothing was sent"), "{}", run.err);
-    }
+    });
 }
 
 #[test]
 fn a_stored_high_water_mark_shows_that_the_keepers_have_lost_the_log() {
     // Earlier releases kept none.
-    for mut grid in RELEASES[3..].iter().copied().map(ready_to_start) {
+    on_each_from(3, |grid| {
         for keeper in 1..=3 {
             fs::remove_dir_all(grid.path(&format!("keeper-{keeper}/data"))).unwrap();
         }
         grid.start("keeper-1 keeper-2 keeper-3 source-1");
         eventually("the alarm", || grid.ok("events source-1").contains("log_diverged"));
-    }
+    });
 }

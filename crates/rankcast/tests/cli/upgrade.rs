@@ -1,89 +1,195 @@
-//! An earlier release and today's build, side by side in one mesh. `.ci/upgrade` runs these.
+//! Release 0.4.0 and today's build, side by side in one mesh. `.ci/upgrade` runs these.
 
-use std::{env, mem, path::PathBuf};
+use std::{
+    env,
+    fs::{self, File},
+    io::Write,
+    mem,
+    path::PathBuf,
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
 
-use rankcast_client::{Client, Error};
+use rankcast_client::{Client, Error, Publisher};
 use rankcast_protocol::status::Status;
 use rankcast_wire::LinkFault;
+use rustix::process::Signal;
 
-use crate::grid::{Grid, NODES, eventually, noise};
+use crate::grid::{Grid, NODES, PATIENCE, Running, eventually, noise};
 
 /// The last step of an upgrade, which is refused while any node is left.
 const NEWEST: &str = "format = 5\n";
-const BATCHES: usize = 10;
 const RECEIVERS: [&str; 2] = ["receiver-1", "receiver-2"];
+/// The stream's sources and keepers, which go first.
+const LOG: &str = "keeper-1 keeper-2 keeper-3 source-1 standby-1";
+const OTHERS: &str = "relay-1 receiver-1 monitor relay-2 receiver-2";
 
-pub fn released() -> PathBuf {
+fn released() -> PathBuf {
     env::var_os("RANKCAST_RELEASED").expect("RANKCAST_RELEASED names a release's binary").into()
+}
+
+/// A running mesh of the release, in which today's build is yet to be chosen.
+fn released_mesh() -> (Grid, PathBuf) {
+    let mut grid = Grid::empty();
+    let today = mem::replace(&mut grid.binary, released());
+    grid.ok(&format!("init . --address {}", grid.address));
+    grid.start_all();
+    (grid, today)
 }
 
 fn status(grid: &Grid, node: &str) -> Status {
     serde_json::from_str(&grid.ok(&format!("status {node} --json"))).unwrap()
 }
 
-/// Publishes a few batches, and checks that both receivers get them.
-fn carries(grid: &Grid) {
-    let sent = noise(BATCHES * 48_000);
-    grid.pipe("publish source-1 --format chunks --timeout 50s", &sent);
-    for receiver in RECEIVERS {
-        let subscribe = format!("subscribe {receiver} --format raw --from oldest --position {receiver}.at");
-        assert!(grid.pipe(&format!("{subscribe} --count {BATCHES}"), b"") == sent, "at {receiver}");
+/// The release's own `publish`, which never pauses, and its `subscribe` at each receiver. That leaves out a command
+/// whose age is unknown or too high, so the ages are tested too.
+struct Load {
+    publisher: Running,
+    subscribers: [Running; 2],
+    /// The bytes given to the publisher so far, which are what each subscriber must write.
+    given: Arc<AtomicU64>,
+    stop: Arc<AtomicBool>,
+    feeder: JoinHandle<Vec<u8>>,
+}
+
+impl Load {
+    fn start(grid: &Grid) -> Self {
+        let subscribers = RECEIVERS.map(|receiver| {
+            let mut subscribe = grid.command(&format!("subscribe {receiver} --from oldest --format framed"));
+            Running(
+                subscribe
+                    .stdout(File::create(grid.path(&format!("{receiver}.got"))).unwrap())
+                    .spawn()
+                    .unwrap(),
+            )
+        });
+        let mut publish = grid.command(
+            "publish source-1 --standby standby-1 --format framed --valid-for 60s --timeout 60s --quiet",
+        );
+        let mut publisher = Running(publish.stdin(Stdio::piped()).spawn().unwrap());
+        let mut input = publisher.0.stdin.take().unwrap();
+        let (given, stop) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicBool::new(false)));
+        let (count, stopped) = (given.clone(), stop.clone());
+        let feeder = thread::spawn(move || {
+            let mut sent = Vec::new();
+            for size in [48_000, 14, 900, 49_152, 1, 7_000, 30]
+                .into_iter()
+                .cycle()
+                .take_while(|_| !stopped.load(Relaxed))
+            {
+                let batch = [&(size as u32).to_be_bytes()[..], &noise(size)].concat();
+                input.write_all(&batch).unwrap();
+                sent.extend(batch);
+                count.store(sent.len() as u64, Relaxed);
+                thread::sleep(Duration::from_millis(10));
+            }
+            sent
+        });
+        Self { publisher, subscribers, given, stop, feeder }
+    }
+
+    /// Waits until a receiver's subscriber has some batches that are yet to be given.
+    fn reaches(&self, grid: &Grid, receiver: &str) {
+        let wanted = self.given.load(Relaxed) + 500_000;
+        let got = || fs::metadata(grid.path(&format!("{receiver}.got"))).unwrap().len();
+        eventually(&format!("new batches at {receiver}"), || got() >= wanted);
+    }
+
+    /// Repair alone would deliver too, so this asks for decoded receptions, as the monitor hears of them.
+    fn flows_live(&self, grid: &Grid) {
+        RECEIVERS.iter().for_each(|receiver| self.reaches(grid, receiver));
+        let receptions = || {
+            let nodes = status(grid, "monitor").nodes;
+            RECEIVERS
+                .map(|name| nodes.iter().find(|node| node.name == name)?.counters.get("receptions").copied())
+        };
+        // A first change may be only the news of earlier ones.
+        for _ in 0..2 {
+            let before = receptions();
+            eventually("the live path", || {
+                receptions().iter().zip(before).all(|(&now, before)| now.is_some() && now != before)
+            });
+        }
+    }
+
+    /// Checks that each subscriber got exactly what was given.
+    fn finish(mut self, grid: &Grid) {
+        self.stop.store(true, Relaxed);
+        let sent = self.feeder.join().unwrap();
+        assert!(self.publisher.wait().success());
+        for (receiver, mut subscriber) in RECEIVERS.into_iter().zip(self.subscribers) {
+            let got = || fs::read(grid.path(&format!("{receiver}.got"))).unwrap();
+            eventually(&format!("the last batch at {receiver}"), || got().len() >= sent.len());
+            subscriber.signal(Signal::TERM);
+            assert!(subscriber.wait().success() && got() == sent, "at {receiver}");
+        }
     }
 }
 
-/// Repair alone would deliver too, so this asks for decoded receptions, as the monitor hears of them.
-fn carries_live(grid: &Grid) {
-    let receptions = || {
-        let nodes = status(grid, "monitor").nodes;
-        RECEIVERS.map(|name| nodes.iter().find(|node| node.name == name)?.counters.get("receptions").copied())
-    };
-    let before = receptions();
-    eventually("the live path", || {
-        carries(grid);
-        receptions().iter().zip(before).all(|(&now, before)| now.is_some() && now != before)
-    });
+/// Applies a version, which every node must take, and checks that nobody is suspected.
+fn applies(grid: &Grid, step: usize) {
+    grid.edit("topology.toml", &format!("rate = {}", 2000 - step), &format!("rate = {}", 1999 - step));
+    grid.ok("topology apply --yes --all --wait 50s");
+    let Status { named, bad_links, .. } = status(grid, "monitor");
+    assert_eq!(named, []);
+    assert!(bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets), "{bad_links:?}");
 }
 
-fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
-    let mut grid = Grid::empty();
-    let today = mem::replace(&mut grid.binary, released());
-    grid.ok(&format!("init . --address {}", grid.address));
-    grid.start_all();
-    grid.binary = today;
-    carries(&grid);
-    for (step, node) in order.enumerate() {
-        eprintln!("upgrading {node}");
-        let draft = grid.read("topology.toml");
-        grid.write("topology.toml", format!("{NEWEST}{draft}"));
-        grid.fails("topology apply --yes", node);
-        grid.write("topology.toml", draft);
+fn is_refused_for(grid: &Grid, node: &str) {
+    let draft = grid.read("topology.toml");
+    grid.write("topology.toml", format!("{NEWEST}{draft}"));
+    grid.fails("topology apply --yes", node);
+    grid.write("topology.toml", draft);
+}
 
+fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item = &'a str>) {
+    let (mut grid, today) = released_mesh();
+    let load = Load::start(&grid);
+    grid.binary = today;
+    load.flows_live(&grid);
+    LOG.split(' ').for_each(|node| is_refused_for(&grid, node));
+    upgrade_log(&mut grid);
+    load.flows_live(&grid);
+    applies(&grid, 0);
+    // The release's relays and receivers must follow a new writer too.
+    grid.ok("takeover standby-1");
+    load.flows_live(&grid);
+
+    for (step, node) in (1..).zip(others) {
+        eprintln!("upgrading {node}");
+        is_refused_for(&grid, node);
         grid.kill(node);
         // Whatever is published meanwhile must be fetched across the two builds.
-        if node != "source-1" {
-            grid.pipe("publish source-1 --timeout 50s", node.as_bytes());
-        }
+        RECEIVERS
+            .iter()
+            .filter(|&&receiver| receiver != node)
+            .for_each(|receiver| load.reaches(&grid, receiver));
         grid.start(node);
-        for receiver in RECEIVERS.iter().filter(|_| node != "source-1") {
-            assert_eq!(
-                grid.ok(&format!("subscribe {receiver} --format raw --position {receiver}.at --count 1")),
-                node
-            );
-        }
-        carries_live(&grid);
-
-        grid.edit("topology.toml", &format!("rate = {}", 2000 - step), &format!("rate = {}", 1999 - step));
-        grid.ok("topology apply --yes --all --wait 50s");
-        let Status { named, bad_links, .. } = status(&grid, "monitor");
-        assert_eq!(named, []);
-        assert!(bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets), "{bad_links:?}");
+        load.flows_live(&grid);
+        applies(&grid, step);
     }
     grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
     grid.ok("topology apply --yes --all --wait 50s");
-    carries_live(&grid);
+    load.flows_live(&grid);
+    grid.ok("takeover source-1");
+    load.flows_live(&grid);
+    load.finish(&grid);
     for node in NODES.split(' ') {
         let events = grid.ok(&format!("events {node}"));
-        for fault in ["named", "refused", "false_packets", "handshake", "disk_damaged", "disk_unusable"] {
+        for fault in [
+            "named",
+            "refused",
+            "false_packets",
+            "handshake",
+            "disk_damaged",
+            "disk_unusable",
+            "log_diverged",
+        ] {
             assert!(!events.contains(&format!(":\"{fault}\"")), "{node}: {events}");
         }
     }
@@ -91,23 +197,56 @@ fn upgrade<'a>(order: impl Iterator<Item = &'a str>) {
 
 #[test]
 #[ignore = "needs a release's binary"]
-fn nodes_are_upgraded_one_at_a_time_from_the_keepers_on() {
-    upgrade(NODES.split(' '));
+fn a_loaded_mesh_is_upgraded_with_its_log_first() {
+    let together = |grid: &mut Grid| {
+        grid.kill(LOG);
+        grid.start(LOG);
+    };
+    upgrade(together, OTHERS.split(' '));
 }
 
 #[test]
 #[ignore = "needs a release's binary"]
-fn nodes_are_upgraded_one_at_a_time_from_the_sources_on() {
-    upgrade(NODES.rsplit(' '));
+fn nothing_is_lost_if_the_log_is_upgraded_one_node_at_a_time() {
+    let in_turn = |nodes: Vec<&'static str>| {
+        move |grid: &mut Grid| {
+            for node in nodes {
+                grid.kill(node);
+                grid.start(node);
+                // Publishing may halt in a mix, so there is nothing to wait for. This gives the two builds time to meet.
+                thread::sleep(Duration::from_secs(2));
+            }
+        }
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| upgrade(in_turn(LOG.split(' ').collect()), OTHERS.rsplit(' ')));
+        upgrade(in_turn(LOG.rsplit(' ').collect()), OTHERS.rsplit(' '));
+    });
+}
+
+#[tokio::test]
+#[ignore = "needs a release's binary"]
+async fn a_publisher_gives_up_on_time_when_an_older_source_has_no_keepers() {
+    let (mut grid, _) = released_mesh();
+    grid.publish("first");
+    let began = Instant::now();
+    let mut publisher = loop {
+        let publisher = Publisher::builder("test", grid.endpoints(["source-1"]));
+        match publisher.give_up_after(Duration::from_secs(1)).open().await {
+            Ok(publisher) => break publisher,
+            Err(error) => assert!(began.elapsed() < PATIENCE, "{error}"),
+        }
+    };
+    grid.kill("keeper-1 keeper-2 keeper-3");
+    let began = Instant::now();
+    publisher.send("second".into(), None).await.unwrap().await.unwrap_err();
+    assert!(began.elapsed() < Duration::from_millis(1500), "it gave up after {:?}", began.elapsed());
 }
 
 #[tokio::test]
 #[ignore = "needs a release's binary"]
 async fn what_an_older_source_may_commit_behind_a_refused_batch_is_not_reported_as_not_sent() {
-    let mut grid = Grid::empty();
-    grid.binary = released();
-    grid.ok(&format!("init . --address {}", grid.address));
-    grid.start_all();
+    let (grid, _) = released_mesh();
     // An older source leaves the call open through these.
     let mut first = crate::outcomes::open(&grid, "source-1").await;
     grid.ok("takeover standby-1");
