@@ -72,7 +72,8 @@ fn falsify(relay: &Relay, choices: &mut Choices, link: LinkId, bytes: &[u8]) -> 
 
 fn alter(body: &mut Body, shape: Shape, mut error: Error) {
     match body {
-        Body::Coded(packets) | Body::Part(packets) | Body::Vouched { packets, .. } => {
+        Body::Retired1(never) | Body::Retired2(never) => match *never {},
+        Body::Vouched { packets, .. } => {
             let mut altered = packets.to_vec();
             altered.chunks_exact_mut(shape.packet_len()).for_each(|packet| error.add_to(packet));
             *packets = altered.into();

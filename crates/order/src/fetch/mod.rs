@@ -54,7 +54,7 @@ pub(crate) trait Key: Copy + Ord {
     fn marked(self) -> Time {
         Time::NEVER
     }
-    fn ask(link: LinkId, ask: Ask<Self>, out: &mut Outbox);
+    fn ask(link: LinkId, ask: Ask<Self>, framed: bool, out: &mut Outbox);
     fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox);
 }
 
@@ -84,9 +84,8 @@ impl Key for Seq {
         Time(Self::MAX - self)
     }
 
-    fn ask(link: LinkId, ask: Ask<Self>, out: &mut Outbox) {
-        let framed = ask.framed;
-        out.send(link, Topic::Repair, &(RepairMessage::Ask(ask), framed));
+    fn ask(link: LinkId, ask: Ask<Self>, framed: bool, out: &mut Outbox) {
+        out.send(link, Topic::Repair, &RepairMessage::Ask { ask, framed });
     }
 
     fn lack(link: LinkId, keys: Vec<Self>, out: &mut Outbox) {
@@ -117,7 +116,7 @@ impl Key for Nonce {
         MAX_KEYS + 4 * routes.mesh.nodes.len()
     }
 
-    fn ask(link: LinkId, ask: Ask<Self>, out: &mut Outbox) {
+    fn ask(link: LinkId, ask: Ask<Self>, _: bool, out: &mut Outbox) {
         out.send(link, Topic::Head, &HeadMessage::Ask(ask));
     }
 

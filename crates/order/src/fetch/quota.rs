@@ -62,7 +62,14 @@ impl<K: Key> Quotas<K> {
     }
 
     /// Queues new requests, and refuses those that do not fit. Returns the renewals of those that it has admitted.
-    pub fn take(&mut self, link: LinkId, ask: Ask<K>, routes: &Routes, out: &mut Outbox) -> Vec<Asked<K>> {
+    pub fn take(
+        &mut self,
+        link: LinkId,
+        ask: Ask<K>,
+        framed: bool,
+        routes: &Routes,
+        out: &mut Outbox,
+    ) -> Vec<Asked<K>> {
         let Some(peer) = routes.peer(link) else { return Vec::new() };
         let (quota, limit) = (K::quota(peer.role, routes), K::limit(routes));
         let requests = Budget::new(quota as f64, BURST);
@@ -80,7 +87,7 @@ impl<K: Key> Quotas<K> {
         if line.quota != quota {
             (line.requests, line.renewals, line.quota) = (requests, renewals, quota);
         }
-        line.form = Form { coded: ask.coded, framed: ask.framed };
+        line.form = Form { coded: ask.coded, framed };
         if ask.keys.len() > MAX_KEYS || ask.reminder && !line.renewals.take(out.now, ask.keys.len() as u64) {
             out.count(Counter::Throttled, 1);
             return Vec::new();

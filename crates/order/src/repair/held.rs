@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{Format, LinkId, Verified};
+use rankcast_topology::{LinkId, Verified};
 use rankcast_wire::{Batch, FlightHeader, Seq, Time};
 
 use super::{parcel::shape, part::MAX_TRAIL_BYTES};
@@ -24,8 +24,6 @@ pub(crate) struct Packets {
     pub stride: usize,
     /// The emission's evidence, which all its generations share.
     pub trail: Bytes,
-    /// That of the flight's topology.
-    pub format: Format,
 }
 
 /// A batch that a relay has decoded for its store from packets with errors. No receiver may ever get those.
@@ -60,9 +58,7 @@ impl Packets {
 
     pub(super) fn message(&self) -> RepairMessage {
         let (packets, trail) = (self.each().concat().into(), self.trail.clone());
-        let body =
-            if self.format >= Format::Four { Body::Vouched { packets, trail } } else { Body::Part(packets) };
-        let batches = vec![(self.generation, body)];
+        let batches = vec![(self.generation, Body::Vouched { packets, trail })];
         RepairMessage::Batches { header: self.header.signed().clone(), batches }
     }
 }

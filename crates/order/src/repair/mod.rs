@@ -23,10 +23,7 @@ const MAX_MESSAGE_BYTES: usize = 3 << 20;
 
 /// The repair message in `bytes`. Anything else is counted as malformed.
 pub(crate) fn parse(bytes: &[u8], out: &mut Outbox) -> Option<RepairMessage> {
-    let mut message = Some(bytes).filter(|bytes| bytes.len() <= MAX_MESSAGE_BYTES).and_then(decode);
-    if let Some(RepairMessage::Ask(ask)) = &mut message {
-        ask.framed = decode(bytes).is_some_and(|(_, framed): (RepairMessage, bool)| framed);
-    }
+    let message = Some(bytes).filter(|bytes| bytes.len() <= MAX_MESSAGE_BYTES).and_then(decode);
     out.count(Counter::Malformed, message.is_none().into());
     message
 }

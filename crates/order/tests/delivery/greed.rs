@@ -22,8 +22,8 @@ fn send(world: &mut World, greedy: &str, seqs: impl Iterator<Item = Seq>, life: 
     let (from, keys) = (world.id(greedy), Vec::from_iter(seqs.map(|seq| (seq, life))));
     for far in world.mesh.neighbours(from).to_vec() {
         for keys in keys.chunks(256) {
-            let ask = Ask { keys: keys.to_vec(), reminder, coded: false, framed: false };
-            world.send(from, far.link, Topic::Repair, encode(&RepairMessage::Ask(ask)));
+            let ask = Ask { keys: keys.to_vec(), reminder, coded: false };
+            world.send(from, far.link, Topic::Repair, encode(&RepairMessage::Ask { ask, framed: false }));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankcast_order::message::{Ask, RepairMessage};
-use rankcast_topology::{Format, Sample};
+use rankcast_topology::Sample;
 use rankcast_wire::{Counter, Topic, api::Start, encode};
 
 use crate::{
@@ -165,21 +165,16 @@ fn a_sole_uplink_that_lies_within_t_cannot_block_repair() {
 }
 
 #[test]
-fn coded_repairs_of_an_earlier_format_are_whole() {
-    let bytes_a_batch = |format| {
-        let mut sample = chain();
-        sample.draft.format = Some(format);
-        let mut world = World::new(&sample, 1);
-        world.liars.insert(world.id("b"), Liar::Corrupts(4));
-        world.live.loss = 1.0;
-        let x = world.subscribe("x", Start::At(1));
-        world.load(100, 100, secs(5));
-        world.run(secs(1));
-        world.assert_complete(x);
-        world.sent[&(world.id("b"), Topic::Repair)].1 / 500
-    };
-    let [whole, short] = [Format::Three, Format::Four].map(bytes_a_batch);
-    assert!(whole > 4000 && short < 700, "{whole} B and {short} B");
+fn a_coded_repair_of_a_small_batch_is_short() {
+    let mut world = World::new(&chain(), 1);
+    world.liars.insert(world.id("b"), Liar::Corrupts(4));
+    world.live.loss = 1.0;
+    let x = world.subscribe("x", Start::At(1));
+    world.load(100, 100, secs(5));
+    world.run(secs(1));
+    world.assert_complete(x);
+    let bytes = world.sent[&(world.id("b"), Topic::Repair)].1 / 500;
+    assert!(bytes < 700, "{bytes} B");
 }
 
 #[test]
@@ -210,7 +205,7 @@ fn a_flood_of_requests_gets_its_quota_and_slows_nobody() {
             y,
             link,
             Topic::Repair,
-            encode(&RepairMessage::Ask(Ask { keys, reminder: false, coded: false, framed: false })),
+            encode(&RepairMessage::Ask { ask: Ask { keys, reminder: false, coded: false }, framed: false }),
         );
         world.load(100, 1000, ms(50));
     }
@@ -263,9 +258,13 @@ fn a_relay_passes_on_no_request_for_what_has_long_expired() {
     world.load(100, 1000, secs(1));
     world.run(secs(55));
     let (x, b) = (world.id("x"), world.id("b"));
-    let ask =
-        Ask { keys: (1..100).map(|seq| (seq, 3000)).collect(), reminder: false, coded: false, framed: false };
-    world.send(x, world.mesh.neighbours(x)[0].link, Topic::Repair, encode(&RepairMessage::Ask(ask)));
+    let ask = Ask { keys: (1..100).map(|seq| (seq, 3000)).collect(), reminder: false, coded: false };
+    world.send(
+        x,
+        world.mesh.neighbours(x)[0].link,
+        Topic::Repair,
+        encode(&RepairMessage::Ask { ask, framed: false }),
+    );
     world.run(secs(1));
     assert!(world.sent.contains_key(&(b, Topic::Repair)), "it says that it lacks them");
     assert!(!world.sent.contains_key(&(world.id("a"), Topic::Repair)));

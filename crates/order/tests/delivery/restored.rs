@@ -103,7 +103,7 @@ fn a_recorded_answer_to_a_poll_does_not_make_a_fresh_head() {
         let (mut keeper, mut out) = (Keeper::new(&me, STREAM), outbox(run));
         keeper.set_extent(&EXTENT, 0, true, &mut out);
         [relay, peer].into_iter().for_each(|link| keeper.link(link, true, &mut out));
-        let ask = Ask { keys: vec![([run; 16], 3000)], reminder: false, coded: false, framed: false };
+        let ask = Ask { keys: vec![([run; 16], 3000)], reminder: false, coded: false };
         keeper.message(relay, Topic::Head, &encode(&HeadMessage::Ask(ask)), &mut out);
         out.now = Time(10_000);
         keeper.tick(&mut out);

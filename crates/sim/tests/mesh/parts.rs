@@ -18,7 +18,7 @@ use rankcast_order::{
 };
 use rankcast_protocol::{Input, Machine, PlanMessage};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Format, Role, Sample};
+use rankcast_topology::{Role, Sample};
 use rankcast_wire::{Action, Counter, Event, Identity, Lane, Seq, Topic, decode, encode};
 
 use crate::{rig::Rig, tamper::*};
@@ -44,23 +44,19 @@ fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> 
             Body::Plain(batch) | Body::Short(batch) => {
                 Truth::new(shape, &batch[..len]).packets().map(|packet| packet.to_vec()).collect()
             }
-            Body::Coded(all) | Body::Part(all) | Body::Vouched { packets: all, .. } => {
+            Body::Retired1(never) | Body::Retired2(never) => match *never {},
+            Body::Vouched { packets: all, .. } => {
                 all.chunks(shape.packet_len()).map(<[u8]>::to_vec).collect()
             }
         };
-        *body = Body::Part(part(name, shape, packets).concat().into());
+        *body = Body::Vouched { packets: part(name, shape, packets).concat().into(), trail: Bytes::new() };
     }
     Some(encode(&RepairMessage::Batches { header, batches }))
 }
 
 /// Two receivers catch up through `uplinks`, whose first answer for each batch is a part.
 fn catch_up(uplinks: &'static [&str], part: Part) -> Rig {
-    catch_up_in(Format::NEWEST, uplinks, part)
-}
-
-fn catch_up_in(format: Format, uplinks: &'static [&str], part: Part) -> Rig {
-    let mut sample = mesh(uplinks);
-    sample.draft.format = Some(format);
+    let sample = mesh(uplinks);
     let mut rig = rig_with(&sample, uplinks, move |honest, me, lane| parting(honest, me, lane, part, false));
     for blocked in [true, false] {
         block(&mut rig, uplinks, blocked);
@@ -142,15 +138,6 @@ fn errors_above_t_in_a_part_are_refused_and_accuse_nobody() {
     let rig = catch_up(&["relay"], |_, shape, packets| spoil(shape, 2 * shape.t() + 1, packets));
     assert!(count(&rig, Counter::Refused) > 100 && !anyone_names(&rig));
     assert!(rig.events.iter().any(|(node, event)| node == "x" && matches!(event, Event::Refused { .. })));
-}
-
-/// An honest relay below a liar holds such packets, and cannot decode them. Before format 4 it sends no trail with them.
-#[test]
-fn a_part_of_which_only_the_first_packets_decode_accuses_nobody() {
-    let rig = catch_up_in(Format::Three, &["relay"], |_, shape, packets| {
-        [spoil(shape, 1, packets.clone()), spoil(shape, shape.n, packets)].concat()
-    });
-    assert!(count(&rig, Counter::Corrected) > 100 && !anyone_names(&rig));
 }
 
 #[test]
