@@ -1,4 +1,4 @@
-"""Real nodes on machines with faults. Each test takes a network namespace. `.ci/known-bugs` runs them."""
+"""Real nodes on machines with faults. Each test takes a network namespace. `.ci/hosts` runs them."""
 
 import ctypes
 from collections.abc import Iterator
