@@ -183,7 +183,11 @@ impl Group {
         let parsed = self.mesh.neighbour(self.me, link).zip(Message::parse(bytes));
         let is_source = parsed.as_ref().is_some_and(|(from, _)| self.stream.sources.contains(&from.node));
         let entitled = parsed.filter(|(from, (message, _))| match message {
-            Message::Claim { .. } | Message::Append | Message::Mark(..) | Message::Account(_) => is_source,
+            Message::Claim { .. }
+            | Message::Append
+            | Message::Mark(..)
+            | Message::Account(_)
+            | Message::Endorsed { .. } => is_source,
             _ => self.stream.keepers.contains(&from.node) || (is_source && message.is_copying()),
         });
         if entitled.is_none() {

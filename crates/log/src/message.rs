@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::NodeId;
-use rankcast_wire::{Epoch, History, Seq, Time};
+use rankcast_topology::{NodeId, Signed};
+use rankcast_wire::{Epoch, FlightHeader, History, Seq, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -111,6 +111,9 @@ pub struct Serial {
     pub count: u64,
 }
 
+/// The most headers that a source signs anew at once, which takes it about 5 ms.
+pub const MAX_ENDORSED: usize = 64;
+
 /// The most stamps in [`Ages`].
 pub const MAX_STAMPS: usize = 32;
 
@@ -153,7 +156,7 @@ pub enum Message {
     Append,
     /// Source to keeper: a commit mark, which is also its heartbeat.
     Mark(Mark, Bequest),
-    /// Keeper to source, after each sync and at each beat. After its [`Trailer`] may come where withheld flights end.
+    /// Keeper to source, after each sync and at each beat.
     Report(Report),
     /// Keeper to keeper, at each beat. A [`Bequest`] may follow, and only then a [`Trailer`] and the holders.
     /// The default state says only that the sender runs, and has been unable to write since it started.
@@ -169,6 +172,10 @@ pub enum Message {
     Part { tip: Position, fence: Fence, commit: Position },
     /// Source to keeper, only when asked, which releases before 0.4.0 never do.
     Account(Account),
+    /// Keeper to source: asks it to sign these committed flights' headers anew.
+    Endorse { ticket: u64, headers: Vec<Signed<FlightHeader>> },
+    /// Source to keeper: the first so many of them, under its own key.
+    Endorsed { ticket: u64, headers: Vec<Signed<FlightHeader>> },
 }
 
 /// A keeper's promise to refuse lower epochs, with the log that the claimant may continue.

@@ -94,6 +94,12 @@ impl<T: Stored> Store<T> {
         }
     }
 
+    /// Drops the batches that are `unwanted`.
+    pub fn drop_if(&mut self, unwanted: impl Fn(&T) -> bool) {
+        let seqs = self.batches.iter().filter(|(_, (batch, _))| unwanted(batch)).map(|(&seq, _)| seq);
+        Vec::from_iter(seqs).into_iter().for_each(|seq| self.remove(seq));
+    }
+
     /// Drops batches below `seq`, from the lowest on, that have been held for at least `time`.
     pub fn drop_below(&mut self, seq: Seq, time: Duration, now: Time) {
         while let Some((&first, _)) =

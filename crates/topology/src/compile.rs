@@ -94,7 +94,13 @@ impl Draft {
         let keeping = streams.entries(
             &self.streams,
             |id| StreamId(id as u8),
-            |stream| Ok(crate::Keeping { seconds: stream.keep_s, megabytes: stream.keep_mb }),
+            |stream| {
+                Ok(crate::Keeping {
+                    seconds: stream.keep_s,
+                    megabytes: stream.keep_mb,
+                    expire_before: stream.expire_before,
+                })
+            },
         )?;
         topology.extensions.keeping =
             keeping.into_iter().filter(|(_, it)| it.matters_in(topology.format)).collect();

@@ -71,6 +71,8 @@ pub struct Stream {
     pub keep_s: Option<u32>,
     /// The size of a keeper's log beyond which it holds batches only for `retention_s`.
     pub keep_mb: Option<u32>,
+    /// The batches below this number expire at once. `rankcast log expire` sets it.
+    pub expire_before: Option<u64>,
     pub order: Option<Order>,
 }
 
@@ -219,6 +221,7 @@ impl Stream {
             era: 0,
             keep_s: None,
             keep_mb: None,
+            expire_before: None,
             order: None,
             spares: Vec::new(),
         }

@@ -43,7 +43,7 @@ impl Format {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Extensions {
-    /// The streams that give `keep_s` or `keep_mb`.
+    /// The streams that give `keep_s`, `keep_mb` or `expire_before`.
     pub keeping: BTreeMap<StreamId, crate::Keeping>,
 
     /// The streams whose present eras `log restart` ordered, each with that order.

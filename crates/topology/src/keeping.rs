@@ -19,7 +19,7 @@ const MAX_RETAINED_BATCHES: u64 = 2_000_000;
 /// Expired batches linger, and go a segment at a time.
 const LATE_S: u64 = 10;
 
-/// A stream's `keep_s` and `keep_mb`, where they are given.
+/// A stream's `keep_s`, `keep_mb` and `expire_before`, where they are given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Keeping {
@@ -27,12 +27,15 @@ pub struct Keeping {
     pub seconds: Option<u32>,
     /// `keep_mb`.
     pub megabytes: Option<u32>,
+    /// `expire_before`.
+    pub expire_before: Option<u64>,
 }
 
 impl Keeping {
     /// Whether a topology of this format behaves otherwise for it. Earlier formats keep nothing longer.
     pub(crate) fn matters_in(self, format: Format) -> bool {
-        self != Self::default() && (format >= Format::Five || self.seconds != Some(0))
+        self != Self::default()
+            && (format >= Format::Five || self.seconds != Some(0) || self.expire_before.is_some())
     }
 }
 
@@ -63,6 +66,11 @@ impl Topology {
         let seconds = self.keeping(stream).seconds.unwrap_or(DEFAULT_KEEP_S);
         // Release 0.4.0 takes all that is kept for one retention time's worth, and would misjudge the stream's rate.
         self.retention.max(Duration::from_secs(if self.format >= Format::Five { seconds.into() } else { 0 }))
+    }
+
+    /// The number below which operators have expired a stream's batches, whatever their age.
+    pub fn expire_before(&self, stream: StreamId) -> u64 {
+        self.keeping(stream).expire_before.unwrap_or(0)
     }
 
     /// The size of its log at which a keeper lets go of batches that are past the retention time.

@@ -72,7 +72,7 @@ impl<T: Signable> Signed<T> {
             return Err(Rejected::Signature);
         }
         let hash = hash_with(&digest, &self.signature);
-        Ok(Verified(Arc::new(Checked { value, signed: self, hash })))
+        Ok(Verified(Arc::new(Checked { value, signed: self, hash, key })))
     }
 }
 
@@ -93,6 +93,7 @@ struct Checked<T> {
     value: T,
     signed: Signed<T>,
     hash: Hash,
+    key: PublicKey,
 }
 
 impl<T: Signable> Verified<T> {
@@ -102,7 +103,7 @@ impl<T: Signable> Verified<T> {
         let digest = digest::<T>(&body);
         let signature = key.sign(&digest);
         let signed = Signed { body, signature, kind: PhantomData };
-        Self(Arc::new(Checked { value, signed, hash: hash_with(&digest, &signature) }))
+        Self(Arc::new(Checked { value, signed, hash: hash_with(&digest, &signature), key: key.public() }))
     }
 }
 
@@ -110,6 +111,11 @@ impl<T> Verified<T> {
     /// The form that travels.
     pub fn signed(&self) -> &Signed<T> {
         &self.0.signed
+    }
+
+    /// The key that signed it.
+    pub fn signed_by(&self) -> PublicKey {
+        self.0.key
     }
 
     /// The same as [`Signed::hash`].

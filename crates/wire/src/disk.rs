@@ -53,6 +53,11 @@ pub struct Done {
     pub result: Result<Outcome, String>,
 }
 
+/// Whether an operation's error says that its file does not exist.
+pub fn is_missing(error: &str) -> bool {
+    error.starts_with("No such file")
+}
+
 /// What an operation gave.
 #[derive(Clone, Debug)]
 pub enum Outcome {

@@ -66,6 +66,11 @@ impl Replica {
     pub fn expire(&mut self, group: &Group, out: &mut Outbox) {
         let now = out.now;
         self.age(group, out);
+        // An order for numbers that the log has yet to reach is a mistake, and stops the writer.
+        let ordered = group.mesh.expire_before(group.id);
+        if ordered <= self.store.index().at(self.commit).1 {
+            self.oldest = self.oldest.max(ordered);
+        }
         let keeps = group.mesh.keep(group.id) > group.mesh.retention;
         let due = self.retention.due.max(self.oldest);
         let bound = self.bound(group);

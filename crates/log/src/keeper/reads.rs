@@ -8,13 +8,13 @@ use std::{
 use bytes::Bytes;
 use rankcast_topology::NodeId;
 use rankcast_wire::{
-    Flight, FlightHeader, Outbox, Seq, Topic,
-    disk::{Done, Op, Outcome},
+    Outbox, Seq, Topic,
+    disk::{Done, Op, Outcome, is_missing},
 };
 
-use super::{Served, replica::Replica, revoked::Vetting};
+use super::{Served, endorsing::Endorsing, replica::Replica};
 use crate::{
-    entry::{Body, Entry, assemble},
+    entry::{Body, Entry},
     epoch::Position,
     group::Group,
     pieces,
@@ -34,8 +34,8 @@ pub enum Reader {
     Repair(u64),
     /// The same, for these numbers in a span of the archive.
     Archive(u64, Range<Seq>, Span),
-    /// See [`Replica::vet`].
-    Vetting,
+    /// See [`Replica::read_again`].
+    Retry,
     /// See [`Replica::give_up_damage`].
     Recheck(Position),
     /// A peer, with the message that the entries will follow, and its label if it goes in pieces.
@@ -50,6 +50,7 @@ pub struct Reads {
     /// How many are for peers, and those of them that wait for their turn.
     copying: usize,
     queued: VecDeque<(u64, Op)>,
+    pub endorsing: Endorsing,
 }
 
 impl Reads {
@@ -119,24 +120,46 @@ impl Replica {
         span.is_some_and(|span| self.reads.start(Reader::Repair(ticket), span, out))
     }
 
+    /// Tries the first entry that the disk has refused to read once more. It is called at each beat.
+    pub fn read_again(&mut self, group: &mut Group, out: &mut Outbox) {
+        let index = self.store.index();
+        let Some(first) =
+            self.probe.review(|at| self.catch_up.is_damaged(at) && at.index > index.base().at.index)
+        else {
+            return;
+        };
+        let is_under_way = self.reads.pending.values().any(|(reader, _)| matches!(reader, Reader::Retry));
+        if let Some(span) = self.store.span(first.index - 1, u64::MAX, REPAIR_BYTES).filter(|_| !is_under_way)
+        {
+            self.reads.start(Reader::Retry, span, out);
+        }
+        if self.probe.is_refusing() {
+            let detail = format!(
+                "the disk refuses to read the entry that ends before batch {next}, and no other keeper has supplied it. \
+                 While that is so at most keepers, nothing expires and the log cannot be restarted. Check the disk, or \
+                 give the batches up with `rankcast log expire --before {next}`",
+                next = index.at(first.index).1
+            );
+            group.alarm("disk_failed", detail, out);
+        }
+    }
+
     pub fn finish_read(&mut self, done: Done, group: &mut Group, out: &mut Outbox) -> Option<Served> {
         let (reader, places) = self.reads.finish(done.token, out)?;
         let sound = match &reader {
             Reader::Archive(_, seqs, span) => self.check_archived(seqs, span, done.result, group, out),
-            _ => self.check(&places, done.result, !matches!(reader, Reader::Vetting), group, out),
+            _ => self.check(&places, done.result, group, out),
         };
         match reader {
             Reader::Repair(ticket) | Reader::Archive(ticket, ..) => {
-                Some(Served { ticket, flights: flights(sound, &mut self.vetting, group, out) })
+                let flights =
+                    sound.into_iter().filter_map(|Stored { entry, payloads, .. }| match entry.body {
+                        Body::Flight(header) => Some((header, payloads)),
+                        Body::Open(_) => None,
+                    });
+                self.vouch(ticket, flights.collect(), group, out)
             }
-            Reader::Vetting => {
-                let flight = sound.into_iter().find_map(|Stored { entry, .. }| match entry.body {
-                    Body::Flight(header) => Some((entry.at, header)),
-                    Body::Open(_) => None,
-                });
-                self.judge(flight, group);
-                None
-            }
+            Reader::Retry => None,
             Reader::Recheck(at) => {
                 self.catch_up.rechecked = Some(at);
                 None
@@ -184,12 +207,11 @@ impl Replica {
         frames.into_iter().flatten().filter_map(asked).collect()
     }
 
-    /// The entries up to the first damaged one. Damaged ones are noted, to be mended or given up, if anybody `needs` them.
+    /// The entries up to the first damaged one. Damaged ones are noted, to be mended or given up.
     fn check(
         &mut self,
         places: &[(Position, Place)],
         result: Result<Outcome, String>,
-        needs: bool,
         group: &mut Group,
         out: &mut Outbox,
     ) -> Vec<Stored> {
@@ -203,6 +225,7 @@ impl Replica {
             let within = |offset: u64| ((offset - start) as usize).min(bytes.len());
             let frame = bytes.slice(within(place.offset)..within(place.end()));
             let opened = Entry::open(&frame).filter(|(entry, _)| entry.at == at);
+            self.probe.note_entry(at, cause.as_deref().is_some_and(|cause| !is_missing(cause)));
             if opened.is_some() {
                 self.catch_up.note_sound(at);
             }
@@ -212,9 +235,7 @@ impl Replica {
                 // It expired while it was being read, and its segment has gone.
                 None if at.index <= self.store.index().base().at.index => break,
                 None => {
-                    if needs {
-                        self.catch_up.note_damage(at, out.now);
-                    }
+                    self.catch_up.note_damage(at, out.now);
                     bad += 1;
                 }
             }
@@ -229,25 +250,4 @@ impl Replica {
         }
         sound
     }
-}
-
-/// The flights among `stored`, up to the first that the topology does not vouch for.
-fn flights(stored: Vec<Stored>, vetting: &mut Vetting, group: &mut Group, out: &mut Outbox) -> Vec<Flight> {
-    let signed = stored.into_iter().filter_map(|Stored { entry, payloads, .. }| match entry.body {
-        Body::Flight(header) => Some((header, payloads)),
-        Body::Open(_) => None,
-    });
-    let verify = |(header, payloads)| match FlightHeader::verify(header, &group.mesh, group.id) {
-        Ok(header) => assemble(header, payloads),
-        Err(why) => {
-            vetting.has_withheld = true;
-            group.alarm(
-                "flight_unverifiable",
-                format!("a stored flight is withheld, as {why}. Was its key revoked?"),
-                out,
-            );
-            None
-        }
-    };
-    signed.map_while(verify).collect()
 }

@@ -13,7 +13,6 @@ use rankcast_wire::{Counter, Epoch, Extent, History, Outbox, Seq, Time, decode, 
 
 use super::{
     Served, catch_up::CatchUp, doubt::LEASE, expiry::Retention, merge::Merge, probe::Probe, reads::Reads,
-    revoked::Vetting,
 };
 use crate::{
     entry::{Body, Entry},
@@ -102,7 +101,6 @@ pub struct Replica {
     /// When the fence's holder was last heard.
     holder_heard: Time,
     pub retention: Retention,
-    pub vetting: Vetting,
 }
 
 impl Replica {
@@ -151,7 +149,6 @@ impl Replica {
             probed: false,
             holder_heard: now,
             retention,
-            vetting: Vetting::default(),
         }
     }
 
@@ -234,7 +231,10 @@ impl Replica {
                 self.fetched(from, tip, fruitful, out.now);
             }
             Message::Account(account) => self.take_account(from, account, group, out.now),
-            Message::Promise(_) | Message::Report(_) => out.count(Counter::Malformed, 1),
+            Message::Endorsed { ticket, headers } => self.reads.endorsing.take(ticket, headers, group, out),
+            Message::Promise(_) | Message::Report(_) | Message::Endorse { .. } => {
+                out.count(Counter::Malformed, 1)
+            }
         }
     }
 
@@ -410,6 +410,7 @@ impl Replica {
                 "a write has not returned for 5 s, and this keeper stays out until it does. Check its disk";
             group.alarm("disk_failed", detail, out);
         }
+        self.read_again(group, out);
         self.probe.beat(self.reads.is_waiting(), &self.store, out);
         if self.probe.is_unreadable() {
             let detail = "this keeper's reads fail or hang, so it serves nothing. While most keepers' do, no batch \
@@ -418,7 +419,7 @@ impl Replica {
         }
         self.store.sum_towards(self.commit);
         self.expire(group, out);
-        self.vet(group, out);
+        self.reads.endorsing.beat(group, out);
         self.give_up_damage(group, out);
         self.drop_damaged_end(group, out);
         self.explain_merge(group, out);
@@ -543,11 +544,7 @@ impl Replica {
             Message::Report(Report { state, echo: self.echo, quiet, serial: self.serial, withholds }),
             trailer,
         );
-        match self.vetting.withheld_to {
-            _ if hurry => group.hurry(to, &report, out),
-            Some(end) => group.send(to, &(report, end), out),
-            None => group.send(to, &report, out),
-        }
+        if hurry { group.hurry(to, &report, out) } else { group.send(to, &report, out) }
     }
 
     fn report_to_holder(&mut self, group: &Group, out: &mut Outbox) {

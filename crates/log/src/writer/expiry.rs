@@ -3,7 +3,7 @@
 //! never gains on real time.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -62,8 +62,6 @@ pub struct Expiry {
     kept_out: Seq,
     /// Until each time, nothing is due from its number on.
     holds: BTreeMap<Time, Seq>,
-    /// The numbers at which the mark will wait. See [`Expiry::pause_at`].
-    pauses: BTreeSet<Seq>,
     /// What the log's clock showed, and when.
     set: (Time, Time),
     /// When it stops, unless the epoch has opened. Until then no retry can be answered.
@@ -160,14 +158,6 @@ impl Expiry {
         self.handed.0.iter_mut().filter(|(_, next)| *next > seq).for_each(|(at, _)| *at = earliest.max(*at));
     }
 
-    /// Notes that keepers withhold the flights just below `end`. Subscribers cannot pass those until they have expired,
-    /// and then need time for the sound ones after them.
-    pub fn pause_at(&mut self, end: Seq) {
-        if end > self.oldest {
-            self.pauses.insert(end);
-        }
-    }
-
     /// Moves the marks.
     pub fn advance(&mut self, group: &Group, now: Time) {
         let (clock, retention, keep) = (self.clock(now), group.mesh.retention, group.mesh.keep(group.id));
@@ -178,18 +168,11 @@ impl Expiry {
         }
         self.kept_out = self.kept.take_until(ago(keep)).fold(self.kept_out, |out, (_, next)| out.max(next));
         self.holds.retain(|&until, _| until > clock);
-        self.due = self.due.max(self.holds.values().chain(&self.pauses).copied().fold(self.aged, Seq::min));
+        self.due = self.due.max(self.holds.values().copied().fold(self.aged, Seq::min));
         self.inherit(if keep > retention { self.due.min(self.kept_out) } else { self.due });
         if keep > retention {
             self.handed.thin_until(ago(retention), keep / HANDED_KEPT_GRAINS);
         }
-        if self.pauses.contains(&self.oldest) {
-            // The withheld flights may have gone a grain late, and subscribers have that much more to make up.
-            let until = clock + OWED + retention / HANDED_GRAINS;
-            self.hold(self.oldest, until);
-            self.hand_on_hold(self.oldest, until, retention);
-        }
-        self.pauses.retain(|&end| end > self.oldest);
         self.handed.0.retain(|&(_, next)| next > self.oldest);
     }
 }

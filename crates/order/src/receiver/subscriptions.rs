@@ -220,6 +220,11 @@ impl Subscriptions {
         self.seen.insert(seq..seq + 1) > 0
     }
 
+    /// Drops the batches that a thief may have signed. Those that the log holds are fetched again, signed anew.
+    pub fn drop_revoked(&mut self, routes: &Routes) {
+        self.store.drop_if(|batch| routes.mesh.is_revoked(batch.header().signed_by()));
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.store.weight()
     }

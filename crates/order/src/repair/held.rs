@@ -69,6 +69,15 @@ pub(super) enum Held {
     Part(Packets, Vec<LinkId>),
 }
 
+impl Held {
+    pub fn header(&self) -> &Verified<FlightHeader> {
+        match self {
+            Self::Whole(batch) => batch.header(),
+            Self::Part(packets, _) => &packets.header,
+        }
+    }
+}
+
 impl Stored for Held {
     fn seq(&self) -> Seq {
         match self {

@@ -67,6 +67,9 @@ impl Machine for Keeper {
         if let Some(extent) = &extent {
             self.order.set_extent(extent, self.log.history(), self.log.counts(), io);
         }
+        while let Some(served) = self.log.next_endorsed() {
+            self.served(Some(served), io);
+        }
         while let Some(read) = self.order.next_read() {
             let served = self.log.read(read.ticket, read.seqs, io);
             self.served(served, io);

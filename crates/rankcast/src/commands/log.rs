@@ -28,9 +28,19 @@ pub enum Args {
         #[command(flatten)]
         apply: ApplyArgs,
     },
+    /// Expire a stream's batches below a number at once, such as those that a thief has sent
+    ///
+    /// Subscribers that lack them get a notice. Other batches under a revoked key are still delivered,
+    /// so run this with the revocation or before it. It sets the stream's expire_before in
+    /// topology.toml, and applies that.
+    Expire(super::expire::Args),
 }
 
-pub fn run(Args::Restart { stream, topology, apply }: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    let (stream, topology, apply) = match args {
+        Args::Restart { stream, topology, apply } => (stream, topology, apply),
+        Args::Expire(args) => return super::expire::run(args),
+    };
     block_on(async {
         let mut session = Session::open(Desk::open(&topology)?, &apply).await?;
         let in_force = &session.in_force;
@@ -57,6 +67,11 @@ pub fn run(Args::Restart { stream, topology, apply }: Args) -> Result<()> {
 
 /// Sets one stream's era, and keeps the rest of the file as it was written.
 fn with_era(text: &str, stream: &str, era: u16) -> Option<String> {
+    with_number(text, stream, "era", era.into())
+}
+
+/// Sets a number in one stream's table.
+pub(super) fn with_number(text: &str, stream: &str, key: &str, number: i64) -> Option<String> {
     let mut document: DocumentMut = text.parse().ok()?;
     let mut tables: Vec<&mut dyn TableLike> = match field(document.as_table_mut(), "stream")? {
         Item::ArrayOfTables(tables) => tables.iter_mut().map(|table| table as _).collect(),
@@ -69,10 +84,10 @@ fn with_era(text: &str, stream: &str, era: u16) -> Option<String> {
             == Some(stream.to_lowercase())
     };
     let at = tables.iter_mut().position(named)?;
-    let era = Value::from(i64::from(era));
-    match field(tables[at], "era").and_then(Item::as_value_mut) {
-        Some(value) => *value.decor_mut() = std::mem::replace(value, era).decor().clone(),
-        None => drop(tables[at].insert("era", era.into())),
+    let number = Value::from(number);
+    match field(tables[at], key).and_then(Item::as_value_mut) {
+        Some(value) => *value.decor_mut() = std::mem::replace(value, number).decor().clone(),
+        None => drop(tables[at].insert(key, number.into())),
     }
     Some(document.to_string())
 }

@@ -5,6 +5,7 @@ mod completions;
 mod consumers;
 mod doctor;
 mod events;
+mod expire;
 mod init;
 mod keygen;
 #[cfg(feature = "lab")]

@@ -279,7 +279,7 @@ impl<'a> Session<'a> {
         Ok(self.nodes().await?.into_iter().filter(|node| !node.holds(mesh)).map(describe).collect())
     }
 
-    async fn nodes(&mut self) -> Result<Vec<NodeStatus>> {
+    pub async fn nodes(&mut self) -> Result<Vec<NodeStatus>> {
         let status: Status =
             serde_json::from_str(&self.node.status().await?).context("cannot read the node's status")?;
         Ok(status.nodes)

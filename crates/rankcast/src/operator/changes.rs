@@ -112,6 +112,7 @@ fn stream(topology: &Topology, id: StreamId, stream: &Stream) -> Fields {
         ("rate", stream.rate.to_string()),
         ("batch_bytes", stream.batch_bytes.to_string()),
         ("era", stream.era.to_string()),
+        ("expire_before", topology.expire_before(id).to_string()),
         ("keep_s", topology.keep(id).as_secs().to_string()),
         ("keep_mb", (topology.keep_bytes(id) / 1_000_000).to_string()),
         ("order", order.unwrap_or("none".into())),

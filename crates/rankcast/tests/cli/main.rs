@@ -17,6 +17,7 @@ mod pipes;
 mod ports;
 mod reshaping;
 mod retiring;
+mod revoking;
 mod setup;
 mod signals;
 mod silence;

@@ -1,10 +1,10 @@
-//! A writer's key is revoked while a subscriber lacks batches that it signed. Those are lost, and no others.
+//! A writer's key is revoked while a subscriber lacks batches that it signed. The next writer signs them anew.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use rankcast_protocol::machine;
 use rankcast_sim::{Conditions, Happening, World};
-use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
+use rankcast_topology::{Format, Mesh, NodeId, PublicKey, Sample, StreamId};
 use rankcast_wire::{
     Lane,
     api::{Answer, Delivery, Outcome, Publish, Request, Start},
@@ -21,6 +21,8 @@ struct Grid {
     committed: u64,
     got: Vec<u64>,
     gaps: Vec<Range<u64>>,
+    /// The keys that signed what it got.
+    keys: BTreeSet<PublicKey>,
 }
 
 impl Grid {
@@ -41,6 +43,7 @@ impl Grid {
             committed: 0,
             got: Vec::new(),
             gaps: Vec::new(),
+            keys: BTreeSet::new(),
         };
         grid.world.kill(grid.id("x"));
         grid.wait(2000);
@@ -109,6 +112,12 @@ impl Grid {
     fn subscribe(&mut self) {
         // The relay forgets what it held.
         self.restart(&["r", "x"]);
+        self.read();
+    }
+
+    /// Reads from the first batch for 5 s, with nothing restarted.
+    fn read(&mut self) {
+        (self.got, self.gaps, self.keys) = Default::default();
         let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: u32::MAX, timely: false };
         self.world.request(self.id("x"), STREAM, subscribe);
         self.wait(5000);
@@ -132,7 +141,10 @@ impl Grid {
             let Happening::Reply(_, reply) = happening else { continue };
             match reply.answer {
                 Answer::Delivery(_) if reply.ticket != 0 => {}
-                Answer::Delivery(Delivery::Batch { batch, .. }) => self.got.push(batch.seq()),
+                Answer::Delivery(Delivery::Batch { batch, .. }) => {
+                    self.got.push(batch.seq());
+                    self.keys.insert(batch.header().signed_by());
+                }
                 Answer::Delivery(Delivery::Gap { seqs, .. }) => self.gaps.push(seqs),
                 Answer::Outcome(Outcome::Committed(Some(seq))) => self.committed = seq,
                 Answer::Failed(reason) => panic!("{reason}"),
@@ -147,94 +159,59 @@ impl Grid {
 }
 
 #[test]
-fn batches_under_a_revoked_key_hold_up_no_later_ones() {
+fn batches_under_a_revoked_key_are_delivered_under_the_next_writers() {
     for (writer, restarted) in [("s", &[][..]), ("s", &["s", "s-k1", "s-k2", "s-k3"]), ("t", &[])] {
-        let mut grid = Grid::new(Format::Four);
-        // The old key signs in two epochs.
-        grid.publish("s");
-        grid.restart(&["s"]);
-        grid.publish("s");
-        grid.rotate("s", true);
-        grid.restart(restarted);
-        grid.take_over(writer);
-        grid.publish(writer);
-        grid.subscribe();
-        assert_eq!((grid.lost(), grid.got), (vec![1, 2, 3, 4], vec![5, 6]), "{writer}, {restarted:?}");
+        for format in [Format::Four, Format::Five] {
+            let mut grid = Grid::new(format);
+            // The old key signs in two epochs.
+            grid.publish("s");
+            grid.restart(&["s"]);
+            grid.publish("s");
+            grid.rotate("s", true);
+            grid.restart(restarted);
+            grid.take_over(writer);
+            grid.publish(writer);
+            grid.subscribe();
+            assert_eq!(grid.keys, [grid.mesh.key(grid.id(writer)).unwrap()].into());
+            assert_eq!((grid.lost(), grid.got), (vec![], Vec::from_iter(1..=6)), "{writer}, {restarted:?}");
+        }
     }
 }
 
 #[test]
-fn nor_if_it_is_revoked_while_its_successor_writes() {
-    let mut grid = Grid::new(Format::Four);
-    grid.publish("s");
-    grid.rotate("s", false);
-    grid.publish("s");
-    grid.sample.draft.revoked.push(Sample::key("s").public().to_string());
-    grid.apply();
-    grid.subscribe();
-    assert_eq!((grid.lost(), grid.got), (vec![1, 2], vec![3, 4]));
-}
-
-#[test]
-#[should_panic(expected = "known bug: they wait for the retention time")]
-fn nor_below_format_four() {
-    let mut grid = Grid::new(Format::Three);
-    grid.publish("s");
-    grid.rotate("s", true);
-    grid.publish("s");
-    grid.subscribe();
-    let got = grid.got.clone();
-    grid.wait(grid.mesh.retention.as_millis() as u64);
-    assert_eq!((grid.lost(), grid.got), (vec![1, 2], vec![3, 4]));
-    assert_eq!(got, [3, 4], "known bug: they wait for the retention time");
-}
-
-#[test]
-fn nothing_expires_for_a_key_that_is_only_replaced_or_that_signed_nothing() {
-    for (source, revokes) in [("s", false), ("t", true)] {
-        let mut grid = Grid::new(Format::Four);
+fn batches_outlast_a_revocation_while_the_successor_writes_also_in_the_archive() {
+    for wait in [0, 100_000] {
+        let mut grid = Grid::new(Format::Five);
+        grid.sample.draft.streams[0].keep_s = None;
+        grid.apply();
         grid.publish("s");
-        grid.rotate(source, revokes);
+        grid.restart(&["s-k1", "s-k2", "s-k3"]);
+        grid.rotate("s", false);
         grid.publish("s");
+        grid.wait(wait);
+        grid.sample.draft.revoked.push(Sample::key("s").public().to_string());
+        grid.apply();
         grid.subscribe();
         assert_eq!((grid.lost(), grid.got), (vec![], vec![1, 2, 3, 4]));
     }
 }
 
-/// The standby writes the third and fourth of six batches, 20 s after the second, and its key is then revoked.
-fn revoked_between_sound_batches() -> Grid {
-    let mut grid = Grid::new(Format::Four);
-    grid.publish("s");
-    grid.wait(20_000);
-    grid.take_over("t");
-    grid.publish("t");
-    grid.rotate("t", true);
-    grid.take_over("s");
-    grid.publish("s");
-    grid.subscribe();
-    grid
-}
-
 #[test]
-fn sound_batches_before_them_keep_their_whole_time_and_they_then_go_at_once() {
-    let mut grid = revoked_between_sound_batches();
-    assert_eq!(grid.got[..2], [1, 2]);
-    grid.wait(grid.mesh.retention.as_millis() as u64 - 25_000);
-    assert_eq!((grid.lost(), grid.got), (vec![3, 4], vec![1, 2, 5, 6]));
+fn batches_under_a_key_that_is_only_replaced_keep_their_signature() {
+    for (source, revokes) in [("s", false), ("t", true)] {
+        let mut grid = Grid::new(Format::Five);
+        grid.publish("s");
+        grid.rotate(source, revokes);
+        grid.publish("s");
+        grid.subscribe();
+        assert!(grid.keys.contains(&Sample::key("s").public()));
+        assert_eq!((grid.lost(), grid.got), (vec![], vec![1, 2, 3, 4]));
+    }
 }
 
-#[test]
-#[should_panic(expected = "known bug: they wait for the earlier ones to expire")]
-fn later_batches_do_not_wait_for_that() {
-    let grid = revoked_between_sound_batches();
-    assert_eq!(grid.got[..2], [1, 2]);
-    assert_eq!(grid.got, [1, 2, 5, 6], "known bug: they wait for the earlier ones to expire");
-}
-
-/// Has `s` and `t` write two batches each, as many `times`, and then `s` 296 at once. Then gives `t` a new key, and
-/// subscribes from the first.
-fn waiting_behind(format: Format, revokes: bool, times: u64) -> Grid {
-    let mut grid = Grid::new(format);
+/// Has `s` and `t` write two batches each, as many `times`, and then `s` 296 at once.
+fn written_in_turn(times: u64) -> Grid {
+    let mut grid = Grid::new(Format::Five);
     for (writer, successor) in [("s", "t"), ("t", "s")].repeat(times as usize) {
         grid.publish(writer);
         grid.world.request(grid.id(successor), STREAM, Request::Takeover { ticket: 2 });
@@ -244,64 +221,80 @@ fn waiting_behind(format: Format, revokes: bool, times: u64) -> Grid {
         grid.offer("s", request);
         grid.wait(10);
     }
-    grid.rotate("t", revokes);
-    grid.restart(&["r", "x"]);
-    grid.subscribe_behind_another();
     grid
 }
 
 #[test]
-fn nor_do_they_expire_with_those_that_they_waited_behind() {
-    for (format, revokes, lost) in
-        [(Format::Four, false, &[][..]), (Format::Four, true, &[3, 4]), (Format::Three, true, &[3, 4])]
-    {
-        let mut grid = waiting_behind(format, revokes, 1);
-        grid.wait(grid.mesh.retention.as_millis() as u64 + 5000);
-        assert_eq!(grid.got.len() + grid.lost().len(), 300);
-        assert_eq!(grid.lost(), lost, "{format:?}");
+fn runs_of_revoked_batches_between_sound_ones_hold_up_nothing_and_expire_on_time() {
+    for (times, revoked) in [(1, "t"), (4, "t"), (1, "s")] {
+        let mut grid = written_in_turn(times);
+        grid.rotate(revoked, true);
+        grid.restart(&["r", "x"]);
+        grid.subscribe_behind_another();
+        grid.wait(2000);
+        assert_eq!((grid.lost(), &grid.got), (vec![], &Vec::from_iter(1..=296 + 4 * times)));
+        grid.wait(grid.mesh.retention.as_millis() as u64);
+        grid.subscribe();
+        assert_eq!(grid.lost().len() as u64, 296 + 4 * times);
     }
 }
 
 #[test]
-fn nor_when_a_relay_still_holds_the_revoked_ones_and_no_keeper_is_asked_for_them() {
-    let mut grid = Grid::new(Format::Three);
-    grid.take_over("t");
-    grid.publish("t");
-    grid.world.request(grid.id("s"), STREAM, Request::Takeover { ticket: 2 });
-    grid.wait(100);
-    for request in 3..=300 {
-        grid.offer("s", request);
-        grid.wait(10);
+fn what_a_relay_or_a_receiver_holds_under_the_revoked_key_is_fetched_again() {
+    for restarted in [&[][..], &["x"]] {
+        let mut grid = written_in_turn(1);
+        // The relay fetches them for an earlier reader, and the receiver holds them for one that takes none.
+        grid.subscribe();
+        grid.world.request(
+            grid.id("x"),
+            STREAM,
+            Request::Subscribe { ticket: 5, from: Start::At(1), credit: 0, timely: false },
+        );
+        grid.wait(1000);
+        grid.rotate("t", true);
+        grid.restart(restarted);
+        grid.read();
+        assert_eq!(grid.keys, [Sample::key("s").public()].into());
+        assert_eq!((grid.lost(), grid.got.len()), (vec![], 300));
     }
-    // The relay fetches them for an earlier reader.
+}
+
+#[test]
+fn revoked_batches_wait_for_a_writer_however_long_there_is_none() {
+    let mut grid = Grid::new(Format::Five);
+    grid.publish("s");
+    ["s", "t"].into_iter().for_each(|source| grid.world.kill(grid.id(source)));
+    grid.rotate("s", true);
     grid.subscribe();
-    grid.got.clear();
-    grid.rotate("t", true);
-    grid.restart(&["x"]);
-    grid.subscribe_behind_another();
-    grid.wait(grid.mesh.retention.as_millis() as u64 + 5000);
-    assert_eq!((grid.lost(), grid.got.len()), (vec![1, 2], 298));
+    grid.wait(2 * grid.mesh.retention.as_millis() as u64);
+    assert_eq!((grid.lost(), &grid.got), (vec![], &vec![]));
+    grid.world.start(grid.id("t"));
+    grid.take_over("t");
+    grid.wait(3000);
+    assert_eq!((grid.lost(), grid.got), (vec![], vec![1, 2]));
 }
 
 #[test]
-fn nor_when_the_format_is_raised_and_does_not_list_that_key() {
-    let [listed, unlisted] = [true, false].map(|is_listed| {
-        let mut grid = waiting_behind(Format::Three, true, 1);
-        grid.sample.draft.format = Some(Format::Four);
-        grid.sample.draft.revoked.retain(|_| is_listed);
-        grid.apply();
-        grid.restart(&["s", "s-k1", "s-k2", "s-k3"]);
-        grid.wait(grid.mesh.retention.as_millis() as u64 + 15_000);
-        grid.lost()
-    });
-    assert_eq!([listed, unlisted], [[3, 4]; 2]);
+fn a_thiefs_batches_that_operators_expire_reach_no_later_reader() {
+    let mut grid = Grid::new(Format::Five);
+    grid.publish("s");
+    grid.subscribe();
+    grid.world.request(
+        grid.id("x"),
+        STREAM,
+        Request::Subscribe { ticket: 5, from: Start::At(1), credit: 0, timely: false },
+    );
+    grid.sample.draft.streams[0].expire_before = Some(3);
+    grid.rotate("s", true);
+    grid.publish("s");
+    grid.read();
+    assert_eq!((grid.lost(), grid.got), (vec![1, 2], vec![3, 4]));
 }
 
 #[test]
-#[should_panic(expected = "known bug: expiry pauses")]
-fn a_keeper_that_lacks_a_key_across_a_fork_pauses_nothing() {
+fn a_keeper_that_lacks_a_key_across_a_fork_puts_off_no_expiry() {
     let [whole, forked] = [false, true].map(|forks| {
-        let mut grid = Grid::new(Format::Three);
+        let mut grid = Grid::new(Format::Four);
         let keeper = grid.id("s-k3");
         let set_cut = |grid: &mut Grid, blocked| {
             for far in grid.mesh.neighbours(keeper).to_vec() {
@@ -328,63 +321,36 @@ fn a_keeper_that_lacks_a_key_across_a_fork_pauses_nothing() {
         grid.subscribe();
         grid.lost()
     });
-    assert_eq!(whole, [1, 2, 3, 4]);
-    assert_eq!(forked, whole, "known bug: expiry pauses");
+    assert_eq!([whole, forked], [[1, 2, 3, 4]; 2]);
 }
 
 #[test]
-fn nor_behind_a_second_run_of_revoked_ones() {
-    let mut grid = waiting_behind(Format::Four, true, 2);
-    grid.wait(grid.mesh.retention.as_millis() as u64 + 40_000);
-    assert_eq!((grid.lost(), grid.got.len()), (vec![3, 4, 7, 8], 300));
-}
-
-#[test]
-#[should_panic(expected = "known bug: publishing halts")]
-fn the_pauses_after_many_such_runs_fit_in_the_room_that_the_manual_asks_for() {
-    let [sound, revoked] = [false, true].map(|revokes| {
-        let mut grid = Grid::new(Format::Four);
-        (grid.sample.draft.streams[0].rate, grid.sample.draft.streams[0].batch_bytes) = (10, 4000);
-        grid.payload = vec![0; 4000];
-        grid.apply();
-        let room = 2 * 10 * (4000 + 700) * (grid.mesh.retention.as_secs() + 10) + 200_000;
-        for keeper in ["s-k1", "s-k2", "s-k3"] {
-            grid.world.disk(grid.id(keeper)).capacity = Some(room);
-        }
-        for (writer, successor) in [("s", "t"), ("t", "s")].repeat(4) {
-            grid.publish(writer);
-            grid.take_over(successor);
-        }
-        grid.rotate("t", revokes);
-        let before = grid.committed;
-        for _ in 0..1500 {
-            grid.offer("s", grid.committed + 1);
-            grid.wait(100);
-        }
-        grid.committed - before
-    });
-    assert_eq!(sound, 1500);
-    assert!(revoked == 1500, "known bug: publishing halts, and {revoked} of 1,500 are committed");
-}
-
-#[test]
-fn they_outlive_the_writer_that_kept_them_and_expire_however_often_it_restarts() {
-    for (restarts, kept) in [(5, true), (30, false)] {
-        let mut grid = waiting_behind(Format::Four, true, 1);
-        while grid.gaps.is_empty() {
-            grid.wait(100);
-        }
-        (0..restarts).for_each(|_| grid.restart(&["s"]));
-        (grid.got, grid.gaps) = (Vec::new(), Vec::new());
-        grid.subscribe();
-        assert_eq!(grid.lost().len(), if kept { 4 } else { 300 }, "{restarts} restarts");
-        assert_eq!(grid.got.len() + grid.lost().len(), 300);
+fn many_runs_of_revoked_batches_fit_in_the_room_that_the_manual_asks_for() {
+    let mut grid = Grid::new(Format::Five);
+    (grid.sample.draft.streams[0].rate, grid.sample.draft.streams[0].batch_bytes) = (10, 4000);
+    grid.sample.draft.streams[0].keep_s = None;
+    grid.payload = vec![0; 4000];
+    grid.apply();
+    let room = 2 * 10 * (4000 + 700) * (grid.mesh.retention.as_secs() + 10) + 200_000;
+    for keeper in ["s-k1", "s-k2", "s-k3"] {
+        grid.world.disk(grid.id(keeper)).capacity = Some(room);
     }
+    for (writer, successor) in [("s", "t"), ("t", "s")].repeat(4) {
+        grid.publish(writer);
+        grid.take_over(successor);
+    }
+    grid.rotate("t", true);
+    let before = grid.committed;
+    for _ in 0..1500 {
+        grid.offer("s", grid.committed + 1);
+        grid.wait(100);
+    }
+    assert_eq!(grid.committed - before, 1500);
 }
 
 #[test]
 fn a_source_that_was_away_has_nothing_committed_under_the_key_that_was_revoked_meanwhile() {
-    for format in [Format::Three, Format::Four] {
+    for format in [Format::Four, Format::Five] {
         let mut grid = Grid::new(format);
         let source = grid.id("s");
         let links = grid.mesh.neighbours(source).to_vec();
@@ -414,8 +380,7 @@ fn a_source_that_was_away_has_nothing_committed_under_the_key_that_was_revoked_m
 }
 
 #[test]
-#[should_panic(expected = "known bug: it is acknowledged, and nobody gets it")]
-fn nor_is_a_retry_acknowledged_for_what_a_dead_source_left_under_that_key() {
+fn a_retry_that_is_acknowledged_for_what_a_dead_source_left_under_that_key_is_delivered() {
     let [sound, revoked] = [false, true].map(|revokes| {
         let mut grid = Grid::new(Format::Four);
         let source = grid.id("s");
@@ -438,8 +403,5 @@ fn nor_is_a_retry_acknowledged_for_what_a_dead_source_left_under_that_key() {
         grid
     });
     assert_eq!((sound.committed, sound.got), (1, vec![1]));
-    assert!(
-        revoked.committed == 0 || revoked.got.contains(&revoked.committed),
-        "known bug: it is acknowledged, and nobody gets it"
-    );
+    assert_eq!((revoked.committed, revoked.got), (1, vec![1]));
 }
