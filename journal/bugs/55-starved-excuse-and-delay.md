@@ -50,3 +50,6 @@ and a withholder that says it is starved keeps its place that much longer there.
 **A later hole, mended.** Relays in a row could find a feed short and excuse each other before the receiver charged the last of them. Their excuses had then passed while there was no courier,
 and a sound link was reported. One more file listing at a node's start moved the simulator's timing enough for `relays_in_a_row_that_hear_only_a_delayer_are_not_reported` to show it.
 A relay now sends, with its own excuse, those that it rests on.
+
+The same shift showed another. At one batch a second a sample takes 4 s, and an excuse lapsed with the first good one. A child whose samples ended a batch later then charged a sound link for a second.
+An excuse now lasts for two samples, or 3 s if that is longer.

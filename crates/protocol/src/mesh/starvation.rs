@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rankcast_topology::LinkId;
 use rankcast_wire::Time;
 
-/// How long being starved still excuses a node once it is fed again. Its children judge a sparse stream that late.
+/// How long being starved still excuses a node once it is fed again, if two samples take less.
 pub const EXCUSE: Duration = Duration::from_secs(3);
 
 /// The generations of one sample, at a node or on one of its links.
@@ -30,8 +30,10 @@ pub struct Starvation {
 impl Starvation {
     /// Takes a sample: what the node emitted, and what each link of the plan brought.
     pub fn judge(&mut self, node: Yield, links: BTreeMap<LinkId, Yield>, [began, now]: [Time; 2]) {
-        self.at.take_if(|at| now.since(*at) >= EXCUSE);
-        if now.since(self.caused_at) >= EXCUSE {
+        // A child's samples end at other times, so its charge may stand for over one of them after this node's last.
+        let is_past = |sign: Time| now.since(sign) >= EXCUSE && sign < began;
+        self.at.take_if(|at| is_past(*at));
+        if is_past(self.caused_at) {
             self.causes.0.clear();
         }
         if starves(node.good, node.expected) || links.values().any(|link| starves(link.good, link.got)) {
