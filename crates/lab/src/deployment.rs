@@ -2,7 +2,7 @@
 //! that several hosts agree on them without a word. They are for the lab alone.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr},
 };
 
@@ -13,6 +13,7 @@ use rankcast_topology::{
 };
 
 use crate::{
+    records::Effect,
     scenario::{LinkSpec, Scenario, StreamSpec},
     seeded,
 };
@@ -28,6 +29,8 @@ pub struct Deployment {
     draft: Draft,
     mesh: Mesh,
     rotations: BTreeMap<String, u32>,
+    /// The nodes that have been killed, and have not started since.
+    dead: BTreeSet<String>,
 }
 
 /// The address of the node at `index`, in one of loopback's blocks. Index 0 is the lab's own.
@@ -96,7 +99,7 @@ impl Deployment {
             .iter_mut()
             .for_each(|it| (it.keep_s, it.keep_mb) = (Some(scenario.keep), scenario.keep_mb));
         let mesh = draft.sign(None, &operator(seed))?;
-        Ok(Self { seed, draft, mesh, rotations: BTreeMap::new() })
+        Ok(Self { seed, draft, mesh, rotations: BTreeMap::new(), dead: BTreeSet::new() })
     }
 
     /// The newest version.
@@ -123,9 +126,25 @@ impl Deployment {
         Ok(node.flat_map(|node| self.mesh.neighbours(node)).map(|neighbour| neighbour.node).collect())
     }
 
-    /// Signs a version that restarts a stream's log, and returns the nodes to offer it to.
+    /// Follows which nodes run.
+    pub fn note(&mut self, effect: &Effect) {
+        match effect {
+            Effect::Kill { node } => drop(self.dead.insert(node.clone())),
+            Effect::Start { node, .. } => drop(self.dead.remove(node)),
+            _ => {}
+        }
+    }
+
+    /// Signs a version that restarts a stream's log from the keepers that run, or from all if those are too few, and
+    /// returns the nodes to offer it to. Every host of a run must sign the same, so it cannot name their runs.
     pub fn restart_log(&mut self, name: &str) -> Result<Vec<NodeId>, Mistake> {
-        self.draft.streams.iter_mut().filter(|stream| stream.name == name).for_each(|stream| stream.era += 1);
+        for stream in self.draft.streams.iter_mut().filter(|stream| stream.name == name) {
+            stream.era += 1;
+            let running = stream.keepers.iter().filter(|&keeper| !self.dead.contains(keeper));
+            let runs = BTreeMap::from_iter(running.map(|keeper| (keeper.clone(), draft::ANY_RUN.into())));
+            let is_enough = runs.len() > stream.keepers.len() / 2;
+            stream.order = is_enough.then_some(draft::Order { era: stream.era, writer: None, runs });
+        }
         self.sign()?;
         let streams = self.mesh.streams.values().filter(|stream| stream.name == name);
         Ok(streams.flat_map(|stream| stream.sources.iter().chain(&stream.keepers)).copied().collect())

@@ -190,6 +190,7 @@ impl<'a> Simulation<'a> {
     fn apply(&mut self, effect: Effect) -> Result<()> {
         let (at, stage) = (self.stage.now(), &mut self.stage);
         let id = effect.node().map(|node| stage.id(node));
+        stage.deployment.note(&effect);
         match (&effect, id) {
             (Effect::Kill { .. }, Some(id)) => {
                 stage.world.kill(id);
