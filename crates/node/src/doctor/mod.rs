@@ -1,5 +1,6 @@
 //! Checks of a node's folder, machine and links before it starts.
 
+mod access;
 mod links;
 mod memory;
 mod storage;
@@ -12,7 +13,7 @@ use crate::{
     Config, Error, Folder,
     certificate::Certificate,
     clock,
-    folder::{DATA, KEY, NEXT_KEY, PREVIOUS_KEY},
+    folder::{KEY, NEXT_KEY, PREVIOUS_KEY},
     sizing::Placement,
 };
 
@@ -51,7 +52,7 @@ pub fn examine(path: &Path) -> Vec<Finding> {
     };
     let mut findings = vec![configuration(&folder), kernel()];
     findings.extend([KEY, NEXT_KEY, PREVIOUS_KEY].into_iter().filter_map(|name| key(path, name)));
-    findings.extend(secrets(&folder).chain(foreign_files(path)));
+    findings.extend(secrets(&folder).chain(access::judge(path)));
     findings.extend(Certificate::all(&folder).iter().map(certificate));
     findings.push(storage::room(&folder));
     findings.extend(memory::Memory::here().and_then(|memory| memory.judge(&folder.mesh, folder.node)));
@@ -117,35 +118,6 @@ fn certificate(certificate: &Certificate) -> Finding {
     let valid = || (Verdict::Good, format!("valid until {}", certificate.until));
     let (verdict, detail) = certificate.trouble(clock::wall()).unwrap_or_else(valid);
     finding(verdict, certificate.file.display(), detail)
-}
-
-/// The node runs as its folder's owner, whoever runs the doctor. Root's files are the usual mistake.
-fn foreign_files(folder: &Path) -> Option<Finding> {
-    let (owner, group) = fs::metadata(folder).map(|it| (it.uid(), it.gid())).ok()?;
-    let data = folder.join(DATA);
-    let denied = |entry: fs::DirEntry| {
-        let (name, path, file) = (entry.file_name(), entry.path(), entry.metadata().ok()?);
-        if owner == 0 || name == "lost+found" {
-            return None;
-        }
-        let is_own = file.uid() == owner;
-        let others = file.mode() >> if file.gid() == group { 3 } else { 0 };
-        let rights = if is_own { file.mode() >> 6 } else { others };
-        // A keeper opens every segment to read and append, and makes new ones beside them.
-        let is_segment = name.to_string_lossy().starts_with("log-") && path.starts_with(&data);
-        let is_unusable = (is_segment && rights & 0o6 != 0o6) || (path == data && rights & 0o7 != 0o7);
-        let is_unreadable = !is_own && file.mode() & 0o044 == 0;
-        let verb = is_unreadable.then_some("read").or(is_unusable.then_some("write to"))?;
-        let fix = match is_own {
-            true => format!("chmod -R u+rwX {}", data.display()),
-            false => format!("chown -R {owner} {}", folder.display()),
-        };
-        Some((path, format!("the folder's owner cannot {verb} it. Run `{fix}`")))
-    };
-    let mut files = [folder, &data].map(fs::read_dir).into_iter().flatten().flatten().flatten();
-    let (path, advice) = files.find_map(denied)?;
-    let name = path.strip_prefix(folder).ok()?;
-    Some(finding(Verdict::Fault, name.display(), advice))
 }
 
 fn tcp_ports(config: &Config) -> impl Iterator<Item = Finding> {
