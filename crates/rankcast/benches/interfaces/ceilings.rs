@@ -43,6 +43,10 @@ pub fn run(runtime: &Runtime) {
     rates("subscribe, plain gRPC", &|payload| timed(|| runtime.block_on(read_plain(grid, payload))));
     rates("subscribe, Rust client", &|payload| timed(|| runtime.block_on(read_client(grid, payload))));
     rates("subscribe, command line", &|payload| timed(|| read_command(grid, payload)));
+    rates("consume, plain gRPC", &|payload| timed(|| runtime.block_on(consume_plain(grid, payload))));
+    rates("consume, Rust client", &|payload| timed(|| runtime.block_on(consume_client(grid, payload))));
+    rates("consume, --out", &|payload| consume_command(grid, payload, "--out"));
+    rates("consume, --exec", &|payload| consume_command(grid, payload, "--exec"));
     rates("publish, Rust client", &|payload| timed(|| runtime.block_on(write_client(grid, payload))));
     rates("publish, command line", &|payload| timed(|| write_command(grid, payload)));
     if let Some(python) = env::var_os("PYTHON") {
@@ -105,6 +109,68 @@ fn read_command(grid: &Path, payload: &Bytes) {
         assert!(batch == *payload);
     }
     assert!(child.wait().unwrap().success());
+}
+
+/// A name that no run has used.
+fn new_name() -> String {
+    format!("{:x}", getrandom::u64().unwrap())
+}
+
+/// Acknowledges each reply, and waits for the answer.
+async fn consume_plain(grid: &Path, payload: &Bytes) {
+    let holder = Some(proto::Holder { name: new_name(), started_us: 1, returning: false });
+    let starts = vec![Start::Now("north".into()).into()];
+    let first = proto::SubscribeRequest { starts, holder: holder.clone(), ..Default::default() };
+    let mut stub = plain_stub(&grid.join("receiver-1")).await;
+    let mut replies = stub.consume(tokio_stream::iter([first])).await.unwrap().into_inner();
+    let (mut position, mut count) = (proto::Position::default(), 0);
+    while count < COUNT {
+        for event in replies.message().await.unwrap().unwrap().events {
+            match event.kind {
+                Some(proto::event::Kind::Begin(begin)) => position = begin,
+                Some(proto::event::Kind::Batch(proto::Batch { seq, history, payload: got, .. })) => {
+                    assert!(got == payload);
+                    (position.next, position.last) = (seq + 1, Some(proto::LastBatch { seq, history }));
+                    count += 1;
+                }
+                _ => {}
+            }
+        }
+        let (holder, positions) = (holder.clone(), vec![position.clone()]);
+        stub.acknowledge(proto::AcknowledgeRequest { holder, positions, sync: count >= COUNT })
+            .await
+            .unwrap();
+    }
+}
+
+/// Acknowledges each batch.
+async fn consume_client(grid: &Path, payload: &Bytes) {
+    let receivers = [Endpoint::local(grid.join("receiver-1"))];
+    let mut subscriber = Subscriber::new(receivers, [Start::Now("north".into())]).named(new_name());
+    for _ in 0..COUNT + 2 {
+        if let Kind::Batch(batch) = subscriber.next().await.unwrap().kind {
+            assert!(batch.payload == payload);
+            subscriber.ack().unwrap();
+        }
+    }
+    subscriber.flush().await.unwrap();
+}
+
+/// A file or a process for each batch is slow, so this takes a tenth of them, and scales the time.
+fn consume_command(grid: &Path, payload: &Bytes, output: &str) -> Duration {
+    let (name, count) = (new_name(), COUNT / 10);
+    let mut command =
+        rankcast(grid, &format!("subscribe receiver-1 --consumer {name} --count {count} {output}"));
+    command.arg(if output == "--out" { name.clone() } else { format!("cmp - {}", stand_in::PAYLOAD) });
+    let took = timed(|| assert!(command.output().unwrap().status.success()));
+    if let Ok(files) = fs::read_dir(grid.join(&name)) {
+        assert_eq!(
+            files.filter(|file| fs::read(file.as_ref().unwrap().path()).unwrap() == *payload).count(),
+            count
+        );
+        fs::remove_dir_all(grid.join(&name)).unwrap();
+    }
+    took * 10
 }
 
 async fn write_client(grid: &Path, payload: &Bytes) {

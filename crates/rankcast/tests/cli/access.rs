@@ -132,7 +132,16 @@ async fn a_call_without_its_grant_is_refused_before_its_request_has_come() {
     grant(&grid, "receiver-1", "publish = []\noperate = []");
     grid.start("receiver-1");
     let channel = channel(&grid, "receiver-1/api.sock").await;
-    for method in ["ApplyTopology", "GetStatus", "GetTopology", "Takeover", "GetOutcome", "GetLastRequest"] {
+    for method in [
+        "ApplyTopology",
+        "GetStatus",
+        "GetTopology",
+        "Takeover",
+        "GetOutcome",
+        "GetLastRequest",
+        "ListConsumers",
+        "DeleteConsumer",
+    ] {
         // The stubs of these methods would end their request, so that of another is sent to their path.
         let mut client =
             RankcastClient::new(channel.clone().map_request(move |mut request: Request<Body>| {

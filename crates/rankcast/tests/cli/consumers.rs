@@ -2,13 +2,20 @@
 
 use std::{collections::BTreeSet, fs, os::unix::fs::PermissionsExt, thread, time::Duration};
 
-use rankcast_client::{Client, Kind, Position, Start, Subscriber};
+use rankcast_client::{
+    Client, Kind, Position, Start, Subscriber,
+    proto::{self, event, rankcast_client::RankcastClient},
+};
 use rustix::{
     fs::{CWD, Mode, mkfifoat},
     process::Signal,
 };
+use tonic::Code;
 
-use crate::grid::{Grid, PATIENCE, Running, eventually, noise};
+use crate::{
+    grid::{Grid, PATIENCE, Running, eventually, noise},
+    outcomes::channel,
+};
 
 const CONSUME: &str = "subscribe receiver-1 --consumer c --exec ./act";
 const NEW: &str = "the consumer is new here";
@@ -346,4 +353,68 @@ async fn a_client_that_changes_receivers_brings_what_it_acknowledged_and_not_wha
     assert_eq!(kept.acknowledged[0].next, 2);
     drop(subscriber);
     assert_eq!(next_seq(&mut named()).await, 2);
+}
+
+#[tokio::test]
+async fn a_plain_client_keeps_its_beginning_and_its_notice_until_it_acknowledges() {
+    let grid = Grid::running();
+    grid.publish("old");
+    let mut stub = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
+    let holder = |started_us| Some(proto::Holder { name: "c".into(), started_us, returning: false });
+    let first = |run| {
+        let starts = vec![Start::Now("north".into()).into()];
+        tokio_stream::iter([proto::SubscribeRequest { starts, holder: holder(run), ..Default::default() }])
+    };
+    assert_eq!(stub.subscribe(first(1)).await.unwrap_err().code(), Code::InvalidArgument);
+    let mut calls = Vec::new();
+    for (run, expected) in [(1, (true, 2)), (2, (true, 2)), (3, (false, 2))] {
+        let (mut call, mut events) = (stub.consume(first(run)).await.unwrap().into_inner(), Vec::new());
+        let begin = loop {
+            events.extend(call.message().await.unwrap().unwrap().events.into_iter().filter_map(|it| it.kind));
+            if let Some(event::Kind::Begin(begin)) =
+                events.iter().find(|it| matches!(it, event::Kind::Begin(_)))
+            {
+                break begin.clone();
+            }
+        };
+        assert_eq!((events.iter().any(|it| matches!(it, event::Kind::NewConsumer(_))), begin.next), expected);
+        let ack = |position| proto::AcknowledgeRequest {
+            holder: holder(run),
+            positions: vec![position],
+            sync: true,
+        };
+        let unsent = stub.acknowledge(ack(Position { next: 99, ..begin.clone() })).await;
+        assert_eq!(unsent.unwrap_err().code(), Code::OutOfRange);
+        if run == 2 {
+            stub.acknowledge(ack(begin)).await.unwrap();
+        }
+        grid.publish("later");
+        calls.push(call);
+    }
+    let end = loop {
+        if let Err(end) = calls[0].message().await {
+            break end;
+        }
+    };
+    assert_eq!(end.code(), Code::Aborted);
+}
+
+#[test]
+fn a_consumer_that_starts_at_a_fallback_which_takes_fewer_streams_goes_on_with_all() {
+    let mut grid = crate::outages::two_streams();
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", "name = \"receiver-2\"\ntakes = [\"north\"]\n");
+    grid.ok("topology apply --yes --all --wait 50s");
+    let consume = "subscribe receiver-1 --fallback receiver-2 --consumer c --out box";
+    let file = |grid: &Grid, stream: &str, seq: u64| grid.path(&format!("box/{stream}-{seq:020}.batch"));
+    grid.pipe("publish source-2 --timeout 50s", b"first");
+    grid.ok(&format!("{consume} --count 1"));
+    fs::remove_file(file(&grid, "south", 1)).unwrap();
+    grid.kill("receiver-1");
+    let _consumer = spawn(&grid, consume);
+    grid.publish("a");
+    eventually("the fallback's stream", || file(&grid, "north", 1).exists());
+    grid.start("receiver-1");
+    grid.pipe("publish source-2 --timeout 50s", b"second");
+    eventually("the other", || file(&grid, "south", 2).exists());
+    assert!(!file(&grid, "south", 1).exists());
 }

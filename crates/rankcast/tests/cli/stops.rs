@@ -93,6 +93,19 @@ fn a_write_that_a_fatal_signal_cuts_short_is_taken_back_at_the_next_start() {
 }
 
 #[test]
+fn a_batch_of_many_lines_that_is_cut_short_at_the_end_of_one_is_taken_back_whole() {
+    let grid = Grid::running();
+    let batch = format!("{:63}\n", "set").repeat(100);
+    grid.pipe("publish source-1 --timeout 50s", batch.as_bytes());
+    let script = format!("(ulimit -c 0 -f 4; exec \"$0\" {SUBSCRIBE}) >> out; cp out cut");
+    let mut shell = Command::new("bash");
+    shell.current_dir(grid.path("")).arg("-c").arg(format!("{script}; \"$0\" {SUBSCRIBE} --count 1 >> out"));
+    assert!(Running(shell.arg(&grid.binary).spawn().unwrap()).wait().success());
+    assert_eq!(grid.read("cut"), batch[..4096]);
+    assert_eq!(grid.read("out"), batch);
+}
+
+#[test]
 fn nothing_is_cut_off_a_file_after_a_run_that_ended_well_or_off_another_file() {
     let grid = Grid::running();
     grid.publish("a b");

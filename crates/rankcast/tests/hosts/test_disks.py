@@ -261,3 +261,22 @@ def test_batches_go_into_a_folder_that_can_only_be_written(grid):
     plain = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
     grid.run("subscribe", "receiver-1", "--from", "oldest", "--count", "1", "--out", "box", under=plain)
     assert [file.read_text() for file in (grid / "box").iterdir()] == ["first"]
+
+
+def test_a_position_passes_no_file_until_the_folder_that_has_its_name_is_synced(grid):
+    grid.init()
+    grid.start()
+    grid.publish("first")
+    for folder in ("old", "new"):
+        (grid / folder).mkdir()
+    (grid / "box").symlink_to("old")
+    # The folder that the link will lead to fails its syncs, and a sync of a file system never returns.
+    shim = {"LD_PRELOAD": str(compiled(grid, "fail_a_folder.c")), "INODE": str((grid / "new").stat().st_ino)}
+    subscribe = ("subscribe", "receiver-1", "--from", "oldest", "--out", "box", "--position", "at")
+    process = grid.process([RANKCAST, *subscribe], env=os.environ | shim)
+    eventually("the position", lambda: (grid / "at").exists() and (grid / "at").read_text().endswith("/2\n"))
+    (grid / "box").unlink()
+    (grid / "box").symlink_to("new")
+    grid.publish("second")
+    assert process.wait(PATIENCE_S) == 1
+    assert (grid / "at").read_text().endswith("/2\n")

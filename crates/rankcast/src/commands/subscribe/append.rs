@@ -19,6 +19,8 @@ use super::format::Format;
 const MAX_LINE_BYTES: u64 = 1 << 17;
 /// Another program's write grows the file page by page, and must not pass for half a line.
 const TO_SETTLE: Duration = Duration::from_millis(200);
+/// The first line of a note.
+const NOTE_BYTES: u64 = 69;
 
 pub struct Note(pub File);
 
@@ -30,10 +32,14 @@ impl Note {
         let lock = || fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).context(taken);
         lock()?;
         let (note, len) = (io::read_to_string(&self.0).unwrap_or_default(), file.metadata()?.len());
-        let (unit, noted) =
-            note.strip_prefix(&identity(file)?).and_then(|it| it.split_once(' ')).unwrap_or_default();
-        if let Some(noted) = noted.trim().parse().ok().filter(|&noted| noted < len) {
-            let whole = if unit == "lines" { end_of_lines(noted, len) } else { Ok(noted) };
+        let mut words = note.strip_prefix(&identity(file)?).unwrap_or_default().split_whitespace();
+        let (unit, mut number) = (words.next(), || words.next().and_then(|word| word.parse().ok()));
+        if let Some(noted) = number().filter(|&noted| noted < len) {
+            let whole = match number().zip(number()) {
+                _ if unit != Some("lines") => Ok(noted),
+                Some((start, end)) if (noted..len).contains(&start) && len < end => Ok(start),
+                _ => end_of_lines(noted, len),
+            };
             let whole = whole.context("cannot read the output to see if a crash cut it short; use --out")?;
             std::thread::sleep(if whole < len { TO_SETTLE } else { Duration::ZERO });
             if whole < len && file.metadata()?.len() == len {
@@ -42,7 +48,9 @@ impl Note {
             }
         }
         // Closing the copy that was read has released the lock.
-        lock().and_then(|()| self.write(file, format, file.metadata()?.len()))
+        lock()?;
+        self.0.set_len(NOTE_BYTES)?;
+        self.write(file, format, file.metadata()?.len())
     }
 
     /// It has one size, so that a full disk takes it too.
@@ -50,6 +58,15 @@ impl Note {
         let unit = if matches!(format, Format::Raw | Format::Framed) { "bytes" } else { "lines" };
         self.0.write_all_at(format!("{}{unit} {whole:20}\n", identity(file)?).as_bytes(), 0)?;
         Ok(self.0.sync_all()?)
+    }
+
+    /// Notes where a write will lie, if a line's end in it need not be the end of one of its `records`.
+    pub fn expect(&self, file: &File, bytes: &[u8], records: usize) -> io::Result<()> {
+        if bytes.iter().filter(|&&byte| byte == b'\n').count() <= records {
+            return Ok(());
+        }
+        let start = file.metadata()?.len();
+        self.0.write_all_at(format!("{start:20} {:20}\n", start + bytes.len() as u64).as_bytes(), NOTE_BYTES)
     }
 
     /// Says that the run has ended with its output whole.

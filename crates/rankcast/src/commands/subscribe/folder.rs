@@ -33,10 +33,12 @@ pub struct Folder {
 
 impl Folder {
     pub fn new(path: &Path, syncs_names: bool) -> Result<Self> {
-        fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
-        // The folder may be new too. One that cannot be read here was not made here.
-        let parents = path.canonicalize()?.ancestors().skip(1).flat_map(File::open).collect::<Vec<_>>();
-        parents.iter().filter(|_| syncs_names).for_each(|parent| _ = parent.sync_all());
+        let absolute = std::path::absolute(path)?;
+        let new = absolute.ancestors().take_while(|folder| !folder.exists()).count();
+        let mut parents = absolute.ancestors().skip(1).take(if syncs_names { new } else { 0 });
+        fs::create_dir_all(path)
+            .and_then(|()| parents.try_for_each(|parent| File::open(parent)?.sync_all()))
+            .with_context(|| format!("cannot make {}", path.display()))?;
         let (run, group, lone_us, written) = (getrandom::u32()?, 1.into(), 0.into(), 0.into());
         Ok(Self { path: path.into(), syncs_names, run, group, lone_us, written })
     }
@@ -71,11 +73,8 @@ impl Folder {
             _ = fadvise(&draft.file, 0, None, Advice::DontNeed);
             Ok(draft)
         };
-        [("header", &batch.header), ("batch", &batch.payload)]
-            .into_iter()
-            .filter(|it| !it.1.is_empty())
-            .map(draft)
-            .collect()
+        let files = [("header", &batch.header), ("batch", &batch.payload)];
+        files.into_iter().filter(|(_, bytes)| !bytes.is_empty()).map(draft).collect()
     }
 
     /// Drafts are made in the folder as it was opened, and renamed by its path. So if the path has come to lead

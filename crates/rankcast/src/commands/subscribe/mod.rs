@@ -117,9 +117,7 @@ pub fn run(args: Args) -> Result<()> {
     let receivers = args.tls.endpoints(&args.receiver, &args.fallback)?;
     let file = args.position.as_deref().map(PositionFile::open).transpose()?;
     let sink = open_sink(&args, file.as_ref())?;
-    let stop = stop::signal(|| {
-        "stopped while the output was busy, so the next start may repeat some batches".into()
-    })?;
+    let stop = stop::signal(|| "stopped while the output was busy: the next start may repeat some".into())?;
     let flags = Arc::new(Flags { ending: false.into(), stopped: rankcast_service::stop_flag()? });
     block_on(async {
         let mut stop = std::pin::pin!(stop);
@@ -145,14 +143,10 @@ fn open_sink(args: &Args, file: Option<&PositionFile>) -> Result<Arc<dyn Sink>> 
     // A batch that is the only one cannot be confused with another.
     let format = if args.format == Format::Text && args.count == Some(1) { Format::Raw } else { args.format };
     Ok(match (&args.exec, &args.out, &args.consumer) {
-        (Some(script), ..) if script.trim().is_empty() => {
-            bail!("--exec is empty, and would pass over every batch")
-        }
+        (Some(script), ..) if script.trim().is_empty() => bail!("--exec is empty: give it a command"),
         (Some(script), ..) => Arc::new(Exec { script: script.clone(), succeeded: 0.into() }),
         (_, Some(folder), consumer) => Arc::new(Folder::new(folder, file.is_some() || consumer.is_some())?),
-        (.., Some(_)) => {
-            bail!("--consumer needs --exec CMD or --out FOLDER, as standard output acknowledges nothing")
-        }
+        (.., Some(_)) => bail!("--consumer needs --exec CMD or --out FOLDER, to acknowledge batches"),
         _ => Arc::new(Stdout::new(format, file.map(|file| file.lock.try_clone().map(Note)).transpose()?)?),
     })
 }
@@ -167,35 +161,33 @@ async fn streams_taken(
     let mut failures = Vec::new();
     for receiver in receivers {
         let ask = async {
-            let (mut client, mut read) = (Client::connect(receiver).await?, file.map(PositionFile::streams));
-            if let Some(name) = args.consumer.as_ref().filter(|_| !failures.is_empty()) {
-                read = client
-                    .consumer(name)
-                    .await?
-                    .map(|it| it.acknowledged.into_iter().map(|it| it.stream).collect());
-            }
-            anyhow::Ok((client.describe().await?, read.filter(|_| !failures.is_empty()).unwrap_or_default()))
+            let mut client = Client::connect(receiver).await?;
+            let read = match &args.consumer {
+                _ if failures.is_empty() => Vec::new(),
+                Some(name) => client.consumer(name).await?.unwrap_or_default().acknowledged,
+                None => file.iter().flat_map(|file| file.positions.values().cloned()).collect(),
+            };
+            anyhow::Ok((client.describe().await?, Vec::from_iter(read.into_iter().map(|it| it.stream))))
         };
-        match ask.await {
-            Ok((mut node, mut read)) => {
-                ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
-                let is_among = |all: &[String], stream: &String| all.iter().any(|it| key(it) == key(stream));
-                if args.from.is_none() && node.streams.iter().any(|stream| is_among(&read, stream)) {
-                    node.streams.retain(|stream| is_among(&read, stream));
-                }
-                read.retain(|stream| !is_among(&node.streams, stream));
-                return Ok((node.streams, read));
-            }
-            Err(error) => failures.push(error.to_string()),
+        let Ok((mut node, mut read)) = ask.await.map_err(|error| failures.push(error.to_string())) else {
+            continue;
+        };
+        ensure!(node.role == "receiver", "{} is a {}; subscribe at a receiver", node.node, node.role);
+        let is_among = |all: &[String], stream: &String| all.iter().any(|it| key(it) == key(stream));
+        let has_start = args.from.is_some() || args.consumer.is_some();
+        if !has_start && node.streams.iter().any(|stream| is_among(&read, stream)) {
+            node.streams.retain(|stream| is_among(&read, stream));
         }
+        read.retain(|stream| !is_among(&node.streams, stream));
+        return Ok((node.streams, read));
     }
     bail!("{}", failures.join("\n"))
 }
 
 fn start(stream: String, saved: Option<&PositionFile>, from: Option<&Origin>) -> Result<Start> {
-    Ok(match (saved.and_then(|file| file.get(&stream)), from) {
+    Ok(match (saved.and_then(|file| file.positions.get(&key(&stream))), from) {
         (Some(position), _) => Start::At(Position { stream, ..position.clone() }),
-        (None, Some(Origin::At(position))) if position.stream.to_lowercase() == stream.to_lowercase() => {
+        (None, Some(Origin::At(position))) if key(&position.stream) == key(&stream) => {
             Start::At(Position { stream, ..position.clone() })
         }
         (None, Some(Origin::Oldest)) => Start::Oldest(stream),

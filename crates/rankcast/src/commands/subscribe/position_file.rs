@@ -15,7 +15,7 @@ use rankcast_topology::text;
 pub struct PositionFile {
     path: PathBuf,
     /// By [`key`].
-    positions: BTreeMap<String, Position>,
+    pub positions: BTreeMap<String, Position>,
     unsaved: bool,
     /// Two subscribers would overwrite each other's progress. It holds the output's [`Note`](super::append::Note).
     pub lock: File,
@@ -53,14 +53,6 @@ impl PositionFile {
         saved.sort_by_key(|position| position.next);
         let positions = saved.into_iter().map(|position| (key(&position.stream), position)).collect();
         Ok(Self { path: path.into(), positions, unsaved: false, lock })
-    }
-
-    pub fn get(&self, stream: &str) -> Option<&Position> {
-        self.positions.get(&key(stream))
-    }
-
-    pub fn streams(&self) -> Vec<String> {
-        self.positions.values().map(|position| position.stream.clone()).collect()
     }
 
     pub fn set(&mut self, position: Position) {

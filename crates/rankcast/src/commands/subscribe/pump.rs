@@ -65,17 +65,14 @@ impl<'a> Pump<'a> {
             return end.and(self.subscriber.flush().await.context("the next start may repeat batches"));
         }
         self.saving.join().await?;
-        if self.file.is_some() {
-            self.sink.linger(&self.flags)?;
-            self.save()?;
-            self.saving.join().await?;
-        }
-        end.and_then(|()| self.sink.close())
+        self.file.iter().try_for_each(|_| self.sink.linger(&self.flags))?;
+        self.save()?;
+        self.saving.join().await.and(end).and_then(|()| self.sink.close())
     }
 
     async fn follow(&mut self) -> Result<()> {
-        let (mut saves, mut left, mut end) =
-            (interval(SAVE_INTERVAL), self.args.count.unwrap_or(u64::MAX), Ok(()));
+        let (mut left, mut end) = (self.args.count.unwrap_or(u64::MAX), Ok(()));
+        let mut saves = interval(SAVE_INTERVAL);
         saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // What was accepted before a refusal is still written.
         while left > 0 || self.writing.is_running() || !self.group.0.is_empty() {
@@ -113,14 +110,15 @@ impl<'a> Pump<'a> {
             batch.stale = !batch.is_fresh(max_age);
         }
         let is_kept = self.args.position.is_some() || self.args.consumer.is_some();
-        let moves = is_kept && matches!(event.kind, Kind::Begin(_) | Kind::Batch(_) | Kind::Gap { .. });
-        let after = moves
-            .then(|| self.subscriber.positions().find(|it| it.stream == event.stream).cloned())
-            .flatten();
-        let is_begin = matches!(event.kind, Kind::Begin(_));
-        if self.args.format == Format::Json
-            || matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale)
-        {
+        let moves = is_kept && matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. });
+        let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
+        let is_wanted = matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
+        // A crash before the first save would let `--from now` skip all until the restart.
+        if let (Kind::Begin(position), Some(file)) = (&event.kind, &mut self.file) {
+            file.set(position.clone());
+            self.must_save = true;
+        }
+        if is_wanted || self.args.format == Format::Json {
             let record = Record { event, as_of: self.subscriber.as_of() };
             (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
             self.group.0.push(record);
@@ -131,14 +129,7 @@ impl<'a> Pump<'a> {
                 told => told.context("cannot write to standard error")?,
             }
         }
-        match (after, &mut self.file) {
-            // A crash before the first save would let `--from now` skip all until the restart.
-            (Some(begin), Some(file)) if is_begin => {
-                file.set(begin);
-                self.must_save = true;
-            }
-            (after, _) => self.ahead.extend(after.map(|position| (self.records, position))),
-        }
+        self.ahead.extend(after.map(|position| (self.records, position)));
         Ok(())
     }
 

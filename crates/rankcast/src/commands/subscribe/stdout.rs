@@ -65,16 +65,10 @@ impl Stdout {
             && pipe::fcntl_getpipe_size(&file)? < PIPE_BYTES
             && pipe::fcntl_setpipe_size(&file, PIPE_BYTES).is_err();
         if let Some(note) = &note {
-            let instead = "use --consumer NAME with --exec CMD or --out FOLDER";
+            let refusal = |risk| format!("--position could {risk}: use --consumer with --exec or --out");
             let is_blind = file.is_terminal() || kind.is_socket() && socket.is_none();
-            ensure!(
-                !is_blind,
-                "--position could skip batches, as this terminal or socket does not show what has been read: {instead}"
-            );
-            ensure!(
-                !is_short || format != Format::Json,
-                "--position could leave half a line in a pipe this short: {instead}"
-            );
+            ensure!(!is_blind, refusal("skip what this terminal's or socket's reader leaves unread"));
+            ensure!(!is_short || format != Format::Json, refusal("leave half a line in a pipe this short"));
             kind.is_file().then(|| note.repair(&file, format)).transpose()?;
         }
         let (note, whole) = (note.filter(|_| kind.is_file()), file.metadata()?.len().into());
@@ -90,7 +84,9 @@ impl Stdout {
             self.wait_until(|| Ok(flags.is_stopped() || self.has_room(end - start)?))?;
             let mut result = Ok(());
             while at < end && result.is_ok() && !(at == start && flags.is_stopped()) {
-                result = self.write_some(&bytes[at..end]).map(|len| at += len);
+                let write = || Blocking(&self.file).write(&bytes[at..end]);
+                let written = self.socket.as_ref().map_or_else(write, |socket| socket.watch(end - at, write));
+                result = written.map(|len| at += len);
             }
             let whole = &run[..run.partition_point(|&end| end <= at)];
             let len = whole.last().map_or(0, |end| end - start);
@@ -98,22 +94,14 @@ impl Stdout {
                 self.whole.store(append::take_back(&self.file, (at - start - len) as u64)?, SeqCst);
             }
             let before = self.written.fetch_add(len as u64, SeqCst);
-            self.ends
-                .lock()
-                .expect("never poisoned")
-                .1
-                .extend(whole.iter().map(|end| before + (end - start) as u64));
+            let unread = &mut self.ends.lock().expect("never poisoned").1;
+            unread.extend(whole.iter().map(|end| before + (end - start) as u64));
             if at < end {
                 return Ok(result?);
             }
             start = end;
         }
         Ok(())
-    }
-
-    fn write_some(&self, bytes: &[u8]) -> io::Result<usize> {
-        let write = || Blocking(&self.file).write(bytes);
-        self.socket.as_ref().map_or_else(write, |socket| socket.watch(bytes.len(), write))
     }
 
     fn has_room(&self, len: usize) -> Result<bool> {
@@ -154,9 +142,9 @@ impl Sink for Stdout {
     fn write(&self, records: &[Record], flags: &Flags) -> Result<()> {
         let (began, mut bytes, mut ends) = (Instant::now(), Vec::new(), Vec::new());
         // Those before a bad one are still written.
-        let encoded = records
-            .iter()
-            .try_for_each(|it| self.format.encode(it, &mut bytes).map(|()| ends.push(bytes.len())));
+        let encode = |record| self.format.encode(record, &mut bytes).map(|()| ends.push(bytes.len()));
+        let encoded = records.iter().try_for_each(encode);
+        self.note.iter().try_for_each(|note| note.expect(&self.file, &bytes, ends.len()))?;
         self.write_runs(&bytes, &ends, flags)?;
         self.wait_until(|| {
             let unread = self.unread()?;
