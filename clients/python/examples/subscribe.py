@@ -50,6 +50,7 @@ def main() -> None:
             if isinstance(event, StateChange):
                 # A real substation goes to its safe state when the stream is silent.
                 print(f"{event.stream} is {event.state.name.lower()}", flush=True)
+            if not isinstance(event, Begin | Batch | Gap):
                 continue
             # One transaction: after a crash, the effect and the position are both there, or neither.
             with database:

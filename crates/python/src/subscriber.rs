@@ -1,27 +1,61 @@
 //! A subscriber, and its events as the package's dataclasses.
 
 use pyo3::{prelude::*, types::PyBytes};
-use rankcast_client::{GapCause, Kind, Position, State};
+use rankcast_client::{Consumer, Error, GapCause, Kind, Position, State};
 use tokio::sync::Mutex;
 
 use crate::{
-    process::Process,
-    values::{Endpoint, from_position, named, record, to_start},
+    process::{Owned, Process, lock},
+    values::{Endpoint, exception, from_position, named, record, to_position, to_start},
     wait::{Closable, Wait},
 };
 
 #[pyclass(frozen)]
-pub(crate) struct Subscriber(Closable<Mutex<rankcast_client::Subscriber>>);
+pub(crate) struct Subscriber(
+    Closable<Mutex<rankcast_client::Subscriber>>,
+    Owned<std::sync::Mutex<Option<Consumer>>>,
+);
+
+impl Subscriber {
+    fn consumer(&self) -> Result<Consumer, Error> {
+        let refusal = || {
+            Error::Refused("only a subscriber with a `consumer` acknowledges, until its `with` ends".into())
+        };
+        lock(&self.1).clone().ok_or_else(refusal)
+    }
+}
 
 #[pymethods]
 impl Subscriber {
     #[new]
-    #[pyo3(signature = (receivers, starts, *, headers))]
-    fn new(receivers: Vec<Endpoint>, starts: Vec<Bound<'_, PyAny>>, headers: bool) -> PyResult<Self> {
+    #[pyo3(signature = (receivers, starts, *, headers, consumer))]
+    fn new(
+        receivers: Vec<Endpoint>,
+        starts: Vec<Bound<'_, PyAny>>,
+        headers: bool,
+        consumer: Option<String>,
+    ) -> PyResult<Self> {
         let starts = starts.iter().map(to_start).collect::<PyResult<Vec<_>>>()?;
         let _runtime = Process::current()?.runtime.enter();
         let subscriber = rankcast_client::Subscriber::new(receivers.into_iter().map(|node| node.0), starts);
-        Ok(Self(Closable::new(Mutex::new(subscriber.headers(headers)))?))
+        let subscriber = consumer.into_iter().fold(subscriber, rankcast_client::Subscriber::named);
+        let consumer = Owned::new(subscriber.consumer().cloned().into())?;
+        Ok(Self(Closable::new(Mutex::new(subscriber.headers(headers)))?, consumer))
+    }
+
+    fn ack(&self, position: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (py, position) = (position.py(), to_position(position)?);
+        self.consumer().and_then(|consumer| consumer.ack(&position)).map_err(|error| exception(py, &error))
+    }
+
+    fn flush(&self) -> PyResult<Wait> {
+        let consumer = self.consumer();
+        Wait::new(async { consumer?.flush().await })
+    }
+
+    /// Ends acknowledging, which outlasts `close`: the batch in hand may yet be dealt with.
+    fn release(&self) {
+        lock(&self.1).take();
     }
 
     fn begin(&self) -> PyResult<Wait> {

@@ -3,7 +3,20 @@
 from ._client import Client, Description
 from ._endpoint import Endpoint, Remote
 from ._errors import Error, NotSent, Refused, Unavailable, Unknown
-from ._events import Batch, Begin, Event, Gap, GapCause, Now, Oldest, Position, Start, State, StateChange
+from ._events import (
+    Batch,
+    Begin,
+    Event,
+    Gap,
+    GapCause,
+    NewConsumer,
+    Now,
+    Oldest,
+    Position,
+    Start,
+    State,
+    StateChange,
+)
 from ._native import MAX_BATCH_BYTES
 from ._publisher import Publisher
 from ._receipt import Receipt
@@ -20,6 +33,7 @@ __all__ = [
     "Event",
     "Gap",
     "GapCause",
+    "NewConsumer",
     "NotSent",
     "Now",
     "Oldest",

@@ -126,4 +126,4 @@ class StateChange:
     state: State
 
 
-Event: TypeAlias = Begin | Batch | Gap | StateChange
+Event: TypeAlias = Begin | NewConsumer | Batch | Gap | StateChange

@@ -5,9 +5,10 @@ from typing import Self
 
 from . import _native
 from ._endpoint import Endpoint, all_to_native
-from ._events import Event, Start
+from ._errors import Error
+from ._events import Event, Position, Start
 from ._owner import Owner
-from ._waiting import log_warnings, wait
+from ._waiting import log, log_warnings, wait
 
 
 class Subscriber:
@@ -21,12 +22,20 @@ class Subscriber:
     Making it waits until a receiver has said where each `Now` starts, for 3 s at most. A stream that is
     silent for longer starts when it is heard.
 
+    With a `consumer` name, each stream resumes after the last position that was given to `ack` under it, and
+    its start counts only if no receiver knows of one. It ends any other program with that name.
+
     It raises only for a cause that retrying cannot cure. After any exception it can be read again, and
     only `close` ends the iteration.
     """
 
     def __init__(
-        self, receivers: Iterable[Endpoint], starts: Iterable[Start], *, headers: bool = False
+        self,
+        receivers: Iterable[Endpoint],
+        starts: Iterable[Start],
+        *,
+        headers: bool = False,
+        consumer: str | None = None,
     ) -> None:
         # `headers` is off by default, as the receiver has checked each batch, and a header adds bytes to
         # each. Turn it on for an archive that a third party can check later. The gain was not measured, and
@@ -35,7 +44,10 @@ class Subscriber:
         if len({start.stream for start in starts}) < len(starts):
             raise ValueError("give each stream one start")
         self._owner = Owner()
-        self._subscriber = _native.Subscriber(all_to_native(receivers), starts, headers=headers)
+        self._subscriber = _native.Subscriber(
+            all_to_native(receivers), starts, headers=headers, consumer=consumer
+        )
+        self._must_flush = consumer is not None
         wait(self._subscriber.begin)
 
     def __iter__(self) -> Self:
@@ -49,6 +61,18 @@ class Subscriber:
             raise StopIteration
         return event
 
+    def ack(self, position: Position) -> None:
+        """Acknowledges the event that has this `position`, and all before it in its stream. It waits for
+        nothing, and any thread may call it."""
+        self._owner.check_threads()
+        self._subscriber.ack(position)
+
+    def flush(self) -> None:
+        """Waits until what has been acknowledged is on a receiver's disk. The end of a `with` does this. If
+        it fails, as it does after 4 s, the next start may repeat batches."""
+        self._owner.check_threads()
+        wait(self._subscriber.flush)
+
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
         if self._owner.has_threads():
@@ -58,5 +82,16 @@ class Subscriber:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
         self.close()
+        if not (self._must_flush and self._owner.has_threads()):
+            return
+        self._must_flush = False
+        try:
+            self.flush()
+        except Error as error:
+            if failure is None:
+                raise
+            log.warning("the next start may repeat batches: %s", error)
+        finally:
+            self._subscriber.release()

@@ -165,6 +165,11 @@ impl Consumer {
         first.holder = Some(self.run.holder());
     }
 
+    /// Takes note of how a call ended.
+    pub(super) fn failed(&self, status: Status) -> Error {
+        self.run.failed(status)
+    }
+
     /// Takes note of how a call began.
     pub(super) fn opened<T>(&self, call: Result<T, Status>) -> Result<T, Error> {
         let call = call.map_err(|status| self.run.failed(status))?;

@@ -50,8 +50,9 @@ pub fn run(runtime: &Runtime) {
     rates("publish, Rust client", &|payload| timed(|| runtime.block_on(write_client(grid, payload))));
     rates("publish, command line", &|payload| timed(|| write_command(grid, payload)));
     if let Some(python) = env::var_os("PYTHON") {
-        rates("subscribe, Python", &|_| in_python(Command::new(&python), "receiver-1", grid));
-        rates("publish, Python", &|_| in_python(Command::new(&python), "source-1", grid));
+        rates("subscribe, Python", &|_| in_python(Command::new(&python), "receiver-1", None, grid));
+        rates("consume, Python", &|_| in_python(Command::new(&python), "receiver-1", Some(new_name()), grid));
+        rates("publish, Python", &|_| in_python(Command::new(&python), "source-1", None, grid));
     }
     for mut service in services {
         service.kill().and_then(|()| service.wait()).unwrap();
@@ -194,8 +195,11 @@ fn write_command(grid: &Path, payload: &Bytes) {
 }
 
 /// The script times itself, which leaves out the interpreter's start.
-fn in_python(mut python: Command, node: &str, grid: &Path) -> Duration {
-    let python = python.current_dir(grid).args(["-c", include_str!("client.py"), node, &COUNT.to_string()]);
+fn in_python(mut python: Command, node: &str, consumer: Option<String>, grid: &Path) -> Duration {
+    let python = python
+        .current_dir(grid)
+        .args(["-c", include_str!("client.py"), node, &COUNT.to_string()])
+        .args(consumer);
     let seconds = String::from_utf8(python.stderr(Stdio::inherit()).output().unwrap().stdout).unwrap();
     Duration::from_secs_f64(seconds.trim().parse().unwrap())
 }

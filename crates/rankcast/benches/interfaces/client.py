@@ -1,4 +1,7 @@
-"""Moves the file `payload` through a node a number of times, and prints the seconds that it took."""
+"""Moves the file `payload` through a node a number of times, and prints the seconds that it took.
+
+A third argument is a consumer's name.
+"""
 
 import sys
 import time
@@ -14,6 +17,11 @@ if node.startswith("source"):
         for _ in range(count):
             last = publisher.send(payload)
         assert last.result() == count
+elif len(sys.argv) > 3:
+    with Subscriber([node], [Now("north")], consumer=sys.argv[3]) as subscriber:
+        for batch in islice((event for event in subscriber if isinstance(event, Batch)), count):
+            assert batch.payload == payload
+            subscriber.ack(batch.position)
 else:
     with Subscriber([node], [Now("north")]) as subscriber:
         batches = (event for event in subscriber if isinstance(event, Batch))
