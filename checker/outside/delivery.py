@@ -100,22 +100,24 @@ def headers_hold(run: Run) -> Iterator[str]:
 
 
 def early_expiry(run: Run) -> Iterator[str]:
+    lives = {stream.name: run.life(stream) for stream in run.mesh.streams}
     for name, lines in run.subscribers.items():
         for gap in only(lines, "gap"):
             # No run restarts a log, and no number is passed over, so the gap's newest batch is known.
             offered = run.offered_at.get((gap["stream"], gap["next"] - 1))
-            if gap["cause"] != "EXPIRED" or (offered and gap["at"] - offered < RETENTION):
+            if gap["cause"] != "EXPIRED" or (offered and gap["at"] - offered < lives[gap["stream"]]):
                 yield f"{name} was told at {run.when(gap['at'])} of {gap}"
 
 
 def starts(run: Run) -> Iterator[str]:
-    """`oldest` reaches back 30 s, and `now` is a moment between asking and being told."""
+    """`oldest` reaches back as far as is promised, and `now` is a moment between asking and being told."""
+    reach = {stream.name: PROMISED + run.life(stream) - RETENTION for stream in run.mesh.streams}
     for name, lines in run.subscribers.items():
         asked = lines[0]
         for begin in {line["stream"]: line for line in reversed([*only(lines, "begin")])}.values():
             skipped, first = (begin["stream"], begin["next"] - 1), (begin["stream"], begin["next"])
             if asked["start"] == "oldest":
-                wrong = run.acked_at.get(skipped, -math.inf) > begin["at"] - PROMISED
+                wrong = run.acked_at.get(skipped, -math.inf) > begin["at"] - reach[begin["stream"]]
             else:
                 wrong = run.acked_at.get(first, run.end) < asked["at"] - SLACK
                 wrong |= run.offered_at.get(skipped, -math.inf) > begin["at"] + SLACK

@@ -104,6 +104,8 @@ class Traffic:
 class History:
     zero: float
     retention: float
+    lives: dict[str, float]
+    """How long each stream's batches are sure to be kept."""
     streams: list[Stream]
     relays: frozenset[str]
     links: dict[frozenset[str], Link]
@@ -151,9 +153,9 @@ def of(run: Run) -> History:
     names = [name for name in run.subscribers if name.removesuffix(".slow") in UPLINKS]
     readers = [_reader(run, name, batches) for name in names]
     relays = frozenset(CORES + EDGES)
-    return History(
-        run.zero, RETENTION, mesh.streams, relays, links, _states(run), sorted(batches.values()), readers
-    )
+    lives = {stream.name: run.life(stream) for stream in mesh.streams}
+    acked = sorted(batches.values())
+    return History(run.zero, RETENTION, lives, mesh.streams, relays, links, _states(run), acked, readers)
 
 
 def _reader(run: Run, name: str, batches: dict[tuple[str, int], Batch]) -> Reader:

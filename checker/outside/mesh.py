@@ -15,6 +15,10 @@ T = 4
 RETENTION = 35
 """The least that a topology allows, which leaves the 30 s promise the least room."""
 MEAN_BYTES = 36_000
+KEEP, LEAST_KEEP_BYTES = 600, 10**9
+"""The default `keep_s`, and the least default `keep_mb`."""
+BESIDE_A_BATCH, PER_PUBLISHER, LEAST_ROOM, LATE = 700, 20, 200_000, 10
+"""The terms of the manual's formula for a keeper's room."""
 DECLARED_LOSS = 0.01
 """A link's default."""
 FIRST_PORT = 9100
@@ -40,6 +44,19 @@ class Stream:
     name: str
     rate: int
     keeper_count: int
+    keeps: bool = False
+    """Whether it keeps batches past the retention time, as by default."""
+
+    def room(self, publishers: int) -> int:
+        """The disk that the manual asks for."""
+        traffic = self.rate * (MEAN_BYTES + BESIDE_A_BATCH) + publishers * PER_PUBLISHER
+        return max(2 * traffic * (RETENTION + LATE) + LEAST_ROOM, LEAST_KEEP_BYTES * self.keeps)
+
+    @property
+    def kept(self) -> float:
+        """How long the default bound holds batches at the declared rate."""
+        fits = self.room(0) // (self.rate * (MEAN_BYTES + BESIDE_A_BATCH)) - LATE
+        return min(fits, KEEP) if self.keeps else RETENTION
 
     @property
     def sources(self) -> list[str]:
@@ -76,7 +93,7 @@ class Mesh:
 
     @cached_property
     def streams(self) -> list[Stream]:
-        return [Stream("north", self.rate, 3), Stream("south", max(self.rate // 5, 5), 5)]
+        return [Stream("north", self.rate, 3), Stream("south", max(self.rate // 5, 5), 5, keeps=True)]
 
     @cached_property
     def roles(self) -> dict[str, str]:
@@ -116,7 +133,8 @@ class Mesh:
         tables = [_keys(**settings, **plan)]
         for stream in self.streams:
             members = _keys(name=stream.name, sources=stream.sources, keepers=stream.keepers)
-            tables.append("[[stream]]\n" + members + _keys(rate=stream.rate, batch_bytes=MEAN_BYTES))
+            keep = {} if stream.keeps else {"keep_s": 0}
+            tables.append("[[stream]]\n" + members + _keys(rate=stream.rate, batch_bytes=MEAN_BYTES, **keep))
         for name, role in self.roles.items():
             address = f"{self.hosts[self.host(name)]}:{self.port(name)}"
             tables.append("[[node]]\n" + _keys(name=name, role=role, key=keys[name], address=address))

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from .delivery import SLACK
 from .hearing import PATIENCE
-from .mesh import MEAN_BYTES, MONITORS, RETENTION, UPLINKS
+from .mesh import MONITORS, RETENTION, UPLINKS
 from .records import only
 from .run import Run
 from .schedule import NAP
@@ -14,10 +14,6 @@ from .states import SILENT_AFTER
 from .timeline import Moment, Spans, covers
 
 ALARM_AFTER = 4
-KEPT = 2 * (RETENTION + 10)
-"""The seconds of traffic that the manual tells an operator to make room for."""
-BESIDE_A_BATCH, PER_PUBLISHER, LEAST_ROOM = 700, 20, 200_000
-"""The other terms of the manual's formula."""
 STORE = 500 * 10**6
 """The default `store_mb`."""
 MEMORY = STORE + (20 + 32 + 64 + 48 + 128 + 2 * 48) * 2**20
@@ -113,7 +109,7 @@ def disk_bounded(run: Run) -> Iterator[str]:
     """A keeper fits the room that the manual asks for, however often its sources restart."""
     for stream in run.mesh.streams:
         publishers = sum(name.startswith(f"{stream.name}.") for name in run.publishers)
-        room = (stream.rate * (MEAN_BYTES + BESIDE_A_BATCH) + publishers * PER_PUBLISHER) * KEPT + LEAST_ROOM
+        room = stream.room(publishers)
         for line in (line for line in only(run.log, "disk") if line["node"] in stream.keepers):
             if line["bytes"] > room:
                 yield f"{line['node']} held {line['bytes']} B at {run.when(line['at'])}, with room for {room}"

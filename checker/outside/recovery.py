@@ -17,7 +17,7 @@ from .timeline import Spans, covers
 REACTION = 3
 ROUND_TRIPS = 3
 EVER = 4000
-"""Longer than any retention time, so the mesh's last state may be cut off there."""
+"""Longer than any batch is kept, so the mesh's last state may be cut off there."""
 
 
 def _extend(spans: Spans, start: float, end: float) -> None:
@@ -96,13 +96,13 @@ class _Room:
         return covers(self._fed, batch.offered - (ready - batch.acked), ready)
 
 
-def _unused(past: History, room: _Room, on: bool, fetched: set[Batch]) -> list[float]:
+def _unused(past: History, life: float, room: _Room, on: bool, fetched: set[Batch]) -> list[float]:
     """For each batch, the least room that was left unused in any period that holds its life."""
     sizes = (Volume(1, batch.size).fetched if batch in fetched else 0 for batch in past.batches)
     used, total = [0, *itertools.accumulate(sizes)], room.bytes[on].by
     # Room less use, from the first batch on. A period's is that at its end less that at its start.
     starts = [total(room.ready(batch.acked)) - used[index] for index, batch in enumerate(past.batches)]
-    ends = [total(batch.acked + past.retention) - used[index + 1] for index, batch in enumerate(past.batches)]
+    ends = [total(batch.acked + life) - used[index + 1] for index, batch in enumerate(past.batches)]
     least = reversed([*itertools.accumulate(reversed(ends), min)])
     return [end - start for start, end in zip(itertools.accumulate(starts, max), least, strict=True)]
 
@@ -112,31 +112,29 @@ def _unexcused(past: History, reader: Reader) -> Iterator[tuple[Batch, str]]:
     rooms = {stream.name: _Room(past, reader, stream, router) for stream in past.streams}
 
     def kept(batch: Batch) -> bool:
-        until = reader.got.get(batch, batch.acked + past.retention)
+        until = reader.got.get(batch, batch.acked + past.lives[batch.stream])
         return not any(batch.acked <= kill < until for kill in reader.kills)
 
     fed = {batch for batch in past.batches if rooms[batch.stream].fed(batch) and kept(batch)}
     for stream, room in rooms.items():
-        with_feed = _unused(past, room, True, reader.got.keys() - fed)
-        without = _unused(past, room, False, set(reader.got))
+        life = past.lives[stream]
+        window = PROMISED + life - past.retention
+        with_feed = _unused(past, life, room, True, reader.got.keys() - fed)
+        without = _unused(past, life, room, False, set(reader.got))
         ends_connected = covers(room.connected, end, end + 1)
         # A batch that awaits its notice holds up all that follow.
         held_up = False
         for batch, *unused in zip(past.batches, with_feed, without, strict=True):
             # A second reader is still reading when the run ends.
             unread = reader.second and batch not in reader.told
-            if (
-                batch.stream != stream
-                or batch in reader.got
-                or (unread and batch.acked + past.retention > end)
-            ):
+            if batch.stream != stream or batch in reader.got or (unread and batch.acked + life > end):
                 continue
-            promised = any(a <= batch.acked + PROMISED and batch.acked < b for a, b in room.connected)
+            promised = any(a <= batch.acked + window and batch.acked < b for a, b in room.connected)
             paused = bisect.bisect(reader.pauses, (reader.told.get(batch, math.inf),))
             asked = max(batch.acked, reader.pauses[paused - 1][1] if paused else -math.inf)
-            in_time = room.ready(asked) < batch.acked + past.retention
+            in_time = room.ready(asked) < batch.acked + life
             fits = batch in fed or max(unused) >= Volume(1, batch.size).fetched
-            could_be_told = ends_connected or room.ready(batch.acked + past.retention) < end
+            could_be_told = ends_connected or room.ready(batch.acked + life) < end
             if promised and in_time and fits and not held_up:
                 yield batch, "there was room for it"
             elif batch not in reader.told and could_be_told and not unread:

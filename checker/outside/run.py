@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TypeAlias
 
 from . import schedule, starving
-from .mesh import Mesh
+from .mesh import RETENTION, Mesh, Stream
 from .records import Line, only, read
 from .timeline import Timeline
 
@@ -69,6 +69,11 @@ class Run:
     @cached_property
     def timeline(self) -> Timeline:
         return Timeline(self.mesh, [line for line in self.log if line["at"] < self.end], self.lies, self.zero)
+
+    def life(self, stream: Stream) -> float:
+        """How long a batch is owed. Past the retention time, some keeper must have kept its disk."""
+        lost = {line["node"] for line in only(self.log, "down") if line["how"] in ("old", "empty")}
+        return RETENTION if lost.issuperset(stream.keepers) else stream.kept
 
     def published(self, what: str) -> list[tuple[Request, Line]]:
         return [

@@ -18,6 +18,10 @@ STREAM = Stream("src", 10, 3)
 BATCHES = [Batch((seq - 0.5) / 10, "src", seq, 48_000, (seq - 0.5) / 10) for seq in range(1, 1001)]
 
 
+def life(case: Case) -> float:
+    return float(max(case.get("retention", 45), case.get("keep", 0)))
+
+
 def reader(case: Case, name: str, receiver: str, loses: bool) -> Reader:
     outages = [
         each for each in case.get("outage", []) if each["node"] == receiver or "sub" not in each["node"]
@@ -28,7 +32,7 @@ def reader(case: Case, name: str, receiver: str, loses: bool) -> Reader:
     told: dict[Batch, float] = {}
     time = 0.0
     for batch in BATCHES:
-        time = max(time, batch.acked + case.get("retention", 45) * (batch.seq in lost) + 0.01)
+        time = max(time, batch.acked + life(case) * (batch.seq in lost) + 0.01)
         for late in case.get("late", {}).get(receiver, []):
             if late["first"] <= batch.seq <= late["last"]:
                 time = max(time, late["from"] + (batch.seq - late["first"]) / late["rate"])
@@ -65,7 +69,8 @@ def history(case: Case) -> History:
     readers = [reader(case, name, name, "stall" not in case) for name in receivers]
     readers += [reader(case, "sub.slow", "sub", True)] if "stall" in case else []
     relays = nodes - {"src", *receivers}
-    return History(0, case.get("retention", 45), [STREAM], relays, renamed, states, BATCHES, readers)
+    retention, lives = case.get("retention", 45), {STREAM.name: life(case)}
+    return History(0, retention, lives, [STREAM], relays, renamed, states, BATCHES, readers)
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case["name"])

@@ -12,7 +12,7 @@ use crate::{
 const PATIENCE: Micros = 12 * SECOND;
 /// How long after the last movement a liar that is still unnamed is waited for.
 const NAMING: Micros = 6 * SECOND;
-/// How long a run may drain beyond the retention time, after which all that is owed has expired.
+/// How long a run may drain beyond the time that batches are kept, after which all that is owed has expired.
 const OVERTIME: Micros = 15 * SECOND;
 /// How long the last counters and reports take to come in.
 const SETTLE: Micros = SECOND * 6 / 10;
@@ -51,7 +51,7 @@ pub struct Progress {
     moved: Micros,
     /// When the load, the latest fault or the last slow reading ended.
     calm_from: Micros,
-    retention: Micros,
+    kept: Micros,
 }
 
 impl Progress {
@@ -74,7 +74,7 @@ impl Progress {
             planned: Vec::new(),
             moved: 0,
             calm_from: 0,
-            retention: micros(scenario.retention.into()),
+            kept: micros(scenario.retention.max(scenario.keep).into()),
         }
     }
 
@@ -154,7 +154,7 @@ impl Progress {
     pub fn over(&self, now: Micros) -> bool {
         let still = now - self.moved;
         still > PATIENCE
-            || now > self.calm_from + self.retention + OVERTIME
+            || now > self.calm_from + self.kept + OVERTIME
             || (still > SETTLE && self.drained() && (still > NAMING || self.lying.is_subset(&self.named)))
     }
 

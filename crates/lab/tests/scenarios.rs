@@ -8,7 +8,7 @@ use std::{
 use libtest_mimic::{Arguments, Failed, Trial};
 use rankcast_lab::{
     check::{Summary, check},
-    scenario::{Flags, Recipe},
+    scenario::{Flags, Recipe, Scenario},
     sim::simulate,
 };
 use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
@@ -18,6 +18,8 @@ type Judge = fn(&File) -> Result<(), Failed>;
 struct File {
     path: PathBuf,
     text: String,
+    /// In place of the file's own `keep`.
+    keep: Option<u32>,
 }
 
 impl File {
@@ -26,7 +28,10 @@ impl File {
         let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
         paths.sort();
-        paths.into_iter().map(|path| Self { text: fs::read_to_string(&path).unwrap(), path }).collect()
+        paths
+            .into_iter()
+            .map(|path| Self { text: fs::read_to_string(&path).unwrap(), path, keep: None })
+            .collect()
     }
 
     fn trial(self, group: &str, judge: Judge) -> Trial {
@@ -50,7 +55,8 @@ impl File {
     }
 
     fn run(&self, seed: u64) -> Summary {
-        check(&simulate(&self.recipe().scenario(seed).unwrap()).unwrap())
+        let scenario = self.recipe().scenario(seed).unwrap();
+        check(&simulate(&Scenario { keep: self.keep.unwrap_or(scenario.keep), ..scenario }).unwrap())
     }
 
     /// The first of its seeds to break a rule.
@@ -61,8 +67,14 @@ impl File {
     }
 }
 
+/// The failing scenarios that are marked `# Holds with keep: SECONDS`, with that setting.
+fn kept() -> impl Iterator<Item = File> {
+    let kept = |file: File| Some(File { keep: Some(file.number("# Holds with keep: ")? as u32), ..file });
+    File::all_in("scenarios/failing").into_iter().filter_map(kept)
+}
+
 fn holds(file: &File) -> Result<(), Failed> {
-    let summary = file.run(file.recipe().seed());
+    let summary = file.run(file.number("# Fails at: ").unwrap_or(file.recipe().seed()));
     if summary.ok && summary.delivered > 0 { Ok(()) } else { Err(summary.into()) }
 }
 
@@ -85,6 +97,7 @@ fn shows_its_known_bug_and_no_other(file: &File) -> Result<(), Failed> {
 
 fn main() {
     let quick = File::all_in("scenarios").into_iter().map(|file| file.trial("holds", holds));
+    let quick = quick.chain(kept().map(|file| file.trial("holds_when_kept", holds)));
     let swept = File::all_in("scenarios").into_iter().filter(|file| file.number("# Seeds: ").is_some());
     let sweeps = swept.map(|file| file.trial("sweep", holds_on_every_seed));
     let failing = File::all_in("scenarios/failing").into_iter();

@@ -28,11 +28,12 @@ impl Subscriber {
 #[pymethods]
 impl Subscriber {
     #[new]
-    #[pyo3(signature = (receivers, starts, *, headers, consumer))]
+    #[pyo3(signature = (receivers, starts, *, headers, timely, consumer))]
     fn new(
         receivers: Vec<Endpoint>,
         starts: Vec<Bound<'_, PyAny>>,
         headers: bool,
+        timely: bool,
         consumer: Option<String>,
     ) -> PyResult<Self> {
         let starts = starts.iter().map(to_start).collect::<PyResult<Vec<_>>>()?;
@@ -40,7 +41,7 @@ impl Subscriber {
         let subscriber = rankcast_client::Subscriber::new(receivers.into_iter().map(|node| node.0), starts);
         let subscriber = consumer.into_iter().fold(subscriber, rankcast_client::Subscriber::named);
         let consumer = Owned::new(subscriber.consumer().cloned().into())?;
-        Ok(Self(Closable::new(Mutex::new(subscriber.headers(headers)))?, consumer))
+        Ok(Self(Closable::new(Mutex::new(subscriber.headers(headers).timely(timely)))?, consumer))
     }
 
     fn ack(&self, position: &Bound<'_, PyAny>) -> PyResult<()> {

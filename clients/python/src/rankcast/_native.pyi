@@ -54,7 +54,13 @@ class Outcomes:
 
 class Subscriber:
     def __init__(
-        self, receivers: list[Endpoint], starts: list[Start], *, headers: bool, consumer: str | None
+        self,
+        receivers: list[Endpoint],
+        starts: list[Start],
+        *,
+        headers: bool,
+        timely: bool,
+        consumer: str | None,
     ) -> None: ...
     def ack(self, position: Position) -> None: ...
     def flush(self) -> _Wait[object]: ...

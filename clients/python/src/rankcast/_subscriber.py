@@ -25,6 +25,9 @@ class Subscriber:
     With a `consumer` name, each stream resumes after the last position that was given to `ack` under it, and
     its start counts only if no receiver knows of one. It ends any other program with that name.
 
+    It gets every batch that the log still keeps. A `timely` one skips, with a gap, those that have outlived
+    the topology's `retention_s`.
+
     It raises only for a cause that retrying cannot cure. After any exception it can be read again, and
     only `close` ends the iteration.
     """
@@ -35,17 +38,20 @@ class Subscriber:
         starts: Iterable[Start],
         *,
         headers: bool = False,
+        timely: bool = False,
         consumer: str | None = None,
     ) -> None:
         # `headers` is off by default, as the receiver has checked each batch, and a header adds bytes to
         # each. Turn it on for an archive that a third party can check later. The gain was not measured, and
         # has no journal entry.
+        # `timely` is current sooner after a long outage. It is off by default, as it gives up batches. Turn
+        # it on where only recent commands matter. See journal/complete-or-timely.md.
         starts = list(starts)
         if len({start.stream for start in starts}) < len(starts):
             raise ValueError("give each stream one start")
         self._owner = Owner()
         self._subscriber = _native.Subscriber(
-            all_to_native(receivers), starts, headers=headers, consumer=consumer
+            all_to_native(receivers), starts, headers=headers, timely=timely, consumer=consumer
         )
         self._must_flush = consumer is not None
         wait(self._subscriber.begin)

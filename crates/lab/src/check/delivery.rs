@@ -127,9 +127,9 @@ impl Subscription<'_> {
         self.batches = self.outcomes(&accounted, &self.busy(judge.records.manifest.zero));
     }
 
-    /// A notice may cover only batches that have outlived the retention time.
+    /// A notice may cover only batches that have outlived what the log owes.
     fn judge_expiry(&self, judge: &mut Judge, seqs: Range<u64>, at: Micros) {
-        let (who, kept) = (self.label(judge), micros(judge.scenario().retention.into()) - judge.slack);
+        let (who, kept) = (self.label(judge), judge.lives[self.stream] - judge.slack);
         let mut batches = self.ledger.numbers.range(seqs);
         if let Some((seq, _)) = batches.find(|(_, request)| self.ledger.offers[request].due + kept > at) {
             judge.fail(Rule::UnjustifiedGap, || format!("{who}: told that {seq} had expired, before it had"));

@@ -3,6 +3,7 @@
 mod delivery;
 mod flow;
 mod freshness;
+mod keeping;
 mod lag;
 mod ledger;
 mod moment;
@@ -128,6 +129,8 @@ struct Judge<'a> {
     links: BTreeMap<&'a str, &'a LinkSpec>,
     /// How far a record's time may be from the moment that it describes.
     slack: Micros,
+    /// See [`keeping::lives`].
+    lives: Vec<Micros>,
     broken: BTreeMap<Rule, Breaches>,
 }
 
@@ -137,6 +140,7 @@ impl<'a> Judge<'a> {
         Self {
             records,
             timeline,
+            lives: keeping::lives(records),
             roles: scenario.nodes.iter().map(|node| (node.name.as_str(), node.role)).collect(),
             links: scenario.links.iter().map(|link| (link.name.as_str(), link)).collect(),
             slack: if records.manifest.simulated { SECOND / 1000 } else { SECOND },

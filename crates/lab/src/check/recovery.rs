@@ -11,7 +11,8 @@ use super::{
 };
 use crate::records::{Effect, Micros, SECOND, micros, seconds};
 
-/// A receiver that is connected at any time this soon after an acknowledgement is promised the batch.
+/// A receiver that is connected at any time this soon after an acknowledgement is promised the batch. Keeping it past the
+/// retention time adds as much.
 const PROMISED: Micros = 30 * SECOND;
 
 /// One acknowledged batch of any of a subscriber's streams.
@@ -45,7 +46,8 @@ pub fn judge(judge: &mut Judge, subscriptions: &[Subscription]) {
         }
         let traffic = traffic.get_or_insert_with(|| Traffic::new(zero, subscriptions));
         let rooms: Vec<_> = own.iter().map(|each| Room::new(judge, each, own, traffic)).collect();
-        let backlog = Backlog::new(judge, own, &rooms, retention);
+        let life = own.iter().map(|each| judge.lives[each.stream]).min().unwrap_or(retention);
+        let backlog = Backlog::new(judge, own, &rooms, life, PROMISED + life - retention);
         for (subscription, room) in own.iter().zip(&rooms) {
             backlog.judge_losses(judge, subscription, room);
             // The records of real processes do not say how much processor time each had.
@@ -59,23 +61,25 @@ pub fn judge(judge: &mut Judge, subscriptions: &[Subscription]) {
 /// All that was acknowledged for one subscriber, in order of time. Its streams share its links.
 struct Backlog {
     items: Vec<Item>,
-    retention: Micros,
+    /// The least that any of those streams keeps a batch, and how soon the receiver must be connected to be owed it.
+    life: Micros,
+    promised: Micros,
 }
 
 impl Backlog {
-    fn new(judge: &Judge, own: &[&Subscription], rooms: &[Room], retention: Micros) -> Self {
+    fn new(judge: &Judge, own: &[&Subscription], rooms: &[Room], life: Micros, promised: Micros) -> Self {
         let kill = Effect::Kill { node: own[0].receiver.into() };
         let kills: Vec<_> = judge.records.faults.iter().filter(|fault| fault.what == kill).collect();
         let mut items = Vec::new();
         for (subscription, room) in own.iter().zip(rooms) {
             for &batch in &subscription.batches {
-                let held = batch.acknowledged..batch.delivered.unwrap_or(batch.acknowledged + retention);
+                let held = batch.acknowledged..batch.delivered.unwrap_or(batch.acknowledged + life);
                 let fed = room.fed(&batch) && !kills.iter().any(|kill| held.contains(&kill.at));
                 items.push(Item { stream: subscription.stream, batch, fed });
             }
         }
         items.sort_by_key(|item| item.batch.acknowledged);
-        Self { items, retention }
+        Self { items, life, promised }
     }
 
     /// For each batch, the least room that was left unused in any period that holds its life.
@@ -83,7 +87,7 @@ impl Backlog {
         let times = || self.items.iter().map(|item| item.batch.acknowledged);
         let first = times().next().unwrap_or_default();
         let by_start = room.totals(first, feed, times().map(|at| room.ready(at).unwrap_or(Micros::MAX)));
-        let by_end = room.totals(first, feed, times().map(|at| at + self.retention));
+        let by_end = room.totals(first, feed, times().map(|at| at + self.life));
         // Room less use, from the first batch on. A period's is that at its end less that at its start.
         let (mut used, mut at_start, mut at_end) = (0.0, Vec::new(), Vec::new());
         for (item, (start, end)) in self.items.iter().zip(by_start.iter().zip(&by_end)) {
@@ -110,8 +114,8 @@ impl Backlog {
             {
                 continue;
             }
-            let (acknowledged, expiry) = (batch.acknowledged, batch.acknowledged + self.retention);
-            let promised = connected.within(acknowledged, acknowledged + PROMISED + 1) > 0;
+            let (acknowledged, expiry) = (batch.acknowledged, batch.acknowledged + self.life);
+            let promised = connected.within(acknowledged, acknowledged + self.promised + 1) > 0;
             let asked_in_time = room.ready(batch.asked).is_some_and(|ready| ready < expiry);
             let fits = *fed || on[index].max(off[index]) >= Volume::of(batch.len).fetched();
             let could_be_told = connected.covers(end, end) || room.ready(expiry).is_some_and(|at| at < end);
@@ -165,7 +169,7 @@ impl Backlog {
         {
             let Batch { request, acknowledged, delivered, .. } = item.batch;
             let Some(at) = delivered else {
-                due = due.max(room.ready(calm.max(acknowledged + self.retention)).unwrap_or(Micros::MAX));
+                due = due.max(room.ready(calm.max(acknowledged + self.life)).unwrap_or(Micros::MAX));
                 continue;
             };
             due = due.max(on[index].min(off[index]));

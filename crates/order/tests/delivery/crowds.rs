@@ -1,5 +1,7 @@
 //! A quick reader catches up, beside slow ones and with a small store.
 
+use std::time::Duration;
+
 use rankcast_topology::draft::Capacity;
 use rankcast_wire::{
     Counter,
@@ -8,6 +10,7 @@ use rankcast_wire::{
 
 use crate::{
     chain,
+    log::{KEEP, RETENTION},
     world::{Input, World, ms},
 };
 
@@ -118,8 +121,9 @@ fn nearly_full(mbit: f64) -> World {
 
 /// How many batches a reader loses that returns after 26 s, on a link that the live feed nearly fills. Another, which
 /// is ahead of it, takes `pace` of the stream's 5 batches in each 0.1 s.
-fn lost_behind(pace: u32) -> u64 {
+fn lost_behind(pace: u32, keep: Duration) -> u64 {
     let world = &mut nearly_full(12.0);
+    world.log.keep = keep;
     load(world, TRAFFIC, 160, &[], 0);
     let ahead = [slow_client(world)];
     load(world, TRAFFIC, 100, &ahead, pace);
@@ -133,13 +137,22 @@ fn lost_behind(pace: u32) -> u64 {
 #[test]
 #[should_panic(expected = "known bug: the returning one loses batches")]
 fn a_slow_subscriber_that_is_ahead_keeps_no_live_feed_on_a_link_that_a_returning_one_needs() {
-    assert_eq!([0, 1, 3].map(lost_behind), [0; 3], "known bug: the returning one loses batches");
+    assert_eq!(
+        [0, 1, 3].map(|pace| lost_behind(pace, RETENTION)),
+        [0; 3],
+        "known bug: the returning one loses batches"
+    );
 }
 
 #[test]
 #[should_panic(expected = "known bug: the returning one loses batches")]
-fn nor_does_a_current_one() {
-    assert_eq!(lost_behind(5), 0, "known bug: the returning one loses batches");
+fn a_current_subscriber_keeps_no_live_feed_on_a_link_that_a_returning_one_needs() {
+    assert_eq!(lost_behind(5, RETENTION), 0, "known bug: the returning one loses batches");
+}
+
+#[test]
+fn a_returning_subscriber_loses_nothing_beside_one_that_is_ahead_while_the_log_keeps_its_batches() {
+    assert_eq!([0, 1, 3, 5].map(|pace| lost_behind(pace, KEEP)), [0; 4]);
 }
 
 /// By how many seconds a live reader lags a minute after 10 s of a `cut`, or else of its own pause. Meanwhile another
@@ -172,7 +185,7 @@ fn a_live_reader_that_has_paused_is_current_again_beside_one_that_keeps_replayin
 
 #[test]
 #[should_panic(expected = "known bug: it stays behind")]
-fn so_is_one_that_was_cut_off() {
+fn a_live_reader_that_was_cut_off_is_current_again_beside_one_that_keeps_replaying() {
     assert_eq!(lag_after(true, false), 0);
     assert_eq!(lag_after(true, true), 0, "known bug: it stays behind");
 }

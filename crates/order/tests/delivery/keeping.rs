@@ -8,14 +8,14 @@ use rankcast_wire::{
 
 use crate::{
     chain,
-    log::RETENTION,
+    log::{KEEP, RETENTION},
     small_store,
     world::{World, ms, secs},
 };
 
-pub fn keeping(sample: &Sample) -> World {
+fn keeping(sample: &Sample) -> World {
     let mut world = World::new(sample, 1);
-    world.log.keep = secs(600);
+    world.log.keep = KEEP;
     world
 }
 

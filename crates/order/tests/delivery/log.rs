@@ -7,6 +7,8 @@ use rankcast_topology::{Hash, Mesh, NodeId, Sample, StreamId, Verified};
 use rankcast_wire::{BatchInfo, Epoch, Extent, Flight, FlightHeader, Seq, Time, batch_hash, era_start};
 
 pub const RETENTION: Duration = Duration::from_secs(45);
+/// A deployment's default.
+pub const KEEP: Duration = Duration::from_secs(600);
 /// Keepers serve a batch for this long after it has expired.
 const GRACE: Duration = Duration::from_secs(3);
 

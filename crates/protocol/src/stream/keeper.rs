@@ -65,6 +65,7 @@ impl Machine for Keeper {
         }
         let extent = self.log.extent();
         if let Some(extent) = &extent {
+            self.order.set_due(self.log.due().unwrap_or(extent.oldest));
             self.order.set_extent(extent, self.log.history(), self.log.counts(), io);
         }
         while let Some(served) = self.log.next_endorsed() {

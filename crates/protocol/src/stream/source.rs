@@ -92,7 +92,7 @@ impl Source {
             epoch: self.epoch()?,
             extent: self.writer.extent()?,
             history: self.writer.history()?,
-            due: 0,
+            due: self.writer.due()?,
             marked: self.writer.marked()?,
             confirmed: self.writer.confirmed_at()?,
         })

@@ -97,8 +97,8 @@ def test_a_receiver_logs_a_void_for_batches_that_were_lost_with_the_keepers_disk
     grid.start("receiver-1")
     deployment = tomllib.loads((grid / "topology.toml").read_text())["deployment"]
     assert grid.first("receiver-1", seconds=60, start=f"{deployment}/north/1") == "next"
-    for node in ["receiver-1", "monitor"]:
-        eventually("the void", lambda node=node: grid.events(node, "voided"))
+    eventually("the report", lambda: "voided" in str(grid.events("monitor", "reported")))
+    assert [void["first"] for void in grid.events("receiver-1", "voided")] == [1]
 
 
 def test_apply_does_not_go_over_a_version_that_came_while_it_asked(grid):

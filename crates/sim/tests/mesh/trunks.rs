@@ -27,12 +27,17 @@ struct Trunk {
 }
 
 impl Trunk {
+    /// Its log keeps batches for the retention time alone.
     fn new(streams: &[&str]) -> Self {
+        Self::keeping(streams, Some(0))
+    }
+
+    fn keeping(streams: &[&str], keep_s: Option<u32>) -> Self {
         let sources = streams.iter().fold(Sample::new(), |sample, name| sample.stream(name, &["a"]));
         let relays = sources.link("a", "b").link("b", "c").attach("m", Role::Monitor, &["b"]);
         let mut sample = relays.receiver("x", &["b"]).receiver("y", &["b"]).receiver("z", &["c"]);
         for stream in &mut sample.draft.streams {
-            (stream.rate, stream.batch_bytes) = (50, SIZE as u32);
+            (stream.rate, stream.batch_bytes, stream.keep_s) = (50, SIZE as u32, keep_s);
         }
         sample.draft.links.iter_mut().find(|link| link.name == "a--b").unwrap().delay_ms = 20.0;
         let (mut world, mesh) = (World::new(1, Box::new(machine)), sample.mesh());
@@ -114,6 +119,14 @@ impl Trunk {
         self.block(false);
     }
 
+    fn keep_restarting(&mut self, receiver: &str) {
+        for _ in 0..20 {
+            self.world.kill(self.id(receiver));
+            self.world.start(self.id(receiver));
+            self.load(6);
+        }
+    }
+
     fn assert_keeps_up(mut self) {
         self.cut();
         self.load(60);
@@ -133,19 +146,19 @@ fn receivers_with_no_subscriber_leave_the_trunk_to_their_neighbour() {
 }
 
 #[test]
-fn so_does_a_stream_that_nobody_reads() {
+fn a_stream_that_nobody_reads_leaves_the_trunk_to_one_that_is_read() {
     Trunk::new(&["s", "t"]).assert_keeps_up();
 }
 
 #[test]
-fn so_does_a_relay_whose_receivers_are_dead() {
+fn a_relay_whose_receivers_are_dead_leaves_the_trunk_to_others() {
     let mut trunk = Trunk::new(&["s"]);
     ["y", "z"].into_iter().for_each(|name| trunk.world.kill(trunk.id(name)));
     trunk.assert_keeps_up();
 }
 
 #[test]
-fn or_have_been_since_before_it_started() {
+fn a_relay_whose_receivers_died_before_it_started_leaves_the_trunk_to_others() {
     let mut trunk = Trunk::new(&["s"]);
     ["y", "z", "b", "c"].into_iter().for_each(|name| trunk.world.kill(trunk.id(name)));
     ["b", "c"].into_iter().for_each(|name| trunk.world.start(trunk.id(name)));
@@ -153,7 +166,7 @@ fn or_have_been_since_before_it_started() {
 }
 
 #[test]
-fn so_does_a_receiver_that_is_only_polled() {
+fn a_receiver_that_is_only_polled_leaves_the_trunk_to_its_neighbour() {
     let mut trunk = Trunk::new(&["s"]);
     trunk.cut();
     for _ in 0..30 {
@@ -167,17 +180,22 @@ fn so_does_a_receiver_that_is_only_polled() {
 
 #[test]
 #[should_panic(expected = "known bug: each restart brings the feed back")]
-fn so_does_one_that_keeps_restarting() {
+fn a_receiver_that_keeps_restarting_leaves_the_trunk_to_its_neighbour() {
     let mut trunk = Trunk::new(&["s"]);
     trunk.cut();
-    for _ in 0..20 {
-        trunk.world.kill(trunk.id("y"));
-        trunk.world.start(trunk.id("y"));
-        trunk.load(6);
-    }
+    trunk.keep_restarting("y");
     assert!(
         trunk.expired == 0,
         "known bug: each restart brings the feed back, and {} expired",
         trunk.expired
     );
+}
+
+#[test]
+fn a_receiver_that_keeps_restarting_costs_its_neighbour_no_batch_that_the_log_keeps() {
+    let mut trunk = Trunk::keeping(&["s"], None);
+    trunk.cut();
+    trunk.keep_restarting("y");
+    trunk.wait(Duration::from_secs(90));
+    assert_eq!((trunk.delivered, trunk.expired), (trunk.offered, 0));
 }

@@ -24,6 +24,7 @@ struct Cases {
 struct Case {
     name: String,
     retention: Option<u32>,
+    keep: u32,
     link: Vec<toml::Table>,
     liars: Vec<String>,
     outage: Vec<Outage>,
@@ -68,6 +69,7 @@ impl Case {
         let ends = self.link.iter().flat_map(|link| link["ends"].as_array().unwrap());
         let names: std::collections::BTreeSet<_> = ends.map(|end| end.as_str().unwrap()).collect();
         let mut text = format!("duration = 100\nretention = {}\n", self.retention.unwrap_or(45));
+        text += &format!("keep = {}\nkeep_mb = 100000\n", self.keep);
         for name in names {
             let role = match name {
                 "src" => "source",
@@ -117,7 +119,7 @@ impl Case {
             for (reader, _) in node.readers() {
                 // Beside a reader that stalls, the prompt one loses nothing.
                 let loses = reader == node.slow_readers.len();
-                let got = self.deliveries(&node.name, loses, scenario.retention.into());
+                let got = self.deliveries(&node.name, loses, scenario.retention.max(self.keep).into());
                 let got = got.filter(|(_, got)| !self.untold || matches!(got, Got::Batch { .. }));
                 lines.extend(got.map(|(time, got)| at(time, Received { stream: 0, reader, got })));
             }
