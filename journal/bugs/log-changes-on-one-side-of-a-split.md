@@ -68,3 +68,5 @@ In all four the alarm asks for another order, and one more cured each halted str
 **Advice that could not work.** The alarm said to list the former keepers again, but a node that was deleted comes back under a new id. It now asks for an order, which kept every batch in the test.
 
 **Tests.** `log/tests/sim/regrouping.rs`, and `an_order_is_refused_until_the_version_before_it_is_in_force` in `cli/reshaping.rs`.
+
+**Mended at the root** by [charters](../charters.md): an order names runs, so it can be neither missed nor carried out twice.

@@ -13,3 +13,5 @@ A halt is worse than a takeover that finishes late.
 A higher epoch for a takeover at the writer would not do either, as both sides would count the same number of takeovers.
 
 **Tests.** `a_takeover_that_failed_unheard_does_not_override_a_later_one` and the next, in `log/tests/sim/vouching.rs`, are expected failures. The two after them hold what a fix must keep.
+
+**Mended** by [charters](../charters.md): a takeover names the opening that it replaces, and the writer outbids a fence that no opening follows. Both expected failures are plain tests.

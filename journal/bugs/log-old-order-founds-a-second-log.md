@@ -11,3 +11,5 @@ Found by a tester, on real processes. It is in df1fb0e too.
 **Cost.** A second order, if the keepers change before the first is carried out.
 
 **Test.** `an_order_that_five_keepers_have_carried_out_is_not_one_for_three_of_them` in `log/tests/sim/keeping.rs`.
+
+**Mended at the root** by [charters](../charters.md): an order names runs, so it can be neither missed nor carried out twice.

@@ -31,3 +31,5 @@ So it traded one wrong writer for another, and added a halt. Sources never compa
 Letting the higher count of takeovers win is none: a standby that had been off for long could seize a stream that had been restarted from empty disks.
 
 **Open.** `rankcast takeover` puts it right. `a_takeover_outlasts_an_order_on_backups_from_before_it` is the expected failure.
+
+**Mended** by [charters](../charters.md): an order names the writer, and the expected failure is a plain test.

@@ -1,15 +1,18 @@
 //! Entries, and the checksummed frames that hold them. A writer frames an entry once, and keepers
 //! store and pass on those same bytes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use rankcast_topology::{Signed, Verified};
-use rankcast_wire::{Epoch, Flight, FlightHeader, Lineage, Seq, decode};
+use rankcast_wire::{Epoch, Flight, FlightHeader, History, Lineage, Seq, charter::Charter, decode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     epoch::Position,
-    ledger::{Ledger, Receipt, Step},
+    ledger::{Annex, Ledger, Receipt, Step},
     message::State,
+    store::FirstState,
 };
 
 /// A frame starts with its body's length and CRC-32, both little-endian.
@@ -62,8 +65,12 @@ pub fn open_frame<T: DeserializeOwned>(frame: &Bytes) -> Option<(T, Bytes)> {
 pub enum Record {
     /// An entry. A flight's batches follow it in the frame.
     Entry(Entry),
-    /// The log starts afresh after a peer's expired entries.
-    Reset(Ledger),
+    /// [`Self::Reset`] in a segment of format 1. The ledger's annex may follow.
+    FirstReset(Ledger),
+    /// [`Self::State`] in a segment of format 1.
+    FirstState(FirstState),
+    /// The log starts afresh after a peer's expired entries, under the charter that those left.
+    Reset(Option<Arc<Charter>>, Ledger, Annex),
     /// Ends a group of records that were synced together. Without it they do not count.
     State(State),
 }
@@ -83,10 +90,12 @@ pub struct Entry {
 /// What an entry says.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
-    /// An epoch begins, and numbers batches from here on.
+    /// An opening without a charter, as releases up to 0.4.0 wrote.
     Open(Seq),
     /// The next batches.
     Flight(Signed<FlightHeader>),
+    /// An epoch begins or the seats change, and the next batch has this number.
+    Charter(Seq, Arc<Charter>),
 }
 
 impl Entry {
@@ -104,7 +113,7 @@ impl Entry {
     /// Takes its lineage from the rest of its frame.
     pub fn attach(&mut self, rest: &[u8]) {
         let batches = match &self.body {
-            Body::Open(_) => Vec::new(),
+            Body::Open(_) | Body::Charter(..) => Vec::new(),
             Body::Flight(signed) => signed.peek().map(|header| header.batches).unwrap_or_default(),
         };
         let end = batches.iter().fold(0, |end: usize, batch| end.saturating_add(batch.len as usize));
@@ -116,10 +125,18 @@ impl Entry {
         Position { epoch: self.after, index: self.at.index.saturating_sub(1) }
     }
 
+    /// Its charter, if it is one.
+    pub fn charter(&self) -> Option<&Arc<Charter>> {
+        match &self.body {
+            Body::Charter(_, charter) => Some(charter),
+            _ => None,
+        }
+    }
+
     /// What it does to a ledger.
     pub fn step(&self) -> Option<Step> {
         let (next, receipts) = match &self.body {
-            Body::Open(next) => (*next, Box::default()),
+            Body::Open(next) | Body::Charter(next, _) => (*next, Box::default()),
             Body::Flight(signed) => {
                 let header = signed.peek().ok()?;
                 let next = header.first.checked_add(header.batches.len() as u64)?;
@@ -128,6 +145,17 @@ impl Entry {
         };
         Some(Step { epoch: self.at.epoch, next, receipts, history: self.lineage.after })
     }
+}
+
+/// What an entry's history differs by from that of the flights up to it, under this charter. A writer whose memory is put
+/// back may give one place to two charters, and the histories must tell those apart (rule 11). Seats without runs give 0,
+/// as logs from before charters need.
+pub fn salt(charter: &Charter) -> History {
+    let ids = charter
+        .lists()
+        .flat_map(|seats| seats.runs.values().map(|run| run.id.rotate_left(seats.need as u32)));
+    // The ids are random, so any mixing will do.
+    ids.fold(0, |salt, id| (salt ^ id).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(32))
 }
 
 /// Checks a stored flight's batches against its header.

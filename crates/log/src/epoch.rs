@@ -1,50 +1,27 @@
 //! Epochs, and places in the log.
 //!
-//! From its high bits down, an epoch counts the operators' restarts of the log, their takeovers, and
-//! a source's own starts. So no number of starts lets a source outbid the standby that replaced it.
+//! An epoch's high bits are its era, and the rest count claims.
 
 use rankcast_topology::NodeId;
-use rankcast_wire::Epoch;
+use rankcast_wire::{Epoch, charter::EPOCH_ERA_SHIFT};
 use serde::{Deserialize, Serialize};
-
-const ERA_SHIFT: u32 = 48;
-const TAKEOVER_SHIFT: u32 = 28;
 
 /// The era that an epoch belongs to.
 pub fn era(epoch: Epoch) -> u16 {
-    (epoch >> ERA_SHIFT) as u16
+    (epoch >> EPOCH_ERA_SHIFT) as u16
 }
 
-fn takeovers(epoch: Epoch) -> u64 {
-    (epoch % (1 << ERA_SHIFT)) >> TAKEOVER_SHIFT
+/// Above every epoch of earlier eras, and below every epoch of this one.
+pub fn era_floor(era: u16) -> Epoch {
+    u64::from(era) << EPOCH_ERA_SHIFT
 }
 
 /// The highest epoch that a keeper has heard of. It refuses lower ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fence {
     pub epoch: Epoch,
-    /// Whose epoch it is, and so which source is active.
+    /// Whose epoch it is.
     pub source: Option<NodeId>,
-}
-
-impl Fence {
-    /// The epoch to claim next in `in_era`, after one that was `claimed` before. Disks that were lost or put back may
-    /// have left the later of the two with fewer takeovers.
-    pub fn successor(self, claimed: Epoch, in_era: u16, takeover: bool) -> Epoch {
-        let floor =
-            u64::from(in_era) << ERA_SHIFT | takeovers(self.epoch).max(takeovers(claimed)) << TAKEOVER_SHIFT;
-        self.epoch.max(claimed).max(floor).saturating_add(if takeover { 1 << TAKEOVER_SHIFT } else { 1 })
-    }
-
-    /// Whether a claim may pass. A new era does not undo a takeover that its claimant missed.
-    pub fn yields_to(self, claim: Epoch) -> bool {
-        claim > self.epoch && takeovers(claim) >= takeovers(self.epoch)
-    }
-
-    /// Whether any source has claimed an epoch in this era.
-    pub fn reached(self, in_era: u16) -> bool {
-        self.epoch > u64::from(in_era) << ERA_SHIFT
-    }
 }
 
 /// Names an entry, and with it all before it. Of two logs, the one with the higher tip is better.

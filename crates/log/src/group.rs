@@ -6,15 +6,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_topology::{Format, Link, LinkId, Mesh, NodeId, PublicKey, Role, Stream, StreamId};
-use rankcast_wire::{Counter, Event, History, Identity, Outbox, Time, Topic, encode};
-use serde::Serialize;
-
-use crate::{
-    message::{Message, State, Trailer},
-    roster::Roster,
-    sighting::Sightings,
+use rankcast_topology::{Link, LinkId, Mesh, NodeId, PublicKey, Role, Stream, StreamId};
+use rankcast_wire::{
+    Counter, Event, Identity, Outbox, Time, Topic,
+    charter::{LogStatus, Roll, Vote},
+    encode,
 };
+
+use crate::{epoch::era, message::Message, sighting::Sightings};
 
 /// How often each member tells the others where it stands.
 pub const BEAT: Duration = Duration::from_millis(100);
@@ -48,22 +47,27 @@ fn tags(mesh: &Mesh, node: NodeId, key: PublicKey) -> impl Iterator<Item = u32> 
     own.map(move |end| crc32fast::hash(&encode(&(key, end.address))).max(1))
 }
 
+/// What the keepers that are heard add up to, for operators.
+pub fn status(heard: &BTreeMap<NodeId, Vote>) -> LogStatus {
+    LogStatus {
+        era: heard.values().map(|vote| era(vote.tip.0)).max().unwrap_or(0),
+        charter: Vote::best_charter(heard.values()).map(|charter| (**charter).clone()),
+        runs: heard.iter().map(|(&keeper, vote)| (keeper, vote.run.id)).collect(),
+    }
+}
+
 /// The members, and the links to them that work.
 pub struct Group {
     pub me: NodeId,
     pub id: StreamId,
     pub stream: Stream,
     pub mesh: Mesh,
-    /// This run has seen operators restart the log for these very keepers, and has missed no version since. Any other
-    /// order may have been carried out before a disk was put back, or by other keepers.
-    pub ordered: bool,
-    /// An order came across one skipped version, with the same keepers at both ends. Any majority that can have carried
-    /// it out holds one of them, so all together can tell.
-    pub ordered_for_all: bool,
+    /// The listed keepers, and then the spares. The log's charter says which of them vote.
+    pub members: Vec<NodeId>,
     pub sightings: Sightings,
     /// The key that this node uses. A version may list one that it lacks.
     key: PublicKey,
-    /// See [`State::owner`].
+    /// See [`crate::message::State::owner`].
     own_tag: u32,
     /// The [`tags`] that its disk may have had when it started. It may have stopped before it stored a new key's.
     first_tags: BTreeSet<u32>,
@@ -78,15 +82,13 @@ impl Group {
         let stream = mesh.streams.get(&id).expect("a lane's stream is in its topology").clone();
         let (me, key) = (identity.node, identity.key.public());
         let keys = identity.held_keys.iter().copied().chain([key]);
-        // Earlier releases stored none. Every keeper has run a later one before format 4, so such a disk is a backup.
-        let untagged = (mesh.format < Format::Four).then_some(0);
-        let first_tags = keys.flat_map(|key| tags(&mesh, me, key)).chain(untagged).collect();
+        // Releases before 0.4.0 stored none.
+        let first_tags = keys.flat_map(|key| tags(&mesh, me, key)).chain([0]).collect();
         let own_tag = tags(&mesh, me, key).next().unwrap_or(0);
         Self {
             me,
             id,
-            ordered: false,
-            ordered_for_all: false,
+            members: mesh.keepers_and_spares(id).collect(),
             stream,
             mesh,
             sightings: Sightings::default(),
@@ -100,20 +102,11 @@ impl Group {
 
     pub fn set_mesh(&mut self, mesh: Mesh) {
         if let Some(stream) = mesh.streams.get(&self.id) {
-            // A new key may be a new machine under an old name.
-            let keys = |mesh: &Mesh, stream: &Stream| {
-                BTreeMap::from_iter(
-                    stream.keepers.iter().map(|&id| (id, mesh.nodes.get(&id).map(|node| node.key))),
-                )
-            };
-            let same = keys(&self.mesh, &self.stream) == keys(&mesh, stream);
-            let (step, raised) = (mesh.version.abs_diff(self.mesh.version), stream.era > self.stream.era);
-            self.ordered = step <= 1 && (raised || (self.ordered && same));
-            self.ordered_for_all = same && ((step == 2 && raised) || (step <= 1 && self.ordered_for_all));
+            self.members = mesh.keepers_and_spares(self.id).collect();
             self.stream = stream.clone();
             self.mesh = mesh;
             self.set_key(self.key);
-            self.sightings.keep_only(&self.stream.keepers);
+            self.sightings.keep_only(&self.members);
         }
     }
 
@@ -129,9 +122,17 @@ impl Group {
         }
     }
 
-    pub fn roster(&self) -> Roster {
-        let keepers = self.stream.keepers.iter().copied().collect();
-        Roster { version: self.mesh.version, era: self.stream.era, keepers, ..Roster::default() }
+    /// What a claim or a poll may rest on, given the keepers that are heard now.
+    pub fn roll(&self, heard: &BTreeMap<NodeId, Vote>) -> Roll {
+        let charter = Vote::best_charter(heard.values());
+        let seated = charter.iter().flat_map(|charter| charter.lists()).flat_map(|seats| seats.runs.keys());
+        Roll {
+            dropped: seated.copied().filter(|keeper| !self.members.contains(keeper)).collect(),
+            era: self.stream.era,
+            founders: self.mesh.founding(self.id).map(|founding| founding.seats).unwrap_or_default(),
+            charter: charter.cloned(),
+            runs: heard.iter().map(|(&keeper, vote)| (keeper, vote.run)).collect(),
+        }
     }
 
     pub fn own_tag(&self) -> u32 {
@@ -143,23 +144,14 @@ impl Group {
         self.first_tags.contains(&tag) || tags(&self.mesh, self.me, self.key).any(|own| own == tag)
     }
 
-    /// How many keepers are a majority.
+    /// How many of the listed keepers are a majority. Votes go by the charter instead.
     pub fn quorum(&self) -> usize {
         self.stream.keepers.len() / 2 + 1
     }
 
-    /// The other keepers.
+    /// The other keepers and spares.
     pub fn peers(&self) -> impl Iterator<Item = NodeId> {
-        self.stream.keepers.iter().copied().filter(|&keeper| keeper != self.me)
-    }
-
-    /// Whether a keeper's topology has this one's era and keepers. Majorities of different sets of
-    /// keepers need not overlap, so only such states count.
-    pub fn agrees(&self, state: &State) -> bool {
-        let keepers = &self.stream.keepers;
-        state.era == self.stream.era
-            && state.incarnations.len() == keepers.len()
-            && keepers.iter().all(|keeper| state.incarnations.contains_key(keeper))
+        self.members.iter().copied().filter(|&keeper| keeper != self.me)
     }
 
     /// The bytes that the stream declares for a span of time.
@@ -179,21 +171,34 @@ impl Group {
     }
 
     /// A message's sender, the message, and the bytes after it.
-    pub fn receive(&self, link: LinkId, bytes: &Bytes, out: &mut Outbox) -> Option<(NodeId, Message, Bytes)> {
-        let parsed = self.mesh.neighbour(self.me, link).zip(Message::parse(bytes));
-        let is_source = parsed.as_ref().is_some_and(|(from, _)| self.stream.sources.contains(&from.node));
-        let entitled = parsed.filter(|(from, (message, _))| match message {
-            Message::Claim { .. }
+    pub fn receive(
+        &mut self,
+        link: LinkId,
+        bytes: &Bytes,
+        out: &mut Outbox,
+    ) -> Option<(NodeId, Message, Bytes)> {
+        let from = self.mesh.neighbour(self.me, link).map(|far| far.node);
+        let is_source = from.is_some_and(|from| self.stream.sources.contains(&from));
+        let is_member = from.is_some_and(|from| self.members.contains(&from));
+        let entitled = Message::parse(bytes).filter(|(message, _)| match message {
+            Message::Claim(_)
             | Message::Append
             | Message::Mark(..)
-            | Message::Account(_)
+            | Message::Sighted(_)
             | Message::Endorsed { .. } => is_source,
-            _ => self.stream.keepers.contains(&from.node) || (is_source && message.is_copying()),
+            _ => is_member || (is_source && message.is_copying()),
         });
-        if entitled.is_none() {
+        if let Some(from) = from.filter(|_| (is_source || is_member) && Message::is_outdated(bytes)) {
+            let detail = format!(
+                "{} runs release 0.4.0 or earlier, which cannot keep a log together with this one. Upgrade all of the \
+                 stream's sources and keepers",
+                self.mesh.node_name(from)
+            );
+            self.alarm("log_outdated", detail, out);
+        } else if entitled.is_none() {
             out.count(Counter::Malformed, 1);
         }
-        entitled.map(|(from, (message, rest))| (from.node, message, rest))
+        from.zip(entitled).map(|(from, (message, rest))| (from, message, rest))
     }
 
     /// A link to `node` that works.
@@ -210,30 +215,18 @@ impl Group {
         relays.map(|far| heard_at(far.link).unwrap_or(Time::NEVER)).max().unwrap_or_default()
     }
 
-    /// A trailer with what is known of some keepers' clocks.
-    pub fn trailer(&self, history: History, keepers: &[NodeId], now: Time) -> Trailer {
-        Trailer { history, sightings: self.sightings.tell(keepers, now), ..Trailer::default() }
-    }
-
-    /// Takes a trailer's sightings, and returns its history.
-    pub fn take_trailer(&mut self, trailer: Option<Trailer>, now: Time) -> History {
-        let Trailer { history, sightings, .. } = trailer.unwrap_or_default();
-        self.sightings.hear(sightings, &self.stream.keepers, now);
-        history
-    }
-
     /// Sends a message, if a link works.
-    pub fn send(&self, to: NodeId, message: &impl Serialize, out: &mut Outbox) {
+    pub fn send(&self, to: NodeId, message: &Message, out: &mut Outbox) {
         if let Some(link) = self.link_to(to) {
-            out.send(link, Topic::Log, message);
+            out.send_bytes(link, Topic::Log, message.to_vec().into());
         }
     }
 
     /// Sends a short message as a frame, which costs half as much and may be lost or overtaken.
     /// A copy goes in the same system call.
-    pub fn hurry(&self, to: NodeId, message: &impl Serialize, out: &mut Outbox) {
+    pub fn hurry(&self, to: NodeId, message: &Message, out: &mut Outbox) {
         if let Some(link) = self.link_to(to) {
-            out.frames(link, vec![encode(&(HURRIED, message)); 2]);
+            out.frames(link, vec![[&HURRIED[..], &message.to_vec()].concat().into(); 2]);
         }
     }
 

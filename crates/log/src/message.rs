@@ -1,105 +1,41 @@
 //! What a stream's sources and keepers say to each other.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use rankcast_topology::{NodeId, Signed};
-use rankcast_wire::{Epoch, FlightHeader, History, Seq, Time};
+use rankcast_topology::{Signed, Tagged};
+use rankcast_wire::{
+    Epoch, FlightHeader, History, Seq, Time,
+    charter::{Charter, Run, Vote},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     epoch::{Fence, Position},
-    ledger::{Ledger, Receipt},
-    roster::Roster,
+    ledger::{Annex, Ledger, Receipt},
     sighting::Sighting,
 };
 
-/// One run of a keeper. A later run has a higher one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Incarnation {
-    pub count: u64,
-    /// Tells apart two runs that an old disk gave the same count.
-    pub nonce: u64,
-}
+/// Every message starts with this. Those of releases up to 0.4.0 start with less, and they can read none of these.
+/// So keepers with charters never vote together with keepers without.
+const PROTOCOL: u8 = 64;
 
 /// Where a keeper stands. It tells others only of states that it has synced.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
-    /// The era in its topology.
-    pub era: u16,
-    /// For each keeper in its topology, itself included, the highest incarnation that it knows.
-    pub incarnations: BTreeMap<NodeId, Incarnation>,
+    pub run: Run,
+    /// A tag of the key and an address of the keeper that stored it, or 0 if an early release did.
+    pub owner: u32,
+    /// It is of the keeper's present run, whose disk takes writes. Only then is it a vote.
+    pub sound: bool,
     pub fence: Fence,
-    /// Its disk has held a merged log, and is not known to have lost any of it.
-    pub whole: bool,
-    /// This incarnation has merged.
-    pub counts: bool,
     pub tip: Position,
     pub commit: Position,
     /// The source has expired everything below this number.
     pub oldest: Seq,
-    /// The histories up to `tip` and `commit`. Each travels in a [`Trailer`] to those who need it.
-    #[serde(skip)]
+    /// The histories up to `tip` and `commit`.
     pub tip_history: History,
-    #[serde(skip)]
     pub commit_history: History,
-    /// The latest keepers among which any is known to have merged, or that an order gave the log to. It comes last in
-    /// gossip and on disk, where releases before 0.4.0 neither look nor write.
-    #[serde(skip)]
-    pub holders: Roster,
-    /// A tag of the key and an address of the keeper that stored it, or 0. It follows the holders on disk, and is not sent.
-    #[serde(skip)]
-    pub owner: u32,
-}
-
-/// What ends a claim, a mark, a report or gossip, where releases before 0.4.0 neither look nor write.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Trailer {
-    /// The history up to a report's tip, or up to what a mark or gossip says is committed.
-    pub history: History,
-    pub sightings: Vec<(NodeId, Sighting)>,
-    /// In a report or gossip, that the keeper's disk hangs or fails every read.
-    pub cannot_serve: bool,
-    /// In gossip to a keeper that has joined three, the first incarnation of it that the sender has known since.
-    pub first_known: Option<Incarnation>,
-    /// In gossip, the sender's peers among three that have not come to count among five through it.
-    pub unmoved: Vec<NodeId>,
-    /// In a report, that the keeper asks for an [`Account`].
-    pub doubts: bool,
-    /// In a report, that the promise for its fence waits for a lease, and so has not gone before it.
-    pub withholds: bool,
-    /// In gossip, that a keeper has lost a disk which it had in this era. It may have carried out the order for that.
-    pub saw_loss: bool,
-    /// In gossip, the number below which the keeper holds no batch.
-    pub floor: Seq,
-}
-
-/// What a source knows of the epochs that a keeper may have forgotten.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Account {
-    /// The keeper's incarnation.
-    pub to: Incarnation,
-    /// The last epoch that this run of the source has claimed.
-    pub claimed: Epoch,
-    /// The latest that it knows any run of any source to have claimed.
-    pub known: Epoch,
-    /// For how long it has run with no sign of having gone back in time.
-    pub remembered: Duration,
-    /// Present if it is the writer, and has been confirmed within that time.
-    pub writing: Option<Writing>,
-}
-
-/// Where a writer stands.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Writing {
-    pub tip: Position,
-    pub history: History,
-    /// The index up to which it has told keepers that the log is committed.
-    pub marked: u64,
-    /// How long ago a majority last confirmed it.
-    pub unconfirmed: Duration,
-    /// When it first heard of the keeper's incarnation, by the clock of its marks.
-    pub met: Time,
 }
 
 /// Orders a keeper's reports.
@@ -145,54 +81,103 @@ impl Bequest {
     }
 }
 
-/// A message. Some are followed by framed entries.
+/// A message. Some are followed by framed entries. Those that go with each flight or beat must suit narrow links,
+/// so they are positional, and grow by a [`rankcast_topology::Tail`]. Claims and promises are tagged.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// Source to keeper: asks for an epoch. `run` tells two copies of one source apart.
-    Claim { epoch: Epoch, run: u64 },
-    /// Keeper to source: grants it. A [`Bequest`], of epoch 0 if there is none, the ledger's annex and `fed` may follow.
-    Promise(Promise),
+    /// Source to keeper: asks for an epoch.
+    Claim(Tagged<Claim>),
+    /// Keeper to source: grants it.
+    Promise(Box<Promise>),
     /// Source to keeper: one entry follows.
     Append,
     /// Source to keeper: a commit mark, which is also its heartbeat.
     Mark(Mark, Bequest),
-    /// Keeper to source, after each sync and at each beat.
-    Report(Report),
-    /// Keeper to keeper, at each beat. A [`Bequest`] may follow, and only then a [`Trailer`] and the holders.
-    /// The default state says only that the sender runs, and has been unable to write since it started.
-    Gossip(State),
+    /// Keeper to source, after each sync or mark, and with news at each beat.
+    Report(Report, Option<News>),
+    /// Keeper to keeper, at each beat.
+    Gossip(Gossip),
     /// Keeper to keeper: asks for about this many bytes of what follows the part of the log that they share.
     /// If the answer's parts may come as frames, `label` is the epoch to label them with. Their indices count from 1.
     Fetch { shape: Shape, bytes: u64, label: Option<Epoch> },
     /// Answers a fetch: entries follow, maybe none, from a log with this tip.
     Entries { tip: Position, fence: Fence, commit: Position },
-    /// Answers a fetch from `asked` when they share nothing that is still held. The ledger's annex may follow.
-    Base { asked: Position, tip: Position, fence: Fence, oldest: Seq, base: Ledger },
+    /// Answers a fetch from `asked` when they share nothing that is still held. The ledger's annex follows.
+    Base {
+        asked: Position,
+        tip: Position,
+        fence: Fence,
+        oldest: Seq,
+        charter: Option<Arc<Charter>>,
+        base: Ledger,
+    },
     /// Like [`Message::Entries`], but more of the answer follows.
     Part { tip: Position, fence: Fence, commit: Position },
-    /// Source to keeper, only when asked, which releases before 0.4.0 never do.
-    Account(Account),
+    /// Source to keeper: why it no longer believes that run.
+    Sighted(Vec<Sighting>),
     /// Keeper to source: asks it to sign these committed flights' headers anew.
     Endorse { ticket: u64, headers: Vec<Signed<FlightHeader>> },
     /// Source to keeper: the first so many of them, under its own key.
     Endorsed { ticket: u64, headers: Vec<Signed<FlightHeader>> },
 }
 
+/// A source's request for an epoch.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Claim {
+    pub epoch: Epoch,
+    /// Tells two copies of one source apart.
+    pub claimant: u64,
+    /// The latest opening that it may take from another source (rule 10).
+    pub replaces: Epoch,
+    pub sightings: Vec<Sighting>,
+}
+
 /// A keeper's promise to refuse lower epochs, with the log that the claimant may continue.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Promise {
-    pub run: u64,
-    pub state: State,
-    pub ledger: Ledger,
+    pub terms: Tagged<Terms>,
     /// The latest batches, newest first.
     pub receipts: Vec<(Seq, Receipt)>,
-    /// A writer has sent it a flight since it started, so its disk has not been put back since that was made.
-    #[serde(skip)]
-    pub fed: bool,
+    pub ledger: Ledger,
+    pub annex: Annex,
+}
+
+/// The small part of a promise.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Terms {
+    /// The claim that it answers.
+    pub epoch: Epoch,
+    pub claimant: u64,
+    pub vote: Vote,
+    pub oldest: Seq,
+    pub bequest: Option<Bequest>,
+}
+
+/// What a keeper tells every member at each beat.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News {
+    /// Its log may be ahead of its disk here.
+    pub vote: Vote,
+    pub sightings: Vec<Sighting>,
+}
+
+/// What a keeper tells its peers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Gossip {
+    /// None if it has been unable to write since it started.
+    pub state: Option<State>,
+    pub news: News,
+    /// Its disk hangs or fails every read.
+    pub cannot_serve: bool,
+    /// It holds no batch below this number.
+    pub floor: Seq,
+    pub bequest: Option<Bequest>,
 }
 
 /// What a writer knows to be committed and expired.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Mark {
     pub epoch: Epoch,
     /// When it was sent, by the writer's clock.
@@ -200,6 +185,10 @@ pub struct Mark {
     /// The last entry that must have reached this keeper before this mark, so lacking it means a loss.
     pub sent: Position,
     pub commit: Option<Position>,
+    /// The history up to that.
+    pub history: History,
+    /// Of the keeper that it goes to.
+    pub sightings: Vec<Sighting>,
     pub oldest: Seq,
     /// The retention time has passed for all below this number.
     pub due: Seq,
@@ -213,9 +202,8 @@ pub struct Report {
     /// Whoever holds its fence has been silent for a while.
     pub quiet: bool,
     pub serial: Serial,
-    /// See [`Trailer::withholds`].
-    #[serde(skip)]
-    pub withholds: bool,
+    /// Its disk hangs or fails every read.
+    pub cannot_serve: bool,
 }
 
 /// Answers the latest mark that passed a keeper's fence.
@@ -237,19 +225,24 @@ pub struct Shape {
 }
 
 impl Message {
-    /// Whether it is a fetch or answers one. From topology format 4, a source passes those on between keepers.
+    /// Whether it is a fetch or answers one. A source passes those on between keepers.
     pub fn is_copying(&self) -> bool {
         matches!(self, Self::Fetch { .. } | Self::Part { .. } | Self::Entries { .. } | Self::Base { .. })
     }
 
     /// The message's bytes, which frames may be added to.
     pub fn to_vec(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("messages always encode")
+        postcard::to_extend(self, vec![PROTOCOL]).expect("messages always encode")
+    }
+
+    /// Whether these bytes are from a release before charters.
+    pub fn is_outdated(bytes: &[u8]) -> bool {
+        bytes.first().is_some_and(|&first| first < PROTOCOL)
     }
 
     /// A message and the bytes after it.
     pub fn parse(bytes: &Bytes) -> Option<(Self, Bytes)> {
-        let (message, rest) = rankcast_topology::take_decoded(bytes)?;
+        let (message, rest) = rankcast_topology::take_decoded(bytes.strip_prefix(&[PROTOCOL])?)?;
         Some((message, bytes.slice_ref(rest)))
     }
 }

@@ -1,27 +1,31 @@
 //! How a keeper learns that its machine has been put back to a snapshot of its memory. Nothing in the snapshot shows
-//! that, so the others tell it how far its clock had got.
+//! that, so the others tell it how far its clock had got (rule 2).
 
 use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::NodeId;
-use rankcast_wire::Time;
+use rankcast_wire::{Time, charter::Charter};
 use serde::{Deserialize, Serialize};
 
-use crate::{group::BEAT, message::Incarnation};
+use crate::group::BEAT;
 
 /// Two machines' clocks drift apart by at most one part in this many.
 const DRIFT: u32 = 1000;
 /// A keeper that runs looks at its clock at each beat, so it slept through a longer span than this.
-pub const SLEEP: Duration = BEAT.saturating_mul(2);
+const SLEEP: Duration = BEAT.saturating_mul(2);
+/// How many runs of one keeper are remembered. Those that matter are its latest, and at most two that have seats.
+const MAX_RUNS: usize = 8;
 
-/// What is known of one incarnation's clock.
+/// What is known of one run's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sighting {
-    pub of: Incarnation,
+    keeper: NodeId,
+    run: u64,
     /// The latest reading that it has sent.
     shown: Time,
     /// It shows this by now, or more, unless the keeper has gone back in time or its machine has stood still.
-    pub due: Time,
+    /// It is never, once the run is known to have ended or forgotten something.
+    due: Time,
     /// The last span in which the keeper does not remember running.
     slept: Option<(Time, Time)>,
 }
@@ -31,87 +35,103 @@ impl Sighting {
         Self { due: self.due + (span - span / DRIFT).saturating_sub(Duration::from_micros(1)), ..self }
     }
 
-    /// Whether a keeper whose clock shows `now` remembers every reading of it that others have had.
-    pub fn may_have_frozen(&self, now: Time) -> bool {
-        self.shown <= now && self.due != Time::NEVER
-    }
-
     /// Whether it has forgotten sending `other`'s reading. That shows a snapshot even if the clock was set right.
     fn forgets(&self, other: &Self) -> bool {
         self.slept.is_some_and(|(from, to)| from < other.shown && other.shown < to)
     }
 
     fn join(self, other: Self) -> Self {
-        if self.of != other.of {
-            return if self.of > other.of { self } else { other };
-        }
         let forgot = self.forgets(&other) || other.forgets(&self);
         let due = if forgot { Time::NEVER } else { self.due.max(other.due) };
         Self { due, ..if self.shown >= other.shown { self } else { other } }
     }
 }
 
-/// What a member knows of the keepers' clocks.
-#[derive(Default)]
-pub struct Sightings {
-    /// Each keeper's sighting, and when it was made.
-    known: BTreeMap<NodeId, (Sighting, Time)>,
-    /// When a keeper's clock last leapt ahead of this member's, as it does if this member has gone back in time.
-    leapt: Time,
-    /// When it first heard of each keeper's present incarnation.
-    met: BTreeMap<NodeId, Time>,
+/// A sighting, and when it was made.
+struct Dated {
+    sighting: Sighting,
+    at: Time,
+    /// The run has spoken to this member itself.
+    met: bool,
 }
 
+/// What a member knows of one keeper's runs.
+#[derive(Default)]
+struct Runs {
+    known: BTreeMap<u64, Dated>,
+    /// The one that spoke last.
+    speaking: u64,
+}
+
+/// What a member knows of the keepers' clocks.
+#[derive(Default)]
+pub struct Sightings(BTreeMap<NodeId, Runs>);
+
 impl Sightings {
-    /// Since when this member is known not to have gone back in time. Only an incarnation that it knew before can show that.
-    pub fn steady_since(&self) -> Time {
-        self.leapt.max(self.met.values().copied().min().unwrap_or_default())
+    fn of(&self, keeper: NodeId, run: u64, now: Time) -> Option<Sighting> {
+        let Dated { sighting, at, .. } = self.0.get(&keeper)?.known.get(&run)?;
+        Some(sighting.after(now.since(*at)))
     }
 
-    /// When it first heard of a keeper's incarnation, if that is the latest.
-    pub fn met(&self, keeper: NodeId, of: Incarnation) -> Option<Time> {
-        self.met
-            .get(&keeper)
-            .copied()
-            .filter(|_| self.known.get(&keeper).is_some_and(|(seen, _)| seen.of == of))
+    fn put(&mut self, sighting: Sighting, now: Time) {
+        let known = &mut self.0.entry(sighting.keeper).or_default().known;
+        let met = known.get(&sighting.run).is_some_and(|dated| dated.met);
+        known.insert(sighting.run, Dated { sighting, at: now, met });
+        let stalest = known.iter().filter(|&(&run, _)| run != sighting.run).min_by_key(|(_, dated)| dated.at);
+        if let Some((&run, _)) = stalest.filter(|_| known.len() > MAX_RUNS) {
+            known.remove(&run);
+        }
     }
 
-    pub fn of(&self, keeper: NodeId, now: Time) -> Option<Sighting> {
-        self.known.get(&keeper).map(|&(sighting, at)| sighting.after(now.since(at)))
+    /// Whether a run whose clock shows `now` may have forgotten something.
+    pub fn is_behind(&self, keeper: NodeId, run: u64, now: Time) -> bool {
+        self.of(keeper, run, now).is_some_and(|seen| seen.due > now)
     }
 
-    /// Forgets keepers that have left. One that joins again would be sent to a second incarnation, and not pass for new.
+    /// Notes that a run speaks. A new one ends those before it, which only a snapshot can bring back.
+    /// Returns whether this one is still to be believed.
+    pub fn meet(&mut self, keeper: NodeId, run: u64) -> bool {
+        let Some(Runs { known, speaking }) = self.0.get_mut(&keeper) else { return true };
+        *speaking = run;
+        if known.get(&run).is_some_and(|dated| !dated.met) {
+            for (&other, dated) in known.iter_mut() {
+                dated.sighting.due = if dated.met { Time::NEVER } else { dated.sighting.due };
+                dated.met |= other == run;
+            }
+        }
+        known.get(&run).is_none_or(|dated| dated.sighting.due != Time::NEVER)
+    }
+
+    /// Forgets keepers that have left.
     pub fn keep_only(&mut self, keepers: &[NodeId]) {
-        self.known.retain(|keeper, _| keepers.contains(keeper));
-        self.met.retain(|keeper, _| keepers.contains(keeper));
+        self.0.retain(|keeper, _| keepers.contains(keeper));
     }
 
-    /// Those of some keepers, to be told to another member.
-    pub fn tell(&self, keepers: &[NodeId], now: Time) -> Vec<(NodeId, Sighting)> {
-        keepers.iter().filter_map(|&keeper| Some((keeper, self.of(keeper, now)?))).collect()
+    /// Those of some keepers' speaking and seated runs, to be told to another member.
+    pub fn tell(&self, keepers: &[NodeId], charter: Option<&Charter>, now: Time) -> Vec<Sighting> {
+        let mut told = Vec::new();
+        for (&keeper, runs) in self.0.iter().filter(|(keeper, _)| keepers.contains(keeper)) {
+            let seats =
+                || charter.into_iter().flat_map(Charter::lists).filter_map(|seats| seats.runs.get(&keeper));
+            let matters = |&&run: &&u64| run == runs.speaking || seats().any(|seat| seat.id == run);
+            told.extend(runs.known.keys().filter(matters).filter_map(|&run| self.of(keeper, run, now)));
+        }
+        told
     }
 
     /// Takes what another member tells. Its time on the way only makes `due` earlier.
-    pub fn hear(&mut self, told: Vec<(NodeId, Sighting)>, keepers: &[NodeId], now: Time) {
-        for (keeper, theirs) in told.into_iter().filter(|(keeper, _)| keepers.contains(keeper)) {
-            let ours = self.of(keeper, now).unwrap_or(theirs);
-            if ours.of == theirs.of && theirs.due.since(ours.due) > SLEEP {
-                self.leapt = now;
-            }
-            if ours.of < theirs.of || !self.met.contains_key(&keeper) {
-                self.met.insert(keeper, now);
-            }
-            let joined = ours.join(theirs);
-            self.known.insert(keeper, (joined, now));
+    pub fn hear(&mut self, told: &[Sighting], keepers: &[NodeId], now: Time) {
+        for &theirs in told.iter().filter(|theirs| keepers.contains(&theirs.keeper)) {
+            self.put(self.of(theirs.keeper, theirs.run, now).map_or(theirs, |ours| ours.join(theirs)), now);
         }
     }
 
     /// Notes a keeper's own clock.
-    pub fn look(&mut self, me: NodeId, of: Incarnation, now: Time) {
-        let last = self.known.get(&me).map(|&(last, _)| last).filter(|last| last.of == of);
-        let slept = last.and_then(|last| {
+    pub fn look(&mut self, me: NodeId, run: u64, now: Time) {
+        let slept = self.of(me, run, now).and_then(|last| {
             Some((last.shown, now)).filter(|_| now.since(last.shown) > SLEEP).or(last.slept)
         });
-        self.known.insert(me, (Sighting { of, shown: now, due: now, slept }, now));
+        self.put(Sighting { keeper: me, run, shown: now, due: now, slept }, now);
+        self.0.entry(me).or_default().speaking = run;
     }
 }

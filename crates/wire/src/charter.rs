@@ -2,7 +2,10 @@
 //!
 //! The rules are numbered as in `docs/log.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rankcast_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -103,22 +106,32 @@ pub struct Roll {
     pub charter: Option<Arc<Charter>>,
     /// The run of each keeper that it had heard.
     pub runs: BTreeMap<NodeId, Run>,
+    /// That charter's keepers which its topology no longer has. Operators have given up their disks.
+    pub dropped: BTreeSet<NodeId>,
 }
 
 impl Roll {
     /// Whether the keepers for which `said` gives a run are a quorum of a charter.
     pub fn is_quorum(&self, charter: &Charter, said: impl Fn(NodeId) -> Option<Run>) -> bool {
-        charter.lists().all(|seats| {
-            let count = |test: fn(Run, Run) -> bool| {
-                seats.runs.iter().filter(|&(&node, &seat)| said(node).is_some_and(|run| test(seat, run))).count()
-            };
-            // Rule 3: a seated run has forgotten nothing.
-            count(|seat, run| run == seat) >= seats.need
-                // Rule 4: any other run may have an old disk, but all together still hold one that knows.
-                || (count(|seat, run| run.disk != seat.disk) < seats.need
-                    && seats.runs.keys().all(|node| self.runs.get(node).is_some_and(|&run| said(*node) == Some(run)))
-                    && self.charter.as_ref().is_some_and(|heard| heard.lists().any(|list| list == seats)))
-        })
+        // Rule 3: a seated run has forgotten nothing.
+        let are_seated = |seats: &Seats| {
+            seats.runs.iter().filter(|&(&node, &seat)| said(node) == Some(seat)).count() >= seats.need
+        };
+        charter.lists().all(|seats| are_seated(seats) || self.is_everyone(seats, &said))
+    }
+
+    /// Rule 4: any other run may have an old disk, but all the seats together still hold one that knows.
+    fn is_everyone(&self, seats: &Seats, said: impl Fn(NodeId) -> Option<Run>) -> bool {
+        let (mut answered, mut lost) = (0, 0);
+        for (&node, seat) in &seats.runs {
+            match said(node).filter(|run| self.runs.get(&node) == Some(run)) {
+                Some(run) => (answered, lost) = (answered + 1, lost + usize::from(run.disk != seat.disk)),
+                None if self.dropped.contains(&node) => lost += 1,
+                None => return false,
+            }
+        }
+        let is_known = self.charter.as_ref().is_some_and(|heard| heard.lists().any(|list| list == seats));
+        is_known && answered >= seats.need && lost < seats.need
     }
 
     /// What these votes allow, if they are a quorum of the best log's charter (rules 5 and 12) or may begin the era.
@@ -185,6 +198,17 @@ mod tests {
         let said = [RESTARTED; 3];
         assert!(!is_quorum(&heard(&[RESTARTED, RESTARTED, SEATED]), &charter(), &said));
         assert!(!is_quorum(&Roll { charter: None, ..heard(&said) }, &charter(), &said));
+    }
+
+    #[test]
+    fn a_seat_that_operators_have_dropped_counts_as_a_lost_disk_and_never_as_an_answer() {
+        let without =
+            |dropped: &[_], said: &[Run]| Roll { dropped: dropped.iter().copied().collect(), ..heard(said) };
+        let passes = |said: &[Run]| is_quorum(&without(&[NodeId(2)], said), &charter(), said);
+        assert!(passes(&[RESTARTED, RESTARTED]) && !passes(&[SEATED, EMPTIED]));
+        let two = Charter { seats: Seats::by_majority(runs(&[SEATED; 2])), ..charter() };
+        let roll = Roll { charter: Some(two.clone().into()), ..without(&[NodeId(1)], &[SEATED]) };
+        assert!(!is_quorum(&roll, &two, &[SEATED]));
     }
 
     #[test]

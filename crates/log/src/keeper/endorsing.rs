@@ -91,7 +91,7 @@ impl Replica {
         if !flights.is_empty() || stored.first().is_none_or(|(header, _)| verify(header).is_some()) {
             return Some(Served { ticket, flights });
         }
-        let Some(writer) = self.fence.source.filter(|&source| group.link_to(source).is_some()) else {
+        let Some(writer) = self.fencing.fence.source.filter(|&source| group.link_to(source).is_some()) else {
             alarm(NO_WRITER, group, out);
             return Some(Served { ticket, flights });
         };

@@ -136,10 +136,9 @@ impl Replica {
         tips.len() >= group.quorum() && is_held
     }
 
-    /// Whether it cannot write, and too few of its peers count to do without it.
+    /// Whether it cannot write, and its peers are no quorum without it.
     fn blocks_majority(&self, group: &Group, now: Time) -> bool {
-        let counting =
-            self.peers.values().filter(|peer| peer.state.counts && now.since(peer.heard) < SILENCE);
-        self.store.is_failing() && counting.count() < group.quorum()
+        let votes = || self.votes(group, now);
+        self.store.is_failing() && group.roll(&votes()).decide(&votes()).is_none()
     }
 }

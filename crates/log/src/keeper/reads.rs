@@ -155,7 +155,7 @@ impl Replica {
                 let flights =
                     sound.into_iter().filter_map(|Stored { entry, payloads, .. }| match entry.body {
                         Body::Flight(header) => Some((header, payloads)),
-                        Body::Open(_) => None,
+                        Body::Open(_) | Body::Charter(..) => None,
                     });
                 self.vouch(ticket, flights.collect(), group, out)
             }

@@ -1,11 +1,13 @@
 //! A keeper's log in memory: everything about each entry but its bytes.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use rankcast_wire::{Epoch, History, Seq, conflict};
+use rankcast_wire::{Epoch, History, Seq, charter::Charter, conflict};
 use serde::{Deserialize, Serialize};
 
+use super::charters::Charters;
 use crate::{
+    entry::salt,
     epoch::Position,
     ledger::{Ledger, Receipt, Step},
     message::Shape,
@@ -44,11 +46,18 @@ pub struct Index {
     voids: Vec<Range<Seq>>,
     /// The sum up to a later entry than the base, so that a promise need not add up the whole log.
     sum: Option<Ledger>,
+    pub(super) charters: Charters,
 }
 
 impl Index {
     pub fn new(base: Ledger) -> Self {
-        Self { voids: base.voids.clone(), base, slots: VecDeque::new(), sum: None }
+        Self {
+            voids: base.voids.clone(),
+            base,
+            slots: VecDeque::new(),
+            sum: None,
+            charters: Charters::default(),
+        }
     }
 
     pub fn base(&self) -> &Ledger {
@@ -58,6 +67,11 @@ impl Index {
     pub fn tip(&self) -> Position {
         let index = self.base.at.index + self.slots.len() as u64;
         Position { epoch: self.slots.back().map_or(self.base.at.epoch, |slot| slot.step.epoch), index }
+    }
+
+    /// The charter that applies at the last entry at or before `index`, or else at the base.
+    pub fn charter(&self, index: u64) -> Option<&Arc<Charter>> {
+        self.charters.at(index.max(self.base.at.index))
     }
 
     /// How many slots are at or before `index`.
@@ -90,6 +104,11 @@ impl Index {
     /// The history up to the last entry at or before `index`, or else up to the base.
     pub fn history(&self, index: u64) -> History {
         self.slots.range(..self.upto(index)).next_back().map_or(self.base.history, |slot| slot.step.history)
+    }
+
+    /// The same as subscribers know it, which leaves charters out.
+    pub fn flights_history(&self, index: u64) -> History {
+        self.history(index) ^ self.charter(index).map_or(0, |charter| salt(charter))
     }
 
     /// Whether it passes through `position`, and is not known to do so in another history.
@@ -158,7 +177,7 @@ impl Index {
 
     /// Puts an entry at `index`, which is at most one past the tip. A new copy of the entry that is
     /// there replaces that alone. Any other entry replaces everything from there on.
-    pub fn put(&mut self, index: u64, slot: Slot) {
+    pub fn put(&mut self, index: u64, slot: Slot, charter: Option<&Arc<Charter>>) {
         let before = self.upto(index - 1);
         match self.slots.get_mut(before) {
             Some(held) if held.step.epoch == slot.step.epoch => *held = slot,
@@ -166,6 +185,7 @@ impl Index {
                 self.cut(index - 1);
                 slot.step.note_void(self.at(index - 1).1, &mut self.voids);
                 self.slots.push_back(slot);
+                charter.into_iter().for_each(|charter| self.charters.push(index, charter));
             }
         }
     }
@@ -173,6 +193,7 @@ impl Index {
     /// Drops the entries after `index`.
     pub fn cut(&mut self, index: u64) {
         self.slots.truncate(self.upto(index));
+        self.charters.cut(self.tip().index);
         self.sum.take_if(|sum| sum.at.index > index);
         let next = self.at(index).1;
         self.voids.retain(|void| void.end <= next);
@@ -182,6 +203,7 @@ impl Index {
     pub fn expire(&mut self, index: u64) {
         let count = self.upto(index);
         self.slots.drain(..count).for_each(|slot| self.base.apply(&slot.step));
+        self.charters.expire(self.base.at.index);
         self.sum.take_if(|sum| sum.at.index < self.base.at.index);
     }
 }

@@ -1,6 +1,8 @@
 //! A keeper's log on disk. Records gather while one group is being synced, and go out as the next.
 
 mod archive;
+mod charters;
+mod first_format;
 mod index;
 mod load;
 mod reclaim;
@@ -9,16 +11,19 @@ mod seal;
 mod segment;
 mod tally;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use archive::Archive;
 pub use archive::Span;
 use bytes::Bytes;
+use charters::Charters;
+pub use first_format::FirstState;
 use index::Slot;
 pub use index::{Index, Place};
 pub use load::{Harm, Loaded, Loader, Progress};
 use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
+    charter::Charter,
     disk::{BLOCK_BYTES, Op},
 };
 use reindex::Reindex;
@@ -28,7 +33,7 @@ pub use segment::Label;
 pub use tally::Tally;
 
 use crate::{
-    entry::{Record, frame, frame_start},
+    entry::{Entry, Record, frame, frame_start},
     epoch::Position,
     ledger::{Ledger, Step},
     message::{Bequest, MAX_STAMPS, State},
@@ -269,13 +274,14 @@ impl Store {
     }
 
     /// Stores an entry that follows one in the log. See [`Index::put`].
-    pub fn put(&mut self, at: Position, step: Step, frame: Bytes) {
+    pub fn put(&mut self, entry: &Entry, step: Step, frame: Bytes) {
+        let at = entry.at;
         let Some(place) = self.push(frame) else { return };
         if !self.index.holds(at) {
             self.cut(at.index - 1);
         }
         self.listed = self.listed.min(at.index - 1);
-        self.index.put(at.index, Slot { step, place });
+        self.index.put(at.index, Slot { step, place }, entry.charter());
     }
 
     /// Drops the entries after `index`.
@@ -289,11 +295,12 @@ impl Store {
     }
 
     /// Drops every entry, and goes on from `base`.
-    pub fn reset(&mut self, base: Ledger) {
-        if self.push(frame(&(Record::Reset(base.clone()), base.annex()))).is_some() {
+    pub fn reset(&mut self, base: Ledger, charter: Option<Arc<Charter>>) {
+        if self.push(frame(&Record::Reset(charter.clone(), base.clone(), base.annex()))).is_some() {
             self.cut(0);
             self.index = Index::new(base);
             self.forget_archive();
+            self.index.charters = Charters::starting(charter);
         }
     }
 
@@ -364,6 +371,7 @@ impl Store {
             previous: self.active.as_ref().map_or(self.synced_end.0, |active| active.number),
             listed,
             slots: self.index.after(listed).map(|(_, slot)| slot.clone()).collect(),
+            charters: self.index.charters.clone(),
         });
         (self.listed, self.synced_listed) = (self.index.tip().index, self.synced_listed.min(self.listed));
         self.segments.insert(number, frame.len() as u64);
@@ -383,7 +391,7 @@ impl Store {
 
     fn write(&mut self, state: State, out: &mut Outbox) {
         let sealed_at = self.active.as_ref().map_or(0, |active| active.len);
-        self.end_group(state.clone());
+        self.end_group(state);
         let Some(&Active { number, len, needs, bequeathed, .. }) = self.active.as_ref() else { return };
         let file = self.label.file(number);
         out.disk(token::APPEND, Op::Append { file: file.clone(), parts: std::mem::take(&mut self.waiting) });
@@ -409,10 +417,7 @@ impl Store {
         let bequest = self.bequest.clone().filter(|_| due);
         active.bequeathed = bequest.as_ref().map(|left| (active.len, left.rank())).or(active.bequeathed);
         let start = active.len - self.waiting_bytes;
-        let (seal, holders) =
-            (Seal { bequest, start, ..active.sealer.seal(active.len) }, state.holders.clone());
-        let owner = state.owner;
-        let record = (Record::State(state), Some(seal), holders, owner);
+        let record = (Record::State(state), Some(Seal { bequest, start, ..active.sealer.seal(active.len) }));
         let end = active.len as usize + frame(&record).len();
         let padding = if active.whole_blocks { end.next_multiple_of(BLOCK_BYTES) - end } else { 0 };
         let padding = Bytes::from_static(&PADDING[..padding]);

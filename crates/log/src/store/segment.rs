@@ -6,14 +6,16 @@ use rankcast_topology::{DeploymentId, StreamId};
 use rankcast_wire::{History, decode};
 use serde::{Deserialize, Serialize};
 
-use super::index::Slot;
+use super::{charters::Charters, index::Slot};
 use crate::{
     entry::{FRAME_HEAD, Record, frame, open_frame},
     ledger::{Annex, Ledger},
 };
 
 /// The version of everything in a segment after its label.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// The format of releases up to 0.4.0. It has no charters, and is only read.
+const FIRST_FORMAT: u32 = 1;
 
 /// Says whose a segment is. Its own layout never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub struct Label {
 }
 
 /// The log as it was when a segment began.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Checkpoint {
     pub base: Ledger,
     /// The segment whose checkpoint lists the entries up to `listed`.
@@ -32,6 +34,8 @@ pub struct Checkpoint {
     pub listed: u64,
     /// The entries after `listed`.
     pub slots: Vec<Slot>,
+    /// Those of the whole log.
+    pub charters: Charters,
 }
 
 impl Label {
@@ -67,38 +71,51 @@ impl Label {
 
     /// Whether a segment that starts with these bytes has this label.
     pub fn starts(&self, bytes: &[u8]) -> bool {
-        bytes.get(FRAME_HEAD..).and_then(decode) == Some(*self)
+        bytes.get(FRAME_HEAD..).and_then(decode).is_some_and(|label| self.reads(label))
+    }
+
+    fn reads(&self, label: Self) -> bool {
+        label == *self || label == Self { format: FIRST_FORMAT, ..*self }
     }
 
     /// A segment's first frame.
     pub fn write(&self, checkpoint: &Checkpoint) -> Bytes {
-        let histories: Vec<_> = checkpoint.slots.iter().map(|slot| slot.step.history).collect();
-        frame(&(self, checkpoint, checkpoint.base.annex(), histories))
+        let Checkpoint { base, previous, listed, slots, charters } = checkpoint;
+        let histories: Vec<_> = slots.iter().map(|slot| slot.step.history).collect();
+        frame(&(self, charters, (base, previous, listed, slots), base.annex(), histories))
     }
 
     /// The checkpoint in a first frame, unless it is torn or damaged. A sound one that this keeper
     /// cannot use is an error, so that it is never overwritten.
     pub fn read(&self, frame: &Bytes) -> Result<Option<Checkpoint>, String> {
         let Some((label, rest)) = open_frame::<Self>(frame) else { return Ok(None) };
-        let is_foreign = label.format != FORMAT && label.deployment != self.deployment;
+        let is_known = matches!(label.format, FIRST_FORMAT | FORMAT);
+        let is_foreign = !is_known && label.deployment != self.deployment;
         if is_foreign && open_frame::<Record>(frame).is_some() {
             // It is no label. The file has lost its start, as when it is emptied under a running keeper.
             Ok(None)
-        } else if label.format != FORMAT {
+        } else if !is_known {
             Err(format!("it has format {}, and this build reads format {FORMAT}; upgrade", label.format))
-        } else if label != *self {
+        } else if !self.reads(label) {
             Err(format!("it is from another deployment or stream ({}); move it away", label.deployment))
         } else {
-            Ok(postcard::take_from_bytes::<Checkpoint>(&rest).ok().map(|(mut checkpoint, rest)| {
-                checkpoint.base.attach(decode(rest));
-                let histories = decode::<(Annex, Vec<History>)>(rest).unwrap_or_default().1;
-                checkpoint
-                    .slots
-                    .iter_mut()
-                    .zip(histories)
-                    .for_each(|(slot, history)| slot.step.history = history);
-                checkpoint
-            }))
+            Ok(Checkpoint::decode(label.format, &rest))
         }
+    }
+}
+
+impl Checkpoint {
+    fn decode(format: u32, bytes: &[u8]) -> Option<Self> {
+        let (charters, rest) = match format {
+            FIRST_FORMAT => (Charters::default(), bytes),
+            _ => postcard::take_from_bytes(bytes).ok()?,
+        };
+        let ((base, previous, listed, slots), rest) = postcard::take_from_bytes(rest).ok()?;
+        let mut checkpoint = Self { base, previous, listed, slots, charters };
+        checkpoint.base.attach(decode(rest));
+        // Releases before 0.4.0 stored no histories.
+        let histories = decode::<(Annex, Vec<History>)>(rest).unwrap_or_default().1;
+        checkpoint.slots.iter_mut().zip(histories).for_each(|(slot, history)| slot.step.history = history);
+        Some(checkpoint)
     }
 }

@@ -2,31 +2,31 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use rand::RngExt;
-use rankcast_topology::NodeId;
+use rankcast_topology::{NodeId, Stream, Tagged};
 use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
-    api::{Answer, Reply},
+    charter::{Charter, Mandate, Roll, Vote},
     era_of, era_start,
 };
 
 use super::{
-    Lead, Role, Writer, cold_start::ColdStart, intake::PATIENCE, pipeline::Pipeline, register::Register,
-    roll::counts,
+    Lead, Role, Writer, cold_start::ColdStart, held::Histories, intake::PATIENCE, pipeline::Pipeline,
+    register::Register, reports::Electorate, seating::Seating,
 };
 use crate::{
-    epoch::era,
+    entry::salt,
+    epoch::{Fence, era, era_floor},
     ledger::Step,
-    message::{Bequest, Message, Promise},
+    message::{self, Bequest, Message, Promise},
 };
 
 /// The first attempt at an epoch gets this long. Each failure doubles it, up to 16 times.
 const FIRST_ATTEMPT: Duration = Duration::from_millis(500);
-/// How long a takeover is tried for.
-const TAKEOVER_TIME: Duration = Duration::from_secs(10);
 
 pub const LOST: &str = "the keepers have lost batches that were sent. Put their disks back and restart \
                         this source, or else run `rankcast log restart`";
@@ -36,9 +36,9 @@ pub struct Claim {
     epoch: Epoch,
     /// When it stops doing without the keepers that were tried. Another may be heard and yet not hear.
     asks_all: Time,
+    /// What it had heard before the claim left (rule 4).
+    roll: Arc<Roll>,
     promises: BTreeMap<NodeId, Promise>,
-    /// The latest that any of them handed on.
-    bequest: Option<Bequest>,
 }
 
 /// What a source remembers from one claim to the next.
@@ -54,10 +54,10 @@ pub struct Candidacy {
     span: Duration,
     failures: u32,
     /// The keepers whose logs attempts have continued since the last opening. The others may be unable to copy those,
-    /// so they are asked last while a majority can do without them.
+    /// so they are asked last while a quorum can do without them.
     tried: BTreeSet<NodeId>,
     /// Whether this run has been the writer. If so, it leaves a live successor alone.
-    pub has_led: bool,
+    has_led: bool,
     witnessed: Witnessed,
     /// The furthest [`Writer::hearsay`] that has yet to be weighed.
     hearsay: (Epoch, Seq),
@@ -138,17 +138,20 @@ impl Writer {
         self.lacks_witnessed() && self.lead().is_some_and(unfenced)
     }
 
-    /// Whether a majority counts, and yet lacks what this epoch has committed.
-    fn has_outrun_keepers(&self, now: Time) -> bool {
-        self.lead().is_some_and(|lead| {
-            self.roll.present(&self.group, now, |report| lead.pipeline.has_left_behind(report))
-        })
+    /// Whether the keepers that it hears are no quorum for this epoch, and would be one for the next (rule 4).
+    fn needs_new_roll(&self, now: Time) -> bool {
+        let is_short = match &self.role {
+            Role::Waiting => false,
+            Role::Claiming(claim) => claim.roll.decide(&self.reports.votes(now, |_, _| true)).is_none(),
+            Role::Leading(lead) => !self.reports.is_quorum(&lead.pipeline.electorate, now, |_, _| true),
+        };
+        is_short && self.reports.present(now, |_, _| true)
     }
 
     /// Why it cannot write, if its topology has an earlier era than the log has reached.
     pub(super) fn outdated(&self) -> Option<String> {
         let (ours, reached) =
-            (self.group.stream.era, era(self.roll.highest.epoch).max(era_of(self.used().1)));
+            (self.group.stream.era, era(self.reports.highest.epoch).max(era_of(self.used().1)));
         (ours < reached).then(|| {
             format!(
                 "the log has reached era {reached}, and this source's topology gives it era {ours}. If no node \
@@ -169,29 +172,56 @@ impl Writer {
         self.group.alarm("log_diverged", LOST, out);
     }
 
-    /// The source that the keepers take to be active.
+    /// The source that is to write (rule 10).
     pub(super) fn active(&self) -> Option<NodeId> {
-        self.roll.highest.source.or(self.group.stream.sources.first().copied())
+        let Stream { sources, era: ours, .. } = &self.group.stream;
+        match self.reports.best {
+            Some((epoch, writer)) if era(epoch) >= *ours => Some(writer),
+            earlier => {
+                let ordered = self.group.mesh.order(self.group.id).and_then(|order| order.writer);
+                let chosen = ordered.into_iter().chain(earlier.map(|(_, writer)| writer));
+                chosen.chain(sources.iter().copied()).find(|source| sources.contains(source))
+            }
+        }
+    }
+
+    /// Who holds a later fence of this era than it has claimed, unless that may be an earlier run of this source.
+    pub(super) fn rival(&self) -> Option<NodeId> {
+        let Fence { epoch, source } = self.reports.highest;
+        let outbid = epoch > self.candidacy.claimed.max(era_floor(self.group.stream.era));
+        source.filter(|&source| outbid && (source != self.group.me || self.candidacy.has_led))
+    }
+
+    /// The latest opening that a claim may replace, if this source should write.
+    fn mandate(&self) -> Option<Epoch> {
+        let own = self.reports.opening.filter(|_| self.active() == Some(self.group.me));
+        Some(self.takeovers.replaces().or(own)?.max(era_floor(self.group.stream.era)))
     }
 
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
     pub(super) fn contend(&mut self, out: &mut Outbox) {
+        self.aim_takeovers(out.now);
         self.candidacy.waits_until = self.awaits_witnesses(out.now);
         self.weigh_hearsay(out.now);
-        if self.epoch().is_none() && !self.roll.present_without(&self.candidacy.tried, &self.group, out.now) {
+        let tried = &self.candidacy.tried;
+        if !tried.is_empty() && !self.reports.present(out.now, |keeper, _| !tried.contains(&keeper)) {
             self.candidacy.tried.clear();
         }
         let Candidacy { claimed, until, span, .. } = self.candidacy;
         if !matches!(self.role, Role::Waiting) {
             if era(claimed) != self.group.stream.era {
                 self.resign("operators have restarted the log", out);
-            } else if self.roll.highest.epoch > claimed {
+            } else if self.reports.highest.epoch > claimed {
                 self.step_down("another writer has taken the stream", out);
             } else if self.is_forgetful() {
                 self.lose_log(out);
-            } else if self.has_outrun_keepers(out.now) {
-                // Their promises will show whether they have lost those.
-                self.resign("most keepers lack batches that were committed", out);
+            } else if self.needs_new_roll(out.now) {
+                self.resign("keepers have restarted", out);
+            } else if self.lead().is_none()
+                && self.mandate().is_none()
+                && self.reports.present(out.now, |_, _| true)
+            {
+                self.role = Role::Waiting;
             } else if !self.is_answered(out.now) {
                 // Keepers' reports wait behind their promises. Another claim would only add to that queue.
                 self.candidacy.until = out.now + span;
@@ -201,100 +231,105 @@ impl Writer {
             }
         }
         if matches!(self.role, Role::Waiting) && self.should_claim(out.now) {
-            let takeover = self.active() != Some(self.group.me);
-            let epoch = self.roll.highest.successor(claimed, self.group.stream.era, takeover);
+            let epoch = self
+                .reports
+                .highest
+                .epoch
+                .max(claimed)
+                .max(era_floor(self.group.stream.era))
+                .saturating_add(1);
             // Random lengths keep two claimants from spoiling each other's attempts for ever.
             let span = FIRST_ATTEMPT * (1 << self.candidacy.failures.min(4));
             self.candidacy.span = span.mul_f64(self.rng.random_range(1.0..1.5));
             self.candidacy.until = out.now + self.candidacy.span;
             self.candidacy.claimed = epoch;
             let asks_all = self.candidacy.until;
-            self.role = Role::Claiming(Claim { epoch, asks_all, promises: BTreeMap::new(), bequest: None });
+            self.role =
+                Role::Claiming(Claim { epoch, asks_all, roll: self.roll(), promises: BTreeMap::new() });
             self.send_claim(out);
         }
     }
 
-    /// Whether a majority's reports show that they have answered the claim, or answer recent marks once the opening has been sent.
+    /// Whether a quorum's reports show that they have answered the claim, or answer recent marks once the opening has been sent.
     fn is_answered(&self, now: Time) -> bool {
         match self.lead() {
             Some(lead) => lead.pipeline.confirmed.is_some_and(|at| now.since(at) < PATIENCE),
-            None => self.roll.present(&self.group, now, |report| {
-                !report.withholds && !report.state.fence.yields_to(self.candidacy.claimed)
-            }),
+            None => self.reports.present(now, |_, report| report.state.fence.epoch >= self.candidacy.claimed),
         }
     }
 
     fn should_claim(&self, now: Time) -> bool {
-        let Candidacy { claimed, until, has_led, .. } = self.candidacy;
-        let ordered = !self.takeovers.is_empty();
-        let outbid = self.roll.highest.epoch > claimed;
-        let defers = outbid && has_led && !ordered;
-        (ordered || self.active() == Some(self.group.me))
+        let outbid = self.reports.highest.epoch > self.candidacy.claimed;
+        // It outbids a rival only once that has fallen silent, with no opening that names it.
+        let defers = self.rival().is_some() && self.takeovers.is_empty();
+        self.mandate().is_some()
             && !self.has_lost_log()
-            && (now >= until || !outbid)
+            && (now >= self.candidacy.until || !outbid)
             && !self.high_water.is_awaited(now)
             && self.candidacy.waits_until.is_none()
             && self.outdated().is_none()
-            && self.roll.present(&self.group, now, |report| report.quiet || !defers)
+            && self.reports.present(now, |_, report| report.quiet || !defers)
     }
 
     pub(super) fn step_down(&mut self, reason: &str, out: &mut Outbox) {
         if self.epoch().is_some() {
-            let active = self.active().map(|node| self.group.mesh.node_name(node)).unwrap_or_default();
+            let active =
+                self.reports.highest.source.map(|node| self.group.mesh.node_name(node)).unwrap_or_default();
             self.group.alarm("fenced", format!("{reason}. The active source is {active}"), out);
         }
         self.resign(reason, out);
     }
 
-    fn resign(&mut self, reason: &str, out: &mut Outbox) {
+    pub(super) fn resign(&mut self, reason: &str, out: &mut Outbox) {
         self.role = Role::Waiting;
         self.intake.abandon(Duration::ZERO, reason, out);
     }
 
     pub(super) fn send_claim(&self, out: &mut Outbox) {
-        if let Role::Claiming(Claim { epoch, asks_all, promises, .. }) = &self.role {
-            let is_asked = |keeper: &&NodeId| out.now >= *asks_all || !self.candidacy.tried.contains(keeper);
-            let asked: Vec<_> = self.group.stream.keepers.iter().filter(is_asked).collect();
-            let silent = asked.into_iter().filter(|keeper| !promises.contains_key(keeper));
-            silent.for_each(|&keeper| {
-                let trailer = self.group.trailer(0, &[keeper], out.now);
-                self.group.send(keeper, &(Message::Claim { epoch: *epoch, run: self.run }, trailer), out)
-            });
+        let (Role::Claiming(claim), Some(replaces)) = (&self.role, self.mandate()) else { return };
+        let is_asked = |keeper: &&NodeId| out.now >= claim.asks_all || !self.candidacy.tried.contains(keeper);
+        let asked: Vec<_> = self.group.members.iter().filter(is_asked).collect();
+        for &keeper in asked.into_iter().filter(|keeper| !claim.promises.contains_key(keeper)) {
+            let sightings = self.group.sightings.tell(&[keeper], claim.roll.charter.as_deref(), out.now);
+            let claim = message::Claim { epoch: claim.epoch, claimant: self.run, replaces, sightings };
+            self.group.send(keeper, &Message::Claim(Tagged(claim)), out)
         }
     }
 
-    /// Takes a promise. With a majority of them, opens the epoch on the best log among them.
-    pub(super) fn promised(
-        &mut self,
-        keeper: NodeId,
-        promise: Promise,
-        left: Option<Bequest>,
-        out: &mut Outbox,
-    ) {
-        let Role::Claiming(Claim { epoch, promises, bequest, .. }) = &mut self.role else { return };
-        if promise.run == self.run && promise.state.fence.epoch == *epoch {
+    /// Takes a promise. With a quorum of them, opens the epoch on the best log among them (rule 5).
+    pub(super) fn promised(&mut self, keeper: NodeId, promise: Promise, out: &mut Outbox) {
+        let Role::Claiming(Claim { epoch, roll, promises, .. }) = &mut self.role else { return };
+        if (promise.terms.epoch, promise.terms.claimant) == (*epoch, self.run) {
             promises.insert(keeper, promise);
-            *bequest = bequest.take().into_iter().chain(left).max_by_key(Bequest::rank);
         }
-        let states: Vec<_> = promises.values().map(|promise| promise.state.clone()).collect();
-        promises.retain(|&keeper, promise| counts(keeper, &promise.state, &states, &self.group));
-        // After an order, a majority may lack what another keeper has. It copies that, and is asked again.
-        let committed = self.roll.committed(out.now);
-        if promises.len() < self.group.quorum()
-            || promises.values().all(|promise| promise.ledger.at < committed)
-        {
-            return;
-        }
+        let vote = |(&keeper, promise): (&NodeId, &Promise)| (keeper, promise.terms.vote.clone());
+        let votes: BTreeMap<_, Vote> = promises.iter().map(vote).collect();
+        // An order may leave out a keeper that runs and has more. Its promise is waited for, or the others copy from it.
+        let committed = self.reports.committed(out.now);
+        let is_whole = promises.values().any(|promise| promise.ledger.at >= committed);
+        let (charter, may_be_put_back) = match roll.decide(&votes).filter(|_| is_whole) {
+            Some(Mandate::Continue(charter)) => {
+                let is_seated =
+                    Roll::default().is_quorum(&charter, |keeper| votes.get(&keeper).map(|vote| vote.run));
+                (Charter { writer: self.group.me, ..(*charter).clone() }, !is_seated)
+            }
+            Some(Mandate::Found(seats)) => (Charter { writer: self.group.me, seats, leaving: None }, true),
+            None => return,
+        };
+        let electorate = Electorate { charter: charter.into(), roll: roll.clone() };
+        let left = promises.values_mut().filter_map(|promise| promise.terms.bequest.take());
+        let mut bequest = left.max_by_key(Bequest::rank);
         if bequest.as_ref().is_some_and(|left| left.epoch > self.candidacy.opened) {
             self.expiry.forget_mark();
         }
-        promises.values().for_each(|promise| self.expiry.inherit(promise.state.oldest));
+        promises.values().for_each(|promise| self.expiry.inherit(promise.terms.oldest));
         self.expiry.inherit(era_start(self.group.mesh.first_era(self.group.id)));
-        let may_be_put_back = !promises.values().all(|promise| promise.fed);
         let best = std::mem::take(promises).into_iter().max_by_key(|(_, promise)| promise.ledger.at);
-        let Some((holder, Promise { mut ledger, receipts, .. })) = best else { return };
+        let Some((holder, Promise { terms, mut ledger, annex, receipts })) = best else { return };
+        ledger.attach(Some(annex));
         self.candidacy.tried.insert(holder);
         let (epoch, adopted, history) = (*epoch, ledger.at, ledger.history);
+        let flights = history ^ terms.vote.charter.as_deref().map_or(0, salt);
         let next = ledger.next.max(era_start(era(epoch)));
         if next < self.acknowledged {
             return self.lose_log(out);
@@ -312,9 +347,18 @@ impl Writer {
         self.candidacy.until = out.now + self.candidacy.span;
         ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
         let is_restarted = era(epoch) > 0 || self.group.mesh.deleted_streams().any(|id| id < self.group.id);
-        let (pipeline, register) =
-            (Pipeline::open(epoch, adopted, history, next), Register::new(ledger, receipts, is_restarted));
-        self.role = Role::Leading(Box::new(Lead { pipeline, register, boarding: None, may_be_put_back }));
+        let (pipeline, register) = (
+            Pipeline::open(epoch, adopted, Histories { entries: history, flights }, next, electorate),
+            Register::new(ledger, receipts, is_restarted),
+        );
+        self.role = Role::Leading(Box::new(Lead {
+            pipeline,
+            seating: Seating::default(),
+            register,
+            boarding: None,
+            may_be_put_back,
+        }));
+        self.reseat(out.now);
         // A keeper is counted for the opening only once it has echoed a mark.
         self.confirm(out);
     }
@@ -329,23 +373,5 @@ impl Writer {
         candidacy.opened = candidacy.claimed;
         candidacy.tried.clear();
         (candidacy.has_led, candidacy.failures, candidacy.until) = (true, 0, Time(0));
-    }
-
-    /// Answers the takeovers that have succeeded or run out of time.
-    pub(super) fn answer_takeovers(&mut self, out: &mut Outbox) {
-        for (ticket, asked) in std::mem::take(&mut self.takeovers) {
-            let answer = match self.epoch().filter(|_| self.confirmed_at() >= Some(asked)) {
-                Some(epoch) => Answer::TookOver(epoch),
-                None if out.now.since(asked) >= TAKEOVER_TIME => {
-                    let why = self.roll.explain(&self.group, out.now);
-                    Answer::Failed(format!("the takeover has not finished, and still may: {why}"))
-                }
-                None => {
-                    self.takeovers.push((ticket, asked));
-                    continue;
-                }
-            };
-            out.reply(Reply { ticket, answer });
-        }
     }
 }

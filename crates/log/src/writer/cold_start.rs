@@ -41,10 +41,10 @@ impl Writer {
     /// Until when a first claim waits for the mesh's word, if it does: while most keepers have heard no writer since they
     /// started. If they have a log of which the mesh shows nothing, that has restarted too, and a witness may be late.
     pub(super) fn awaits_witnesses(&self, now: Time) -> Option<Time> {
-        let is_cold = || self.roll.present(&self.group, now, |report| report.echo.is_none());
+        let is_cold = || self.reports.present(now, |_, report| report.echo.is_none());
         let latest = self.started.filter(|_| self.candidacy.claimed == 0 && is_cold())? + WITNESS_TIME;
         let ColdStart { further, mesh_is_silent } = self.candidacy.cold_start;
-        let is_unwitnessed = mesh_is_silent && self.roll.committed(now).index > 0;
+        let is_unwitnessed = mesh_is_silent && self.reports.committed(now).index > 0;
         let heard_at =
             if is_unwitnessed { latest } else { self.group.relays_heard_at().min(latest) + further };
         Some(heard_at.min(latest)).filter(|&until| now < until)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_topology::NodeId;
 use rankcast_wire::{Outbox, Topic};
 
-use super::roll::Roll;
+use super::reports::Reports;
 use crate::{group::Group, message::Message};
 
 /// For each keeper, the last whose fetch it was sent. An answer that goes astray is harmless, and is asked for again.
@@ -20,13 +20,13 @@ impl Detours {
         from: NodeId,
         message: &Message,
         bytes: Bytes,
-        roll: &Roll,
+        reports: &Reports,
         group: &Group,
         out: &mut Outbox,
     ) {
         let to = match message {
             Message::Fetch { .. } => {
-                roll.best_but(from, out.now).inspect(|&best| _ = self.0.insert(best, from))
+                reports.best_but(from, out.now).inspect(|&best| _ = self.0.insert(best, from))
             }
             _ => self.0.get(&from).copied(),
         };

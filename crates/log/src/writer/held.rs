@@ -11,6 +11,15 @@ use crate::{
     pieces,
 };
 
+/// The history up to an entry.
+#[derive(Clone, Copy, Default)]
+pub struct Histories {
+    /// As keepers know it. See [`crate::entry::salt`].
+    pub entries: History,
+    /// As subscribers know it.
+    pub flights: History,
+}
+
 pub struct Held {
     at: Position,
     /// Its frame, end to end. The batches are not copied.
@@ -21,19 +30,19 @@ pub struct Held {
     pub start: u64,
     /// The number after its last batch.
     pub next: Seq,
-    pub history: History,
+    pub histories: Histories,
     /// Taken when it commits.
     flight: Option<Flight>,
     pub committed: Option<Time>,
 }
 
 impl Held {
-    pub fn new(entry: Entry, flight: Option<Flight>, start: u64, next: Seq) -> Self {
-        let (at, history) = (entry.at, entry.lineage.after);
+    pub fn new(entry: Entry, flight: Option<Flight>, start: u64, next: Seq, histories: Histories) -> Self {
+        let at = entry.at;
         let mut parts =
             [flight.as_ref().map_or(&[][..], Flight::payloads), &[encode(&entry.lineage)]].concat();
         parts.insert(0, frame_start(&Record::Entry(entry), &parts));
-        Self { at, parts, message: None, pieces: None, start, next, history, flight, committed: None }
+        Self { at, parts, message: None, pieces: None, start, next, histories, flight, committed: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -60,11 +69,8 @@ impl Held {
     /// Its frames, cut once for all keepers.
     pub fn pieces(&mut self, group: &Group) -> Vec<Bytes> {
         let cut = || {
-            let links = group
-                .stream
-                .keepers
-                .iter()
-                .filter_map(|&keeper| group.mesh.links.get(&group.link_to(keeper)?));
+            let links =
+                group.members.iter().filter_map(|&keeper| group.mesh.links.get(&group.link_to(keeper)?));
             pieces::cut(self.at, &self.parts, links)
         };
         self.pieces.get_or_insert_with(cut).clone()

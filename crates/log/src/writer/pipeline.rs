@@ -3,15 +3,22 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use rankcast_topology::NodeId;
-use rankcast_wire::{Counter, Epoch, Flight, History, Lineage, Outbox, Seq, Time, Topic, conflict, earliest};
+use rankcast_wire::{
+    Counter, Epoch, Flight, History, Lineage, Outbox, Seq, Time, Topic, charter::Charter, conflict, earliest,
+};
 
-use super::{follower::Follower, held::Held, roll::Roll};
+use super::{
+    follower::Follower,
+    held::{Held, Histories},
+    reports::{Electorate, Reports},
+};
 use crate::{
-    entry::{Body, Entry},
+    entry::{Body, Entry, salt},
     epoch::Position,
     group::Group,
     message::{Bequest, Echo, Mark, Message, Report},
@@ -35,21 +42,28 @@ pub struct Pipeline {
     pub adopted: Position,
     /// The number of this epoch's first batch.
     pub first: Seq,
+    pub electorate: Electorate,
+    /// The index of the entry that holds its charter.
+    chartered: u64,
+    /// The keepers that it is sent to.
+    pub audience: Vec<NodeId>,
     held: VecDeque<Held>,
     /// The index of the last entry that is no longer held, and the history up to it.
     dropped: u64,
-    dropped_history: History,
+    dropped_history: Histories,
+    /// The number after its last batch.
+    numbered: Seq,
     bytes: u64,
     followers: BTreeMap<NodeId, Follower>,
     /// When the last marks must have been answered, if any went as frames.
     marks_due: Option<Time>,
-    /// A majority has synced the entries up to here.
-    pub stored: u64,
-    /// A majority has synced a mark that says so up to here.
-    committed: u64,
+    /// A quorum has synced the entries up to here.
+    stored: u64,
+    /// A quorum has synced a mark that says so up to here.
+    pub committed: u64,
     /// The number after the last committed batch, once the epoch's opening is committed.
     pub next: Option<Seq>,
-    /// When the latest mark that a majority has echoed was sent.
+    /// When the latest mark that a quorum has echoed was sent.
     pub confirmed: Option<Time>,
     /// When it last committed an entry, or had none to commit.
     pub progressed: Time,
@@ -71,12 +85,23 @@ fn full_link(keeper: NodeId, unsynced: u64, group: &Group) -> Option<u64> {
 
 impl Pipeline {
     /// Opens an epoch after `adopted`, numbering from `next`.
-    pub fn open(epoch: Epoch, adopted: Position, history: History, next: Seq) -> Self {
+    pub fn open(
+        epoch: Epoch,
+        adopted: Position,
+        history: Histories,
+        next: Seq,
+        electorate: Electorate,
+    ) -> Self {
+        let charter = electorate.charter.clone();
         let mut pipeline = Self {
             epoch,
             adopted,
             first: next,
+            electorate,
+            chartered: 0,
+            audience: Vec::new(),
             held: VecDeque::new(),
+            numbered: next,
             dropped: adopted.index,
             dropped_history: history,
             bytes: 0,
@@ -88,17 +113,42 @@ impl Pipeline {
             confirmed: None,
             progressed: Time(0),
         };
-        pipeline.push(Body::Open(next), Lineage { before: history, after: history }, next, None);
+        pipeline.enact(charter);
         pipeline
+    }
+
+    /// Adds a charter, which applies at once (rule 1).
+    pub fn enact(&mut self, charter: Arc<Charter>) {
+        (self.electorate.charter, self.chartered) = (charter.clone(), self.tip() + 1);
+        self.push(Body::Charter(self.numbered, charter), self.history(), self.numbered, None);
+    }
+
+    /// Whether its latest charter, and so its opening, is committed.
+    pub fn is_settled(&self) -> bool {
+        self.committed >= self.chartered
+    }
+
+    pub fn check_invariants(&self) {
+        let (dropped, committed, stored, tip) = (self.dropped, self.committed, self.stored, self.tip());
+        assert!(
+            [self.adopted.index, dropped, committed, stored, tip].is_sorted(),
+            "{dropped}, {committed}, {stored}, {tip}"
+        );
+        assert_eq!(
+            self.next.is_some(),
+            committed > self.adopted.index,
+            "only a committed opening makes a writer"
+        );
+        for seats in self.electorate.charter.lists() {
+            assert!(
+                (seats.need..2 * seats.need).contains(&seats.runs.len()),
+                "quorums of {seats:?} need not meet"
+            );
+        }
     }
 
     fn tip(&self) -> u64 {
         self.dropped + self.held.len() as u64
-    }
-
-    /// Its last entry.
-    pub fn end(&self) -> Position {
-        self.position(self.tip())
     }
 
     fn position(&self, index: u64) -> Position {
@@ -106,15 +156,15 @@ impl Pipeline {
     }
 
     /// The history up to an entry that is held or was just dropped.
-    fn history_at(&self, index: u64) -> Option<History> {
+    fn history_at(&self, index: u64) -> Option<Histories> {
         match index.checked_sub(self.dropped)? {
             0 => Some(self.dropped_history),
-            held => Some(self.held.get(held as usize - 1)?.history),
+            held => Some(self.held.get(held as usize - 1)?.histories),
         }
     }
 
     pub fn committed_history(&self) -> Option<History> {
-        self.history_at(self.committed)
+        Some(self.history_at(self.committed)?.flights)
     }
 
     /// The number after the last batch that a mark may have covered, and its history, once the epoch's opening is committed.
@@ -122,12 +172,16 @@ impl Pipeline {
         let last = self.stored.checked_sub(self.dropped + 1).and_then(|at| self.held.get(at as usize));
         self.next
             .map(|next| last.map_or(next, |held| held.next.max(next)))
-            .zip(self.history_at(self.stored.max(self.committed)))
+            .zip(self.history_at(self.stored.max(self.committed)).map(|it| it.flights))
     }
 
     /// The history that the next flight follows.
     pub fn history(&self) -> History {
-        self.held.back().map_or(self.dropped_history, |held| held.history)
+        self.last_histories().flights
+    }
+
+    fn last_histories(&self) -> Histories {
+        self.held.back().map_or(self.dropped_history, |held| held.histories)
     }
 
     /// The index of a keeper's position, as far as it is in this epoch.
@@ -136,8 +190,8 @@ impl Pipeline {
     }
 
     /// How far a keeper has synced.
-    fn synced(&self, keeper: NodeId, roll: &Roll) -> u64 {
-        self.reach(roll.report(keeper).map(|report| report.state.tip).unwrap_or_default())
+    fn synced(&self, keeper: NodeId, reports: &Reports) -> u64 {
+        self.reach(reports.report(keeper).map(|report| report.state.tip).unwrap_or_default())
     }
 
     /// The bytes of this epoch's entries up to one that is held or was just dropped.
@@ -156,38 +210,41 @@ impl Pipeline {
             && self.tip() - self.committed < MAX_UNCOMMITTED
     }
 
-    /// If what is unsynced, with `boarding` bytes more, fills a capped link in every majority that counts: the bytes a second
-    /// that the best majority can take.
-    pub fn full_links(&self, boarding: u64, roll: &Roll, group: &Group, now: Time) -> Option<u64> {
+    /// If what is unsynced, with `boarding` bytes more, fills a capped link in every quorum: the bytes a second
+    /// that the best quorum can take.
+    pub fn full_links(&self, boarding: u64, reports: &Reports, group: &Group, now: Time) -> Option<u64> {
         let unsynced = self.bytes - self.bytes_upto(self.stored.max(self.committed)) + boarding;
         group.peers().find_map(|keeper| full_link(keeper, unsynced, group))?;
         let takes = |keeper| full_link(keeper, unsynced, group).unwrap_or(u64::MAX);
-        Some(roll.majority(group, now, |keeper, _| Some(takes(keeper))).unwrap_or(0))
+        Some(reports.reached(&self.electorate, now, |keeper, _| Some(takes(keeper))).unwrap_or(0))
             .filter(|&it| it < u64::MAX)
     }
 
     /// Adds a flight.
     pub fn append(&mut self, flight: Flight, lineage: Lineage) {
         let header = flight.header();
-        self.push(Body::Flight(header.signed().clone()), lineage, header.seqs().end, Some(flight));
+        self.push(Body::Flight(header.signed().clone()), lineage.after, header.seqs().end, Some(flight));
     }
 
-    fn push(&mut self, body: Body, lineage: Lineage, next: Seq, flight: Option<Flight>) {
+    fn push(&mut self, body: Body, flights: History, next: Seq, flight: Option<Flight>) {
+        let histories = Histories { entries: flights ^ salt(&self.electorate.charter), flights };
+        let lineage = Lineage { before: self.last_histories().entries, after: histories.entries };
         let entry = Entry {
             at: self.position(self.tip() + 1),
             after: self.position(self.tip()).epoch,
             body,
             lineage,
         };
-        let held = self.held.push_back_mut(Held::new(entry, flight, self.bytes, next));
-        self.bytes += held.bytes();
+        let held = self.held.push_back_mut(Held::new(entry, flight, self.bytes, next, histories));
+        (self.bytes, self.numbered) = (self.bytes + held.bytes(), next);
     }
 
     /// Sends each keeper what its window allows.
-    pub fn send(&mut self, roll: &Roll, group: &Group, out: &mut Outbox) {
+    pub fn send(&mut self, reports: &Reports, group: &Group, out: &mut Outbox) {
         let window = window(group);
-        for &keeper in &group.stream.keepers {
-            let synced = self.synced(keeper, roll);
+        for at in 0..self.audience.len() {
+            let keeper = self.audience[at];
+            let synced = self.synced(keeper, reports);
             let mut follower = self.followers.remove(&keeper).unwrap_or_default();
             follower.sent = follower.sent.max(synced);
             let link = group.link_to(keeper).filter(|_| synced >= self.dropped);
@@ -231,23 +288,24 @@ impl Pipeline {
         out: &mut Outbox,
     ) {
         let mut followers = std::mem::take(&mut self.followers);
-        followers.retain(|keeper, _| group.stream.keepers.contains(keeper));
+        followers.retain(|keeper, _| self.audience.contains(keeper));
         self.marks_due = None;
-        for &keeper in &group.stream.keepers {
+        for &keeper in &self.audience {
             let follower = followers.entry(keeper).or_default();
             let index = self.stored.min(follower.sent).max(self.dropped);
             let commit = Some(self.position(index)).filter(|at| at.epoch == self.epoch);
-            let trailer = group.trailer(self.history_at(index).unwrap_or_default(), &[keeper], out.now);
+            let history = self.history_at(index).unwrap_or_default().entries;
+            let sightings = group.sightings.tell(&[keeper], Some(&self.electorate.charter), out.now);
             let sent = self.position(follower.landed(out.now));
             let mark = Message::Mark(
-                Mark { epoch: self.epoch, beat: out.now, sent, commit, oldest, due },
+                Mark { epoch: self.epoch, beat: out.now, sent, commit, history, sightings, oldest, due },
                 bequest.clone(),
             );
             if hurry && follower.takes_hurried_marks() {
-                group.hurry(keeper, &(mark, trailer), out);
+                group.hurry(keeper, &mark, out);
                 self.marks_due = self.marks_due.max(Some(out.now + follower.grace));
             } else {
-                group.send(keeper, &(mark, trailer), out);
+                group.send(keeper, &mark, out);
             }
         }
         self.followers = followers;
@@ -257,14 +315,10 @@ impl Pipeline {
     /// epoch would give those entries' places to others, and count the keeper's copies as theirs.
     pub fn is_behind(&self, report: &Report, now: Time) -> bool {
         let tip = report.state.tip;
-        let differs = self.history_at(tip.index).is_some_and(|ours| conflict(ours, report.state.tip_history));
+        let differs =
+            self.history_at(tip.index).is_some_and(|ours| conflict(ours.entries, report.state.tip_history));
         (tip.epoch == self.epoch && (tip.index > self.tip() || differs))
             || report.echo.is_some_and(|echo| echo.epoch == self.epoch && echo.beat > now)
-    }
-
-    /// Whether a keeper lacks committed entries of this epoch that it can no longer be sent.
-    pub fn has_left_behind(&self, report: &Report) -> bool {
-        self.dropped > self.adopted.index && report.state.tip < self.position(self.dropped)
     }
 
     /// Takes a keeper's echo, which may show that entries were lost on the way.
@@ -283,7 +337,7 @@ impl Pipeline {
     /// Works out what the keepers' reports add up to. Returns the flights that are now committed.
     pub fn advance(
         &mut self,
-        roll: &Roll,
+        reports: &Reports,
         expired: (Seq, Seq),
         bequest: &Bequest,
         group: &Group,
@@ -293,7 +347,7 @@ impl Pipeline {
         let echoed = |report: &Report| report.echo.filter(|echo| echo.epoch == epoch).map(|echo| echo.beat);
         let last = self.tip();
         let countable = |(&keeper, follower): (&NodeId, &mut Follower)| {
-            let report = roll.report(keeper).filter(|report| report.state.tip.epoch == epoch)?;
+            let report = reports.report(keeper).filter(|report| report.state.tip.epoch == epoch)?;
             let due = echoed(report)? + group.round_trip(keeper);
             Some((keeper, follower.countable(report.state.tip.index.min(last), due, out.now)))
         };
@@ -303,10 +357,11 @@ impl Pipeline {
                 let most = countable.get(&keeper).filter(|_| report.state.fence.epoch == epoch)?;
                 Some(self.reach(position(report)).min(*most))
             };
-            roll.majority(group, out.now, ours).unwrap_or(0)
+            reports.reached(&self.electorate, out.now, ours).unwrap_or(0)
         };
         let (stored, committed) = (reached(|report| report.state.tip), reached(|report| report.state.commit));
-        self.confirmed = self.confirmed.max(roll.majority(group, out.now, |_, report| echoed(report)));
+        self.confirmed =
+            self.confirmed.max(reports.reached(&self.electorate, out.now, |_, report| echoed(report)));
         if stored > self.stored {
             self.stored = stored;
             self.mark(expired, bequest, true, group, out);
@@ -323,14 +378,14 @@ impl Pipeline {
         if !self.is_committing() {
             self.progressed = out.now;
         }
-        let linked = group.stream.keepers.iter().filter(|&&keeper| group.link_to(keeper).is_some());
-        let everywhere = linked.map(|&keeper| self.synced(keeper, roll)).min().unwrap_or(0);
+        let linked = self.audience.iter().filter(|&&keeper| group.link_to(keeper).is_some());
+        let everywhere = linked.map(|&keeper| self.synced(keeper, reports)).min().unwrap_or(0);
         let hold = HOLD + 2 * group.longest_round_trip();
         let spent = |held: &Held, index| {
             held.committed.is_some_and(|at| index < everywhere || out.now.since(at) > hold)
         };
         while let Some(held) = self.held.pop_front_if(|held| spent(held, self.dropped)) {
-            (self.dropped, self.dropped_history) = (self.dropped + 1, held.history);
+            (self.dropped, self.dropped_history) = (self.dropped + 1, held.histories);
         }
         flights
     }

@@ -103,7 +103,10 @@ fn a_power_cut_may_leave_any_blocks_of_a_group_and_those_of_a_removed_segment_in
         );
         keepers.iter().for_each(|&host| world.start(host));
         world.run(ms(300));
-        let answer = world.call(SOURCE, |ticket| Request::Publish { ticket, publish });
+        // The source claims anew once it has heard them all, and cannot say what became of a request from before that.
+        let mut offer = || world.call(SOURCE, |ticket| Request::Publish { ticket, publish: publish.clone() });
+        let answer = Some(offer()).filter(|it| !matches!(it, Answer::Outcome(Outcome::Unknown { .. })));
+        let answer = answer.unwrap_or_else(offer);
         assert!(matches!(answer, Answer::Outcome(Outcome::Committed(_))), "{answer:?}");
     }
     load.finish(world);

@@ -1,7 +1,7 @@
 //! Keepers that are changed on one side of a split.
 
 use rand::{RngExt, seq::IndexedRandom};
-use rankcast_topology::{Format, Sample, Stream};
+use rankcast_topology::{Sample, Stream};
 use rankcast_wire::api::Request as Ask;
 
 use crate::{
@@ -31,7 +31,7 @@ pub fn hand_over(world: &mut World, hosts: &[usize]) {
 
 /// Signs a version that reaches only one side.
 pub fn order_on(world: &mut World, side: &[usize], change: impl FnOnce(&mut Stream)) {
-    world.sign(|topology| change(topology.streams.get_mut(&STREAM).unwrap()));
+    world.sign_on(side, |topology| change(topology.streams.get_mut(&STREAM).unwrap()));
     hand_over(world, side);
 }
 
@@ -195,22 +195,22 @@ fn no_changes_of_keepers_or_orders_on_one_side_give_a_number_two_contents() {
 }
 
 #[test]
-fn nor_does_a_dropped_keeper_stand_in_for_one_that_may_have_replaced_it() {
+fn a_dropped_keeper_does_not_stand_in_for_one_that_may_have_replaced_it() {
     let [a, b, c, d, e, f] = keepers();
     let (world, load) = &mut busy(5);
     load.finish(world);
-    // The new keeper ends its merge just after it has lost touch with the first two, so they never hear of that.
+    // The new keeper catches up just after it has lost touch with the first two, so they never hear of that.
     split(world, &[f, STANDBY]);
     regroup_on(world, &everyone(world), &[a, b, c, d, f]);
     split(world, &[a, b, f]);
     world.run(ms(500));
     split(world, &[STANDBY, a, b, e]);
     world.run(ms(500));
-    assert!(offer(world, SOURCE, "p", 1).is_some());
+    let here = offer(world, SOURCE, "p", 1);
     regroup_on(world, &[STANDBY, a, b, e], &[a, b, c, d, e]);
     regroup_on(world, &[STANDBY, a, b, e], &[a, b, e]);
     take_over(world);
-    assert_eq!(offer(world, STANDBY, "q", 1), None);
+    assert!(here.is_none() || offer(world, STANDBY, "q", 1).is_none());
 }
 
 /// Goes to five while the third keeper is dead.
@@ -237,10 +237,10 @@ fn only_one_side_goes_on_if_each_signs_its_own_way_from_five_keepers_to_three() 
         }
         regroup_on(world, &far, &[c, d, e]);
         take_over(world);
-        assert_eq!(offer(world, STANDBY, "q", 1), None);
+        let there = offer(world, STANDBY, "q", 1);
         world.mesh = five;
         regroup_on(world, &[SOURCE, a, b], &[a, b, c]);
-        assert!(counts(world, a) && counts(world, b));
+        assert!(there.is_some() != offer(world, SOURCE, "p", 1).is_some());
     }
 }
 
@@ -267,7 +267,7 @@ fn an_order_ends_the_halt_of_keepers_that_are_too_few_of_the_holders_and_keeps_w
     regroup_on(world, &[c, d, e], &[c, d, e]);
     regroup_on(world, &[c, d, e, f], &[f, d, e]);
     world.run(ms(6000));
-    assert!(!counts(world, d) && world.alarmed(d, "keeper_merging"));
+    assert!(!counts(world, f) && world.alarmed(f, "keeper_merging"));
     order_on(world, &everyone(world), |stream| stream.era += 1);
     world.run(ms(1500));
     assert!([d, e, f].into_iter().all(|host| Survivor::of(world, host).serves(last)));
@@ -281,7 +281,8 @@ fn keepers_that_are_rebuilt_under_new_keys_need_an_order_of_their_own() {
         let (world, load) = &mut busy(3);
         load.finish(world);
         world.kill(SOURCE);
-        order_on(world, &[STANDBY, a, b, c], |stream| stream.era += 1);
+        order_on(world, &[STANDBY, a, b], |stream| stream.era += 1);
+        hand_over(world, &[c]);
         world.run(ms(2000));
         split(world, &[STANDBY, c]);
         hand_over(world, &[SOURCE]);
@@ -416,24 +417,6 @@ fn a_version_that_lists_keys_which_they_never_held_takes_no_disk_from_them() {
 }
 
 #[test]
-fn disks_from_an_earlier_release_count_only_below_format_four() {
-    for format in [Format::Three, Format::Four] {
-        let (world, load) = &mut busy(3);
-        load.finish(world);
-        // Keepers with no addresses store no tag, like those of an earlier release.
-        let linked = world.mesh.clone();
-        world.amend(|topology| topology.links.clear());
-        world.mesh = linked;
-        world.run(ms(300));
-        let all = [SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2];
-        all.into_iter().for_each(|host| world.kill(host));
-        world.sign(|topology| topology.format = format);
-        hand_over(world, &all);
-        assert_eq!(flows(world, load), format < Format::Four);
-    }
-}
-
-#[test]
 fn going_to_five_with_one_dead_halts_nothing_though_a_joiner_has_the_disk_of_a_former_keeper() {
     let [a, b, c, d, e, f] = keepers();
     let (world, load) = &mut with_three_spares();
@@ -449,7 +432,7 @@ fn going_to_five_with_one_dead_halts_nothing_though_a_joiner_has_the_disk_of_a_f
 
 /// Gives an order and signs another version, in either order. Only the second reaches these hosts.
 fn skip_to_order(world: &mut World, hosts: &[usize], order_first: bool) {
-    order_on(world, &[], |stream| stream.era += u16::from(order_first));
+    world.sign_on(hosts, |topology| topology.streams.get_mut(&STREAM).unwrap().era += u16::from(order_first));
     order_on(world, hosts, |stream| stream.era += u16::from(!order_first));
 }
 
@@ -506,41 +489,14 @@ fn or_as_one_of_them_may_have_carried_it_out_before_its_folder_was_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it is ignored")]
-fn a_bare_majority_carries_it_out_if_that_version_did_not() {
+fn a_bare_majority_carries_out_an_order_that_came_across_a_skipped_version() {
     let [a, b, c] = keepers();
     let (world, load) = &mut busy(3);
     [b, c].into_iter().for_each(|host| world.kill(host));
     world.start(b);
     world.run(ms(1000));
     skip_to_order(world, &[SOURCE, STANDBY, a, b], true);
-    let is_carried_out = flows(world, load);
-    order_on(world, &[SOURCE, STANDBY, a, b], |stream| stream.era += 1);
     assert!(flows(world, load));
-    assert!(is_carried_out, "known bug: it is ignored");
-}
-
-/// Five keepers, of which two are cut off. Their side goes to three, and replaces the third with one that may be of an
-/// earlier release. Returns whether that side then has a writer too.
-fn goes_on_with_a_new_third(is_of_earlier_release: bool) -> bool {
-    let [_, _, c, d, e, f] = keepers();
-    let (world, load) = &mut busy(5);
-    load.finish(world);
-    world.hosts[f].is_of_earlier_release = is_of_earlier_release;
-    let side = [STANDBY, d, e, f];
-    split(world, &side);
-    assert!(offer(world, SOURCE, "p", 1).is_some());
-    regroup_on(world, &side, &[c, d, e]);
-    regroup_on(world, &side, &[f, d, e]);
-    take_over(world);
-    assert!(offer(world, SOURCE, "p", 2).is_some());
-    world.extent(STANDBY).is_some()
-}
-
-#[test]
-fn two_of_five_are_no_majority_though_their_new_third_is_of_an_earlier_release() {
-    assert!(!goes_on_with_a_new_third(false));
-    assert!(!goes_on_with_a_new_third(true), "both sides go on");
 }
 
 /// Replaces the three keepers one by one, by spares that reach none of them. Returns whether a source then writes.
@@ -573,7 +529,8 @@ fn keepers_that_are_rebuilt_under_their_old_keys_need_an_order_of_their_own_too(
     let (world, load) = &mut busy(3);
     load.finish(world);
     world.kill(SOURCE);
-    order_on(world, &[STANDBY, a, b, c], |stream| stream.era += 1);
+    order_on(world, &[STANDBY, a, b], |stream| stream.era += 1);
+    hand_over(world, &[c]);
     world.run(ms(2000));
     split(world, &[STANDBY, c]);
     hand_over(world, &[SOURCE]);

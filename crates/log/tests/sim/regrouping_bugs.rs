@@ -1,12 +1,12 @@
-//! Changes of keepers that still begin a second log, or halt the first. See "Known bugs" in `docs/testing.md`.
+//! Orders that keepers miss or meet twice, and the ways in which most keepers' disks can mislead. See "Known bugs" in
+//! `docs/testing.md` for the expected failures.
 
-use rankcast_topology::Format;
 use rankcast_wire::{Seq, era_start};
 
 use crate::{
     checker::Checker,
     keeping::{busy, flows},
-    regrouping::{hand_over, keepers, order_on, readdress, regroup_on, rekey, with_three_spares},
+    regrouping::{hand_over, keepers, order_on, readdress, rekey},
     restoring::{offer, split, take_over},
     world::{KEEPER, SOURCE, STANDBY, World, ms},
 };
@@ -17,29 +17,6 @@ const ALL: [usize; 5] = [SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2];
 fn next_number(world: &mut World, source: usize) -> Option<Seq> {
     world.checker = Checker::default();
     offer(world, source, "q", 1)
-}
-
-/// Replaces the keepers one by one, by spares that reach none of them. The source loses its disk.
-fn first_number_on_new_keepers(format: Format) -> Option<Seq> {
-    let [_, b, c, d, e, f] = keepers();
-    let (world, _) = &mut with_three_spares();
-    assert!(world.checker.released.contains_key(&1));
-    ALL.into_iter().for_each(|host| world.kill(host));
-    world.sign(|topology| topology.format = format);
-    for three in [[d, b, c], [d, e, c], [d, e, f]] {
-        regroup_on(world, &[d, e, f], &three);
-    }
-    world.wipe(SOURCE);
-    hand_over(world, &[SOURCE]);
-    world.run(ms(4000));
-    next_number(world, SOURCE)
-}
-
-#[test]
-#[should_panic(expected = "known bug: number 1 is used again")]
-fn keepers_that_are_all_new_begin_no_second_log_below_format_four() {
-    assert_eq!(first_number_on_new_keepers(Format::Four), None);
-    assert_ne!(first_number_on_new_keepers(Format::Three), Some(1), "known bug: number 1 is used again");
 }
 
 /// The source and two keepers commit a batch beyond a split. On this side those two are restored from earlier backups.
@@ -67,7 +44,7 @@ fn reuses_a_number_on_restored_keepers(new_keys: bool) -> bool {
 
 #[test]
 #[should_panic(expected = "known bug: a number is used twice")]
-fn nor_do_those_that_are_restored_across_a_split_under_their_old_keys_and_addresses() {
+fn keepers_that_are_restored_across_a_split_under_their_old_keys_and_addresses_use_no_number_twice() {
     assert!(!reuses_a_number_on_restored_keepers(true));
     assert!(!reuses_a_number_on_restored_keepers(false), "known bug: a number is used twice");
 }
@@ -81,7 +58,8 @@ fn begins_the_era_again(third_hears_them_first: bool) -> bool {
     if !third_hears_them_first {
         split(world, &[STANDBY, c]);
     }
-    order_on(world, &ALL[1..], |stream| stream.era += 1);
+    order_on(world, &[STANDBY, a, b], |stream| stream.era += 1);
+    hand_over(world, &[c]);
     world.run(ms(2000));
     split(world, &[STANDBY, c]);
     hand_over(world, &[SOURCE]);
@@ -98,10 +76,9 @@ fn begins_the_era_again(third_hears_them_first: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a number is used twice")]
-fn nor_those_that_lose_their_disks_unheard_after_an_order() {
+fn keepers_that_lose_their_disks_unheard_after_an_order_do_not_carry_it_out_again() {
     assert!(!begins_the_era_again(true));
-    assert!(!begins_the_era_again(false), "known bug: a number is used twice");
+    assert!(!begins_the_era_again(false));
 }
 
 /// A side with no keepers gives these orders. The version that merges the two sides then reaches a sound stream.
@@ -113,28 +90,21 @@ fn flows_after_a_merge(orders: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it halts")]
 fn a_merge_that_brings_several_orders_halts_nothing() {
     assert!(flows_after_a_merge(1));
-    assert!(flows_after_a_merge(2), "known bug: it halts");
+    assert!(flows_after_a_merge(2));
 }
 
-/// Whether a sound stream goes on after `order`. If it does not, one more order must start it.
+/// Whether a sound stream goes on in a new era after `order`.
 fn flows_after(order: impl FnOnce(&mut World)) -> bool {
     let (world, load) = &mut busy(3);
     order(world);
-    let goes_on = flows(world, load);
-    if !goes_on {
-        order_on(world, &ALL, |stream| stream.era += 1);
-        assert!(flows(world, load));
-    }
-    goes_on
+    flows(world, load) && world.extent(SOURCE).unwrap().next > era_start(1)
 }
 
 /// Each order is a version, so those for other streams at the same moment are skipped.
 #[test]
-#[should_panic(expected = "known bug: it halts")]
-fn nor_does_an_order_that_comes_across_two_skipped_versions() {
+fn an_order_that_comes_across_skipped_versions_is_carried_out() {
     let flows_across = |skipped| {
         flows_after(|world| {
             (0..skipped).for_each(|_| world.sign(|_| {}));
@@ -142,13 +112,11 @@ fn nor_does_an_order_that_comes_across_two_skipped_versions() {
         })
     };
     assert!(flows_across(1));
-    assert!(flows_across(2), "known bug: it halts");
+    assert!(flows_across(2));
 }
 
-/// Only a running keeper can see it come, and it forgets that when it restarts.
 #[test]
-#[should_panic(expected = "known bug: it halts")]
-fn nor_one_that_all_keepers_hold_already_when_they_start() {
+fn an_era_that_all_keepers_hold_already_when_they_start_is_begun() {
     let flows_if = |start_first| {
         flows_after(|world| {
             keepers::<3>().into_iter().for_each(|host| world.kill(host));
@@ -158,7 +126,7 @@ fn nor_one_that_all_keepers_hold_already_when_they_start() {
         })
     };
     assert!(flows_if(true));
-    assert!(flows_if(false), "known bug: it halts");
+    assert!(flows_if(false));
 }
 
 /// Two running keepers get new addresses, and lose power just after they have saved that version.
@@ -183,7 +151,7 @@ fn flows_after_a_move_and_a_power_cut(logs_sync_first: bool) -> bool {
 
 #[test]
 #[should_panic(expected = "known bug: it halts")]
-fn nor_does_a_power_cut_just_as_most_keepers_get_new_addresses() {
+fn a_power_cut_just_as_most_keepers_get_new_addresses_halts_nothing() {
     assert!(flows_after_a_move_and_a_power_cut(true));
     assert!(flows_after_a_move_and_a_power_cut(false), "known bug: it halts");
 }

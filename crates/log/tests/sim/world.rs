@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_log::{Keeper, Writer};
 use rankcast_plan::{Dealer, Turn};
 use rankcast_topology::{
-    Hash, LinkId, Mesh, NodeId, PublicKey, Role, Sample, StreamId, Topology, Verified, take_decoded,
+    Format, Founding, Hash, LinkId, Mesh, NodeId, PublicKey, Role, Sample, StreamId, Topology, Verified,
 };
 use rankcast_wire::{
     Action, Counter, Event, Extent, Identity, Lane, Outbox, Time,
@@ -66,8 +66,6 @@ pub struct Host {
     pub refuses_empty_files: bool,
     /// Until this time its reads hang.
     pub reads_free: Time,
-    /// Like a keeper of a release before 0.4.0, it neither reads nor writes what follows a bequest in gossip.
-    pub is_of_earlier_release: bool,
 }
 
 impl Host {
@@ -143,16 +141,6 @@ fn topology(keepers: usize) -> Topology {
     topology
 }
 
-/// How much of a message releases before 0.4.0 read, if it is gossip with a bequest.
-fn earlier_gossip_len(message: &[u8]) -> Option<usize> {
-    const GOSSIP: u8 = 5;
-    type Pair = (u64, u64);
-    type State = (u16, BTreeMap<NodeId, Pair>, (u64, Option<NodeId>), bool, bool, Pair, Pair, u64);
-    type Bequest = (u64, u64, Vec<Pair>, u64, u64);
-    let (_, rest) = take_decoded::<(State, Bequest)>(message.strip_prefix(&[GOSSIP])?)?;
-    Some(message.len() - rest.len())
-}
-
 impl World {
     /// A new deployment. The twin and the spare keeper are not started.
     pub fn new(seed: u64, keepers: usize) -> Self {
@@ -177,7 +165,6 @@ impl World {
             unreadable: None,
             refuses_empty_files: false,
             reads_free: Time(0),
-            is_of_earlier_release: false,
         };
         let mut world = Self {
             now: Time(0),
@@ -332,11 +319,43 @@ impl World {
 
     /// Signs a new topology, and gives it to nobody.
     pub fn sign(&mut self, change: impl FnOnce(&mut Topology)) {
+        self.sign_on(&Vec::from_iter(0..self.hosts.len()), change);
+    }
+
+    /// The same, by an operator who reaches only these hosts. A rise of the era that comes with no order of its own gets
+    /// one as from `log restart`, which names the listed keepers that run there, if those are a majority.
+    pub fn sign_on(&mut self, side: &[usize], change: impl FnOnce(&mut Topology)) {
         let mut topology = Topology::clone(&self.mesh);
         topology.version += 1;
         change(&mut topology);
+        let stream = &topology.streams[&STREAM];
+        if stream.era > self.mesh.streams[&STREAM].era && topology.order(STREAM) == self.mesh.order(STREAM) {
+            let named = |&host: &usize| {
+                let run = self.keeper(host)?.ballot()?.0?.run.id;
+                Some((self.hosts[host].node, Some(run))).filter(|(node, _)| stream.keepers.contains(node))
+            };
+            let order = Founding { writer: None, seats: side.iter().filter_map(named).collect() };
+            let is_named = topology.format >= Format::Five && 2 * order.seats.len() > stream.keepers.len();
+            topology.extensions.orders = is_named.then_some((STREAM, order)).into_iter().collect();
+        }
         topology.record_turnover(&self.mesh);
         self.mesh = Mesh::new(Verified::sign(topology, &Sample::key("operator")));
+    }
+
+    /// Lists these keepers, and makes spares of those that leave, as `apply` asks where a quorum needs their seats.
+    pub fn relist(&mut self, keepers: &[usize]) {
+        let keepers = Vec::from_iter(keepers.iter().map(|&host| self.hosts[host].node));
+        self.amend(|topology| {
+            let spares = topology.keepers_and_spares(STREAM).filter(|node| !keepers.contains(node)).collect();
+            topology.extensions.spares.insert(STREAM, spares);
+            topology.streams.get_mut(&STREAM).unwrap().keepers = keepers;
+        });
+    }
+
+    /// The hosts that have seats in the latest charter that a source has heard of.
+    pub fn seated(&self, source: usize) -> Vec<usize> {
+        let charter = self.writer(source).unwrap().roll().charter.clone().unwrap();
+        (KEEPER..self.hosts.len()).filter(|&host| charter.names(self.hosts[host].node)).collect()
     }
 
     /// Gives a host the newest topology, soon.
@@ -474,6 +493,8 @@ impl World {
             }
             _ => {}
         }
+        self.writer(host).inspect(|writer| writer.check_invariants());
+        self.keeper(host).inspect(|keeper| keeper.check_invariants());
         self.resent += out.counters[Counter::Resent];
         released.iter().for_each(|flight| self.checker.released(flight, self.now));
         served.iter().flat_map(|served| &served.flights).for_each(|flight| self.checker.saw(flight));
@@ -498,9 +519,7 @@ impl World {
                     *clear = Time(self.now.0 + self.rng.random_range(200..2000)).max(*clear);
                     clear.0 += self.byte_us * bytes.len() as u64;
                     let at = *clear;
-                    let is_earlier = [host, to].iter().any(|&end| self.hosts[end].is_of_earlier_release);
-                    let len = earlier_gossip_len(&bytes).filter(|_| is_earlier).unwrap_or(bytes.len());
-                    self.schedule(at, to, Input::Message(link, bytes.slice(..len)));
+                    self.schedule(at, to, Input::Message(link, bytes.clone()));
                 }
             }
             // Frames wait out a stall too, but keep no order with each other or with messages.

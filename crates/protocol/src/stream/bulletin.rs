@@ -68,7 +68,6 @@ impl Bulletin {
     }
 
     /// Says who keeps and writes the log when that changes, and again each period to make up for a dropped note.
-    #[allow(dead_code)]
     pub fn post_log(&mut self, log: impl FnOnce() -> LogStatus, out: &mut Output) {
         let now = out.io.now;
         if now >= self.log_due {

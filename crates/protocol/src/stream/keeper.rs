@@ -75,12 +75,18 @@ impl Machine for Keeper {
             let served = self.log.read(read.ticket, read.seqs, io);
             self.served(served, io);
         }
-        let state = if self.log.counts() { State::Live } else { State::Behind };
+        let now = io.now;
+        let state = match self.log.counts() {
+            true => State::Live,
+            false if self.log.is_in_reserve(now) => State::Standby,
+            false => State::Behind,
+        };
         self.bulletin.post(
             || Some(Standing { state, newest: extent.map_or(0, |extent| extent.next - 1), lag: 0 }),
             None,
             out,
         );
+        self.bulletin.post_log(|| self.log.status(now), out);
     }
 
     fn deadline(&self) -> Option<Time> {

@@ -159,6 +159,8 @@ impl Machine for Source {
             Some(Standing { state, newest, lag: 0 })
         };
         self.bulletin.post(standing, None, out);
+        let now = out.io.now;
+        self.bulletin.post_log(|| self.writer.status(now), out);
     }
 
     fn deadline(&self) -> Option<Time> {

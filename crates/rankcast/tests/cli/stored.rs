@@ -26,7 +26,7 @@ fn on_each_from(first: usize, test: impl Fn(&mut Grid)) {
         // The addresses change too, so that tests can run side by side.
         let mut grid = left_by(release);
         let draft = grid.read("topology.toml").replace("127.77.0.1", &grid.address);
-        grid.write("topology.toml", draft);
+        grid.write("topology.toml", format!("format = 5\n{draft}"));
         grid.ok("topology sign");
         for node in NODES.split(' ') {
             fs::copy(grid.path("topology.signed"), grid.path(node).join("topology.signed")).unwrap();

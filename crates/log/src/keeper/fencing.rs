@@ -1,0 +1,124 @@
+//! Which source a keeper obeys, and what it promises.
+
+use rankcast_topology::{NodeId, Tagged};
+use rankcast_wire::{Epoch, Outbox, Time};
+
+use super::replica::Replica;
+use crate::{
+    epoch::{Fence, era},
+    group::{Group, SILENCE},
+    message::{Claim, Echo, Mark, Message, Promise, Terms},
+    store::Index,
+};
+
+/// How many of the latest batches a new writer is told the numbers of.
+const PROMISED_RECEIPTS: usize = 4096;
+
+/// A claim that this process has granted.
+#[derive(Clone, Copy)]
+struct Grant {
+    fence: Fence,
+    claimant: u64,
+    /// The promise goes once the fence is synced.
+    is_promised: bool,
+}
+
+/// A keeper's fence, and its dealings with whoever holds that.
+pub struct Fencing {
+    pub fence: Fence,
+    grant: Option<Grant>,
+    /// Its answer to the last mark.
+    pub echo: Option<Echo>,
+    /// When that came.
+    marked: Option<Time>,
+    /// When the fence's holder was last heard.
+    heard: Time,
+}
+
+impl Fencing {
+    pub fn new(fence: Fence, now: Time) -> Self {
+        Self { fence, grant: None, echo: None, marked: None, heard: now }
+    }
+
+    /// Whether a writer passes the fence. Only an epoch's winner writes in it, so it raises the fence.
+    /// An era that operators have ended passes no more, which keeps it from going on beside the next.
+    pub fn obey(&mut self, source: NodeId, epoch: Epoch, group: &Group, now: Time) -> bool {
+        let passes = epoch >= self.fence.epoch && era(epoch) >= group.stream.era;
+        if passes {
+            (self.fence, self.heard) = (Fence { epoch, source: Some(source) }, now);
+        }
+        passes
+    }
+
+    /// Answers a mark that has passed.
+    pub fn echo(&mut self, &Mark { epoch, beat, sent, .. }: &Mark, index: &Index, now: Time) {
+        // The latest beat stands, so that a writer whose clock has gone back hears of it.
+        if self.echo.is_none_or(|last| (last.epoch, last.beat) <= (epoch, beat)) {
+            self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
+        }
+        self.marked = Some(now);
+    }
+
+    /// Whether a writer has lately sent it a mark.
+    pub fn has_writer(&self, now: Time) -> bool {
+        self.marked.is_some_and(|at| now.since(at) < SILENCE)
+    }
+
+    /// Whether the fence's holder has been silent for a while.
+    pub fn is_quiet(&self, now: Time) -> bool {
+        now.since(self.heard) >= SILENCE
+    }
+}
+
+impl Replica {
+    /// Grants each epoch once (rule 5). A fence that came from elsewhere grants nothing.
+    ///
+    /// A promise is large, and the claim is repeated until it has come, so a repeat gets no other. If the promise is
+    /// lost, the source claims a later epoch.
+    pub fn claim(&mut self, source: NodeId, claim: &Claim, group: &Group, now: Time) {
+        let &Claim { epoch, claimant, replaces, .. } = claim;
+        let (index, fence) = (self.store.index(), Fence { epoch, source: Some(source) });
+        // Rule 10: a takeover that was held up on its way undoes no later one.
+        let is_late = index.tip().epoch > replaces
+            && index.charter(u64::MAX).is_some_and(|charter| charter.writer != source);
+        let is_new = epoch > self.fencing.fence.epoch && era(epoch) >= group.stream.era;
+        if is_new && !is_late && self.is_sound() {
+            (self.fencing.fence, self.fencing.grant) =
+                (fence, Some(Grant { fence, claimant, is_promised: false }));
+        }
+        let is_granted =
+            self.fencing.grant.is_some_and(|grant| (grant.fence, grant.claimant) == (fence, claimant));
+        if is_granted && self.fencing.fence == fence {
+            self.fencing.heard = now;
+        }
+    }
+
+    /// Sends the promise that is due, if its fence is synced.
+    pub fn promise(&mut self, group: &Group, out: &mut Outbox) {
+        let Some(grant) = self.fencing.grant.filter(|grant| !grant.is_promised) else { return };
+        let is_synced =
+            self.is_sound() && self.store.synced().is_some_and(|state| state.fence == grant.fence);
+        let Some(source) = grant.fence.source.filter(|_| is_synced) else { return };
+        // Rule 9: an order may have set aside the disks that overruled this one's last entries, so a new era keeps only
+        // what is known to be committed.
+        let (index, epoch) = (self.store.index(), grant.fence.epoch);
+        let upto = if era(index.tip().epoch) < era(epoch) { self.commit } else { index.tip().index };
+        let receipts = index.receipts(upto).take(PROMISED_RECEIPTS);
+        let ledger = index.ledger(upto);
+        let terms = Terms {
+            epoch,
+            claimant: grant.claimant,
+            vote: self.vote_upto(upto),
+            oldest: self.oldest,
+            bequest: self.store.bequest().cloned(),
+        };
+        let promise = Promise {
+            terms: Tagged(terms),
+            receipts: receipts.map(|(seq, receipt)| (seq, receipt.clone())).collect(),
+            annex: ledger.annex(),
+            ledger,
+        };
+        group.send(source, &Message::Promise(promise.into()), out);
+        self.fencing.grant = Some(Grant { is_promised: true, ..grant });
+    }
+}

@@ -1,0 +1,95 @@
+//! What a keeper tells sources and peers.
+
+use rankcast_topology::NodeId;
+use rankcast_wire::{Outbox, Time};
+
+use super::replica::Replica;
+use crate::{
+    group::Group,
+    message::{Gossip, Message, News, Report, Serial, State},
+};
+
+/// How a keeper's reports go out.
+pub struct Telling {
+    serial: Serial,
+    /// The fence's holder is owed a report.
+    pub is_due: bool,
+    /// The writer last spoke in frames, so it takes them.
+    pub hurried: bool,
+    /// A mark came as a message since the last report. The writer may have missed frames.
+    probed: bool,
+}
+
+impl Telling {
+    pub fn new(run: u64) -> Self {
+        Self { serial: Serial { run, count: 0 }, is_due: false, hurried: false, probed: false }
+    }
+
+    /// A mark has passed the fence.
+    pub fn marked(&mut self, hurried: bool) {
+        (self.is_due, self.hurried, self.probed) = (true, hurried, self.probed || !hurried);
+    }
+}
+
+impl Replica {
+    /// What others may be told.
+    fn told(&self) -> Option<State> {
+        self.store.synced().map(|&state| State { sound: self.is_sound(), ..state })
+    }
+
+    /// A spare in reserve holds nothing, so expiry neither counts it nor waits for it.
+    fn serves(&self, group: &Group, now: Time) -> bool {
+        !self.cannot_serve() && self.is_wanted(group, now)
+    }
+
+    fn news(&self, of: &[NodeId], group: &Group, now: Time) -> News {
+        let vote = self.vote();
+        News { sightings: group.sightings.tell(of, vote.charter.as_deref(), now), vote }
+    }
+
+    fn next_report(&mut self, group: &Group, out: &mut Outbox) -> Option<Report> {
+        // A report of the grant with no promise before it tells the source that the promise was lost.
+        self.promise(group, out);
+        self.telling.serial.count += 1;
+        Some(Report {
+            state: self.told()?,
+            echo: self.fencing.echo,
+            quiet: self.fencing.is_quiet(out.now),
+            serial: self.telling.serial,
+            cannot_serve: !self.serves(group, out.now),
+        })
+    }
+
+    /// Gives a source a report with news.
+    pub fn report(&mut self, to: NodeId, group: &Group, out: &mut Outbox) {
+        if let Some(report) = self.next_report(group, out) {
+            group.send(to, &Message::Report(report, Some(self.news(&group.members, group, out.now))), out);
+        }
+    }
+
+    /// Answers a sync or a mark, in as few bytes as will do.
+    pub fn report_to_holder(&mut self, group: &Group, out: &mut Outbox) {
+        self.telling.is_due = false;
+        let hurry = !std::mem::take(&mut self.telling.probed) && self.telling.hurried;
+        let Some((source, report)) = self.fencing.fence.source.zip(self.next_report(group, out)) else {
+            return;
+        };
+        let send = if hurry { Group::hurry } else { Group::send };
+        send(group, source, &Message::Report(report, None), out);
+    }
+
+    /// Tells every source and peer where this keeper stands.
+    pub fn announce(&mut self, group: &Group, out: &mut Outbox) {
+        group.stream.sources.iter().for_each(|&source| self.report(source, group, out));
+        for peer in group.peers().filter(|_| self.store.synced().is_some() || self.store.is_failing()) {
+            let gossip = Gossip {
+                state: self.told(),
+                news: self.news(&[group.me, peer], group, out.now),
+                cannot_serve: !self.serves(group, out.now),
+                floor: self.retention.floor,
+                bequest: self.store.bequest().cloned(),
+            };
+            group.send(peer, &Message::Gossip(gossip), out);
+        }
+    }
+}

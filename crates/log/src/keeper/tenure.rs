@@ -1,0 +1,179 @@
+//! A keeper's run, and whether that has a seat.
+//!
+//! A keeper never judges its own vote. It says which run speaks, and whoever counts asks the charter. So all that it
+//! must do is to take a new run whenever it may have forgotten anything (rule 2).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use rankcast_topology::NodeId;
+use rankcast_wire::{
+    Outbox, Time,
+    charter::{Mandate, Roll, Run, Vote},
+};
+
+use super::replica::Replica;
+use crate::{
+    group::{Group, SILENCE},
+    sighting::Sighting,
+};
+
+/// How long a keeper may go without a seat before operators hear of it.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Ids fit a JSON number. The two lowest stand for disks and runs from before ids.
+const IDS: std::ops::Range<u64> = 2..1 << 53;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// It has had no part in a quorum since this time.
+    Outside(Time),
+    /// No writer is there to seat it, but it has caught up, and is a quorum together with every other seat (rule 4).
+    Backed,
+    /// A committed charter seats this run (rule 3).
+    Seated,
+}
+
+/// Who a keeper is to the others.
+pub struct Tenure {
+    pub run: Run,
+    standing: Standing,
+    /// Its disk id is new, and it has yet to count.
+    is_refilling: bool,
+    /// What it had heard at its last review.
+    pub roll: Arc<Roll>,
+}
+
+/// Memory that is restored twice gives the same `rng` twice, so the entropy is mixed in.
+fn draw(rng: &mut ChaCha8Rng, out: &mut Outbox) -> u64 {
+    IDS.start + (rng.random::<u64>() ^ out.entropy.draw() as u64) % (IDS.end - IDS.start)
+}
+
+impl Tenure {
+    /// A new run, on the `disk` that has held the log so far, if there is one.
+    pub fn new(disk: Option<u64>, rng: &mut ChaCha8Rng, out: &mut Outbox) -> Self {
+        let run = Run { disk: disk.unwrap_or_else(|| draw(rng, out)), id: draw(rng, out) };
+        Self { run, standing: Standing::Outside(out.now), is_refilling: disk.is_none(), roll: Arc::default() }
+    }
+
+    /// Gives up this run, and with it any seat.
+    pub fn renew(&mut self, rng: &mut ChaCha8Rng, out: &mut Outbox) {
+        (self.run.id, self.standing) = (draw(rng, out), Standing::Outside(out.now));
+    }
+
+    /// The same, for a keeper that knows that it has lost part of its log.
+    pub fn lose_disk(&mut self, rng: &mut ChaCha8Rng, out: &mut Outbox) {
+        *self = Self::new(None, rng, out);
+    }
+}
+
+impl Replica {
+    pub fn counts(&self) -> bool {
+        self.is_sound() && !matches!(self.tenure.standing, Standing::Outside(_))
+    }
+
+    /// Whether it should hold the log. A spare copies nothing until a writer calls on it.
+    pub fn is_wanted(&self, group: &Group, now: Time) -> bool {
+        group.stream.keepers.contains(&group.me)
+            || self.fencing.has_writer(now)
+            || self.tenure.roll.charter.as_ref().is_some_and(|charter| charter.names(group.me))
+    }
+
+    pub fn vote(&self) -> Vote {
+        self.vote_upto(u64::MAX)
+    }
+
+    /// Its vote for the log up to an entry.
+    pub fn vote_upto(&self, last: u64) -> Vote {
+        let (tip, _) = self.store.index().at(last);
+        Vote {
+            run: self.tenure.run,
+            tip: (tip.epoch, tip.index),
+            charter: self.store.index().charter(last).cloned(),
+        }
+    }
+
+    /// The votes of the keepers that are heard and sound, this one included.
+    pub fn votes(&self, group: &Group, now: Time) -> BTreeMap<NodeId, Vote> {
+        let heard = self.peers.iter().filter(|(_, peer)| peer.state.sound && now.since(peer.heard) < SILENCE);
+        let own = self.is_sound().then(|| (group.me, self.vote()));
+        heard.map(|(&keeper, peer)| (keeper, peer.vote.clone())).chain(own).collect()
+    }
+
+    /// Takes what another member knows of clocks. If this keeper's is behind, its memory and its disk may both be old.
+    pub fn take_sightings(&mut self, told: &[Sighting], group: &mut Group, out: &mut Outbox) {
+        group.sightings.hear(told, &group.members, out.now);
+        if group.sightings.is_behind(group.me, self.tenure.run.id, out.now) {
+            self.tenure.renew(&mut self.rng, out);
+        }
+        group.sightings.look(group.me, self.tenure.run.id, out.now);
+    }
+
+    /// Follows the committed charter.
+    pub fn take_seat(&mut self, group: &mut Group, out: &mut Outbox) {
+        let charter = self.store.index().charter(self.commit);
+        let is_seated =
+            charter.is_some_and(|it| it.lists().all(|seats| seats.holds(group.me, self.tenure.run)));
+        match (is_seated, self.tenure.standing) {
+            (true, Standing::Outside(_) | Standing::Backed) => self.stand(Standing::Seated, group, out),
+            (false, Standing::Seated) => self.stand(Standing::Outside(out.now), group, out),
+            _ => {}
+        }
+    }
+
+    /// Takes stock of the other keepers.
+    pub fn review(&mut self, group: &mut Group, out: &mut Outbox) {
+        self.peers.retain(|peer, _| group.members.contains(peer));
+        let votes = self.votes(group, out.now);
+        self.tenure.roll = group.roll(&votes).into();
+        let is_needed = match self.tenure.roll.decide(&votes) {
+            Some(Mandate::Continue(charter)) => charter.names(group.me),
+            Some(Mandate::Found(seats)) => seats.runs.contains_key(&group.me),
+            None => false,
+        };
+        let is_backed = is_needed && !self.lags(out.now) && !self.fencing.has_writer(out.now);
+        match (is_backed, self.tenure.standing) {
+            (true, Standing::Outside(_)) => self.stand(Standing::Backed, group, out),
+            // A writer that has come is about to seat it.
+            (false, Standing::Backed) if !is_needed => self.stand(Standing::Outside(out.now), group, out),
+            _ => {}
+        }
+    }
+
+    /// Whether a peer knows more to be committed than this keeper has synced.
+    fn lags(&self, now: Time) -> bool {
+        let tip = self.store.synced().map(|state| state.tip).unwrap_or_default();
+        self.peers.values().any(|peer| peer.state.commit > tip && now.since(peer.heard) < SILENCE)
+    }
+
+    fn stand(&mut self, standing: Standing, group: &mut Group, out: &mut Outbox) {
+        let was = std::mem::replace(&mut self.tenure.standing, standing);
+        if !matches!(was, Standing::Outside(_)) {
+            return;
+        }
+        let index = self.store.index();
+        let is_founder =
+            index.charter(0).or(index.charter(1)).is_some_and(|it| it.seats.holds(group.me, self.tenure.run));
+        if std::mem::take(&mut self.tenure.is_refilling) && index.tip().index > 1 && !is_founder {
+            let detail = "this keeper's disk was empty, damaged or from another key or address. It has now copied the log from the others";
+            group.alarm("disk_refilled", detail, out);
+        }
+        // What had expired has lingered at its peers. Keepers refilled in turn would pass it round for ever.
+        self.retention.forget_soon(self.oldest, out.now);
+    }
+
+    /// Tells operators why it has long had no seat.
+    pub fn explain_absence(&self, group: &mut Group, out: &mut Outbox) {
+        let is_overdue =
+            matches!(self.tenure.standing, Standing::Outside(since) if out.now.since(since) >= PATIENCE);
+        if !is_overdue || !self.is_sound() || !self.is_wanted(group, out.now) {
+            return;
+        }
+        let why = match group.obstacle(&self.votes(group, out.now)) {
+            Some(obstacle) => obstacle,
+            None if self.lags(out.now) => "it is still copying the log from the others".into(),
+            None => "only the active source can seat it. Check that one runs and reaches it".into(),
+        };
+        group.alarm("keeper_merging", format!("this keeper does not count yet: {why}"), out);
+    }
+}

@@ -1,0 +1,133 @@
+//! Which keepers the writer wants in the seats. Only rule 7 bears on safety: all else here is a choice of timing.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankcast_topology::NodeId;
+use rankcast_wire::{
+    Time,
+    charter::{Charter, Run, Seats},
+};
+
+use super::{pipeline::Pipeline, reports::Reports};
+use crate::group::{Group, SILENCE};
+
+/// A keeper loses its seat this long after it was found to be away, which takes [`SILENCE`] more. Until then no other may
+/// restart, and from then on it cannot stand in for one that dies. So this outlasts a usual stall, and little more.
+const LAPSE: Duration = Duration::from_secs(2);
+/// A keeper that stays over [`SILENCE`] behind is seated after so many rounds all the same. The others commit without it.
+const MAX_ROUNDS: u32 = 4;
+
+/// How far a run without a seat has come.
+enum Progress {
+    /// It is to reach this entry, which was committed when the round began.
+    Chasing { target: u64, since: Time, round: u32 },
+    /// A round took it little time, so commits that need it would not wait long.
+    Ready,
+}
+
+/// What the writer knows of who should come and go.
+#[derive(Default)]
+pub struct Seating {
+    /// Since when each member, or the run in its seat, has been away while a quorum was not.
+    away: BTreeMap<NodeId, Time>,
+    candidates: BTreeMap<NodeId, (Run, Progress)>,
+}
+
+impl Seating {
+    /// Takes stock, and sets whom the log is sent to. Returns the charter to append, if one is due.
+    pub fn review(
+        &mut self,
+        pipeline: &mut Pipeline,
+        reports: &Reports,
+        group: &Group,
+        now: Time,
+    ) -> Option<Charter> {
+        let charter = pipeline.electorate.charter.clone();
+        let present = |keeper| reports.sound(keeper, now).map(|report| report.state.run);
+        let has_quorum = reports.is_quorum(&pipeline.electorate, now, |_, _| true);
+        let is_away = |&&keeper: &&NodeId| {
+            has_quorum
+                && present(keeper)
+                    .is_none_or(|run| charter.seats.runs.get(&keeper).is_some_and(|&seat| seat != run))
+        };
+        let since = |&keeper: &NodeId| (keeper, self.away.get(&keeper).copied().unwrap_or(now));
+        self.away = group.members.iter().filter(is_away).map(since).collect();
+
+        pipeline.audience = self.audience(&charter, reports, group, now);
+        self.follow_candidates(pipeline, reports, now);
+
+        // Rule 7: one change at a time, in two steps.
+        if !pipeline.is_settled() || !has_quorum {
+            return None;
+        } else if charter.leaving.is_some() {
+            return Some(Charter { leaving: None, ..(*charter).clone() });
+        }
+        let seats = self.wanted(&charter.seats, group, now);
+        let live = seats.runs.iter().filter(|&(&keeper, &run)| present(keeper) == Some(run)).count();
+        (seats != charter.seats && live >= seats.need).then(|| Charter {
+            writer: charter.writer,
+            seats,
+            leaving: Some(charter.seats.clone()),
+        })
+    }
+
+    fn has_lapsed(&self, keeper: NodeId, now: Time) -> bool {
+        self.away.get(&keeper).is_some_and(|&since| now.since(since) >= LAPSE)
+    }
+
+    /// The listed keepers, the spares that have seats, and enough others for the listed ones that are gone.
+    fn audience(&self, charter: &Charter, reports: &Reports, group: &Group, now: Time) -> Vec<NodeId> {
+        let listed = &group.stream.keepers;
+        let is_heard = |keeper| reports.sound(keeper, now).is_some();
+        let gone = listed.iter().filter(|&&keeper| self.has_lapsed(keeper, now) && !is_heard(keeper)).count();
+        let spares = group.members.iter().copied().filter(|keeper| !listed.contains(keeper));
+        let (seated, free): (Vec<_>, Vec<_>) = spares.partition(|&spare| charter.names(spare));
+        let called =
+            free.into_iter().filter(|&spare| is_heard(spare)).take(gone.saturating_sub(seated.len()));
+        listed.iter().copied().chain(called).chain(seated).collect()
+    }
+
+    fn follow_candidates(&mut self, pipeline: &Pipeline, reports: &Reports, now: Time) {
+        let mut before = std::mem::take(&mut self.candidates);
+        for &keeper in &pipeline.audience {
+            let hears = reports
+                .sound(keeper, now)
+                .filter(|it| it.echo.is_some_and(|echo| echo.epoch == pipeline.epoch));
+            let Some(state) = hears.map(|report| report.state) else { continue };
+            if pipeline.electorate.charter.seats.holds(keeper, state.run) {
+                continue;
+            }
+            let chase = |round| Progress::Chasing { target: pipeline.committed, since: now, round };
+            let progress =
+                before.remove(&keeper).filter(|(run, _)| *run == state.run).map_or(chase(1), |it| it.1);
+            let progress = match progress {
+                Progress::Chasing { target, since, round }
+                    if state.tip.epoch == pipeline.epoch && state.tip.index >= target =>
+                {
+                    if now.since(since) < SILENCE || round == MAX_ROUNDS {
+                        Progress::Ready
+                    } else {
+                        chase(round + 1)
+                    }
+                }
+                other => other,
+            };
+            self.candidates.insert(keeper, (state.run, progress));
+        }
+    }
+
+    /// The listed keepers that can have a seat, and spares in place of the rest.
+    fn wanted(&self, present: &Seats, group: &Group, now: Time) -> Seats {
+        let ready =
+            |keeper| self.candidates.get(&keeper).filter(|it| matches!(it.1, Progress::Ready)).map(|it| it.0);
+        let kept = |keeper| present.runs.get(&keeper).copied().filter(|_| !self.has_lapsed(keeper, now));
+        let mut members = group.members.clone();
+        members.sort_by_key(|member| {
+            !group.stream.keepers.contains(member) && !present.runs.contains_key(member)
+        });
+        let usable = members.into_iter().filter_map(|keeper| Some((keeper, ready(keeper).or(kept(keeper))?)));
+        let runs: BTreeMap<_, _> = usable.take(group.stream.keepers.len()).collect();
+        // Lost seats never lower the number of copies, and joiners raise it only once they have seats.
+        Seats { need: present.need.min(group.quorum()).max(runs.len() / 2 + 1), runs }
+    }
+}

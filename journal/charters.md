@@ -1,0 +1,55 @@
+# Charters: the log says who keeps and writes it
+
+## The problem
+
+In 0.4.0 each keeper judged for itself whether it counted, from the topology versions that it happened to see and from what its peers remembered. `try_merge` had grown from two ways into
+the quorum to six, and its model had not grown with it. Three wrong answers were left that no further case could mend: an order carried out twice, a fenced source that writes again after an order,
+and a failed takeover that undoes a later one. Orders were missed in five ways, and with one of three keepers dead no other could restart.
+
+## What was built
+
+A keeper no longer judges anything. It says which run speaks, and whoever counts asks one function, `Roll::is_quorum`, about the charter in the log. The rules are in [the manual](../docs/log.md#rules).
+The roster, the merge, incarnations, the takeover count in epochs and the rules about skipped versions are gone.
+
+| change | what it gains by itself |
+| --- | --- |
+| seats are runs | a restarted keeper needs no merge, and no peer must remember it |
+| the writer drops a silent seat | with one of three dead, another may restart, freeze, or come back with an old or empty disk |
+| an order names runs | it cannot run twice or be missed. Six expected failures became plain tests |
+| the charter names the writer | an order can say who writes, and a fence that no opening follows no longer changes the active source |
+| a takeover names its opening | a held-up takeover undoes no later one |
+| no wait for a lease | a takeover with a keeper just dead takes under 30 ms in the simulation, where it took 1.2 s |
+
+## When to take a seat away
+
+Dropping a silent keeper C from {A, B, C} is a trade, and both sides cannot be had. Suppose that both {A, B after a restart} and {B, C} could go on. B and C commit while A is cut off. B comes back with an
+older disk, and C is cut off. A and B now see exactly what they would see had C been dead all along, and use the numbers again. One lost disk would have forked the log.
+So at any moment the log bears either a restart of B or C's standing in for A.
+
+| wait | a second keeper may restart after | a keeper can stand in after an absence of up to |
+| --- | --- | --- |
+| never (0.4.0) | never | any time |
+| 10 s (the first design) | 10 s | 10 s |
+| **3 s** | 3 s | 3 s |
+
+A dead process's run never votes again, so dropping it costs nothing, and only a pause or a cut pays. 3 s outlasts the stalls that the scenarios meet. Time counts only while the writer hears a quorum, so a pause of the writer costs no seat.
+Either halt ends with an order, and loses nothing.
+
+## Five keepers after a power cut
+
+The second form of a quorum needs every seat. With four of five back it would still be safe against one old disk, but not against two, which five keepers are there to bear
+(`five_keepers_lose_nothing_when_one_disk_is_empty_and_one_is_old`). So it halts, as in 0.4.0, until the fifth is back or replaced, or an order names the four. If the fifth had been dead for 3 s before the cut, four seats are all, and it goes on.
+
+## What the design had missed
+
+- **Deleted seats.** A deleted keeper's process stops at once. Three seeds of the random faults halted for good where 0.4.0 went on: a keeper was swapped while no source could commit, and then another restarted.
+  A deleted seat now counts as a lost disk, which is what an empty machine under its name would be. `need` seats must still answer: else each of two seats could delete the other.
+- **A source whose memory is put back can write two charters in one place.** Histories did not cover charters, and cannot, as subscribers compare them from flight to flight. An entry's history is now the flights' mixed with the charter's run ids.
+- **Runs have no order.** Sightings compared incarnations. Keeping a count beside the id would have had a source tell emptied keepers to take new runs just as it claimed on the order that names them. So sightings are kept for each run, and a run ends when a member meets the next.
+- **A run that a source had written off was never told**, when that left no quorum and so no mark. The source now tells it at each report.
+
+## What failed
+
+- **Tagged fields in reports and gossip.** On links of 12 kB a second a source could no longer start. Positional ones, 200 and 240 B, were enough there and not at 6 kB a second, until the report that answers a mark left the charter and the sightings out.
+- **Carrying requests over a new claim** was considered, and dropped. A client's call is bound to an epoch, so it must offer them again anyway.
+- **Seating a keeper only once it is level with the writer** would never seat one behind a narrow link. It chases the commit mark in rounds instead, and is seated after a round of under 1 s, or after four.
