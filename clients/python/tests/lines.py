@@ -62,7 +62,7 @@ def _end(*ends: socket.socket) -> None:
             end.shutdown(socket.SHUT_RDWR)
 
 
-def _carry(source: socket.socket, sink: socket.socket, delay: float = 0) -> None:
+def _carry(source: socket.socket, sink: socket.socket, delay: Callable[[], float]) -> None:
     flying = queue.SimpleQueue[tuple[float, bytes]]()
 
     def land() -> None:
@@ -74,7 +74,7 @@ def _carry(source: socket.socket, sink: socket.socket, delay: float = 0) -> None
     _spawn(land)
     try:
         while data := source.recv(65_536):
-            flying.put((time.monotonic() + delay, data))
+            flying.put((time.monotonic() + delay(), data))
     finally:
         flying.put((0, b""))
 
@@ -85,6 +85,7 @@ class Line:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.doctor: Doctor | None = None
+        self.request_delay = 0.0
         self.ends: list[socket.socket] = []
 
     def cut(self) -> None:
@@ -124,7 +125,7 @@ def line_to(mesh: Mesh, name: str) -> Iterator[Line]:
                 client, node = listener.accept()[0], socket.socket(socket.AF_UNIX)
                 line.ends += client, node
                 node.connect(f"{short}/{name}/api.sock")
-                _spawn(_carry, client, node)
+                _spawn(_carry, client, node, lambda: line.request_delay)
                 _spawn(line.carry_replies, node, client)
 
         _spawn(accept)
@@ -140,8 +141,8 @@ def long_line(port: int, round_trip: float) -> Iterator[int]:
 
     def join(client: socket.socket) -> None:
         node = socket.create_connection(("127.0.0.1", port))
-        _spawn(_carry, client, node, round_trip / 2)
-        _spawn(_carry, node, client, round_trip / 2)
+        _spawn(_carry, client, node, lambda: round_trip / 2)
+        _spawn(_carry, node, client, lambda: round_trip / 2)
 
     def accept() -> None:
         while True:

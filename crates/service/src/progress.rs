@@ -25,6 +25,7 @@ use tonic::Status;
 
 /// Keepers confirm a writer this often. Their silence is counted in ticks, so a stop of this process counts as one.
 const TICK: Duration = Duration::from_millis(100);
+const LEAST_PAUSE: Duration = Duration::from_millis(25);
 
 pub type Replies = BoxStream<'static, Result<proto::PublishReply, Status>>;
 
@@ -58,8 +59,16 @@ impl Owed {
 }
 
 /// Adds the source's clock to each reply from the opening on, and fills pauses with replies that say whether the source is `busy`.
-pub fn with_progress(replies: Replies, node: Handle, owed: Arc<Owed>, patience: Option<Duration>) -> Replies {
-    let call = Call { committed: node.counters()[Counter::Acknowledged], replies, node, owed, opened: false };
+pub fn with_progress(
+    replies: Replies,
+    node: Handle,
+    owed: Arc<Owed>,
+    patience: Option<Duration>,
+    pause: Option<Duration>,
+) -> Replies {
+    let pause = pause.map_or(clock::INTERVAL, |pause| pause.clamp(LEAST_PAUSE, clock::INTERVAL));
+    let call =
+        Call { committed: node.counters()[Counter::Acknowledged], replies, node, owed, pause, opened: false };
     let unconfirmed = Box::pin(unconfirmed(call.node.clone(), Arc::clone(&call.owed), patience));
     let next = stream::unfold(Some((call, unconfirmed)), |state| async {
         let (mut call, mut unconfirmed) = state?;
@@ -76,6 +85,8 @@ struct Call {
     replies: Replies,
     node: Handle,
     owed: Arc<Owed>,
+    /// The longest time between replies.
+    pause: Duration,
     /// How many batches the source had committed at the last pause.
     committed: u64,
     /// Only a stop of the clock after the opening ends the call, so no reading may go out before it.
@@ -88,9 +99,10 @@ impl Call {
             biased;
             reply = self.replies.next() => reply?.inspect(|reply| self.owed.answered(reply)),
             () = self.owed.reading.notified() => Ok(Default::default()),
-            () = sleep(clock::INTERVAL) => {
+            () = sleep(self.pause) => {
                 let before = std::mem::replace(&mut self.committed, self.node.counters()[Counter::Acknowledged]);
-                Ok(proto::PublishReply { busy: self.committed > before && self.owed.any(), ..Default::default() })
+                let owes = self.owed.any();
+                Ok(proto::PublishReply { busy: owes && self.committed > before, idle: !owes, ..Default::default() })
             }
         };
         self.opened |= reply.as_ref().is_ok_and(|reply| reply.opened.is_some());

@@ -63,9 +63,10 @@ pub async fn open(
         }
     };
     let replies = if open.progress { stream::once(replies).try_flatten().boxed() } else { replies.await? };
-    let patience = open.patience_ms.map(|ms| Duration::from_millis(ms.into()));
+    let [patience, pause] =
+        [open.patience_ms, open.pause_ms].map(|ms| Some(Duration::from_millis(ms?.into())));
     Ok(if open.clock || open.progress {
-        with_progress(replies, node.clone(), owed, patience)
+        with_progress(replies, node.clone(), owed, patience, pause)
     } else {
         replies
     })

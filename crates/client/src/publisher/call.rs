@@ -44,6 +44,8 @@ pub(super) enum Heard {
     Outcome(proto::Outcome),
     /// It owes an answer, and commits other batches meanwhile.
     Busy,
+    /// It has answered all that has reached it.
+    Idle,
     Clock,
 }
 
@@ -118,6 +120,8 @@ impl Call {
                 return Ok(Heard::Opened);
             } else if reply.busy {
                 return Ok(Heard::Busy);
+            } else if reply.idle {
+                return Ok(Heard::Idle);
             }
             self.outcomes = reply.outcomes.into_iter();
         }

@@ -9,12 +9,13 @@ use std::{
 
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
     Committed, Pending,
     call::{Call, Heard},
+    countdown::Countdown,
     random,
 };
 use crate::{
@@ -23,13 +24,12 @@ use crate::{
     proto,
 };
 
-/// How long a source may owe an answer, and not say that it is busy, before the next one is tried. Earlier releases
-/// never say so, so this only catches one that hangs. Pings catch a lost one, and one without keepers says so.
-const PATIENCE: Duration = Duration::from_secs(30);
 /// A sound source, or its keepers, may be quiet for nearly this long on a busy machine.
 const LEAST_TO_NOTICE: Duration = Duration::from_secs(1);
 /// After this long, a source says by itself that it has no keepers, and which are missing.
 const SOURCES_PATIENCE: Duration = Duration::from_secs(2);
+/// A source that serves says so this many times within the limit.
+const SIGNS_IN_LIMIT: u32 = 4;
 
 pub(super) struct Driver {
     pub(super) sources: Rotation,
@@ -45,12 +45,9 @@ pub(super) struct Driver {
     committed: Option<u64>,
     /// Nothing that is on offer has a lower number in the stream.
     least_seq: u64,
-    /// When it started, or last saw a source serve, on [`clock::now`].
-    progressed: Duration,
-    /// When it began its latest call.
-    called: Duration,
-    /// While the opening or a batch waits for a source that serves: when it gives up, and the latest cause.
-    failing: Option<(Duration, Error)>,
+    countdown: Countdown,
+    /// Why the latest try of this wait failed.
+    cause: Option<Error>,
     warned: bool,
 }
 
@@ -62,6 +59,7 @@ impl Driver {
         queue: mpsc::UnboundedReceiver<Pending>,
     ) -> Self {
         let (instance, offered) = (random(), VecDeque::new());
+        let countdown = Countdown::new(give_up_after, sources.others() > 0);
         Self {
             sources,
             publisher,
@@ -72,9 +70,8 @@ impl Driver {
             highest: None,
             committed: None,
             least_seq: 0,
-            progressed: clock::now(),
-            called: clock::now(),
-            failing: None,
+            countdown,
+            cause: None,
             warned: false,
         }
     }
@@ -100,25 +97,23 @@ impl Driver {
         }
         self.committed.get_or_insert(request);
         if self.offered.is_empty() {
-            (self.failing, self.warned) = (None, false);
+            (self.cause, self.warned) = (None, false);
+            self.countdown.restart();
         }
         Ok(call)
     }
 
     /// Opens a call at the current source.
     async fn call(&mut self) -> Result<Call, Error> {
-        self.called = clock::now();
         let (source, to_notice) = (self.sources.current()?.clone(), self.to_notice());
-        let due = Instant::now() + self.patience();
-        let connected = timeout_at(due, Client::connect_with(&source, to_notice)).await;
-        let mut client = connected.map_err(|_| self.no_answer())??;
+        let mut client = self.step(Client::connect_with(&source, to_notice)).await?;
         if self.publisher.stream.is_empty() {
-            self.publisher.stream = self.stream_of(&mut client, due).await?;
+            self.publisher.stream = self.stream_of(&mut client).await?;
         }
-        match self.open_at(client.clone(), due).await {
+        match self.open_at(client.clone()).await {
             // A source that has left the stream is passed over, like one that is lost.
             Err(Error::Refused(reason)) if self.highest.is_some() => {
-                let stream = self.stream_of(&mut client, due).await?;
+                let stream = self.stream_of(&mut client).await?;
                 let stays = stream.to_lowercase() == self.publisher.stream.to_lowercase();
                 Err(if stays { Error::Refused(reason) } else { Error::Unavailable(reason) })
             }
@@ -127,13 +122,13 @@ impl Driver {
     }
 
     /// The name of the stream that a node sends, which is empty if it is no source.
-    async fn stream_of(&self, client: &mut Client, due: Instant) -> Result<String, Error> {
-        let node = timeout_at(due, client.describe()).await.map_err(|_| self.no_answer())??;
+    async fn stream_of(&mut self, client: &mut Client) -> Result<String, Error> {
+        let node = self.step(client.describe()).await?;
         Ok(node.streams.into_iter().next().filter(|_| node.role == "source").unwrap_or_default())
     }
 
-    async fn open_at(&mut self, client: Client, due: Instant) -> Result<Call, Error> {
-        let to_notice = self.to_notice();
+    async fn open_at(&mut self, client: Client) -> Result<Call, Error> {
+        let (to_notice, pause) = (self.to_notice(), self.give_up_after / SIGNS_IN_LIMIT);
         let open = proto::Open {
             publisher: Some(self.publisher.clone()),
             instance: self.instance,
@@ -141,8 +136,9 @@ impl Driver {
             returns_after: self.committed,
             progress: true,
             patience_ms: (to_notice < SOURCES_PATIENCE).then_some(to_notice.as_millis() as u32),
+            pause_ms: (!pause.is_zero() && pause < clock::INTERVAL).then_some(pause.as_millis() as u32),
         };
-        let mut call = timeout_at(due, Call::start(client, open)).await.map_err(|_| self.no_answer())??;
+        let mut call = self.step(Call::start(client, open)).await?;
         match self.answer(&mut call).await? {
             None => Ok(call),
             Some(_) => Err(Error::unexpected("no answer to `open`")),
@@ -187,18 +183,16 @@ impl Driver {
 
     /// Waits before the next source is tried, or returns `error` if trying is of no use.
     async fn back_off(&mut self, error: Error) -> Result<(), Error> {
-        if self.offered.is_empty() {
-            self.offered.extend(self.queue.try_recv());
+        self.countdown.fail();
+        if self.is_idle()
+            && let Ok(pending) = self.queue.try_recv()
+        {
+            self.take(pending);
         }
-        let gives_up = if self.highest.is_some() && self.offered.is_empty() {
+        let gives_up = if self.is_idle() {
             self.queue.is_closed() && self.queue.is_empty()
         } else {
-            let made = self.offered.front().map_or(Duration::ZERO, |oldest| oldest.made);
-            // Any wait before the last `TO_NOTICE` was for a source that served.
-            let since = made.max(self.progressed).max(clock::now().saturating_sub(TO_NOTICE));
-            let end = self.failing.take().map_or(since.saturating_add(self.give_up_after), |(end, _)| end);
-            self.failing = Some((end, error.clone()));
-            clock::now() >= end
+            self.countdown.is_over()
         };
         if gives_up || !matches!(error, Error::Unavailable(_)) {
             return Err(error);
@@ -206,43 +200,64 @@ impl Driver {
         if !std::mem::replace(&mut self.warned, true) {
             tracing::warn!(publisher = self.publisher.id, "{error}; trying again");
         }
-        sleep(self.sources.failed().min(self.patience())).await;
-        Ok(())
+        self.cause = Some(error);
+        let pause = sleep(self.sources.failed());
+        self.in_time(pause).await
     }
 
-    /// How long an answer may take from now.
-    fn patience(&self) -> Duration {
-        self.failing.as_ref().map_or(PATIENCE, |(end, _)| end.saturating_sub(clock::now()).min(PATIENCE))
+    /// Whether neither the opening nor a batch waits.
+    fn is_idle(&self) -> bool {
+        self.highest.is_some() && self.offered.is_empty()
     }
 
-    /// What to report when none came in that time.
+    /// Takes a batch from the queue.
+    fn take(&mut self, pending: Pending) {
+        if self.is_idle() {
+            self.countdown.restart();
+        }
+        self.offered.push_back(pending);
+    }
+
+    /// Waits for `work`, unless this try runs out of time first.
+    async fn in_time<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            let is_idle = self.is_idle();
+            tokio::select! {
+                biased;
+                done = &mut work => return Ok(done),
+                Some(pending) = self.queue.recv(), if is_idle => self.take(pending),
+                () = self.countdown.expiry(!is_idle) => return Err(self.no_answer()),
+            }
+        }
+    }
+
+    /// One of the round trips that open a call.
+    async fn step<T>(&mut self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let done = self.in_time(work).await??;
+        self.countdown.blame_the_line();
+        Ok(done)
+    }
+
+    /// What to report of a try that ran out of time. If that was short, the one before has more to say.
     fn no_answer(&self) -> Error {
-        let seconds = PATIENCE.as_secs();
-        match &self.failing {
-            Some((end, cause)) if clock::now() + clock::INTERVAL >= *end => cause.clone(),
-            _ => Error::Unavailable(format!(
-                "the source gave no answer for {seconds} s; offer less, or restart it"
-            )),
-        }
-    }
-
-    /// The source has served through this call so far, so that time does not count. Returns when an answer is now due.
-    fn excuse(&mut self) -> Instant {
-        let since = std::mem::replace(&mut self.progressed, clock::now()).max(self.called);
-        if let Some((end, _)) = &mut self.failing {
-            *end = end.saturating_add(self.progressed.saturating_sub(since));
-        }
-        Instant::now() + self.patience()
+        let waited = self.countdown.unanswered();
+        self.cause.clone().filter(|_| waited <= TO_NOTICE).unwrap_or_else(|| {
+            Error::Unavailable(format!(
+                "the source gave no answer for {:.1} s; check that it and its keepers run, or allow longer",
+                waited.as_secs_f64()
+            ))
+        })
     }
 
     /// The next outcome, or `None` for the call's opening.
     async fn answer(&mut self, call: &mut Call) -> Result<Option<proto::Outcome>, Error> {
-        let mut due = Instant::now() + self.patience();
         loop {
-            match timeout_at(due, call.hear()).await.map_err(|_| self.no_answer())?? {
+            match self.in_time(call.hear()).await?? {
                 Heard::Opened => return Ok(None),
                 Heard::Outcome(outcome) => return Ok(Some(outcome)),
-                Heard::Busy => due = self.excuse(),
+                Heard::Busy => self.countdown.excuse(),
+                Heard::Idle => self.countdown.blame_the_line(),
                 Heard::Clock => {}
             }
         }
@@ -259,7 +274,6 @@ impl Driver {
         let mut held = self.offered.len();
         let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
         let mut more = true;
-        let mut overdue = std::pin::pin!(sleep(self.patience()));
         while more || !self.offered.is_empty() {
             let first_held = self.offered.len().saturating_sub(held);
             for pending in self.offered.range_mut(first_held..) {
@@ -277,7 +291,8 @@ impl Driver {
             tokio::select! {
                 biased;
                 heard = call.hear() => match heard? {
-                    Heard::Busy => overdue.as_mut().reset(self.excuse()),
+                    Heard::Busy => self.countdown.excuse(),
+                    Heard::Idle => self.countdown.blame_the_line(),
                     Heard::Opened | Heard::Clock => {}
                     Heard::Outcome(outcome) => {
                         let settled = self.settle(outcome);
@@ -286,21 +301,17 @@ impl Driver {
                             self.offered[0].in_doubt += 1;
                         }
                         settled?;
-                        overdue.as_mut().reset(Instant::now() + PATIENCE);
                     }
                 },
                 pending = self.queue.recv(), if more => match pending {
                     Some(pending) => {
-                        if self.offered.is_empty() {
-                            overdue.as_mut().reset(Instant::now() + PATIENCE);
-                        }
-                        self.offered.push_back(pending);
+                        self.take(pending);
                         held += 1;
                     }
                     None => more = false,
                 },
                 () = &mut bundle_due, if due.is_some() => {}
-                () = &mut overdue, if !self.offered.is_empty() => return Err(self.no_answer()),
+                () = self.countdown.expiry(true), if !self.offered.is_empty() => return Err(self.no_answer()),
             }
         }
         Ok(())
@@ -352,7 +363,8 @@ impl Driver {
                     pending.settle(Ok(Committed { seq }));
                 }
                 self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
-                (self.progressed, self.failing, self.warned) = (clock::now(), None, false);
+                (self.cause, self.warned) = (None, false);
+                self.countdown.restart();
                 self.sources.served();
                 Ok(())
             }

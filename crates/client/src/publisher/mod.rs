@@ -1,6 +1,7 @@
 //! A publisher that pipelines, retries and fails over, and never sends a batch twice.
 
 mod call;
+mod countdown;
 mod driver;
 
 use std::{
