@@ -43,7 +43,7 @@ A source whose keepers' clocks leap ahead of its own may have been restored too,
 A keeper now asks every source that it has known since a mark last found it counting. And a standby that was restored too, to before a restart of every keeper, had no clock left to compare, and claimed
 to remember all. A source now remembers only from when it first heard of one of the keepers' present incarnations.
 One whose clock was set right after its restore saw no leap either. That looks like a pause, so a source also remembers only from the end of its last pause of over a second.
-`nor_with_one_whose_sources_forget_too` in `chaos.rs` failed on 10 seeds of 200 without these, and on none of 946 with them.
+`a_keeper_that_is_put_back_while_sources_forget_too_breaks_no_promise` in `chaos.rs` failed on 10 seeds of 200 without these, and on none of 946 with them.
 
 A sighting that shows the keeper to have run after its snapshot rules the sources' word out, and so does a later epoch that any relay has shown a source.
 
@@ -67,7 +67,7 @@ None was built, as they differ in what they cover.
 
 Nor can the live writer or a relay vouch for a longer freeze. In both runs they last heard b at the snapshot, and hear it next with the same clock and state. The second run is a lost site: the writer and one keeper are out of reach, and
 a new source goes on with the other two. So a freeze is safe to forgive only if it is shorter than that takeover must wait. A pact between b and c does not help when a dies as b freezes, as in the expected failure
-`with_a_minority_dead_it_counts_again_after_such_a_freeze_too`. df1fb0e went on in the first run because it gave a number two contents in the second.
+`a_keeper_that_froze_for_long_just_as_another_died_counts_again`. df1fb0e went on in the first run because it gave a number two contents in the second.
 
 ## An entry that came before any mark
 
@@ -88,7 +88,7 @@ A later report counts once a later mark is echoed, so a slow link only costs tim
 
 **Fix.** Such a report is dropped unless its keeper has been heard in the last second. A full one follows within a beat.
 
-**Tests.** `nor_for_a_new_source_whose_first_word_from_the_third_keeper_is_a_frame`, and `nor_with_one_that_is_put_back_while_its_peers_are_dead` in `chaos.rs`.
+**Tests.** `a_restored_keeper_does_not_vote_for_a_new_source_whose_first_word_from_the_third_is_a_frame`, and `a_keeper_that_is_put_back_while_its_peers_are_dead_breaks_no_promise` in `chaos.rs`.
 
 ## Cost
 
@@ -100,13 +100,13 @@ An entry takes about 25 more bytes on disk. A mark takes about 40 more, and a re
 ## Tests
 
 In `log/tests/sim/restoring.rs`: `a_source_restored_to_a_recent_snapshot_uses_no_number_twice`, `what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing`,
-`a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up` and `nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace`.
+`a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up` and `a_restored_keeper_does_not_vote_for_a_writer_that_it_had_helped_to_replace`.
 
 The tests from `a_restored_keeper_is_not_counted_for_an_entry_that_reaches_it_before_any_mark` to the end of that file and those in `vouching.rs` cover the later fixes.
 The test of freezes with a minority dead had two of 1.5 and 7 s, which cannot be told from the second copy's takeover. They are now an expected failure, and another test demands an alarm and that nothing is lost.
 `pauses_cuts_and_drift_halt_no_stream_that_has_a_keeper_dead` in `chaos.rs` looks for keepers that merge without cause.
 
-`nor_with_a_machine_that_is_put_back_to_a_snapshot` in `chaos.rs` restores one in the middle of random faults, and passes on 1,500 seeds. It guards the new rules only: 300 seeds did not find the old bugs.
+`a_machine_that_is_put_back_to_a_snapshot_breaks_no_promise` in `chaos.rs` restores one in the middle of random faults, and passes on 1,500 seeds. It guards the new rules only: 300 seeds did not find the old bugs.
 
 The change shifted the random draws of `links_that_lose_every_frame_get_messages_until_they_mend`, which then failed, as it did before on 2 seeds of 8. A keeper that commits could do without
 was sent frames in vain until the next beat. While frames are on probation it is now asked at once, and 24 seeds of 24 pass.

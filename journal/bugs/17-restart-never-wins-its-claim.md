@@ -12,7 +12,7 @@ With one promise for each grant, the hour's retention still took 15 s on a busy 
 
 **A hole in that,** found by a tester on real processes. With the lease (bug 16), a keeper reports its grant first, and promises once its peers know. The attempt's time then ran while the promise was on its way,
 and a second claim drew a second promise. At 30 µs a byte a takeover took 5.1 s. A report now says that its promise is withheld, which takes one byte, and the takeover takes 2.6 s:
-`over_narrow_links_it_asks_for_each_promise_once` in `vouching.rs`.
+`a_takeover_over_narrow_links_asks_for_each_promise_once` in `vouching.rs`.
 
 **Cost.** A keeper adds each batch to a table twice, and holds the table twice. A promise that is lost, as when its link goes down, costs the rest of that attempt, which is 0.5 to 0.75 s at first.
 

@@ -33,6 +33,6 @@ and one that died among three where another has restarted since. A tester showed
 | the other four disregard a silent keeper until it has merged again | Any two of them could then do without it. But one that was only cut off could no longer make up a majority after two others fail. |
 
 **Tests.** `scenarios/key-rotation-with-one-keeper-dead.toml`, and in `log/tests/sim/keeping.rs` `keepers_that_were_dropped_join_like_new_ones` and the five tests around it.
-`nor_does_going_to_three_of_which_one_died_among_the_five` is an expected failure, and `cli/reshaping.rs` tests the refusal. `nor_on_the_way_to_five_keepers_and_back` in `chaos.rs` has random faults.
+`nor_does_going_to_three_of_which_one_died_among_the_five` is an expected failure, and `cli/reshaping.rs` tests the refusal. `random_faults_on_the_way_to_five_keepers_and_back_break_no_promise` in `chaos.rs` has random faults.
 
 **Mended** by [charters](../charters.md): those that leave stay as spares until they have voted for the change. See `going_to_three_keepers_of_which_one_died_among_the_five_halts_nothing`.

@@ -12,4 +12,4 @@ That had a hole, which one random run in some hundreds found. A keeper can be he
 **Cost.** None. The first attempt still takes its 0.5 to 0.75 s to fail.
 
 **Tests.** `scenarios/longest-log-out-of-reach.toml`, `a_keeper_whose_log_was_tried_in_vain_is_asked_again_if_another_does_not_hear_the_claim` in `log/tests/sim/keeping.rs`,
-and `nor_does_one_keeper_that_stays_partly_cut_off` in `chaos.rs`.
+and `a_keeper_that_stays_partly_cut_off_halts_no_stream` in `chaos.rs`.

@@ -56,7 +56,7 @@ in which others may have been given the log. So the command now refuses, and say
 Keepers also skipped an order's version when another followed within 40 ms, or behind a cut. They now take an order across one skipped version, if the keepers and their keys are the same at both ends and all of them answer.
 Letting a bare majority do so was tried. But keepers can move to another stream and back, so the skipped version may have given the order to three of five, and a number got two contents.
 With a keeper away, or two versions skipped, it takes another order: the expected failure `a_bare_majority_carries_it_out_if_that_version_did_not`, and for a merge `a_merge_that_brings_several_orders_halts_nothing`.
-A second attempt let the topology say that the keepers had not changed since the order. That test then passed, but `or_as_one_of_them_may_have_carried_it_out_before_its_folder_was_put_back` began an era twice, so it was dropped.
+A second attempt let the topology say that the keepers had not changed since the order. That test then passed, but `a_keeper_whose_folder_was_put_back_does_not_carry_an_order_out_again` began an era twice, so it was dropped.
 In one run a is dead, and b and c skip the order's version. In the other a and b carry it out, a dies, b's folder is put back, and b and c skip it. They hold and hear the same in both.
 With no skipped version the same doubt is borne (bug 15), or no order would work. But each later version would add to the time in which a restore repeats numbers, and the cure here is only a second order.
 

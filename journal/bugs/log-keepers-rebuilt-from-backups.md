@@ -23,5 +23,5 @@ A mark of a clean stop is in any backup that was taken during one. Only an opera
 **What no fix can reach.** A copy that is started at the old address, with the old key in its folder, is in all that it holds and hears the keeper itself after a cut. So is one with no tag, below format 4.
 Both are disks that went back in time (bug 15): any witness stops the source, and from format 4 subscribers are told by their histories.
 
-**Tests.** `nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one` and the five after it in `log/tests/sim/regrouping.rs`. `and_those_that_were_stopped_through_a_move` and `nor_does_a_power_cut_just_as_most_keepers_get_new_addresses` are the expected failures for the cost,
+**Tests.** `keepers_that_are_rebuilt_from_backups_with_new_keys_or_addresses_need_an_order` and the five after it in `log/tests/sim/regrouping.rs`. `keepers_that_were_stopped_through_a_move_go_on` and `nor_does_a_power_cut_just_as_most_keepers_get_new_addresses` are the expected failures for the cost,
 and `nor_do_those_that_are_restored_across_a_split_under_their_old_keys_and_addresses` for what no fix can reach.

@@ -81,7 +81,11 @@ fn kind(input: &Input) -> Option<(LinkId, String)> {
         Input::Frames { link, frames } => {
             Some((*link, format!("{:?} in {} frames", cargo(frames), frames.len())))
         }
-        Input::Message { link, topic, bytes } => Some((*link, format!("{topic:?} {:?}", bytes.first()))),
+        // The log's messages start with its protocol's number.
+        Input::Message { link, topic, bytes } => Some((
+            *link,
+            format!("{topic:?} {:?}", bytes.get(usize::from(*topic == rankcast_wire::Topic::Log))),
+        )),
         _ => None,
     }
 }
@@ -159,8 +163,15 @@ mod tests {
         let kinds: BTreeSet<_> = PLACES.iter().filter_map(|place| Some(kind(&place.input)?.1)).collect();
         let frames = ["Parcel in", "Repair in", "Entry in", "Answer in", "Rest in"];
         let messages = ["Plan", "Head", "Feed", "Log", "Gossip", "Evidence", "Repair Some"];
-        // A source's account, a monitor's call, an excuse, a heartbeat that is passed up, and lost requests.
-        let newer = ["Log Some(10)", "Gossip Some(6)", "Gossip Some(7)", "Head Some(6)", "Repair Some(3)"];
+        // A claim, a promise, a monitor's call, an excuse, a heartbeat that is passed up, and lost requests.
+        let newer = [
+            "Log Some(0)",
+            "Log Some(1)",
+            "Gossip Some(6)",
+            "Gossip Some(7)",
+            "Head Some(6)",
+            "Repair Some(3)",
+        ];
         for topic in frames.into_iter().chain(messages).chain(newer) {
             assert!(kinds.iter().any(|kind| kind.contains(topic)), "no {topic} in {kinds:?}");
         }

@@ -75,7 +75,7 @@ impl Machine for Recorder {
 }
 
 /// A liar brings audits and proofs, a cut brings reports, idle feeds and repairs, a lost disk brings a refill,
-/// and a keeper that is frozen while another is dead brings accounts.
+/// and a keeper that is frozen while another is dead brings a new run.
 fn record() -> Recording {
     let tapes = Arc::new(Mutex::new(Vec::new()));
     let shared = Arc::clone(&tapes);

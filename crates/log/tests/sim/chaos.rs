@@ -440,7 +440,7 @@ fn run_with_sources_that_forget(seed: u64) {
 }
 
 #[test]
-fn nor_with_one_whose_sources_forget_too() {
+fn a_keeper_that_is_put_back_while_sources_forget_too_breaks_no_promise() {
     run_seeds("0..12", run_with_sources_that_forget);
 }
 
@@ -481,27 +481,27 @@ fn random_faults_break_no_promise() {
 }
 
 #[test]
-fn nor_do_they_with_failing_syncs_and_padded_groups() {
+fn random_faults_with_failing_syncs_and_padded_groups_break_no_promise() {
     run_seeds("44..56", |seed| run(seed, &[2, 11, 18, 19]));
 }
 
 #[test]
-fn nor_with_disks_that_all_fill_up() {
+fn random_faults_with_disks_that_all_fill_up_break_no_promise() {
     run_seeds("60..68", |seed| run(seed, &[2, 11, 20]));
 }
 
 #[test]
-fn nor_with_a_machine_that_is_put_back_to_a_snapshot() {
+fn a_machine_that_is_put_back_to_a_snapshot_breaks_no_promise() {
     run_seeds("0..12", run_with_a_restore);
 }
 
 #[test]
-fn nor_with_one_that_is_put_back_while_its_peers_are_dead() {
+fn a_keeper_that_is_put_back_while_its_peers_are_dead_breaks_no_promise() {
     run_seeds("0..8", run_with_a_restore_beside_the_dead);
 }
 
 #[test]
-fn nor_on_the_way_to_five_keepers_and_back() {
+fn random_faults_on_the_way_to_five_keepers_and_back_break_no_promise() {
     run_seeds("0..8", run_with_five_and_back);
 }
 
@@ -511,6 +511,6 @@ fn pauses_cuts_and_drift_halt_no_stream_that_has_a_keeper_dead() {
 }
 
 #[test]
-fn nor_does_one_keeper_that_stays_partly_cut_off() {
+fn a_keeper_that_stays_partly_cut_off_halts_no_stream() {
     run_seeds("0..6", run_with_a_lasting_cut);
 }

@@ -107,7 +107,7 @@ fn a_keeper_that_missed_an_order_does_not_carry_it_out_again_with_new_peers() {
 }
 
 #[test]
-fn nor_do_keepers_that_all_missed_it_and_are_listed_again() {
+fn keepers_that_all_missed_an_order_do_not_carry_it_out_when_they_are_listed_again() {
     let [a, b, c, d, e] = keepers();
     let (world, _) = &mut busy(5);
     let side = [STANDBY, d, e];
@@ -324,7 +324,7 @@ pub fn readdress(world: &mut World, host: usize) {
 }
 
 #[test]
-fn nor_do_those_that_are_rebuilt_from_backups_with_new_keys_or_addresses_go_on_without_one() {
+fn keepers_that_are_rebuilt_from_backups_with_new_keys_or_addresses_need_an_order() {
     for (size, renew) in [(3, rekey as fn(&mut World, usize)), (5, rekey), (3, readdress)] {
         let (world, load) = &mut busy(size);
         load.finish(world);
@@ -371,7 +371,7 @@ fn keepers_that_take_new_keys_or_addresses_as_they_run_or_start_outlast_a_power_
 }
 
 #[test]
-fn so_do_those_that_were_stopped_through_a_rotation_and_still_hold_their_former_keys() {
+fn keepers_that_were_stopped_through_a_rotation_and_still_hold_their_former_keys_go_on() {
     let (world, load) = &mut busy(3);
     for host in world.keepers() {
         world.cut_power(host);
@@ -384,7 +384,7 @@ fn so_do_those_that_were_stopped_through_a_rotation_and_still_hold_their_former_
 
 #[test]
 #[should_panic(expected = "known bug: it takes an order")]
-fn and_those_that_were_stopped_through_a_move() {
+fn keepers_that_were_stopped_through_a_move_go_on() {
     let (world, load) = &mut busy(3);
     for host in [KEEPER, KEEPER + 1] {
         world.cut_power(host);
@@ -453,7 +453,7 @@ fn all_keepers_together_carry_out_an_order_that_came_across_a_skipped_version() 
 }
 
 #[test]
-fn a_bare_majority_does_not_as_that_version_may_have_given_it_to_others() {
+fn a_bare_majority_does_not_carry_out_an_order_that_was_given_to_others() {
     let [a, b, c, d, e] = keepers();
     let (world, _) = &mut busy(5);
     let five = world.mesh.streams[&STREAM].keepers.clone();
@@ -468,7 +468,7 @@ fn a_bare_majority_does_not_as_that_version_may_have_given_it_to_others() {
 }
 
 #[test]
-fn or_as_one_of_them_may_have_carried_it_out_before_its_folder_was_put_back() {
+fn a_keeper_whose_folder_was_put_back_does_not_carry_an_order_out_again() {
     let [a, b, c] = keepers();
     let (world, load) = &mut busy(3);
     load.finish(world);

@@ -198,7 +198,7 @@ fn a_keeper_restored_with_its_memory_does_not_vote_before_it_has_caught_up() {
 }
 
 #[test]
-fn nor_for_a_new_source_whose_first_word_from_the_third_keeper_is_a_frame() {
+fn a_restored_keeper_does_not_vote_for_a_new_source_whose_first_word_from_the_third_is_a_frame() {
     for joined_ms in (0..100).step_by(10) {
         let (mut world, _, mut snapshot) = with_snapshot(3);
         let [a, b, c] = [0, 1, 2].map(|keeper| KEEPER + keeper);
@@ -227,7 +227,7 @@ fn nor_for_a_new_source_whose_first_word_from_the_third_keeper_is_a_frame() {
 }
 
 #[test]
-fn nor_does_it_vote_for_a_writer_that_it_had_helped_to_replace() {
+fn a_restored_keeper_does_not_vote_for_a_writer_that_it_had_helped_to_replace() {
     let (mut world, _, snapshot) = with_snapshot(3);
     let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
     split(world, &[SOURCE, c]);
@@ -379,7 +379,7 @@ fn with_a_minority_dead_a_keeper_whose_clock_stood_still_counts_again_on_the_wor
 }
 
 #[test]
-fn that_word_counts_only_if_no_source_can_have_forgotten_a_takeover() {
+fn a_restored_keeper_stays_out_if_a_source_can_have_forgotten_a_takeover() {
     for standby in ["remembers", "restarts empty", "is restored"] {
         let (mut world, _, snapshot) = with_snapshot(3);
         let (world, b) = (&mut world, KEEPER + 1);
@@ -397,7 +397,7 @@ fn that_word_counts_only_if_no_source_can_have_forgotten_a_takeover() {
 }
 
 #[test]
-fn nor_if_the_writer_was_restored_with_the_keeper_or_has_batches_that_the_keeper_cannot_get() {
+fn a_restored_keeper_stays_out_if_the_writer_was_restored_too_or_has_batches_that_it_cannot_get() {
     for together in [false, true] {
         let (mut world, _, snapshot) = with_snapshot(3);
         let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
@@ -434,7 +434,7 @@ fn lose_all_that_knew_of_a_twin(world: &mut World, snapshot: World) -> (u64, u64
 }
 
 #[test]
-fn nor_if_a_relay_has_shown_a_source_that_another_copy_took_over() {
+fn a_restored_keeper_stays_out_if_a_relay_has_shown_that_another_copy_took_over() {
     for shown in [SOURCE, STANDBY] {
         let (mut world, _, snapshot) = with_snapshot(3);
         let (epoch, next) = lose_all_that_knew_of_a_twin(&mut world, snapshot);
@@ -445,7 +445,7 @@ fn nor_if_a_relay_has_shown_a_source_that_another_copy_took_over() {
 }
 
 #[test]
-fn nor_if_the_keeper_was_heard_after_its_snapshot() {
+fn a_restored_keeper_stays_out_if_it_was_heard_after_its_snapshot() {
     let (mut world, _, snapshot) = with_snapshot(3);
     world.run(ms(500));
     lose_all_that_knew_of_a_twin(&mut world, snapshot);
@@ -492,7 +492,7 @@ fn the_word_of_a_standby_is_still_needed_once_it_has_been_taken_out_of_the_topol
 }
 
 #[test]
-fn that_of_a_standby_which_was_put_back_to_before_every_keepers_restart_does_not_count() {
+fn a_restored_keeper_stays_out_though_the_standby_was_put_back_to_before_every_keepers_restart() {
     let [(mut world, _, old), (snapshot, ..)] = [(); 2].map(|()| {
         let (mut world, load, old) = with_snapshot(3);
         for keeper in world.keepers() {

@@ -82,7 +82,7 @@ fn freeze_through_a_takeover(frozen_ms: u64, standby_hears: bool, keeper_leads_m
 }
 
 #[test]
-fn or_though_the_writer_and_the_third_keeper_froze_through_a_takeover_that_the_standby_has_forgotten() {
+fn a_restored_keeper_stays_out_though_the_others_froze_through_a_takeover_that_the_standby_has_forgotten() {
     for (standby_hears, keeper_leads_ms) in [(true, 0), (false, 0), (false, 180)] {
         let world = &mut freeze_through_a_takeover(30, standby_hears, keeper_leads_ms);
         assert!(!counts(world, B), "hears: {standby_hears}, leads by {keeper_leads_ms} ms");
@@ -91,13 +91,13 @@ fn or_though_the_writer_and_the_third_keeper_froze_through_a_takeover_that_the_s
 
 #[test]
 #[should_panic(expected = "known bug: it counts")]
-fn or_though_they_froze_at_the_very_moment_of_its_snapshot() {
+fn a_restored_keeper_stays_out_though_the_others_froze_at_the_very_moment_of_its_snapshot() {
     assert!(!counts(&freeze_through_a_takeover(0, false, 0), B), "known bug: it counts");
 }
 
 #[test]
 #[should_panic(expected = "known bug: it counts")]
-fn or_though_its_clock_is_set_right_and_nobody_who_heard_it_since_is_left() {
+fn a_restored_keeper_stays_out_though_its_clock_is_set_right_and_nobody_who_heard_it_since_is_left() {
     let (mut world, _, snapshot) = with_snapshot(3);
     take_over_unheard(&mut world);
     [STANDBY, A, B].into_iter().for_each(|host| world.kill(host));
@@ -109,7 +109,7 @@ fn or_though_its_clock_is_set_right_and_nobody_who_heard_it_since_is_left() {
 }
 
 #[test]
-fn it_is_not_counted_for_an_entry_that_was_on_its_way_through_a_takeover_and_its_restore() {
+fn a_restored_keeper_is_not_counted_for_an_entry_that_was_on_its_way_through_a_takeover() {
     let (mut world, _, snapshot) = with_snapshot(3);
     let world = &mut world;
     let arrival = world.now + ms(3000);
@@ -169,7 +169,7 @@ fn once_it_is_vouched_for_it_knows_what_was_committed_though_no_other_keeper_doe
 }
 
 #[test]
-fn after_a_freeze_that_a_takeover_could_fit_in_it_waits_for_the_dead_or_an_order_and_loses_nothing() {
+fn a_keeper_that_froze_for_long_just_as_another_died_waits_for_that_or_an_order_and_loses_nothing() {
     for (keepers, frozen_ms, ordered) in [(3, 7000, false), (3, 1500, true), (5, 1500, false)] {
         let (world, load) = &mut busy(keepers);
         (1..=keepers / 2).for_each(|dead| world.kill(KEEPER + dead));
@@ -191,7 +191,7 @@ fn after_a_freeze_that_a_takeover_could_fit_in_it_waits_for_the_dead_or_an_order
 
 #[test]
 #[should_panic(expected = "known bug: it halts")]
-fn with_a_minority_dead_it_counts_again_after_such_a_freeze_too() {
+fn a_keeper_that_froze_for_long_just_as_another_died_counts_again() {
     for (keepers, frozen_ms) in [(3, 7000), (5, 1500)] {
         let (world, load) = &mut busy(keepers);
         (1..=keepers / 2).for_each(|dead| world.kill(KEEPER + dead));
@@ -263,7 +263,7 @@ fn a_failed_takeover_leaves_a_writer_though_its_standby_reaches_all_but_the_keep
 }
 
 #[test]
-fn over_narrow_links_it_asks_for_each_promise_once() {
+fn a_takeover_over_narrow_links_asks_for_each_promise_once() {
     for (dead, byte_us) in [(0, 8), (0, 30), (1, 8), (1, 30)] {
         let (world, load) = &mut busy(3);
         // Long names make a promise of about 80 kB.
