@@ -11,7 +11,7 @@ use crate::{
     keeping::{counts, flows},
     publisher::Load,
     restoring::{restore_keeper, split},
-    world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, TWIN, World, ms},
+    world::{KEEPER, RETENTION, SOURCE, STANDBY, TWIN, World, ms},
 };
 
 struct Chaos {
@@ -447,13 +447,13 @@ fn a_keeper_that_is_put_back_while_sources_forget_too_breaks_no_promise() {
 /// Goes to five keepers and back, with faults before and after each step.
 fn run_with_five_and_back(seed: u64) {
     let mut chaos = begin(4 * seed + 3, 13, &[12]);
-    let five = chaos.world.mesh.streams[&STREAM].keepers.clone();
+    let five = chaos.world.keepers();
     chaos.load.run(1000, &mut chaos.world);
     chaos.world.order(|stream| stream.keepers.truncate(3));
     chaos.load.run(1000, &mut chaos.world);
     [KEEPER + 3, KEEPER + 4].into_iter().for_each(|host| chaos.world.wipe(host));
     for keepers in [3, 5, 3] {
-        chaos.world.order(|stream| stream.keepers = five[..keepers].to_vec());
+        chaos.world.relist(&five[..keepers]);
         for host in (KEEPER + 3..KEEPER + 5).filter(|_| keepers == 5) {
             chaos.world.hosts[host].mesh = chaos.world.mesh.clone();
             chaos.world.start(host);
@@ -464,7 +464,12 @@ fn run_with_five_and_back(seed: u64) {
             chaos.browse();
         }
     }
+    // Those that leave stay as spares until they have no seats, as `apply` asks.
+    five.iter().for_each(|&host| chaos.world.start(host));
     chaos.converge();
+    chaos.world.amend(|topology| topology.extensions.spares.clear());
+    five[3..].iter().for_each(|&host| chaos.world.kill(host));
+    assert!(flows(&mut chaos.world, &mut chaos.load));
 }
 
 pub fn run_seeds(usual: &str, run: impl Fn(u64) + std::panic::RefUnwindSafe) {
