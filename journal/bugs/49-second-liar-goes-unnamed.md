@@ -32,3 +32,5 @@ dropped 186,000 requests and answers instead of 60,000, and receivers' `unverifi
 or by lying briefly at a rank that is common already. A relay whose emissions are wider than 2n holds them for less than the round trip at the full declared rate.
 
 **Tests.** `scenarios/second-liar*.toml`, of which the `unquarantined` ones test inquiries, and `crates/sim/tests/mesh/second_liars.rs`, which has the expected failures `so_it_is_with_quarantine_off` and `and_below_format_four`.
+
+**Since format 5** a child with less than rank n [copies](../containing-liars.md). With quarantine off, the rest is a limit.

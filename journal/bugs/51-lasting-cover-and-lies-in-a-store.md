@@ -47,3 +47,5 @@ could not do alone, and is listed as unverifiable.
 
 **Tests.** `scenarios/second-liar-under-lasting-cover.toml`, `second-liars-brief.toml` and `second-liar-defeats-a-decoding-relay.toml`, and `crates/evidence/tests/naming/decoding.rs`.
 The expected failure is `scenarios/failing/second-liar-under-cover-with-half-the-rank.toml`.
+
+**Since format 5** a colluder with less than rank n [must copy](../containing-liars.md), and that scenario holds. Lies that nobody decodes remain a limit.

@@ -7,3 +7,5 @@
 **Fix.** It keeps lies for 1 s. It gives up one beyond the last 64 only if the real relay that it wraps answers for the honest emission, so the scenario now tests that relay's hold. All 16 seeds pass. The product did not change.
 
 **Cost.** A liar in the lab holds up to a second of its altered packets.
+
+**The harder form** is covered again by a liar that gives up nothing: [see there](../containing-liars.md#the-labs-eased-liar).

@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::OnceLock};
 
 use rankcast_plan::Stage;
-use rankcast_topology::{Hash, PublicKey, Signed, Verified};
+use rankcast_topology::{Format, Hash, PublicKey, Signed, Verified};
 
-use crate::{Mixed, Statement, Terms};
+use crate::{Mixed, Statement, Terms, copy};
 
 /// The rule that a statement breaks. An honest relay signs no such statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +25,9 @@ pub enum Inadmissible {
     /// A parent's signature is false.
     #[error("it cites a statement with a false signature")]
     Signature,
+    /// Its stage must copy, and its root is not over its parents' own leaves. Or it has openings in vain.
+    #[error("its packets are not copies of its inputs")]
+    Copies,
 }
 
 /// A statement about one flight that claims to come from one of the plan's stages.
@@ -41,6 +44,10 @@ impl Claim {
     /// Reads a statement, without checking its signature.
     pub fn read(signed: Signed<Statement>, terms: &Terms) -> Result<Self, Inadmissible> {
         let statement = signed.peek().map_err(|_| Inadmissible::Flight)?;
+        // An earlier format ends with the generations, and padding could make a statement too large for a proof.
+        let fits_format =
+            || terms.format() >= Format::Five && rankcast_wire::encode(&statement).len() == signed.size();
+        require(statement.copied.openings.is_empty() || fits_format(), Inadmissible::Flight)?;
         let key = terms.key(statement.stage).filter(|_| statement.header == terms.header().hash());
         let key = key.ok_or(Inadmissible::Flight)?;
         Ok(Self { hash: signed.hash(), signed, statement, key, genuine: OnceLock::new() })
@@ -96,7 +103,8 @@ pub(crate) fn fits(statement: &Statement, parents: &[&Claim], terms: &Terms) -> 
                 && parent.mixed(mixed.generation).is_some()
         })
     };
-    require(listed && statement.generations.iter().all(edges), Inadmissible::Parents)
+    require(listed && statement.generations.iter().all(edges), Inadmissible::Parents)?;
+    require(copy::is_faithful(statement, parents, terms), Inadmissible::Copies)
 }
 
 /// The part of [`admissible`] that needs no parents. After it, every index in the statement is in range.

@@ -6,6 +6,7 @@
 
 mod admissible;
 mod audit;
+mod copy;
 #[cfg(feature = "craft")]
 pub mod craft;
 pub mod fetch;
@@ -20,6 +21,7 @@ pub use admissible::{Claim, Inadmissible, admissible};
 pub use audit::{
     Arrival, Auditor, Finding, Job, MAX_SIGHTED_LINKS, Sighting, Tainted, TrailAuditor, Verdict, narrow,
 };
+pub use copy::Copied;
 pub use fetch::{Sent, Witness};
 pub use leaves::emission_root;
 pub use live::{Emission, Emitter, Flaw, Intake, Trail, Voucher};

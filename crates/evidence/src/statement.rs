@@ -1,8 +1,10 @@
 //! A node's signed account of one emission.
 
 use rankcast_plan::StageId;
-use rankcast_topology::{Hash, Signable};
+use rankcast_topology::{Hash, Signable, Tail};
 use serde::{Deserialize, Serialize};
+
+use crate::Copied;
 
 /// What one stage used and made, for some generations of one flight. The plan gives the stage's node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +17,8 @@ pub struct Statement {
     pub parents: Vec<Hash>,
     /// The generations that it covers, in rising order.
     pub generations: Vec<Mixed>,
+    /// From format 5, at a stage that copies.
+    pub copied: Tail<Copied>,
 }
 
 impl Signable for Statement {

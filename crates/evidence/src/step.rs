@@ -1,9 +1,9 @@
 //! The one mixing step. Sources and relays take it, and auditors and proof checkers repeat it.
 
-use rankcast_plan::StageId;
+use rankcast_plan::{Stage, StageId};
 use rankcast_topology::{Format, Hash};
 
-use crate::{Input, Terms, leaves::Tree};
+use crate::{Input, Terms, copy, leaves::Tree};
 
 /// One stage's random coefficients for one generation.
 pub(crate) struct Step {
@@ -14,13 +14,17 @@ pub(crate) struct Step {
 }
 
 impl Step {
-    /// Draws them from the header, the stage, and each input with its parent's root.
+    /// Draws them from the header, the stage, and each input with its parent's root. A stage that copies draws none.
     pub fn new<'a>(
         terms: &Terms,
         stage: StageId,
         generation: u8,
         inputs: impl Iterator<Item = (&'a Input, Hash)>,
     ) -> Self {
+        let mut inputs = inputs.peekable();
+        if let Some(stage) = terms.stage(stage).filter(|_| terms.copies(stage) && inputs.peek().is_some()) {
+            return Self::copying(terms, stage, &Vec::from_iter(inputs.map(|(input, _)| input)));
+        }
         let mut seed = blake3::Hasher::new_keyed(&terms.header().hash().0);
         seed.update(b"rankcast coefficients").update(&stage.to_le_bytes()).update(&[generation]);
         let mut packets = 0;
@@ -34,6 +38,13 @@ impl Step {
         let mut coefficients = vec![0; width * packets];
         seed.finalize_xof().fill(&mut coefficients);
         Self { coefficients, width, format: terms.format() }
+    }
+
+    fn copying(terms: &Terms, stage: &Stage, inputs: &[&Input]) -> Self {
+        let packets = inputs.iter().map(|input| input.count()).sum();
+        let row = |original| (0..packets).map(move |at| u8::from(at == original));
+        let coefficients = copy::originals(stage, inputs).into_iter().flat_map(row).collect();
+        Self { coefficients, width: stage.width.into(), format: terms.format() }
     }
 
     /// Writes packet i at `out[i * stride]`. `packets` are the inputs in order, and there is at least one.

@@ -60,8 +60,14 @@ impl Terms {
         self.format() >= Format::Four && self.stage(stage).is_some_and(|stage| stage.need == Stage::DECODE)
     }
 
-    /// The most packets that a stage may mix in a generation. One that has failed to decode passes on too few for
-    /// anyone else to, or it could say that it had failed, and lie under its parent's cover. Those few carry the
+    /// Whether a stage must pass on its inputs as they came. One that should decode does so where it fails to.
+    pub fn copies(&self, stage: StageId) -> bool {
+        let copiers = &self.0.plan.plan.extensions.copiers;
+        self.format() >= Format::Five && (self.decodes(stage) || copiers.binary_search(&stage).is_ok())
+    }
+
+    /// The most packets that a stage may use in a generation. One that has failed to decode passes on too few for
+    /// anyone else to, or it could say that it had failed, and keep its parent's errors as cover for a lie. Those few carry the
     /// trail, and tell receivers to ask for a repair.
     pub(crate) fn most_inputs(&self, stage: StageId) -> usize {
         if self.decodes(stage) { usize::from(self.header().code.k).saturating_sub(1) } else { usize::MAX }

@@ -272,6 +272,18 @@ pub fn run_unavoidable(seed: u64) -> u64 {
     siege.world.counters(siege.node("f"))[Counter::CorrectedByRelay]
 }
 
+/// The same, where the relays below it get too little to decode, and must copy.
+///
+/// # Panics
+/// As [`run_unavoidable`] does.
+pub fn run_with_copiers(seed: u64) {
+    let mut sample = sample().link("a", "f").link("a", "g").link("f", "h").receiver("w", &["g", "h"]);
+    let halves =
+        sample.draft.links.iter_mut().filter(|link| link.ends == ["a", "f"] || link.ends == ["a", "g"]);
+    halves.for_each(|link| link.capacity_mbit = Some(Capacity::Both(200.0)));
+    besiege(&sample, "a", seed, ChaCha8Rng::seed_from_u64(seed));
+}
+
 fn besiege(sample: &Sample, relay: &'static str, seed: u64, mut rng: ChaCha8Rng) -> Siege {
     let layers = if rng.random() { LAYERS.to_vec() } else { LAYERS.sample(&mut rng, 2).copied().collect() };
     let chance = rng.random_range(0.05..0.9);

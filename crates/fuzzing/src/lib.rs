@@ -16,7 +16,10 @@ mod progress;
 mod pulse;
 mod recording;
 
-pub use hostile::{run as hostile_mesh, run_unavoidable as hostile_cut, run_with_turns as hostile_rota};
+pub use hostile::{
+    run as hostile_mesh, run_unavoidable as hostile_cut, run_with_copiers as hostile_copiers,
+    run_with_turns as hostile_rota,
+};
 pub use mutate::mutate;
 
 /// One fuzzer's work.

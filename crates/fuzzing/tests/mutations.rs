@@ -5,8 +5,8 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    DISK, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY, Target, hostile_cut, hostile_mesh,
-    hostile_rota, mutate,
+    DISK, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY, Target, hostile_copiers, hostile_cut,
+    hostile_mesh, hostile_rota, mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -82,6 +82,11 @@ fn nor_do_they_where_flights_take_turns() {
 #[test]
 fn nor_where_the_relay_cannot_be_avoided_and_its_child_decodes() {
     assert!(cases(6).map(hostile_cut).sum::<u64>() > 0, "no relay decoded");
+}
+
+#[test]
+fn a_hostile_relay_gets_no_copier_below_it_named() {
+    all(6, hostile_copiers);
 }
 
 #[test]

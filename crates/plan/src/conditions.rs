@@ -16,6 +16,8 @@ pub struct Conditions {
     pub down: BTreeSet<(LinkId, NodeId)>,
     /// Directions that are up, but withhold or falsify traffic.
     pub suspect: BTreeSet<(LinkId, NodeId)>,
+    /// Those of them that bring bytes which their sender has not signed.
+    pub falsifying: BTreeSet<(LinkId, NodeId)>,
     /// Directions that lose more than the topology says.
     pub loss: BTreeMap<(LinkId, NodeId), Loss>,
 }

@@ -5,6 +5,7 @@
 //! (`layout`). Where one such plan cannot serve everyone, its flights take turns among several (`rota`).
 
 mod conditions;
+mod contain;
 mod dealer;
 mod division;
 mod flow;
@@ -23,6 +24,6 @@ mod top_ups;
 pub use conditions::Conditions;
 pub use dealer::Dealer;
 pub use loss::Loss;
-pub use model::{BoundPlan, Feed, Plan, Sink, Stage, StageId, Turn};
+pub use model::{BoundPlan, Extensions, Feed, Plan, Sink, Stage, StageId, Turn, copy_order};
 pub use planner::{Planner, Planning, Unserved, plan};
 pub use top_ups::TopUps;

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use rankcast_topology::{
-    Hash, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Topology, Verified,
+    Hash, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Tail, Topology, Verified,
+    or_default_at_end,
 };
-use serde::{Deserialize, Deserializer, Serialize, de::Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
     Loss, TopUps,
-    tariff::{LONGEST_CROSSING, Tariff},
+    tariff::{LEAF, LONGEST_CROSSING, OPENING, Tariff},
 };
 
 /// A flight's bytes times its hops that take relays about 12 ms in all.
@@ -19,7 +20,7 @@ const MOST_BYTES_TIMES_HOPS: usize = 64 * 48_000;
 pub type StageId = u16;
 
 /// How one stream's flights cross the mesh.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Plan {
     /// The stream.
     pub stream: StreamId,
@@ -34,9 +35,32 @@ pub struct Plan {
     /// How full it leaves its fullest link at the declared rate, if all streams fill their shares alike.
     /// It is 0 without caps, and 900 at most.
     pub fill_permille: u16,
-    /// Which flights it carries. It must stay the last field, which a plan for all flights leaves out.
-    #[serde(skip_serializing_if = "Turn::is_only", deserialize_with = "Turn::at_end")]
+    /// Which flights it carries. A plan for all flights leaves it out, unless it has extensions.
+    #[serde(deserialize_with = "Turn::at_end")]
     pub turn: Turn,
+    /// What format 5 adds.
+    pub extensions: Tail<Extensions>,
+}
+
+/// The tagged fields of a [`Plan`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Extensions {
+    /// The stages that pass packets on as they came, in [`copy_order`], since they get a convicted liar's and too
+    /// few to decode. Sorted.
+    pub copiers: Vec<StageId>,
+}
+
+impl Serialize for Plan {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { stream, topology, number, stages, sinks, fill_permille, turn, extensions } = self;
+        let start = (stream, topology, number, stages, sinks, fill_permille);
+        if *turn == Turn::ONLY && *extensions == Tail::default() {
+            start.serialize(to)
+        } else {
+            (start, turn, extensions).serialize(to)
+        }
+    }
 }
 
 /// A plan's part in a rota: plans of one number, among which a source deals its flights.
@@ -61,14 +85,18 @@ impl Turn {
         f64::from(self.parts) / f64::from(Self::WHOLE)
     }
 
-    fn is_only(&self) -> bool {
-        *self == Self::ONLY
-    }
-
     fn at_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
-        let Ok(turn) = Self::deserialize(rest) else { return Ok(Self::ONLY) };
-        let valid = usize::from(turn.place) < Self::MOST && (1..Self::WHOLE).contains(&turn.parts);
-        valid.then_some(turn).ok_or_else(|| D::Error::custom("a plan's turn is out of range"))
+        let turn: Self = or_default_at_end(rest)?;
+        let in_rota = usize::from(turn.place) < Self::MOST && (1..Self::WHOLE).contains(&turn.parts);
+        (in_rota || turn == Self::ONLY)
+            .then_some(turn)
+            .ok_or_else(|| D::Error::custom("a plan's turn is out of range"))
+    }
+}
+
+impl Default for Turn {
+    fn default() -> Self {
+        Self::ONLY
     }
 }
 
@@ -93,9 +121,20 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// From format 4, the `need` of a stage that needs rank n and must decode, so that a convicted parent's errors end
+    /// The `need` of a stage that needs rank n and must decode, so that a lying parent's errors end
     /// there. No rank is as high.
     pub const DECODE: u8 = u8::MAX;
+}
+
+/// For each of the `width` packets of a stage that copies: the place of its original among all that the stage uses.
+/// `inputs` give each feed's flow, and how many of its packets are used. Every flow goes first and then the spares,
+/// and they repeat if there are too few.
+pub fn copy_order(width: u8, inputs: impl Iterator<Item = (u8, usize)>) -> Vec<usize> {
+    let spares =
+        inputs.flat_map(|(flow, used)| (0..used).map(move |nth| (nth + 1).saturating_sub(flow.into())));
+    let mut order = Vec::from_iter(spares.zip(0..));
+    order.sort_unstable();
+    order.into_iter().map(|(_, place)| place).cycle().take(width.into()).collect()
 }
 
 /// A receiver's inputs.
@@ -132,6 +171,11 @@ impl Feed {
     /// Whether [`TopUps`] cover its loss, in place of spares and parity.
     pub fn has_top_ups(&self) -> bool {
         self.packets.len() == usize::from(self.flow) + Self::SPARES_WITH_TOP_UPS
+    }
+
+    /// About how many bytes tie one generation of its slice to the parent's root.
+    pub fn opening_bytes(&self) -> usize {
+        (self.packets.len() + OPENING) * LEAF
     }
 }
 
@@ -192,16 +236,37 @@ impl BoundPlan {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_plan_for_all_flights_adds_no_byte_and_a_turn_out_of_range_is_refused() {
+    fn plan() -> Plan {
         let (stream, topology, stages, sinks) = (StreamId(1), Hash([2; 32]), Vec::new(), Vec::new());
-        let only =
-            Plan { stream, topology, number: (3, 4), stages, sinks, fill_permille: 5, turn: Turn::ONLY };
-        let bytes = postcard::to_stdvec(&only).unwrap();
+        let (turn, extensions) = Default::default();
+        Plan { stream, topology, number: (3, 4), stages, sinks, fill_permille: 5, turn, extensions }
+    }
+
+    fn read(bytes: &[u8]) -> Option<Plan> {
+        rankcast_topology::take_decoded(bytes).map(|(plan, _)| plan)
+    }
+
+    #[test]
+    fn a_plan_for_all_flights_adds_no_byte_and_a_turn_out_of_range_or_cut_short_is_refused() {
+        let bytes = postcard::to_stdvec(&plan()).unwrap();
         assert_eq!(bytes.last(), Some(&5));
-        let read =
-            |end: &[u8]| postcard::from_bytes::<Plan>(&[&bytes, end].concat()).ok().map(|plan| plan.turn);
-        assert_eq!([read(&[]), read(&[7, 9])], [Some(Turn::ONLY), Some(Turn { place: 7, parts: 9 })]);
-        assert_eq!([read(&[8, 9]), read(&[0, 0]), read(&[0, 129])], [None; 3]);
+        let turn = |end: &[u8]| read(&[&bytes, end].concat()).map(|plan| plan.turn);
+        assert_eq!([turn(&[]), turn(&[7, 9])], [Some(Turn::ONLY), Some(Turn { place: 7, parts: 9 })]);
+        assert_eq!([turn(&[8, 9]), turn(&[0, 0]), turn(&[0, 129]), turn(&[7])], [None; 4]);
+    }
+
+    #[test]
+    fn extensions_follow_any_turn() {
+        for turn in [Turn::ONLY, Turn { place: 1, parts: 9 }] {
+            let plan = Plan { turn, extensions: Tail(Extensions { copiers: vec![2, 300] }), ..plan() };
+            assert_eq!(read(&postcard::to_stdvec(&plan).unwrap()), Some(plan));
+        }
+    }
+
+    /// Saved proofs rest on this.
+    #[test]
+    fn copies_are_of_every_flow_and_then_of_the_spares_in_turn() {
+        assert_eq!(copy_order(10, [(2, 4), (3, 1), (1, 3)].into_iter()), [0, 1, 4, 5, 2, 6, 3, 7, 0, 1]);
+        assert_eq!(copy_order(2, [(3, 4)].into_iter()), [0, 1]);
     }
 }

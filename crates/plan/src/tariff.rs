@@ -17,9 +17,9 @@ const MOST_FLIGHT: usize = 8;
 /// The evidence's bytes, each as so many for a flight and so many for each of its generations.
 const HEADER: (usize, usize) = (200, 60);
 const STATEMENT: (usize, usize) = (140, 46);
-const LEAF: usize = 32;
+pub(crate) const LEAF: usize = 32;
 /// Hashes that tie a slice's leaves to the root.
-const OPENING: usize = 8;
+pub(crate) const OPENING: usize = 8;
 /// The frames sent again for each that was lost: answers are padded, and one that is slow is asked for twice.
 const RESENT: f64 = 1.5;
 /// Wire bytes for each byte of a fetched batch: headers, seals and QUIC.
@@ -119,6 +119,11 @@ impl Tariff {
         let flight = self.flight * frames * (frame_len + envelope) + shards * (shard_len + envelope);
         let resent = if top_ups { (RESENT * loss.odds()).min(1.0 / TopUps::QUOTA as f64) } else { 0.0 };
         flight as f64 * self.rate / self.flight as f64 * (1.0 + resent)
+    }
+
+    /// How many statements take as much room as so many more bytes in each generation.
+    pub(crate) fn statements_for(&self, bytes: usize) -> usize {
+        (bytes * self.flight).div_ceil(STATEMENT.0 + self.flight * STATEMENT.1)
     }
 
     /// Whether a slice can hold a feed of rank n with its spares.

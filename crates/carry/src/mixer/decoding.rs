@@ -1,4 +1,4 @@
-//! Decoding at a relay whose parent is a convicted liar that the plan could not avoid.
+//! Decoding at a relay below a liar that the plan could not avoid.
 
 use rankcast_codec::Encoder;
 use rankcast_evidence::Terms;
@@ -47,8 +47,7 @@ impl Decoding {
         let shape = terms.shape(generation)?;
         let new = || Box::new((Judge::new(&self.identity, Default::default()), Encoder::new()));
         let (judge, encoder) = &mut **self.coders.get_or_insert_with(new);
-        let packets = pool.intakes().flat_map(|intake| intake.packets()).map(|(_, packet)| &packet[..]);
-        match judge.decode(terms, generation, Sorted::new(shape.n, packets)) {
+        match judge.decode(terms, generation, Sorted::new(shape.n, pool.packets())) {
             Ok((batch, errata)) => {
                 self.coded.resize(shape.n * shape.packet_len(), 0);
                 encoder.encode(shape, batch.payload(), &mut self.coded);

@@ -2,11 +2,22 @@
 
 use bytes::Bytes;
 use rankcast_codec::{Rank, Shape};
-use rankcast_evidence::{Input, Intake, Voucher};
+use rankcast_evidence::{Input, Intake, Terms, Voucher};
 use rankcast_plan::Feed;
 use rankcast_wire::Time;
 
 use crate::{gate::ParcelId, route::OwnStage};
+
+/// What a pool keeps beside the packets that the plan counts on.
+#[derive(Debug)]
+enum Extra {
+    /// Mixing makes new spares.
+    Nothing,
+    /// Copying does not, so it keeps the spares too, up to so many packets in all.
+    Spares(usize),
+    /// Packets that no statement vouches for. They may not be passed on, but a stage that decodes can correct them.
+    Unvouched(Vec<Bytes>),
+}
 
 /// Packets that match their parents' roots, until the stage has emitted them for good.
 #[derive(Debug)]
@@ -18,19 +29,30 @@ pub struct Pool {
     /// Below rank n: the packets that the plan counts on from each feed. One feed's spares must not pass
     /// for another's flow, which some receiver may need.
     flows: Vec<(usize, usize)>,
+    extra: Extra,
+    n: usize,
     packet_len: usize,
     packets: usize,
-    /// The rank at which it was emitted short, or 0.
+    /// The rank, with any false packets kept, at which it was emitted short, or 0.
     emitted: usize,
     /// When the first packet came that raised the rank above that.
     since: Option<Time>,
 }
 
 impl Pool {
-    pub fn new(shape: Shape, stage: &OwnStage, feeds: &[Feed]) -> Self {
+    pub fn new(terms: &Terms, shape: Shape, stage: &OwnStage, feeds: &[Feed]) -> Self {
         let flows = stage.feeds.clone().map(|feed| (feed, feeds[feed].flow.into()));
         let (rank, packet_len) = (Rank::new(shape.n), shape.packet_len());
+        let extra = if terms.decodes(stage.id) {
+            Extra::Unvouched(Vec::new())
+        } else if terms.copies(stage.id) {
+            Extra::Spares(feeds[stage.feeds.clone()].iter().map(|feed| feed.packets.len()).sum())
+        } else {
+            Extra::Nothing
+        };
         Self {
+            extra,
+            n: shape.n,
             intakes: Vec::new(),
             rank,
             need: stage.need.min(shape.n),
@@ -51,6 +73,11 @@ impl Pool {
         self.rank.is_full() || self.rank.rank() >= self.need && self.flows.iter().all(brought)
     }
 
+    /// Whether it has no use for more.
+    pub fn is_full(&self) -> bool {
+        self.is_ready() && !matches!(self.extra, Extra::Spares(all) if self.packets < all)
+    }
+
     /// Whether packets have ceased to raise the rank, as they do when the parent itself was short.
     pub fn is_saturated(&self) -> bool {
         self.packets >= self.rank.rank() + 2
@@ -61,7 +88,7 @@ impl Pool {
         self.since
     }
 
-    /// Checks packets against the voucher and keeps them, until it is ready. Hashing is most of a relay's
+    /// Checks packets against the voucher and keeps them, until it is full. Hashing is most of a relay's
     /// work, so the rest go unread. Returns how many were false.
     pub fn add(
         &mut self,
@@ -73,7 +100,7 @@ impl Pool {
     ) -> usize {
         let Some(at) = self.intake(parcel, voucher, generation) else { return 0 };
         let (mut rest, mut false_packets) = (packets, 0);
-        while !self.is_ready() && !rest.is_empty() {
+        while !self.is_full() && !rest.is_empty() {
             let some;
             let lacking = self.need.checked_sub(self.rank.rank()).filter(|&lacking| lacking > 0);
             (some, rest) = rest.split_at(rest.len().min(lacking.unwrap_or(usize::MAX)));
@@ -84,6 +111,7 @@ impl Pool {
                     self.packets += 1;
                 } else {
                     false_packets += 1;
+                    self.add_unvouched(packet, now);
                 }
             }
         }
@@ -91,10 +119,34 @@ impl Pool {
         false_packets
     }
 
+    /// Keeps a false packet, if the stage decodes.
+    pub fn add_unvouched(&mut self, packet: &Bytes, now: Time) {
+        if let Extra::Unvouched(kept) = &mut self.extra
+            && packet.len() == self.packet_len
+            && kept.len() < 2 * self.n
+        {
+            kept.push(packet.clone());
+            self.note_news(now);
+        }
+    }
+
+    fn unvouched(&self) -> &[Bytes] {
+        if let Extra::Unvouched(kept) = &self.extra { kept } else { &[] }
+    }
+
+    /// What a decoder should get. False packets may hold any error, so they only make up for missing ones.
+    pub fn packets(&self) -> impl Iterator<Item = &[u8]> {
+        let vouched = self.intakes().flat_map(Intake::packets).map(|(_, packet)| packet);
+        let (mut rank, unvouched) = (self.rank.clone(), self.unvouched().iter());
+        vouched
+            .chain(unvouched.take_while(move |packet| rank.insert(packet) || !rank.is_full()))
+            .map(|it| &it[..])
+    }
+
     /// The place of the feed's intake for this voucher. A parent's second emission replaces its first.
     fn intake(&mut self, parcel: ParcelId, voucher: &Voucher, generation: u8) -> Option<usize> {
         match self.intakes.iter().position(|(held, _)| held.feed == parcel.feed) {
-            _ if self.is_ready() => return None,
+            _ if self.is_full() => return None,
             Some(at) if self.intakes[at].0 == parcel => return Some(at),
             Some(at) if uses(self.intakes[at].1.voucher(), generation) >= uses(voucher, generation) => {
                 return None;
@@ -124,7 +176,11 @@ impl Pool {
     }
 
     fn note_news(&mut self, now: Time) {
-        self.since = self.since.or(Some(now)).filter(|_| self.rank.rank() > self.emitted);
+        self.since = self.since.or(Some(now)).filter(|_| self.worth() > self.emitted);
+    }
+
+    fn worth(&self) -> usize {
+        self.rank.rank() + self.unvouched().len()
     }
 
     pub fn intakes(&self) -> impl Iterator<Item = &Intake> {
@@ -134,7 +190,7 @@ impl Pool {
     /// Notes an emission, and says whether it was the last: a full one, or the second.
     pub fn note_emitted(&mut self) -> bool {
         let last = self.is_ready() || self.emitted > 0;
-        (self.emitted, self.since) = (self.rank.rank(), None);
+        (self.emitted, self.since) = (self.worth(), None);
         last
     }
 
@@ -143,7 +199,7 @@ impl Pool {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.packets * self.packet_len
+        (self.packets + self.unvouched().len()) * self.packet_len
     }
 }
 

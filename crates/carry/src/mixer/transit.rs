@@ -51,8 +51,9 @@ pub struct Transit {
 impl Transit {
     pub fn new(terms: Terms, route: Arc<Route>, progress: Progress) -> Self {
         let shapes = || (0..Generations::MOST).map_while(|generation| terms.shape(generation));
-        let pools =
-            |stage: &OwnStage| shapes().map(|shape| Some(Pool::new(shape, stage, &route.feeds))).collect();
+        let pools = |stage: &OwnStage| {
+            shapes().map(|shape| Some(Pool::new(&terms, shape, stage, &route.feeds))).collect()
+        };
         Self {
             pools: route.stages.iter().map(pools).collect(),
             progress,
@@ -76,7 +77,7 @@ impl Transit {
     fn wanting(&self, feed: usize, generations: Generations) -> Option<usize> {
         let stage = self.route.stages.iter().position(|stage| stage.feeds.contains(&feed))?;
         let mut pools = self.open_pools(stage);
-        pools.any(|(generation, pool)| generations.has(generation) && !pool.is_ready()).then_some(stage)
+        pools.any(|(generation, pool)| generations.has(generation) && !pool.is_full()).then_some(stage)
     }
 
     fn take(
@@ -94,20 +95,25 @@ impl Transit {
             relay.noticed.proofs.extend(vetting.judge(parcel, feed, &voucher));
             self.pools.iter_mut().flatten().flatten().for_each(|pool| pool.drop_void(now));
         }
-        let false_packets = match vetting.verdict(parcel) {
-            Some(Ok(voucher)) => {
-                let add = |(generation, packets): (u8, Vec<_>)| {
-                    if voucher.statement().mixed(generation).is_none() {
-                        return Some(packets.len());
-                    }
-                    let pool = self.pools[stage][usize::from(generation)].as_mut()?;
-                    Some(pool.add(parcel, voucher, generation, &packets, now))
-                };
-                Packet::by_generation(packets).into_iter().filter_map(add).sum()
-            }
-            Some(Err(Flaw::False)) => packets.len(),
-            Some(Err(Flaw::Conflict)) | None => 0,
+        let voucher = match vetting.verdict(parcel) {
+            Some(Ok(voucher)) => Some(voucher),
+            Some(Err(Flaw::False)) => None,
+            Some(Err(Flaw::Conflict)) | None => return,
         };
+        let add = |(generation, packets): (u8, Vec<_>)| {
+            let pool = self.pools[stage].get_mut(usize::from(generation)).and_then(Option::as_mut);
+            match (voucher.filter(|voucher| voucher.statement().mixed(generation).is_some()), pool) {
+                (Some(voucher), pool) => {
+                    pool.map_or(0, |pool| pool.add(parcel, voucher, generation, &packets, now))
+                }
+                (None, None) => packets.len(),
+                (None, Some(pool)) => {
+                    packets.iter().for_each(|(_, packet)| pool.add_unvouched(packet, now));
+                    packets.len()
+                }
+            }
+        };
+        let false_packets = Packet::by_generation(packets).into_iter().map(add).sum();
         relay.tallies.add_false(&self.terms, feed, false_packets, relay.out);
     }
 
@@ -121,7 +127,7 @@ impl Transit {
                 if feeds.len() == 1 { self.progress.exhausted(feeds.clone()) } else { Generations::NONE };
             let all_in = self
                 .open_pools(stage)
-                .all(|(at, pool)| pool.is_ready() || over.has(at) && pool.is_saturated());
+                .all(|(at, pool)| pool.is_full() || over.has(at) && (pool.is_ready() || pool.is_saturated()));
             let due = |(generation, due): (u8, Time)| {
                 (all_in || tick && due <= relay.out.now).then_some(generation)
             };
@@ -146,7 +152,7 @@ impl Transit {
         let plan = &self.route.stages[stage];
         let exhausted = self.progress.exhausted(plan.feeds.clone());
         let in_transit = self.progress.in_transit(plan.feeds.clone());
-        let rest_coming = self.open_pools(stage).any(|(at, pool)| !pool.is_ready() && in_transit.has(at));
+        let rest_coming = self.open_pools(stage).any(|(at, pool)| !pool.is_full() && in_transit.has(at));
         self.open_pools(stage).filter_map(move |(generation, pool)| {
             let since = pool.since()?;
             let due = match (pool.is_ready(), rest_coming) {
@@ -176,7 +182,7 @@ impl Transit {
                 fed.extend(present);
             }
             relay.outlet.send(&self.terms, fed, emitted, relay.out);
-            self.account(stage, emitted, relay);
+            self.account(stage, emitted, decoded.unwrap_or(Generations::NONE), relay);
         }
         // Even if nothing could be signed, or these generations would be due for ever.
         for generation in generations.iter() {
@@ -231,15 +237,16 @@ impl Transit {
     }
 
     /// Counts an emission.
-    fn account(&mut self, stage: usize, emitted: &Emitted, relay: &mut Relay) {
+    fn account(&mut self, stage: usize, emitted: &Emitted, decoded: Generations, relay: &mut Relay) {
         relay.out.count(Counter::Emissions, 1);
         relay.out.count(Counter::Handled, (emitted.generations() & !self.handled).0.count_ones().into());
         self.handled |= emitted.generations();
         for sheet in &emitted.sheets {
             let Some(pool) = &self.pools[stage][usize::from(sheet.generation)] else { continue };
             relay.tallies.emitted += 1;
-            relay.tallies.enough += u64::from(pool.is_ready());
-            relay.out.count(Counter::MixedShort, u64::from(!pool.is_ready()));
+            let enough = pool.is_ready() || decoded.has(sheet.generation);
+            relay.tallies.enough += u64::from(enough);
+            relay.out.count(Counter::MixedShort, u64::from(!enough));
         }
     }
 

@@ -129,6 +129,7 @@ impl Sketch {
             stages,
             sinks,
             fill_permille: 0,
+            extensions: Default::default(),
             turn: rankcast_plan::Turn::ONLY,
         };
         BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh: mesh.clone() }

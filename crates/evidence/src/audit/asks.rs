@@ -8,6 +8,7 @@ use rankcast_wire::{Budget, Identity, Lane, Outbox, Time};
 use crate::{
     Terms,
     fetch::{Message, Route, Router, SHARE, Want, patience},
+    statement::offsets,
 };
 
 #[derive(Debug)]
@@ -16,6 +17,8 @@ struct Ask<T> {
     route: Vec<LinkId>,
     /// The lowest cap on that route, in bits a second.
     narrowest: Option<u64>,
+    /// The packets that it asks for.
+    bytes: usize,
     until: Time,
     purpose: T,
 }
@@ -63,12 +66,14 @@ impl<T: Copy> Asks<T> {
         out: &mut Outbox,
     ) {
         let (mesh, lane) = (&terms.plan().mesh, Lane::Stream(terms.header().stream));
+        let Want::Packets { generation, used, .. } = want;
+        let bytes = offsets(used).count() * terms.shape(*generation).map_or(0, |shape| shape.packet_len());
         for route in self.router.routes(mesh, self.node, holder, shunned) {
             let (id, first, until) = (self.draw(), route[0], out.now + patience(mesh, &route));
             Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone()).send(first, lane, out);
             let ends = route.iter().flat_map(|link| &mesh.links[link].ends);
             let narrowest = ends.filter_map(|end| end.capacity).min();
-            self.open.insert((id, first), Ask { holder, route, narrowest, until, purpose });
+            self.open.insert((id, first), Ask { holder, route, narrowest, bytes, until, purpose });
         }
     }
 
@@ -86,9 +91,7 @@ impl<T: Copy> Asks<T> {
         is_true: impl FnOnce(T) -> Option<bool>,
     ) -> Option<T> {
         let Ask { holder, route, narrowest, purpose, .. } = self.open.remove(&(id, link))?;
-        let millis = narrowest.map_or(0.0, |bits| 8_000.0 * bytes as f64 / (SHARE * bits as f64));
-        // At most a turn's worth, so that a huge false answer cannot use up more.
-        self.room.charge(now, (millis as u64).min(2_000));
+        self.room.charge(now, share_millis(bytes, narrowest));
         match is_true(purpose) {
             Some(true) => self.router.worked(holder, &route),
             Some(false) => self.router.failed(holder, &route),
@@ -99,6 +102,8 @@ impl<T: Copy> Asks<T> {
 
     pub fn expire(&mut self, now: Time) {
         for (_, ask) in self.open.extract_if(.., |_, ask| ask.until <= now) {
+            // A capped link may have had no room for it.
+            self.room.charge(now, share_millis(ask.bytes, ask.narrowest));
             self.router.failed(ask.holder, &ask.route);
         }
     }
@@ -110,4 +115,10 @@ impl<T: Copy> Asks<T> {
     pub fn deadline(&self) -> Option<Time> {
         self.open.values().map(|ask| ask.until).min()
     }
+}
+
+/// For how long so many bytes fill the share of a link with this cap. It is a turn's worth at most, so that a huge false
+/// answer cannot use up more.
+fn share_millis(bytes: usize, cap: Option<u64>) -> u64 {
+    (cap.map_or(0.0, |bits| 8_000.0 * bytes as f64 / (SHARE * bits as f64)) as u64).min(2_000)
 }

@@ -104,7 +104,12 @@ impl Case {
             let (entry, parents) = (self.replay.steps[&at].entry.clone(), self.replay.parents(at));
             let first = !parents.iter().any(|parent| differing.contains(parent));
             if !first && !parents.iter().any(|parent| forged.contains(parent)) {
-                self.suspects.extend((!known.contains(&entry.key())).then_some(at));
+                match (known.contains(&entry.key()), self.replay.terms.copies(at.0)) {
+                    (true, _) => {}
+                    // Its copies were found faithful as its statement was read, so only a forgery could hide a change.
+                    (false, true) => _ = self.cites_forgery(at),
+                    (false, false) => self.suspects.push(at),
+                }
                 continue;
             }
             self.replay.work += work::SIGNATURE;

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use rankcast_plan::StageId;
 use rankcast_topology::{Hash, LinkId};
 use rankcast_wire::{Action, Lane, Outbox, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -49,18 +47,6 @@ pub enum Want {
         /// As in [`crate::Input::used`].
         used: Vec<u8>,
     },
-    /// The vouchers that should have come with some packets. Only receivers of release 0.3.0 ask, and they
-    /// name a relay that leaves this unanswered.
-    Vouchers {
-        /// The hash of the flight's header.
-        header: Hash,
-        /// The stage that sent them.
-        stage: StageId,
-        /// The generation.
-        generation: u8,
-        /// The receiver's slice.
-        slice: Range<u8>,
-    },
 }
 
 /// What was wanted.
@@ -68,16 +54,12 @@ pub enum Want {
 pub enum Found {
     /// For [`Want::Packets`].
     Packets(Cited),
-    /// For [`Want::Vouchers`]: one for each emission of the generation.
-    Vouchers(Vec<Bytes>),
 }
 
 impl Message {
-    /// Reads a message that a relay or an auditor has a use for. A larger answer would fit no proof, and only
-    /// receivers of release 0.3.0 read vouchers, which they ask of their own uplinks.
+    /// Reads a message that a relay or an auditor has a use for. A larger answer would fit no proof.
     pub fn read(bytes: &[u8]) -> Option<Self> {
         match Some(bytes).filter(|bytes| bytes.len() <= MAX_PROOF_BYTES).and_then(decode)? {
-            Self::Answer(_, Found::Vouchers(_)) => None,
             Self::Ask(_, Want::Packets { used, .. }) if used.len() > MAX_USED_BYTES => None,
             message => Some(message),
         }

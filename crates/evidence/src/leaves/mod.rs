@@ -34,7 +34,10 @@ pub(crate) struct Tree {
 
 impl Tree {
     pub fn over<'a>(format: Format, packets: impl Iterator<Item = &'a [u8]>) -> Self {
-        let leaves = hash_all(format, hashing::LEAF, packets.enumerate());
+        Self::of_leaves(format, hash_all(format, hashing::LEAF, packets.enumerate()))
+    }
+
+    pub fn of_leaves(format: Format, leaves: Vec<u8>) -> Self {
         let groups = groups(format, 0, &leaves);
         Self { root: root(format, &groups), leaves, groups }
     }
@@ -105,14 +108,21 @@ impl Opening {
         })
     }
 
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The leaf of the packet at an index of the emission.
+    pub fn leaf(&self, index: usize) -> Option<&[u8; HASH]> {
+        self.bytes[self.leaves.clone()].as_chunks().0.get(index.checked_sub(self.first)?)
+    }
+
     /// For each packet, whether the root vouches for it at its index.
     pub fn vouches(&self, packets: &[(u8, Bytes)]) -> Vec<bool> {
-        let known = self.bytes[self.leaves.clone()].as_chunks::<HASH>().0;
         let items = packets.iter().map(|(index, packet)| (usize::from(*index), &packet[..]));
         let actual = hash_all(self.format, hashing::LEAF, items);
-        let matches = |((index, _), leaf): (&(u8, Bytes), &[u8; HASH])| {
-            usize::from(*index).checked_sub(self.first).and_then(|at| known.get(at)) == Some(leaf)
-        };
+        let matches =
+            |((index, _), leaf): (&(u8, Bytes), &[u8; HASH])| self.leaf(usize::from(*index)) == Some(leaf);
         packets.iter().zip(actual.as_chunks().0).map(matches).collect()
     }
 }

@@ -4,10 +4,10 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_plan::StageId;
-use rankcast_topology::{Hash, SecretKey, Verified};
+use rankcast_topology::{Hash, SecretKey, Tail, Verified};
 
 use super::entry::{Entry, claims};
-use crate::{Claim, Input, Intake, Mixed, Statement, Terms, admissible, leaves::Tree, step::Step};
+use crate::{Claim, Copied, Input, Intake, Mixed, Statement, Terms, admissible, leaves::Tree, step::Step};
 
 /// Makes one stage's emission: mix each generation, then sign.
 ///
@@ -20,12 +20,14 @@ pub struct Emitter<'a> {
     key: &'a SecretKey,
     parents: Vec<Arc<Entry>>,
     made: Vec<(Mixed, Tree)>,
+    /// At a stage that copies: each input's opening, with its generation.
+    openings: Vec<(u8, Bytes)>,
 }
 
 impl<'a> Emitter<'a> {
     /// An emitter, if the plan's topology gives the stage this key.
     pub fn new(terms: &'a Terms, stage: StageId, key: &'a SecretKey) -> Option<Self> {
-        let emitter = Self { terms, stage, key, parents: Vec::new(), made: Vec::new() };
+        let emitter = Self { terms, stage, key, parents: Vec::new(), made: Vec::new(), openings: Vec::new() };
         (terms.key(stage) == Some(key.public())).then_some(emitter)
     }
 
@@ -38,7 +40,7 @@ impl<'a> Emitter<'a> {
 
     /// For a relay: mixes every packet of `intakes`, at most one intake for each of the stage's feeds. It
     /// passes over any that is for another flight, stage or generation, or whose trail has proved forged.
-    /// A stage that should have decoded leaves out those beyond its limit.
+    /// A stage that must copy does that instead, and one that should have decoded leaves out those beyond its limit.
     /// Returns false, and writes nothing, if no packet is left.
     pub fn mix(&mut self, generation: u8, intakes: &[&Intake], out: &mut [u8], stride: usize) -> bool {
         let feeds = self.terms.stage(self.stage).map_or(&[][..], |stage| &stage.feeds);
@@ -67,6 +69,9 @@ impl<'a> Emitter<'a> {
             }
             inputs.push(Input { feed: index, parent: self.cite(&intake.voucher.0.tip), used });
             roots.push(intake.voucher.statement().generations[intake.at].root);
+            if self.terms.copies(self.stage) {
+                self.openings.push((generation, intake.voucher.0.openings[intake.at].bytes().clone()));
+            }
         }
         if packets.is_empty() {
             return false;
@@ -91,8 +96,11 @@ impl<'a> Emitter<'a> {
         self.made.sort_by_key(|(mixed, _)| mixed.generation);
         let (generations, trees) = self.made.into_iter().unzip();
         let parents = self.parents.iter().map(|parent| parent.hash()).collect();
+        self.openings.sort_by_key(|(generation, _)| *generation);
+        let copied =
+            Tail(Copied { openings: self.openings.into_iter().flat_map(|(_, bytes)| bytes).collect() });
         let statement =
-            Statement { header: self.terms.header().hash(), stage: self.stage, parents, generations };
+            Statement { header: self.terms.header().hash(), stage: self.stage, parents, generations, copied };
         admissible(&statement, &claims(&self.parents), self.terms).ok()?;
 
         let claim = Claim::own(&Verified::sign(statement, self.key), self.key.public());

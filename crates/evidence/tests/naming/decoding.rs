@@ -7,20 +7,23 @@ use rankcast_evidence::{
 use rankcast_topology::{Format, Sample, Signed};
 
 use crate::{
-    desk::{Desk, names},
+    desk::{Desk, convicted, names},
     flight::{Act, Flight, is_spoiled},
     grid::Grid,
 };
 
+const EDGES: &str = "s>a s>side a>b side>b b>c c>x";
+
 fn grid() -> Grid {
-    Grid::new("s>a s>side a>b side>b b>c c>x").decoding_at("b")
+    Grid::new(EDGES).decoding_at("b")
 }
 
 const B: usize = 3;
 
 #[test]
 fn its_lie_is_proved_with_no_help_from_its_parent() {
-    let grid = grid();
+    // From format 5 its lie in the last generation would convict it first.
+    let grid = Grid::in_format(EDGES, Format::Four).decoding_at("b");
     let (mut desk, mut flight) = (
         Desk::new(&grid, &["a", "b", "c"]),
         Flight::new(&grid, 1, &[("a", Act::Lies(1)), ("b", Act::Lies(1))]),
@@ -82,6 +85,13 @@ fn passing_on_enough_to_decode_is_an_offence() {
         (conviction.key, conviction.offence),
         (Sample::key("b").public(), Offence::Inadmissible(Inadmissible::Inputs))
     );
+}
+
+#[test]
+fn when_it_fails_it_copies_and_so_cannot_lie_under_its_parents_cover() {
+    let grid = grid();
+    let flight = Flight::of(1, &grid, 1, &[("a", Act::Lies(1)), ("b", Act::Lies(1))]);
+    assert_eq!(convicted(&grid, &flight.proofs), names(&["b"]));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A mesh and a plan, from a list of edges.
 
 use bytes::Bytes;
-use rand::{Rng, RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed, Plan, Sink, Stage};
@@ -50,7 +50,7 @@ impl Grid {
         Self { sample, plan, stages }
     }
 
-    /// Up to eight stages, some of them a relay's second, each with one to three parents, in either format.
+    /// Up to eight stages, some of them a relay's second, each with one to three parents, in a format of each kind.
     pub fn random(rng: &mut impl Rng) -> Self {
         let mut stages = vec!["s".to_owned()];
         for relay in 0..rng.random_range(2..=8) {
@@ -67,7 +67,16 @@ impl Grid {
         }
         let edges: Vec<_> =
             edges.into_iter().map(|(from, to)| format!("{}>{}", stages[from], stages[to])).collect();
-        Self::in_format(&edges.join(" "), if rng.random() { Format::One } else { Format::Two })
+        Self::in_format(&edges.join(" "), *[Format::One, Format::Four, Format::Five].choose(rng).unwrap())
+    }
+
+    /// The same, under a plan in which these stages must copy.
+    pub fn copying_at(mut self, copies: impl FnMut(&String) -> bool) -> Self {
+        let mut plan = Plan::clone(&self.plan.plan);
+        let marks = (0..).zip(self.stages.iter().map(copies)).skip(1);
+        plan.extensions.copiers = marks.filter_map(|(stage, copies)| copies.then_some(stage)).collect();
+        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self
     }
 
     /// The same, under a plan in which one stage must decode.
@@ -163,6 +172,7 @@ fn plan(mesh: Mesh, names: &[String], edges: &[(&str, &str)]) -> BoundPlan {
         stages,
         sinks: vec![sink],
         fill_permille: 0,
+        extensions: Default::default(),
         turn: rankcast_plan::Turn::ONLY,
     };
     BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh }

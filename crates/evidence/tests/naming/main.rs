@@ -1,6 +1,7 @@
 //! Flights through small meshes, with every relay's conduct under the test's control.
 
 mod audits;
+mod copying;
 mod decoding;
 mod desk;
 mod flight;

@@ -35,7 +35,7 @@ proptest! {
     #[test]
     fn no_honest_relay_is_named_and_some_liar_is(seed: u64) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let grid = Grid::random(rng);
+        let grid = Grid::random(rng).copying_at(|_| rng.random_bool(0.3));
         let act = |relay| (relay, if rng.random_bool(0.4) { any_lie(rng) } else { honest(rng) });
         let acts: Vec<_> = relays(&grid).into_iter().map(act).collect();
         let liars: Vec<_> = acts.iter().filter(|(_, act)| !act.is_honest()).map(|&(relay, _)| relay).collect();

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use rankcast_evidence::{
-    Emitter, Flaw, Intake, Statement, Trail, Witness,
+    Cited, Emitter, Flaw, Intake, Statement, Trail, Witness,
     craft::{Malformation, Rewrite},
-    fetch::{Found, Message, Route, Want},
 };
 use rankcast_topology::{Sample, Signed, StreamId};
-use rankcast_wire::{Action, Lane, Outbox, decode, encode};
+use rankcast_wire::{Lane, Outbox, decode, encode};
 
 use crate::{
     desk::{Desk, convicted, names},
@@ -104,28 +103,12 @@ fn a_trail_with_more_variants_than_any_honest_one_is_false_and_no_conflict() {
     assert_eq!(Trail::new(terms).admit(feed, &voucher).err(), Some(Flaw::False));
 }
 
-/// A receiver of release 0.3.0 names an uplink that does not.
 #[test]
-fn a_relay_gives_a_lost_voucher_on_request() {
-    let grid = Grid::new("s>a a>x");
-    let (flight, feed) = (Flight::new(&grid, 1, &[]), &grid.plan.plan.sinks[0].feeds[0]);
-    let (mut witness, mut out) = (Witness::new(&grid.identity("a")), Outbox::new(Lane::Stream(StreamId(0))));
-    witness.keep(flight.variants[1][0].sent.clone(), &mut out);
-    let (header, link) = (flight.terms.header().hash(), feed.link.unwrap());
-    let want = Want::Vouchers { header, stage: 1, generation: 0, slice: feed.packets.clone() };
-    witness.message(link, &encode(&Message::Ask(Route { id: 1, links: vec![link], hop: 0 }, want)), &mut out);
-    let [Action::Message { bytes, .. }] = &out.actions[..] else { panic!("{:?}", out.actions) };
-    let Some(Message::Answer(_, Found::Vouchers(vouchers))) = decode(bytes) else { panic!("no answer") };
-    assert_eq!(vouchers, [flight.variants[1][0].voucher(feed)]);
-}
-
-#[test]
-fn a_message_of_empty_vouchers_is_not_decoded_into_many_times_its_size() {
-    let empty = Message::Answer(Route { id: 0, links: Vec::new(), hop: 0 }, Found::Vouchers(Vec::new()));
-    let (empty, count) = (encode(&empty), 2_000_000);
-    // A list is its length and then its items, and an empty voucher is one zero.
-    let bytes = [&empty[..empty.len() - 1], &encode(&count), &vec![0; count]].concat();
-    assert!(decode::<Message>(&bytes).is_none());
+fn a_list_of_empty_items_is_not_decoded_into_many_times_its_size() {
+    // A list is its length and then its items, and empty packets with no opening are two zeros.
+    let count = 1_000_000;
+    let bytes = [&encode(&count)[..], &vec![0; 2 * count]].concat();
+    assert!(decode::<Vec<Cited>>(&bytes).is_none());
 }
 
 #[test]

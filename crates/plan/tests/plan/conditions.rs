@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_plan::{Conditions, Loss, Plan, Stage};
+use rankcast_plan::{Conditions, Loss, Plan};
 use rankcast_topology::{Format, LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
 
 use crate::{
@@ -31,22 +31,6 @@ fn direction(mesh: &Mesh, from: &str, to: &str) -> (LinkId, NodeId) {
 fn uplinks(mesh: &Mesh, plan: &Plan, receiver: &str) -> Vec<String> {
     let feeds = &plan.sink(mesh.node_named(receiver).unwrap()).unwrap().feeds;
     feeds.iter().map(|feed| mesh.node_name(plan.stages[usize::from(feed.parent)].node)).collect()
-}
-
-#[test]
-fn the_child_of_a_liar_that_cannot_be_avoided_decodes_from_format_4() {
-    for (format, decoding) in [(Format::Three, &[][..]), (Format::Four, &["b"])] {
-        let mut sample =
-            Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c").receiver("x", &["c"]);
-        sample.draft.format = Some(format);
-        let mesh = sample.mesh();
-        let planning = plan_under(
-            &mesh,
-            &Conditions { quarantined: [mesh.node_named("a").unwrap()].into(), ..Conditions::default() },
-        );
-        let stages = only(&planning).stages.iter().filter(|stage| stage.need == Stage::DECODE);
-        assert_eq!(Vec::from_iter(stages.map(|stage| mesh.node_name(stage.node))), decoding);
-    }
 }
 
 #[test]

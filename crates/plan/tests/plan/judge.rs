@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Rank, mix};
 use rankcast_plan::{
-    Feed, Plan, Planning, Stage, TopUps, Turn, Unserved,
+    Feed, Plan, Planning, Stage, TopUps, Turn, Unserved, copy_order,
     tariff::{Carriage, Tariff},
 };
 use rankcast_topology::{LinkId, Mesh, NodeId, Role};
@@ -43,7 +43,7 @@ pub fn planned_flow(plan: &Plan, receiver: NodeId, worth: impl Fn(&Feed) -> u64)
 
 /// Really mixes one generation's coefficients along a plan, and gives each receiver's rank. Each link
 /// loses all of a feed's spares but two, and a stage uses only what it has when it may first emit.
-/// Without a failure, it asserts that each stage comes within one of its need.
+/// A stage that copies makes no new spares, so the links from it lose none. Without a failure, it asserts that each stage comes within one of its need.
 pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<NodeId, usize> {
     let (n, mut rng) = (mesh.code.n(), ChaCha8Rng::seed_from_u64(seed));
     let mut made: Vec<Vec<u8>> = Vec::new();
@@ -58,7 +58,8 @@ pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<
             let mut packets: Vec<_> =
                 emission.skip(feed.packets.start.into()).take(feed.packets.len()).collect();
             packets.shuffle(rng);
-            spares.extend(packets.iter().skip(feed.flow.into()).take(2).copied());
+            let left = if plan.extensions.copiers.contains(&feed.parent) { usize::MAX } else { 2 };
+            spares.extend(packets.iter().skip(feed.flow.into()).take(left).copied());
             for packet in packets.into_iter().take(feed.flow.into()) {
                 if !rank.is_full() {
                     rank.insert(packet);
@@ -73,7 +74,7 @@ pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<
         }
         (rank.rank(), held)
     };
-    for stage in &plan.stages {
+    for (id, stage) in (0..).zip(&plan.stages) {
         let need = if stage.need == Stage::DECODE { n } else { stage.need.into() };
         let (rank, mut held) = take(&stage.feeds, need, &made, &mut rng);
         if made.is_empty() {
@@ -84,6 +85,10 @@ pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<
         let mut emission = Vec::new();
         if !held.is_empty() && failure != Failure::Relay(stage.node) {
             let width = usize::from(stage.width);
+            if plan.extensions.copiers.contains(&id) {
+                made.push(copies(stage, &made, n));
+                continue;
+            }
             let coefficients: Vec<u8> = (0..width * held.len()).map(|_| rng.random()).collect();
             emission.resize(width * n, 0);
             mix(&coefficients, &held.iter().map(Vec::as_slice).collect::<Vec<_>>(), &mut emission, n);
@@ -91,6 +96,20 @@ pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<
         made.push(emission);
     }
     plan.sinks.iter().map(|sink| (sink.node, take(&sink.feeds, n, &made, &mut rng).0)).collect()
+}
+
+/// What a stage that copies makes of everything that its feeds hold.
+fn copies(stage: &Stage, made: &[Vec<u8>], n: usize) -> Vec<u8> {
+    let slice = |feed: &Feed| {
+        Vec::from_iter(
+            made[usize::from(feed.parent)].chunks(n).skip(feed.packets.start.into()).take(feed.packets.len()),
+        )
+    };
+    let feeds = Vec::from_iter(stage.feeds.iter().map(slice));
+    let order =
+        copy_order(stage.width, stage.feeds.iter().zip(&feeds).map(|(feed, held)| (feed.flow, held.len())));
+    let held = feeds.concat();
+    order.into_iter().flat_map(|at| held[at].to_vec()).collect()
 }
 
 /// Asserts that the plans share out all flights, and that each is well formed and gives rank n to every

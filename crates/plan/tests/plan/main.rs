@@ -3,6 +3,7 @@
 mod bursts;
 mod capacity;
 mod conditions;
+mod containing;
 mod grid;
 mod judge;
 mod meshes;

@@ -247,6 +247,7 @@ impl Steer {
             }
             if finding.false_packets && mesh.quarantine {
                 conditions.suspect.insert(direction);
+                conditions.falsifying.insert(direction);
             }
             if let Some(loss) = finding.loss {
                 conditions.loss.insert(direction, loss);

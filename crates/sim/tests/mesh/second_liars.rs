@@ -7,7 +7,7 @@ use rankcast_lab::{
     scenario::{Amount, Liar, LieKind},
 };
 use rankcast_protocol::Input;
-use rankcast_topology::{Format, Role, Sample};
+use rankcast_topology::{Format, Role, Sample, draft::Capacity};
 use rankcast_wire::{Counter, Event, Topic};
 
 use crate::{hostile::Deaf, rig::Always, tamper::*};
@@ -80,20 +80,35 @@ fn a_second_liar_that_drops_auditors_requests_is_named_with_no_way_round_it() {
 
 #[test]
 #[should_panic(expected = "known bug: the second liar is not named")]
-fn so_it_is_with_quarantine_off() {
+fn a_second_liar_that_drops_auditors_requests_is_named_with_quarantine_off() {
     assert!(
         second_liar_is_named(&unquarantined(two_liars()), true, &[]),
         "known bug: the second liar is not named"
     );
 }
 
+/// Under format 4 the relays with half of each batch mix, and the colluder among them is not named.
 #[test]
-#[should_panic(expected = "known bug: the second liar is not named")]
-fn and_below_format_four() {
-    let mut sample = two_liars();
-    sample.draft.format = Some(Format::Three);
-    assert!(second_liar_is_named(&sample, false, &[]));
-    assert!(second_liar_is_named(&sample, true, &[]), "known bug: the second liar is not named");
+fn raising_the_format_under_load_names_a_colluder_with_half_the_rank_and_no_honest_relay() {
+    let relays = Sample::new().stream("s", &["first"]).link("first", "second").link("first", "honest");
+    let mut sample = relays.receiver("x", &["second", "honest"]).attach("m", Role::Monitor, &["honest"]);
+    (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (50, 3000);
+    let halves = sample.draft.links.iter_mut().filter(|link| link.ends[0] == "first");
+    halves.for_each(|link| link.capacity_mbit = Some(Capacity::Both(3.0)));
+    sample.draft.format = Some(Format::Four);
+    let mut rig = rig_with(&sample, &["first", "second"], |honest, me, lane| {
+        let colluders = vec!["first".into(), "second".into()];
+        let script = Liar { colluders, ..Liar::errors(me.mesh.node_name(me.node), 2) };
+        liar::wrap(honest, me, lane, 1, &[(script, Arc::new(Always))])
+    });
+    rig.load(3000);
+    assert_eq!(named(&mut rig), ["first"]);
+    sample.draft.format = Some(Format::Five);
+    rig.change(&sample, "operator");
+    rig.load(3000);
+    assert_eq!(named(&mut rig), ["first", "second"]);
+    assert!(suspected(&mut rig).iter().all(|link| link.starts_with("second>")));
+    rig.drain();
 }
 
 #[test]
