@@ -1,7 +1,11 @@
 //! This machine's clock, and what is known of the one at the other end of a call.
 
 use std::{
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    collections::VecDeque,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -11,10 +15,8 @@ use nix::time::ClockId;
 pub const INTERVAL: Duration = Duration::from_millis(500);
 /// Readings count for two rounds of at least this long. With [`INTERVAL`], a stop misleads for under 2 s.
 const ROUND: Duration = Duration::from_millis(750);
-/// Receivers count a short stop of a source's clock in the ages of what is dated up to this long after it.
-const READING_LIFE: Duration = Duration::from_secs(2);
-/// The most that a date is put back to stay within that. For more, a new reading is worth a round trip.
-const MOST_BACKDATED: Duration = Duration::from_millis(100);
+/// A batch that has waited for more rounds than this, a quarter of an hour, is stamped by the oldest that is left.
+const KEPT_ROUNDS: usize = 1200;
 /// Two machines' clocks are taken to drift apart by at most one part in this many.
 const DRIFT: u32 = 5_000;
 
@@ -92,16 +94,53 @@ impl PeerClock {
         let [last, this] = self.best.map(|reading| reading.at_least(time));
         micros(last.max(this))
     }
+}
 
-    /// The same for an offer, by no reading that is too old for it.
-    pub(crate) fn date(&self, made: Duration) -> u64 {
-        let [last, this] = self.best.map(|reading| reading.at_least(made).min(reading.shown + READING_LIFE));
-        micros(last.max(this))
+/// A publisher's lower bound on its stream's clock, through all its calls. Clones share it.
+///
+/// A batch is stamped by the readings from before it was made, so its age holds however long its machine stands still later.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct StreamClock(Arc<Mutex<Readings>>);
+
+#[derive(Debug, Default)]
+struct Readings {
+    /// A source of release 0.4.0 names no clock, and shows its own.
+    id: Option<u64>,
+    /// The first, and then the best of each round.
+    best: VecDeque<Reading>,
+    round_began: Duration,
+}
+
+impl StreamClock {
+    /// Takes a reading that has just come, with whether it `opens` a call.
+    pub(crate) fn hear(&self, id: Option<u64>, shown_us: u64, opens: bool, now: Duration) {
+        let (mut own, reading) =
+            (self.lock(), Reading { shown: Duration::from_micros(shown_us), heard: now });
+        if std::mem::replace(&mut own.id, id) != id || (opens && id.is_none()) {
+            own.best.clear();
+        }
+        if own.best.len() < 2 || now >= own.round_began + ROUND {
+            own.round_began = now;
+            own.best.push_back(reading);
+            if own.best.len() > KEPT_ROUNDS {
+                own.best.pop_front();
+            }
+        } else if let Some(best) = own.best.back_mut().filter(|best| reading.shown >= best.at_least(now)) {
+            *best = reading;
+        }
     }
 
-    /// Whether that is close enough.
-    pub(crate) fn can_date(&self, made: Duration) -> bool {
-        self.at_least(made) - self.date(made) <= micros(MOST_BACKDATED)
+    /// The least microseconds that the stream clock showed when ours showed `made`.
+    pub(crate) fn stamp(&self, made: Duration) -> Option<u64> {
+        let best = &self.lock().best;
+        let by = |end: usize| best.range(end.saturating_sub(2)..end).map(|it| it.at_least(made)).max();
+        let by_latest = by(best.len())?;
+        // Those are lower only if the stream clock has lost time since.
+        by(best.partition_point(|it| it.heard <= made).max(1)).map(|by_then| micros(by_then.min(by_latest)))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Readings> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -125,14 +164,30 @@ mod tests {
         assert_eq!(peer.at_least(ms(15_000)), 64_999_000);
     }
 
+    /// Has `clock` hear of a stream clock that is `ahead` of ours, twice a second through these milliseconds.
+    fn hear(clock: &StreamClock, id: u64, ahead: u64, through: std::ops::Range<u64>) {
+        through.step_by(500).for_each(|now| clock.hear(Some(id), (ahead + now) * 1000, false, ms(now)));
+    }
+
     #[test]
-    fn an_offer_is_dated_at_most_2_s_after_a_reading() {
-        let mut source = PeerClock::new(0, ms(0));
-        assert_eq!((source.date(ms(2050)), source.can_date(ms(2050))), (2_000_000, true));
-        assert!(!source.can_date(ms(5000)));
-        // Its clock has stood still for 80 ms.
-        source.hear(4_920_000, ms(5000));
-        assert_eq!((source.date(ms(5000)), source.can_date(ms(5000))), (4_920_000, true));
+    fn a_stamp_holds_however_long_the_publishers_machine_stops_later() {
+        for made in [100, 2900] {
+            let clock = StreamClock::default();
+            hear(&clock, 1, 60_000, 0..made);
+            hear(&clock, 1, 90_000, made + 100..9000);
+            assert_eq!(clock.stamp(ms(made)).unwrap().div_ceil(1000), 60_000 + made);
+            assert_eq!(clock.stamp(ms(9000)).unwrap().div_ceil(1000), 99_000);
+        }
+    }
+
+    #[test]
+    fn a_batch_is_stamped_again_for_another_clock_or_one_that_has_lost_time() {
+        for (id, ahead) in [(2, 900_000), (2, 5000), (1, 5000)] {
+            let clock = StreamClock::default();
+            hear(&clock, 1, 60_000, 0..3000);
+            hear(&clock, id, ahead, 4000..7000);
+            assert_eq!(clock.stamp(ms(2900)).unwrap().div_ceil(1000), ahead + 2900);
+        }
     }
 
     #[test]

@@ -13,7 +13,7 @@ use futures_timer::Delay;
 use rankcast_node::{Handle, Subscription, now};
 use rankcast_topology::{DeploymentId, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{
-    Seq, Time,
+    Seq, Ties, Time,
     api::{self, Delivery},
     earliest,
 };
@@ -79,7 +79,7 @@ pub struct FeedOptions {
 pub struct Event {
     /// The stream's name.
     pub stream: Arc<str>,
-    /// What happened. A batch's age counts its wait in the feed.
+    /// What happened. A batch's age is as of when the feed returned it.
     pub delivery: Delivery,
 }
 
@@ -305,6 +305,12 @@ impl Feed {
         self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.lease(index)))
     }
 
+    /// Each stream, in the same order, and its ties. One who holds batches back works their ages out again by these. While
+    /// any are lent, a new tie wakes a reader that waits.
+    pub fn ties(&self) -> impl Iterator<Item = (&str, Ties)> {
+        self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.ties(index)))
+    }
+
     /// Ready when a lease may have ended, the reader have fallen behind, or a missing stream be back.
     fn poll_alarm(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let Some(due) = earliest([self.queue.deadline(), self.look_again]) else { return Poll::Pending };
@@ -315,7 +321,7 @@ impl Feed {
     }
 
     fn poll(&mut self, take: Take, context: &mut Context<'_>) -> Poll<Result<Event, Error>> {
-        let Entry { stream, mut delivery, arrived, history } = loop {
+        let Entry { stream, delivery, arrived, history } = loop {
             if self.follow_topology().is_err() {
                 self.queue.interrupt();
             }
@@ -326,10 +332,7 @@ impl Feed {
         };
         (self.arrivals, self.history) = ([self.arrivals[1], arrived], history);
         let stream = &mut self.streams[stream];
-        if let Delivery::Batch { batch, age, stale } = &mut delivery {
-            *age = age.map(|age| age + now().since(arrived));
-            let valid_for = batch.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
-            *stale |= valid_for.is_some() && *age > valid_for;
+        if let Delivery::Batch { .. } = delivery {
             (stream.read, stream.run) = (stream.read + 1, stream.run.saturating_add(1));
             if stream.read == CREDIT_STEP {
                 let read = std::mem::take(&mut stream.read);

@@ -18,6 +18,7 @@
 //! # Ok::<(), rankcast_embed::Error>(())
 //! ```
 
+mod ages;
 mod feed;
 mod queue;
 

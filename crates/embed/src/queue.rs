@@ -13,11 +13,11 @@ use std::{
 
 use rankcast_node::Unavailable;
 use rankcast_wire::{
-    History, Seq, Time,
+    History, Seq, Ties, Time,
     api::{self, Answer, Delivery, GapCause, StreamState},
 };
 
-use crate::Error;
+use crate::{Error, ages::Ages};
 
 /// A reader is behind when the next thing that it has to read has waited this long.
 const BEHIND: Duration = Duration::from_secs(1);
@@ -59,6 +59,7 @@ struct Standing {
     /// It is not live until the reader has reached this turn.
     live_from: u64,
     told: Option<StreamState>,
+    ages: Ages,
 }
 
 enum End {
@@ -89,11 +90,12 @@ pub enum Take {
 impl Queue {
     pub fn poll_pop(&self, take: Take, now: Time, context: &mut Context<'_>) -> Poll<Result<Entry, Error>> {
         let mut shared = self.lock();
+        shared.streams.iter_mut().for_each(|standing| standing.ages.advance(now));
         // What is lent is judged as it is confirmed.
         if take != Take::Lend && shared.lent.is_empty() {
             shared.judge_reader(now);
         }
-        Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take)), &shared.ended) {
+        Poll::Ready(match (shared.notice(now).or_else(|| shared.pop(take, now)), &shared.ended) {
             (Some(entry), _) => Ok(entry),
             (None, Some(End::Refused(reason))) => Err(Error::Refused(reason.clone())),
             (None, Some(End::Interrupted)) => Err(Error::Interrupted),
@@ -147,13 +149,23 @@ impl Queue {
         standing.reported.map_or(Time(0), |_| standing.lease)
     }
 
+    /// A stream's ties to its clock.
+    pub fn ties(&self, stream: usize) -> Ties {
+        self.lock().streams[stream].ages.ties.clone()
+    }
+
     /// When the reader must be told of a silence, unless a lease is renewed, or that it is behind, unless it reads.
     pub fn deadline(&self) -> Option<Time> {
         let shared = self.lock();
         let heard = shared.streams.iter().filter(|standing| standing.told != Some(StreamState::Silent));
         let is_live = shared.streams.iter().any(|standing| standing.told == Some(StreamState::Live));
         let unread = shared.unread().filter(|_| is_live && shared.lent.is_empty());
-        heard.map(|standing| standing.lease).chain(unread.map(|(_, arrived)| arrived + BEHIND)).min()
+        let held = shared.streams.iter().filter_map(|standing| standing.ages.held_until);
+        heard
+            .map(|standing| standing.lease)
+            .chain(held)
+            .chain(unread.map(|(_, arrived)| arrived + BEHIND))
+            .min()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -206,20 +218,6 @@ impl Shared {
         self.turns += 1;
     }
 
-    /// Adds time that the clock did not count to the ages of a stream's batches. Those that are lent are out of
-    /// reach, so their reader has to subscribe again.
-    fn lose(&mut self, stream: usize, lost: Duration) {
-        for (_, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.stream == stream) {
-            if let Delivery::Batch { batch, age, stale } = &mut entry.delivery {
-                *age = age.filter(|_| lost < Duration::MAX).map(|age| age + lost);
-                *stale |= age.is_none() && batch.info().valid_for_ms.is_some();
-            }
-        }
-        if !self.lent.is_empty() {
-            self.ended = Some(End::Interrupted);
-        }
-    }
-
     /// Removes the expiry notice that `entry` carries on from. Gaps need no credit, and would pile up.
     fn fold_into(&mut self, entry: &mut Entry) {
         if let Delivery::Gap { seqs, cause: GapCause::Expired, .. } = &mut entry.delivery
@@ -232,15 +230,25 @@ impl Shared {
         }
     }
 
-    fn pop(&mut self, take: Take) -> Option<Entry> {
-        let (turn, entry) = self.entries.pop_front_if(|_| take != Take::Notices)?;
+    fn pop(&mut self, take: Take, now: Time) -> Option<Entry> {
+        if take == Take::Notices {
+            return None;
+        }
+        let is_ready = |(_, it): &mut (_, Entry)| self.streams[it.stream].ages.release(&mut it.delivery, now);
+        let Some(place) = self.entries.iter_mut().position(is_ready) else {
+            // No tie will come for what is left, so its reader had better subscribe again.
+            self.entries.retain(|_| self.ended.is_none());
+            return None;
+        };
+        let (turn, entry) = self.entries.remove(place)?;
         self.lent.extend((take == Take::Lend).then_some((turn, entry.arrived)));
         Some(entry)
     }
 
     /// The turn and the arrival of the next thing that the reader has to read.
     fn unread(&self) -> Option<(u64, Time)> {
-        self.lent.front().copied().or(self.entries.front().map(|(turn, entry)| (*turn, entry.arrived)))
+        let ready = || self.entries.iter().find(|(_, it)| self.streams[it.stream].ages.held_until.is_none());
+        self.lent.front().copied().or_else(|| ready().map(|(turn, entry)| (*turn, entry.arrived)))
     }
 
     /// Streams share the queue, so a reader that is late with one is behind in all.
@@ -283,13 +291,25 @@ impl Inlet {
     }
 
     pub fn push(&self, answer: Answer, arrived: Time) {
+        if let Answer::Ties(ties) = &answer {
+            // They come every second, and must not wake a reader that has nothing to read.
+            let mut shared = self.queue.lock();
+            if shared.ended.is_none() && shared.entries.is_empty() && shared.lent.is_empty() {
+                return shared.streams[self.stream].ages.tie(ties.clone());
+            }
+        }
         self.queue.update(|shared| match answer {
             Answer::Delivery(delivery) => {
                 shared.push(Entry { stream: self.stream, delivery, arrived, history: 0 })
             }
             Answer::History(history) => shared.streams[self.stream].history = history,
             Answer::Lease(until) => shared.streams[self.stream].lease = until,
-            Answer::ClockLost(lost) => shared.lose(self.stream, lost),
+            Answer::Ties(ties) => shared.streams[self.stream].ages.tie(ties),
+            // What is lent is out of reach, so its reader has to subscribe again.
+            Answer::ClockLost if !shared.lent.is_empty() => {
+                shared.entries.clear();
+                shared.ended = Some(End::Interrupted);
+            }
             // A topology overtook the subscription, which then ends like one that had begun.
             Answer::Failed(reason) if reason == Unavailable::NoLane.to_string() => {}
             Answer::Failed(reason) => shared.ended = Some(End::Refused(reason)),
@@ -310,7 +330,7 @@ mod tests {
 
     use bytes::Bytes;
     use rankcast_topology::{Sample, StreamId};
-    use rankcast_wire::{Batch, Flight, FlightHeader, Hashed, api::Publish};
+    use rankcast_wire::{Batch, Flight, FlightHeader, Hashed, Tie, api::Publish};
 
     use super::*;
 
@@ -342,7 +362,7 @@ mod tests {
             resumes: false,
             repeats: false,
             epoch: None,
-            valid_for_ms: None,
+            valid_for_ms: Some(60_000),
             made: None,
             payload,
         };
@@ -444,34 +464,72 @@ mod tests {
         assert_eq!(drain(&queue, Take::Lend, late), ["0: State(Live)"]);
     }
 
-    #[test]
-    fn a_stop_of_the_clock_ages_what_waits_and_recalls_what_is_lent() {
-        let (queue, lost) = (Queue::default(), Duration::from_secs(5));
-        let inlet = add(&queue);
-        let pop = |take| queue.poll_pop(take, Time(0), &mut Context::from_waker(Waker::noop()));
-        inlet.push(
-            Answer::Delivery(Delivery::Batch { batch: batch(), age: Some(BEHIND), stale: false }),
-            Time(0),
-        );
-        inlet.push(Answer::ClockLost(lost), Time(0));
-        let Poll::Ready(Ok(Entry { delivery: Delivery::Batch { age, .. }, .. })) = pop(Take::Lend) else {
-            panic!()
+    fn secs(seconds: u64) -> Time {
+        Time(seconds * 1_000_000)
+    }
+
+    /// A tie by which the stream clock showed `most` when the local one showed `drawn`, in seconds.
+    fn tie(since: u64, most: u64, drawn: u64) -> Answer {
+        let (epochs, lapses) = ((since, 2), secs(drawn + 2));
+        let tie = Tie { epochs, floor: Time(0), most: secs(most), drawn: secs(drawn), lapses };
+        Answer::Ties(Ties { list: vec![tie], ..Ties::default() })
+    }
+
+    /// Adds a stream with a batch that has just been stamped.
+    fn add_with_batch(queue: &Queue) -> Inlet {
+        let inlet = add(queue);
+        inlet.push(tie(1, 0, 0), Time(0));
+        let age = Some(Duration::ZERO);
+        inlet.push(Answer::Delivery(Delivery::Batch { batch: batch(), age, stale: false }), Time(0));
+        inlet
+    }
+
+    /// The stream of each batch that can be taken at this second, its age in seconds, and whether it is stale.
+    fn ages(queue: &Queue, take: Take, now: u64) -> Vec<(usize, Option<u64>, bool)> {
+        let next = || match queue.poll_pop(take, secs(now), &mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(entry) => entry.ok(),
+            Poll::Pending => None,
         };
-        assert_eq!(age, Some(BEHIND + lost));
-        assert!(pop(Take::Lend).is_pending());
-        inlet.push(Answer::ClockLost(lost), Time(0));
-        assert!(matches!(pop(Take::Lend), Poll::Ready(Err(Error::Interrupted))));
+        let aged = |entry: Entry| match entry.delivery {
+            Delivery::Batch { age, stale, .. } => Some((entry.stream, age.map(|age| age.as_secs()), stale)),
+            _ => None,
+        };
+        std::iter::from_fn(next).filter_map(aged).collect()
     }
 
     #[test]
-    fn a_stop_that_cannot_be_ruled_out_leaves_what_waits_without_an_age() {
+    fn a_batch_that_waits_gets_its_age_from_the_latest_tie() {
+        for (since, most, expected) in
+            [(1, 30, (0, Some(30), false)), (1, 70, (0, Some(70), true)), (2, 30, (0, None, true))]
+        {
+            let queue = Queue::default();
+            let inlet = add_with_batch(&queue);
+            inlet.push(tie(since, most, 1), secs(1));
+            assert_eq!(ages(&queue, Take::Read, 1), [expected]);
+        }
+    }
+
+    #[test]
+    fn with_no_tie_a_command_waits_while_it_is_valid_and_holds_up_no_other_stream() {
         let queue = Queue::default();
-        let inlet = add(&queue);
-        let waiting = Delivery::Batch { batch: batch(), age: Some(BEHIND), stale: false };
-        inlet.push(Answer::Delivery(waiting), Time(0));
-        inlet.push(Answer::ClockLost(Duration::MAX), Time(0));
-        let popped = queue.poll_pop(Take::Read, Time(0), &mut Context::from_waker(Waker::noop()));
-        assert!(matches!(popped, Poll::Ready(Ok(Entry { delivery: Delivery::Batch { age: None, .. }, .. }))));
+        let inlets = [(); 3].map(|()| add_with_batch(&queue));
+        inlets[2].push(tie(1, 5, 5), secs(5));
+        assert_eq!(ages(&queue, Take::Read, 5), [(2, Some(5), false)]);
+        inlets[1].push(tie(1, 40, 20), secs(20));
+        assert_eq!(ages(&queue, Take::Read, 20), [(1, Some(40), false)]);
+        assert_eq!(queue.deadline(), Some(secs(65)));
+        assert_eq!(ages(&queue, Take::Read, 65), [(0, None, true)]);
+    }
+
+    #[test]
+    fn a_stop_of_the_clock_recalls_what_is_lent() {
+        let queue = Queue::default();
+        let inlet = add_with_batch(&queue);
+        inlet.push(Answer::ClockLost, Time(0));
+        assert_eq!(ages(&queue, Take::Lend, 0), [(0, Some(0), false)]);
+        inlet.push(Answer::ClockLost, Time(0));
+        let popped = queue.poll_pop(Take::Lend, Time(0), &mut Context::from_waker(Waker::noop()));
+        assert!(matches!(popped, Poll::Ready(Err(Error::Interrupted))));
     }
 
     #[test]

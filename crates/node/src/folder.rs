@@ -36,6 +36,8 @@ pub const PROGRESS: &str = "progress.jsonl";
 pub const KEPT_PROGRESS: &str = "progress-kept.jsonl";
 /// A receiver's named consumers, and their positions.
 pub const CONSUMERS: &str = "consumers";
+/// What a source or a keeper knows of its streams' clocks. It is of use until the machine next boots.
+pub const CLOCKS: &str = "clocks";
 /// The client service's socket.
 pub const API_SOCKET: &str = "api.sock";
 /// The folder that lanes work on.

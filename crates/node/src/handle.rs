@@ -142,6 +142,11 @@ impl Handle {
         lock(&self.shared.view).mesh.clone()
     }
 
+    /// On a source: the clock that it stamps batches by. It is the writer's own once that has answered any request.
+    pub fn stream_clock(&self) -> rankcast_wire::StreamClock {
+        *lock(&self.shared.stream_clock)
+    }
+
     /// The totals of all lanes and links.
     pub fn counters(&self) -> Counters {
         self.shared.totals()

@@ -24,6 +24,7 @@ mod handle;
 mod hooks;
 mod mailbox;
 mod manager;
+mod memos;
 mod metrics;
 mod net;
 mod node;

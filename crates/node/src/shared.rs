@@ -13,7 +13,7 @@ use std::{
 
 use rankcast_protocol::{Input, Note};
 use rankcast_topology::{LinkId, Mesh, NodeId};
-use rankcast_wire::{Counter, Counters, Event, Lane, LinkHealth, Time};
+use rankcast_wire::{Counter, Counters, Event, Lane, LinkHealth, StreamClock, Time};
 
 use crate::{
     consumers,
@@ -41,6 +41,9 @@ pub(crate) struct Shared {
     pub(crate) events: EventLog,
     pub(crate) consumers: consumers::Store,
     pub(crate) view: Mutex<View>,
+    /// On a source: the clock of the stream that it last wrote.
+    pub(crate) stream_clock: Mutex<StreamClock>,
+    pub(crate) memos: crate::memos::Memos,
     /// Each worker's lanes' totals.
     pub(crate) lane_counters: Vec<Mutex<Counters>>,
     /// The runtime's own totals.

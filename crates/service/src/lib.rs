@@ -13,6 +13,7 @@ mod publish;
 mod respites;
 mod sessions;
 mod subscribe;
+mod ties;
 
 use std::{
     io,

@@ -1,4 +1,4 @@
-//! What a `Publish` call says while its publisher waits: the source's clock, and whether the source serves.
+//! What a `Publish` call says while its publisher waits: the stream clock, and whether the source serves.
 //!
 //! A source that pushes back is as slow to answer as one that has lost its keepers, so a publisher has to be told which.
 
@@ -58,7 +58,7 @@ impl Owed {
     }
 }
 
-/// Adds the source's clock to each reply from the opening on, and fills pauses with replies that say whether the source is `busy`.
+/// Adds the stream clock to each reply from the opening on, and fills pauses with replies that say whether the source is `busy`.
 pub fn with_progress(
     replies: Replies,
     node: Handle,
@@ -89,7 +89,7 @@ struct Call {
     pause: Duration,
     /// How many batches the source had committed at the last pause.
     committed: u64,
-    /// Only a stop of the clock after the opening ends the call, so no reading may go out before it.
+    /// Before the opening the source may have no clock for the call's epoch, so no reading goes out.
     opened: bool,
 }
 
@@ -106,7 +106,9 @@ impl Call {
             }
         };
         self.opened |= reply.as_ref().is_ok_and(|reply| reply.opened.is_some());
-        Some(reply.map(|reply| proto::PublishReply { clock_us: self.opened.then(|| now().0), ..reply }))
+        let clock = self.opened.then(|| self.node.stream_clock());
+        let (clock_us, clock_id) = clock.map(|clock| (clock.at(now()).0, clock.since)).unzip();
+        Some(reply.map(|reply| proto::PublishReply { clock_us, clock_id, ..reply }))
     }
 }
 

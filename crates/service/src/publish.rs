@@ -6,7 +6,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use rankcast_client::proto::{self, outcome};
 use rankcast_node::{Handle, now};
 use rankcast_wire::{
-    Counter, Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
+    Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
     batch_hash, loaded_gap,
 };
@@ -81,13 +81,13 @@ async fn answer(
     check_first: impl FnOnce(&proto::Offer) -> Result<(), Status> + Send + 'static,
 ) -> Result<Replies, Status> {
     let (node, entered) = (publisher.node.clone(), Arc::clone(&session));
-    let mut check_first = Some(check_first);
+    let (mut check_first, source) = (Some(check_first), node.clone());
     let offers = offers.map(move |offer: Result<_, Status>| {
         let offer = offer?;
         if let Some(check) = check_first.take() {
             check(&offer).inspect_err(|why| entered.end(why.clone()))?;
         }
-        entered.admit(offer)
+        entered.admit(offer, &source)
     });
     let numbering = publisher.numbering().await?;
     if session.ended.get().is_none() {
@@ -98,14 +98,12 @@ async fn answer(
         return Err(why.clone());
     }
     let _ = session.opened.set(numbering);
-    let check_date = date_check(node.clone());
     let opened = proto::PublishReply {
         opened: Some(last_request(numbering)),
         bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
         ..Default::default()
     };
 
-    let offers = offers.map(move |offer| offer.and_then(&check_date));
     let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
         let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering));
         async { Ok(outcome?.await) }
@@ -115,17 +113,6 @@ async fn answer(
     let end =
         stream::iter([session]).filter_map(|session| async move { session.ended.get().cloned().map(Err) });
     Ok(stream::iter([Ok(opened)]).chain(replies).chain(end).boxed())
-}
-
-/// A publisher dates offers by earlier readings of the source's clock. If that has stopped since, they would look
-/// young, however late they come. So the call ends, and the publisher dates them again in its next.
-fn date_check(node: Handle) -> impl Fn(proto::Offer) -> Result<proto::Offer, Status> {
-    let stops = move || node.counters()[Counter::ClockStops];
-    let at_first = stops();
-    move |offer| match offer.made_us.is_some() && stops() != at_first {
-        true => Err(Status::unavailable("the source's clock may have stood still")),
-        false => Ok(offer),
-    }
 }
 
 /// Checks that the payloads are all that their publisher has committed.
@@ -218,7 +205,8 @@ impl Publisher {
     ) -> impl Future<Output = proto::Outcome> + use<> {
         let proto::Offer { request, payload, valid_for_ms, made_us } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
-            let (epoch, made) = (Some(opened.epoch), Some(made_us.map_or_else(now, Time)));
+            let (epoch, made) =
+                (Some(opened.epoch), Some(made_us.map_or_else(|| self.node.stream_clock().at(now()), Time)));
             let publish = Publish {
                 publisher: self.id.clone(),
                 request,

@@ -10,7 +10,7 @@ use std::{
 
 use futures_util::stream::AbortHandle;
 use rankcast_client::proto;
-use rankcast_node::now;
+use rankcast_node::{Handle, now};
 use rankcast_wire::{Epoch, Time, api::Numbering};
 use tokio::time::sleep_until;
 use tonic::Status;
@@ -85,9 +85,9 @@ pub fn shared_id(id: &str) -> Status {
 
 impl Session {
     /// Lets an offer through, unless it may have been on its way when a check left this call open.
-    pub fn admit(&self, offer: proto::Offer) -> Result<proto::Offer, Status> {
+    pub fn admit(&self, offer: proto::Offer, node: &Handle) -> Result<proto::Offer, Status> {
         if let Stage::Spared(checked) = std::mem::replace(&mut *lock(&self.stage), Stage::Offering)
-            && offer.made_us.is_none_or(|made| Time(made) <= checked)
+            && offer.made_us.is_none_or(|made| Time(made) <= node.stream_clock().at(checked))
         {
             let why = Status::unavailable(
                 "the offer may be older than a CheckSent that named no instance; offer it in a new call, and \

@@ -21,7 +21,7 @@ use rankcast_node::{Handle, now};
 use rankcast_wire::{api::NO_ROOM, encode};
 use tonic::{Status, Streaming};
 
-use crate::{access::Identity, bundle::BUNDLE_BYTES, consumers::Consuming};
+use crate::{access::Identity, bundle::BUNDLE_BYTES, consumers::Consuming, ties::ClientTies};
 
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
@@ -44,6 +44,7 @@ pub async fn open(
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];
+    let ties = (first.ties && owed).then(|| ClientTies::new(first.clock_us, starts.len(), now()));
     let mut call = Call {
         feed,
         consuming,
@@ -51,6 +52,7 @@ pub async fn open(
         clock,
         window,
         leases,
+        ties,
         headers: first.headers,
         owed,
     };
@@ -65,6 +67,7 @@ struct Call {
     window: Option<Window>,
     /// The end of each stream's lease as it was last sent, if the client takes leases.
     leases: Vec<Option<u64>>,
+    ties: Option<ClientTies>,
     headers: bool,
     /// Whether a request waits for a reply.
     owed: bool,
@@ -77,6 +80,7 @@ impl Call {
         while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
             let request = request?;
             self.clock.hear(request.clock_us, now().into());
+            self.ties.iter_mut().for_each(|ties| ties.hear(request.clock_us, now()));
             for stream in &request.leave {
                 self.feed.leave(stream);
                 self.consuming.iter_mut().for_each(|consuming| consuming.leave(stream));
@@ -91,7 +95,9 @@ impl Call {
         let (mut events, mut bytes) = (Vec::new(), 0);
         while bytes < BUNDLE_BYTES {
             let event = match self.poll_event(context) {
-                Poll::Ready(Ok(event)) => to_proto(event, &self.feed, as_of_us, self.headers),
+                Poll::Ready(Ok(event)) => {
+                    to_proto(event, &self.feed, as_of_us, self.headers, self.ties.is_some())
+                }
                 Poll::Ready(Err(error)) if events.is_empty() => {
                     return Poll::Ready(Err(Consuming::advise(self.consuming.as_ref(), status(error))));
                 }
@@ -105,7 +111,13 @@ impl Call {
         // Read after the states, so that none goes out ahead of its lease.
         let leases = self.changed_leases();
         let missing: Vec<_> = self.feed.take_missing().iter().map(ToString::to_string).collect();
-        if !std::mem::take(&mut self.owed) && events.is_empty() && leases.is_empty() && missing.is_empty() {
+        let is_due =
+            std::mem::take(&mut self.owed) || !(events.is_empty() && leases.is_empty() && missing.is_empty());
+        // A client with nothing unread has no use for a tie.
+        let has_unread = self.window.as_ref().is_some_and(|window| window.used > 0);
+        let ties =
+            self.ties.as_mut().filter(|_| has_unread).map_or(Vec::new(), |it| it.changed(&self.feed, now()));
+        if !is_due && ties.is_empty() {
             return Poll::Pending;
         }
         Poll::Ready(Ok(proto::SubscribeReply {
@@ -113,6 +125,7 @@ impl Call {
             as_of_us: self.window.as_ref().map(|_| as_of_us),
             leases,
             missing,
+            ties,
         }))
     }
 
@@ -127,9 +140,11 @@ impl Call {
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, rankcast_embed::Error>> {
+        // What the client holds back of one stream must not keep the others out.
+        let windows = 1 + usize::from(self.ties.as_ref().is_some_and(ClientTies::may_block_others));
         match &mut self.window {
             None => self.feed.poll_recv(context),
-            Some(window) if window.used >= window.size => self.feed.poll_notice(context),
+            Some(window) if window.used >= windows * window.size => self.feed.poll_notice(context),
             Some(window) => self.feed.poll_lend(context).map_ok(|event| {
                 window.charge(&event.delivery);
                 event
@@ -197,7 +212,7 @@ fn status(error: rankcast_embed::Error) -> Status {
 }
 
 /// Converts the event that `feed` has just returned.
-fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool) -> proto::Event {
+fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: bool) -> proto::Event {
     let (stream, history) = (event.stream.to_string(), feed.history());
     let kind = match event.delivery {
         Delivery::Begin(next) => event::Kind::Begin(proto::Position {
@@ -213,6 +228,9 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool) -> proto::E
             request: batch.info().request,
             valid_for_ms: batch.info().valid_for_ms,
             age: age.map(|age| proto::Age { at_most_us: age.as_micros() as u64, as_of_us }),
+            stamp: age
+                .filter(|_| stamps)
+                .map(|_| proto::Stamp { epoch: batch.header().epoch, time_us: batch.header().accepted.0 }),
             stale,
             history,
             header: if headers { encode(batch.header().signed()) } else { Default::default() },

@@ -56,7 +56,7 @@ pub struct Publish {
     pub epoch: Option<Epoch>,
     /// The age in milliseconds past which the batch is stale.
     pub valid_for_ms: Option<u32>,
-    /// When the application handed the batch over, or earlier, on the source's clock. Its age runs from
+    /// When the application handed the batch over, or earlier, on the stream clock. Its age runs from
     /// then, or else from when the lane takes this.
     pub made: Option<Time>,
     /// The batch.
@@ -142,9 +142,10 @@ pub enum Answer {
     /// A subscription's lease: its source counts as heard until this time. Past that it is silent,
     /// whether or not the lane runs to say so. It comes before any state that rests on it.
     Lease(Time),
-    /// To a subscription: the receiver's clock has stood still unnoticed. Add this to the age of any batch
-    /// that has been delivered, and has waited since. [`Duration::MAX`] says that it may have, and makes those ages unknown.
-    ClockLost(Duration),
+    /// A subscription's ties, whenever they change. Whoever holds batches back works their ages out again by these.
+    Ties(crate::Ties),
+    /// To a subscription: a clock has stood still, or may have. Ages that were given before are no longer of use.
+    ClockLost,
     /// Answers [`Request::Status`], as JSON.
     Status(String),
     /// Answers [`Request::Apply`] with the version now in force.

@@ -79,7 +79,7 @@ pub struct FlightHeader {
     pub plan: Hash,
     /// The outer code.
     pub code: Code,
-    /// When the earliest of these batches was published, on that epoch's monotonic clock.
+    /// When the earliest of these batches was published, on the stream clock.
     pub accepted: Time,
     /// The source's wall clock in Unix microseconds, for people. No promise rests on it.
     pub wall: u64,
@@ -197,6 +197,16 @@ impl Batch {
     /// Its entry in the header.
     pub fn info(&self) -> &BatchInfo {
         &self.header.batches[self.index]
+    }
+
+    /// The age past which it is stale.
+    pub fn valid_for(&self) -> Option<Duration> {
+        self.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    /// Whether it is stale at this age, or at an unknown one.
+    pub fn is_stale(&self, age: Option<Duration>) -> bool {
+        self.valid_for().is_some_and(|valid_for| age.is_none_or(|age| age > valid_for))
     }
 
     /// Its bytes.

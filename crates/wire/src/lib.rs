@@ -4,6 +4,7 @@
 pub mod api;
 mod budget;
 pub mod charter;
+mod clock;
 mod counter;
 pub mod disk;
 mod entropy;
@@ -16,6 +17,7 @@ mod outbox;
 mod time;
 
 pub use budget::Budget;
+pub use clock::{Age, DRIFT, StreamClock, Tie, Ties};
 pub use counter::{Counter, Counters};
 pub use entropy::Entropy;
 pub use event::{Event, LinkFault, Standing, State};

@@ -9,7 +9,7 @@ use tonic::Streaming;
 use super::Pending;
 use crate::{
     Client, Error,
-    clock::{self, PeerClock},
+    clock::{self, StreamClock},
     proto, replies,
     transport::FLIGHT_BATCHES,
 };
@@ -27,9 +27,7 @@ pub(super) struct Call {
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
     replies: Streaming<proto::PublishReply>,
     outcomes: std::vec::IntoIter<proto::Outcome>,
-    /// A source of release 0.3.0 does not show its clock.
-    source_clock: Option<PeerClock>,
-    asked_for_clock: bool,
+    clock: StreamClock,
     bundle: Vec<proto::Offer>,
     bundle_bytes: usize,
     /// The time between bundles that the source asks for, and when the next may leave.
@@ -51,7 +49,11 @@ pub(super) enum Heard {
 
 impl Call {
     /// Makes the call, which takes no offer until it has [`Heard::Opened`].
-    pub(super) async fn start(mut client: Client, open: proto::Open) -> Result<Self, Error> {
+    pub(super) async fn start(
+        mut client: Client,
+        open: proto::Open,
+        clock: StreamClock,
+    ) -> Result<Self, Error> {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let _ = requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() });
         let call = client.0.publish(UnboundedReceiverStream::new(outgoing)).await?;
@@ -60,8 +62,7 @@ impl Call {
             requests,
             replies: call.into_inner(),
             outcomes: Vec::new().into_iter(),
-            source_clock: None,
-            asked_for_clock: false,
+            clock,
             bundle: Vec::new(),
             bundle_bytes: 0,
             gap: Duration::ZERO,
@@ -69,19 +70,10 @@ impl Call {
         })
     }
 
-    /// Whether the source's clock has been read lately enough to date this batch. If not, it asks for a reading.
-    pub(super) fn can_date(&mut self, pending: &Pending) -> bool {
-        let can = self.source_clock.is_none_or(|source| source.can_date(pending.made));
-        if !std::mem::replace(&mut self.asked_for_clock, !can) && !can {
-            let _ = self.requests.send(Default::default());
-        }
-        can
-    }
-
     /// Adds a batch to the bundle.
     pub(super) fn offer(&mut self, pending: &mut Pending) {
         pending.in_doubt += 1;
-        let made_us = self.source_clock.map(|source| source.date(pending.made));
+        let made_us = self.clock.stamp(pending.made);
         self.bundle.push(proto::Offer { made_us, ..pending.offer.clone() });
         self.bundle_bytes += pending.offer.payload.len() + OFFER_BYTES;
         if self.bundle_bytes >= BUNDLE_BYTES {
@@ -110,8 +102,7 @@ impl Call {
         if self.outcomes.len() == 0 {
             let reply = replies::next(&mut self.replies).await?;
             if let Some(shown) = reply.clock_us {
-                let now = clock::now();
-                self.source_clock.get_or_insert(PeerClock::new(shown, now)).hear(shown, now);
+                self.clock.hear(reply.clock_id, shown, reply.opened.is_some(), clock::now());
             }
             if let Some(opened) = reply.opened {
                 let gap = Duration::from_micros(reply.bundle_us.into());

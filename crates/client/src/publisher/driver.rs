@@ -39,6 +39,7 @@ pub(super) struct Driver {
     give_up_after: Duration,
     queue: mpsc::UnboundedReceiver<Pending>,
     offered: VecDeque<Pending>,
+    clock: clock::StreamClock,
     /// The highest request that this publisher has offered, or found committed when it first opened.
     highest: Option<u64>,
     /// The same, of those that it knows to be committed.
@@ -67,6 +68,7 @@ impl Driver {
             give_up_after,
             queue,
             offered,
+            clock: Default::default(),
             highest: None,
             committed: None,
             least_seq: 0,
@@ -138,7 +140,7 @@ impl Driver {
             patience_ms: (to_notice < SOURCES_PATIENCE).then_some(to_notice.as_millis() as u32),
             pause_ms: (!pause.is_zero() && pause < clock::INTERVAL).then_some(pause.as_millis() as u32),
         };
-        let mut call = self.step(Call::start(client, open)).await?;
+        let mut call = self.step(Call::start(client, open, self.clock.clone())).await?;
         match self.answer(&mut call).await? {
             None => Ok(call),
             Some(_) => Err(Error::unexpected("no answer to `open`")),
@@ -277,9 +279,6 @@ impl Driver {
         while more || !self.offered.is_empty() {
             let first_held = self.offered.len().saturating_sub(held);
             for pending in self.offered.range_mut(first_held..) {
-                if !call.can_date(pending) {
-                    break;
-                }
                 call.offer(pending);
                 (held, self.highest) = (held - 1, self.highest.max(Some(pending.offer.request)));
             }

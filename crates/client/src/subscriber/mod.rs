@@ -1,5 +1,6 @@
 //! A subscription that outlives its connections.
 
+mod ages;
 mod consumer;
 mod cursor;
 mod intake;

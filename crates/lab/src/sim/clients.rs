@@ -273,7 +273,7 @@ impl Clients {
             (&Errand::Subscribe { stream, reader }, Answer::Delivery(delivery)) => {
                 return self.delivered(stage, (node, stream, reader), ticket, delivery);
             }
-            (_, Answer::ClockLost(_) | Answer::History(_)) => return,
+            (_, Answer::Ties(_) | Answer::ClockLost | Answer::History(_)) => return,
             _ => {}
         }
         self.open.remove(&(node, ticket));

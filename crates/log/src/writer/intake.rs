@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use rankcast_wire::{
-    Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, Time,
+    Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, StreamClock, Time,
     api::{Answer, Numbering, Outcome, Publish, Reply, Ticket},
 };
 
@@ -133,18 +133,18 @@ impl Intake {
         out.reply(Reply { ticket: queued.ticket, answer: queued.ask.refusal(reason) });
     }
 
-    /// Takes up the next request in `epoch`. Batches below `oldest` are past the retention time.
+    /// Takes up the next request in the epoch of `clock`. Batches below `oldest` are past the retention time.
     pub fn take(
         &mut self,
         register: &mut Register,
         admission: &Admission,
-        epoch: Epoch,
+        clock: StreamClock,
         oldest: Seq,
         now: Time,
     ) -> Option<Taken> {
         let Queued { ticket, ask, arrived } = self.queue.pop_front()?;
         self.queued_bytes -= ask.bytes();
-        let all = register.ledger.next;
+        let (all, epoch) = (register.ledger.next, clock.epoch);
         let (answer, next, taken) = match ask {
             Ask::Publish { epoch: Some(earlier), .. } if earlier != epoch => {
                 let reason = "the source has become the writer anew since this call was opened; open another";
@@ -163,7 +163,8 @@ impl Intake {
                         (unknown(reason.into()), 0, Taken::Nothing)
                     }
                     None => {
-                        let (seq, made) = (register.number(receipt), made.unwrap_or(arrived).min(arrived));
+                        let made = made.unwrap_or(Time::NEVER).min(clock.at(arrived));
+                        let seq = register.number(receipt);
                         (committed(Some(seq)), all + 1, Taken::Batch(Numbered { batch, seq, made }, arrived))
                     }
                 }

@@ -20,7 +20,7 @@ use rankcast_wire::{
     disk::{Done, Op, Request},
 };
 
-use crate::{Disk, Reading, mailbox::Mail, shared::Shared};
+use crate::{Disk, Reading, folder::CLOCKS, mailbox::Mail, memos, shared::Shared};
 
 /// The most that waits to be written. Lanes keep far below it.
 const QUEUED_BYTES: usize = 512 << 20;
@@ -34,6 +34,7 @@ pub(crate) enum Job {
         start: u64,
         requests: Result<Vec<Request>, Vec<u64>>,
     },
+    Memos,
     Stop,
 }
 
@@ -83,6 +84,7 @@ pub(crate) fn run(shared: &Shared, jobs: Receiver<Job>, mut disk: Box<dyn Disk>)
             let thread = thread::Builder::new().name("reader".into());
             thread.spawn_scoped(scope, move || reads.into_iter().for_each(finish)).map(|_| reader)
         });
+        let mut saves_memos = true;
         for job in jobs {
             match job {
                 Job::Ops { lane, start, requests: Ok(requests) } => {
@@ -99,6 +101,12 @@ pub(crate) fn run(shared: &Shared, jobs: Receiver<Job>, mut disk: Box<dyn Disk>)
                 Job::Ops { lane, start, requests: Err(tokens) } => {
                     let failed = tokens.into_iter().map(|token| Done { token, result: Err(FULL.into()) });
                     answer(shared, lane, start, failed.collect());
+                }
+                Job::Memos => {
+                    let saved = memos::save(shared);
+                    if let (true, Err(error)) = (std::mem::replace(&mut saves_memos, saved.is_ok()), saved) {
+                        shared.events.log("disk", format!("cannot save {CLOCKS}: {error}"));
+                    }
                 }
                 Job::Stop => return,
             }

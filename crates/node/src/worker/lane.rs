@@ -14,7 +14,7 @@ use crate::{
     clock,
     handle::{Callback, Caller},
     mailbox::{Class, Mail, NetMail},
-    shared::Shared,
+    shared::{Shared, lock},
 };
 
 /// Notes are passed on unread, so these are guesses. One for the auditor holds a flight's packets.
@@ -61,6 +61,12 @@ impl Running {
         while let Some(input) = next {
             (self.out.io.now, self.out.io.wall) = (clock::now(), clock::wall());
             self.machine.handle(input, &mut self.out);
+            if let Some(clock) = self.out.clock.take() {
+                *lock(&shared.stream_clock) = clock;
+            }
+            if let (Some(memo), Lane::Stream(stream)) = (self.out.memo.take(), self.out.io.lane) {
+                crate::memos::put(shared, stream, memo);
+            }
             self.pass_notes(shared);
             let mut actions = std::mem::take(&mut self.out.io.actions);
             actions.drain(..).for_each(|action| self.act(action, shared, ports));
@@ -118,7 +124,7 @@ impl Running {
         let Entry::Occupied(mut caller) = self.callers.entry(ticket) else { return };
         let (
             Callback::Subscriber(callback),
-            Answer::Delivery(_) | Answer::History(_) | Answer::Lease(_) | Answer::ClockLost(_),
+            Answer::Delivery(_) | Answer::History(_) | Answer::Lease(_) | Answer::Ties(_) | Answer::ClockLost,
         ) = (&mut caller.get_mut().callback, &answer)
         else {
             return caller.remove().finish(answer);

@@ -204,6 +204,11 @@ impl Worker {
                 machine = wrap(&self.identity, lane, machine);
             }
             self.lanes.insert(lane, Running::new(lane, machine, self.shared.ticket()));
+            if let Lane::Stream(stream) = lane
+                && let Some(memo) = self.shared.memos.get(stream)
+            {
+                self.input(lane, Input::Memo(memo));
+            }
             self.input(lane, Input::Tick);
             for link in self.ports.links() {
                 self.input(lane, Input::Link { link, up: true });

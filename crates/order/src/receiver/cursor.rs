@@ -4,22 +4,19 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rankcast_wire::{
-    Batch, History, Outbox, Seq, Time,
+    Batch, History, Outbox, Seq, Ties, Time,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
     conflict, earliest, encode,
 };
 
 use super::{clock::Clock, horizon::Horizon, losses::Owed, shares::Pace};
 use crate::{
-    Reading,
     fetch::{Fetcher, Owner},
     store::Store,
 };
 
 /// A subscription is behind when it lacks what has been known of for this long.
 const BEHIND: Duration = Duration::from_secs(1);
-/// With no current tie, batches that could go stale wait this long for one: until keepers answer for a dead source.
-const TIE_WAIT: Duration = Duration::from_secs(1);
 /// A lease is renewed by at least this much, since each renewal wakes the client.
 const LEASE_STEP: Duration = Duration::from_millis(200);
 /// One that has less than this left is renewed by any amount.
@@ -65,8 +62,10 @@ pub(super) struct Cursor {
     /// The end of the log when the cursor last reached its goal, and when that was.
     goal: Option<(Seq, Time)>,
     held_until: Option<Time>,
-    /// Since when batches that could go stale have had no age.
+    /// Since when its batches have had no tie.
     ageless: Option<Time>,
+    /// What the client was last told, to work out the ages of batches that wait for its reader.
+    ties: Ties,
     /// When `position` last changed.
     moved: Option<Time>,
     /// The batches that its client has taken since it was last sated.
@@ -97,6 +96,7 @@ impl Cursor {
             goal: None,
             held_until: None,
             ageless: None,
+            ties: Ties::default(),
             moved: None,
             run: 0,
             pace: Pace::default(),
@@ -138,6 +138,10 @@ impl Cursor {
         if self.credit == 0 && self.moved.is_some_and(|moved| out.now >= moved + SATED) {
             self.run = 0;
         }
+        if self.ties != *clock.ties() {
+            self.ties = clock.ties().clone();
+            out.reply(Reply { ticket: self.ticket, answer: Answer::Ties(self.ties.clone()) });
+        }
         let mut gaps = Vec::new();
         self.held_until = None;
         // A gap takes no credit, but waits for some, or a stalled client would get one at each heartbeat.
@@ -149,7 +153,7 @@ impl Cursor {
             } else if let Some(batch) = store.get(self.position).filter(|_| self.position >= self.floor) {
                 self.compare(batch.follows());
                 if !self.forked {
-                    self.deliver(batch, clock, out);
+                    self.deliver(batch, out);
                 }
             } else if let Some((end, cause, head)) = horizon.gap(self.position, self.timely) {
                 // What is on its way is worth waiting for, even though it has expired.
@@ -181,9 +185,9 @@ impl Cursor {
         gaps
     }
 
-    /// The local clock has stood still, so lateness that was counted on it is too low.
-    pub fn clock_lost(&mut self, lost: Duration, out: &mut Outbox) {
-        out.reply(Reply { ticket: self.ticket, answer: Answer::ClockLost(lost) });
+    /// A clock has stood still, or may have, so lateness that was counted on it is too low.
+    pub fn clock_lost(&mut self, out: &mut Outbox) {
+        out.reply(Reply { ticket: self.ticket, answer: Answer::ClockLost });
         (self.behind, self.goal) = (true, None);
         if self.state == Some(StreamState::Live) {
             self.tell(StreamState::Behind, out);
@@ -198,16 +202,11 @@ impl Cursor {
         }
     }
 
-    fn deliver(&mut self, batch: &Batch, clock: &Clock, out: &mut Outbox) {
-        let accepted = Reading { epoch: batch.header().epoch, time: batch.header().accepted };
-        let age = clock.age(accepted, out.now);
-        let valid_for = batch.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()));
-        let stale = valid_for.is_some_and(|valid_for| age.is_none_or(|age| age > valid_for));
-        let awaits = stale && age.is_none() && clock.may_tie(accepted.epoch);
-        self.ageless = self.ageless.or(awaits.then_some(out.now)).filter(|_| age.is_none());
-        self.held_until = self.ageless.map(|since| since + TIE_WAIT).filter(|&end| awaits && out.now < end);
-        if self.held_until.is_none() {
-            self.send(Delivery::Batch { batch: batch.clone(), age, stale }, out);
+    fn deliver(&mut self, batch: &Batch, out: &mut Outbox) {
+        let dated = self.ties.date(batch, &mut self.ageless, out.now);
+        self.held_until = dated.err();
+        if let Ok(age) = dated {
+            self.send(Delivery::Batch { batch: batch.clone(), age, stale: batch.is_stale(age) }, out);
             (self.credit, self.run) = (self.credit - 1, self.run + 1);
             self.pace.took();
             self.move_to(self.position + 1, batch.history(), out.now);
@@ -306,10 +305,8 @@ mod tests {
     /// What a subscription is told when its receiver runs at `now_ms`, having heard what was signed at `signed_ms`.
     fn told(cursor: &mut Cursor, signed_ms: u64, now_ms: u64) -> Vec<String> {
         let (mut clock, mut out) = (Clock::default(), Outbox::new(Lane::Mesh));
-        let reading = Reading { epoch: 1, time: Time(signed_ms * 1000) };
         out.now = Time(now_ms * 1000);
-        clock.tie(Some(reading), &[], reading.time + Duration::from_micros(2), out.now);
-        clock.observe(reading, out.now);
+        clock.heard(Time(signed_ms * 1000));
         cursor.advance(&Store::default(), &Fetcher::new(), &Horizon::new(), &clock, &mut out);
         let said = |action| match action {
             Action::Reply(Reply { answer: Answer::Lease(until), .. }) => format!("until {}", until.0 / 1000),

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use rankcast_order::Head;
 use rankcast_topology::{Mesh, NodeId, StreamId};
 use rankcast_wire::{
-    Seq, Time,
+    Seq, Ties, Time,
     api::{Answer, Delivery, GapCause, StreamState},
     decode,
 };
@@ -29,8 +29,9 @@ pub struct Client {
     pub states: Vec<StreamState>,
     /// The end of each lease, on the receiver's clock.
     pub leases: Vec<Time>,
-    /// The stops of the receiver's clock that it was told of.
-    pub lost: Vec<Duration>,
+    /// How often it was told that a clock may have stood still.
+    pub recalls: usize,
+    pub ties: Ties,
     pub failed: Option<String>,
 }
 
@@ -57,7 +58,8 @@ impl Client {
             unvouched: false,
             states: vec![],
             leases: vec![],
-            lost: vec![],
+            recalls: 0,
+            ties: Ties::default(),
             failed: None,
         }
     }
@@ -77,7 +79,8 @@ impl Client {
             Answer::Delivery(delivery) => delivery,
             Answer::Lease(until) => return self.leases.push(until),
             Answer::History(_) => return,
-            Answer::ClockLost(lost) => return self.lost.push(lost),
+            Answer::ClockLost => return self.recalls += 1,
+            Answer::Ties(ties) => return self.ties = ties,
             Answer::Failed(reason) => return self.failed = Some(reason),
             other => panic!("{other:?} is no event of a subscription"),
         };

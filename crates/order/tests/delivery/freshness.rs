@@ -5,7 +5,7 @@ use std::time::Duration;
 use rankcast_order::{Head, message::HeadMessage};
 use rankcast_topology::{Sample, StreamId, Verified};
 use rankcast_wire::{
-    Counter, Extent, Topic,
+    Age, Counter, Extent, Topic,
     api::{Start, StreamState},
     encode,
 };
@@ -93,12 +93,12 @@ fn ages_are_true_again_2_s_after_a_stop_at_either_end() {
         world.load(50, 100, ms(3300));
         stop(&mut world, name, span);
         world.load(50, 100, secs(2));
-        // Batches that wait for their reader need the receiver's lost time added.
-        let lost = world.clients[x].lost.clone();
-        assert_eq!(lost.len(), usize::from(name == "x"));
-        assert!(lost.iter().all(|lost| lost.abs_diff(span) < ms(100) + span / 500), "{lost:?}");
+        // Batches that wait in a client without ties have to be sent again.
+        assert_eq!(world.clients[x].recalls, usize::from(name == "x"));
+        let (Age::AtMost(age), truth) = world.age_at_hand_over(x, 1) else { panic!("no age") };
+        assert!(age >= truth.mul_f64(0.9995) && age < truth + ms(100) + span / 500, "{age:?} for {truth:?}");
         world.load(50, 100, secs(95));
-        assert_eq!(world.clients[x].lost, lost);
+        assert_eq!(world.clients[x].recalls, usize::from(name == "x"));
         assert_tight(&world, x, 95 * 50);
         assert_eq!(world.clients[x].state(), StreamState::Live);
     }

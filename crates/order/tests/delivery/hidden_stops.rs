@@ -1,8 +1,9 @@
-//! Stops that still leave ages too low. See "Known bugs" in `docs/testing.md`.
+//! Stops of several machines at once, and stops that nothing on the way shows.
 
 use std::time::Duration;
 
-use rankcast_wire::api::Start;
+use rankcast_topology::Format;
+use rankcast_wire::{Age, api::Start};
 
 use crate::{
     chain,
@@ -10,72 +11,105 @@ use crate::{
     world::{World, ms, secs},
 };
 
-const STOP: Duration = Duration::from_millis(800);
+const MACHINES: [&str; 5] = ["s", "s-k1", "s-k2", "s-k3", "x"];
 
-/// Stops some nodes together, while others are dead. Returns whether `x` gives no earlier batch too low an age, well
-/// after the 2 s for which a stop may mislead. If `x` is dead, it starts then.
-fn ages_hold(stopped: &[&str], dead: &[&str]) -> bool {
-    let mut world = World::new(&chain(), 1);
-    world.load(50, 100, secs(3));
-    dead.iter().for_each(|node| world.kill(node));
-    stopped.iter().for_each(|node| world.stop(node, STOP));
-    world.run(STOP + secs(5));
-    if !world.runs("x") {
+/// Stops machines together, while a publisher goes on by its last reading. Returns each batch's age at `x` 2 s later, with
+/// its true age: first as it leaves a slow reader's queue, and then for a new subscription. A `late` `x` starts only then.
+fn ages_after(
+    format: Format,
+    stopped: &[&str],
+    span: Duration,
+    late: bool,
+) -> Vec<(Option<Duration>, Duration)> {
+    let mut sample = chain();
+    sample.draft.format = Some(format);
+    let mut world = World::new(&sample, 1);
+    let slow = world.subscribe("x", Start::At(1));
+    world.load(10, 100, ms(3300));
+    let (made, stamp) = (world.now + span / 2, world.reading().unwrap() + span.mul_f64(0.499));
+    world.clients[slow].excused_until = Duration::MAX;
+    stopped.iter().for_each(|node| world.stop(node, span));
+    world.run(span);
+    world.publish_stamped(1, 100, made, stamp);
+    world.run(secs(2));
+    let known = |(age, truth)| (if let Age::AtMost(age) = age { Some(age) } else { None }, truth);
+    let waiting = (1..world.log.extent.next).map(|seq| known(world.age_at_hand_over(slow, seq)));
+    let mut ages = Vec::from_iter(waiting.filter(|_| !late));
+    if late {
         world.start("x");
     }
     let x = world.subscribe("x", Start::At(1));
     world.clients[x].excused_until = Duration::MAX;
-    world.run(secs(4));
+    world.run(secs(3));
     world.assert_complete(x);
-    world.clients[x].batches.iter().all(|got| got.age.is_none_or(|age| age >= got.latency))
+    ages.extend(world.clients[x].batches.iter().map(|got| (got.age, got.latency)));
+    ages
 }
 
 #[test]
-fn a_stop_of_the_source_with_most_keepers_counts_if_one_keeper_or_the_receiver_runs_on() {
-    assert!(ages_hold(&["s", "s-k1", "s-k2"], &["x"]));
-    assert!(ages_hold(&["s", "s-k1"], &["s-k3", "x"]));
-    assert!(ages_hold(&["s", "s-k1", "s-k2"], &["s-k3"]));
+fn no_age_is_too_low_after_a_stop_of_any_machines_while_one_of_the_log_or_the_receiver_runs_on() {
+    for (format, late) in [(Format::Four, false), (Format::Five, false), (Format::Five, true)] {
+        for (subset, span) in (0..32).flat_map(|subset| [ms(300), secs(5)].map(|span| (subset, span))) {
+            let stopped = Vec::from_iter((0..5).filter(|at| subset >> at & 1 == 1).map(|at| MACHINES[at]));
+            let keepers = stopped.iter().filter(|name| name.starts_with("s-k")).count();
+            let with_source = if stopped.contains(&"s") { keepers } else { 0 };
+            if with_source == 3 && (late || stopped.contains(&"x")) {
+                continue;
+            }
+            for (age, truth) in ages_after(format, &stopped, span, late) {
+                let case = format!("{age:?} for {truth:?}, after {span:?} of {stopped:?}");
+                assert!(age.is_none_or(|age| age >= truth.mul_f64(0.9995)), "{case}");
+                // A head needs only two keepers, so a receiver may see the clock lose time before the third mends it.
+                assert!(age.is_some() || (with_source >= 2 && !late), "{case}");
+            }
+        }
+    }
 }
 
+/// Every node then gets the same inputs, at the same times on its clock, as if nothing had stopped.
 #[test]
-#[should_panic(expected = "known bug: the stop goes unseen")]
-fn and_if_the_other_keeper_is_dead_and_the_receiver_starts_later() {
-    assert!(ages_hold(&["s", "s-k1", "s-k2"], &["s-k3", "x"]), "known bug: the stop goes unseen");
+fn a_stop_of_every_clock_that_spans_a_batchs_life_is_left_out_of_its_age() {
+    for (stopped, late) in [(&MACHINES[..], false), (&MACHINES[..4], true)] {
+        let (age, truth) = ages_after(Format::NEWEST, stopped, secs(5), late)[0];
+        assert!((age.unwrap() + secs(5)).abs_diff(truth) < ms(100));
+    }
 }
 
-#[test]
-#[should_panic(expected = "known bug: the stop goes unseen")]
-fn a_stop_of_the_source_with_the_receiver_counts() {
-    assert!(ages_hold(&["s"], &[]) && ages_hold(&["x"], &[]));
-    assert!(ages_hold(&["s", "x"], &[]), "known bug: the stop goes unseen");
-}
-
-/// The receiver stops, and wakes to `trouble`. Returns whether batches that wait for a reader are told of the stop within 2 s.
-fn waiting_ages_hold(stop: Duration, trouble: impl FnOnce(&mut World)) -> bool {
+/// The receiver stops, and wakes to `trouble`. Returns what a batch that waits for its reader is taken for 2 s later.
+fn waiting_after(stop: Duration, trouble: impl FnOnce(&mut World)) -> (Age, Duration) {
     let mut world = World::new(&chain(), 1);
     let x = world.subscribe("x", Start::At(1));
     world.load(50, 100, secs(3));
     world.stop("x", stop);
     trouble(&mut world);
     world.run(stop + secs(2));
-    // It is counted on a clock that may be 0.1% slow.
-    world.clients[x].lost.iter().any(|&lost| lost >= stop - stop / 1000)
+    world.age_at_hand_over(x, 1)
 }
 
 #[test]
-#[should_panic(expected = "known bug: they keep their ages")]
-fn batches_that_wait_are_told_of_a_stop_of_the_receiver_that_a_relay_hides_behind_a_delay() {
-    let delays = |delay| move |world: &mut World| _ = world.liars.insert(world.id("b"), Liar::Delays(delay));
-    assert!(waiting_ages_hold(ms(400), delays(Duration::ZERO)));
-    assert!(waiting_ages_hold(ms(400), delays(ms(400))), "known bug: they keep their ages");
+fn a_batch_that_waits_ages_by_a_stop_of_the_receiver_that_a_relay_hides_behind_a_delay() {
+    for delay in [Duration::ZERO, ms(400)] {
+        let delays = |world: &mut World| _ = world.liars.insert(world.id("b"), Liar::Delays(delay));
+        let (Age::AtMost(age), truth) = waiting_after(ms(400), delays) else { panic!("it has no age") };
+        assert!(age >= truth.mul_f64(0.9995), "{age:?} for {truth:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug: they keep their ages")]
-fn or_of_one_from_which_it_wakes_cut_off() {
-    assert!(waiting_ages_hold(secs(2), |_| {}));
-    assert!(
-        waiting_ages_hold(secs(2), |world| world.set_cut("b--x", true)),
-        "known bug: they keep their ages"
-    );
+fn a_batch_that_waits_has_no_age_while_its_receiver_is_cut_off_after_a_stop() {
+    assert_eq!(waiting_after(secs(2), |world| world.set_cut("b--x", true)).0, Age::Awaited);
+}
+
+#[test]
+fn a_wall_clock_that_is_set_right_after_a_stop_ends_the_ties_at_once() {
+    let mut world = World::new(&chain(), 1);
+    let x = world.subscribe("x", Start::At(1));
+    world.load(50, 100, secs(3));
+    world.stop("x", secs(5));
+    world.run(secs(5) - ms(1));
+    world.step_wall("x", secs(5));
+    world.run(ms(1));
+    assert_eq!(world.age_at_hand_over(x, 1).0, Age::Awaited);
+    world.run(ms(50));
+    assert!(matches!(world.age_at_hand_over(x, 1), (Age::AtMost(age), truth) if age >= truth));
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rankcast_order::{Keeper, Receiver, Relay, Source};
 use rankcast_topology::{Role, StreamId};
 use rankcast_wire::{Identity, Lane, Outbox, Time};
@@ -33,6 +34,7 @@ pub struct Node {
     pub wake: Option<Duration>,
     /// Until when it and its clock stand still.
     pub stopped_until: Duration,
+    pub memo: Option<Bytes>,
     started: Duration,
     /// Its clock's rate.
     speed: f64,
@@ -52,9 +54,32 @@ impl Node {
             out: Outbox::new(Lane::Stream(stream)),
             wake: None,
             stopped_until: started,
+            memo: None,
             started,
             speed,
         }
+    }
+
+    /// Puts a process that has just started on the machine of an `earlier` one.
+    pub fn follow(&mut self, earlier: Self, now: Duration) {
+        (self.started, self.speed, self.memo) = (earlier.started, earlier.speed, earlier.memo);
+        (self.stopped_until, self.wake) =
+            (earlier.stopped_until, earlier.wake.filter(|_| now < earlier.stopped_until));
+        let now = self.clock(now);
+        match (&mut self.side, &self.memo) {
+            (Side::Source(source), Some(memo)) => source.recall(memo, now),
+            (Side::Keeper(keeper), Some(memo)) => keeper.recall(memo, now),
+            _ => {}
+        }
+    }
+
+    pub fn keep_memo(&mut self) {
+        let memo = match &mut self.side {
+            Side::Source(source) => source.memo(self.out.now),
+            Side::Keeper(keeper) => keeper.memo(self.out.now),
+            _ => None,
+        };
+        self.memo = memo.or(self.memo.take());
     }
 
     pub fn stop(&mut self, now: Duration, span: Duration) {
@@ -62,7 +87,7 @@ impl Node {
     }
 
     pub fn clock(&self, now: Duration) -> Time {
-        Time(0) + (now - self.started).mul_f64(self.speed)
+        Time(0) + (now.max(self.stopped_until) - self.started).mul_f64(self.speed)
     }
 
     /// The true time at which its clock will have passed `time`.

@@ -17,7 +17,7 @@ fn give_positions_in_a_cut(meanwhile: fn(&mut World)) {
     sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap().delay_ms = 150.0;
     let mut world = World::new(&sample, 1);
     world.run(secs(5));
-    let made = world.now;
+    let (made, stamp) = (world.now, world.reading().unwrap());
     world.set_cut("b--x", true);
     world.live.cut.insert(world.id("x"));
     world.load(10, 100, secs(4));
@@ -25,7 +25,7 @@ fn give_positions_in_a_cut(meanwhile: fn(&mut World)) {
     let starts =
         Vec::from_iter((next - 29..next + 31).map(|seq| (seq, world.subscribe("x", Start::At(seq)))));
     for _ in 0..40 {
-        world.publish_dated(1, 100, made, made);
+        world.publish_stamped(1, 100, made, stamp);
         world.run(ms(200));
     }
     meanwhile(&mut world);

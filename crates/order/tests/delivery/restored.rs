@@ -5,9 +5,9 @@
 use bytes::Bytes;
 use rankcast_order::{
     Head, Keeper, Receiver,
-    message::{Ask, HeadMessage},
+    message::{Ask, HeadMessage, Polled},
 };
-use rankcast_topology::{LinkId, Sample, StreamId, Verified};
+use rankcast_topology::{LinkId, Sample, StreamId, Tagged, Verified};
 use rankcast_wire::{
     Action, Entropy, Extent, Identity, Lane, Outbox, Time, Topic,
     api::{Answer, Delivery, Request, Start},
@@ -107,10 +107,15 @@ fn a_recorded_answer_to_a_poll_does_not_make_a_fresh_head() {
         keeper.message(relay, Topic::Head, &encode(&HeadMessage::Ask(ask)), &mut out);
         out.now = Time(10_000);
         keeper.tick(&mut out);
-        let answer = sent(&out).find_map(|message| match message {
-            HeadMessage::Poll(number) => Some(encode(&HeadMessage::Polled(number, EXTENT))),
-            _ => None,
-        });
+        let answer = sent(&out)
+            .filter_map(|message| match message {
+                HeadMessage::Poll(poll) => {
+                    let answer = Polled { number: poll.number, log: Some((EXTENT, 0)), ..Default::default() };
+                    Some(encode(&HeadMessage::Polled(Tagged(answer))))
+                }
+                _ => None,
+            })
+            .last();
         (keeper, out, answer.unwrap())
     };
     let ((.., recorded), (mut restored, mut out, own)) = (run(1), run(2));

@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use rankcast_topology::Format;
 use rankcast_wire::{
-    Counter,
+    Age, Counter,
     api::{Start, StreamState},
 };
 
@@ -28,7 +27,7 @@ fn tight_ages(world: &mut World) -> usize {
 }
 
 #[test]
-fn a_keepers_stopped_clock_does_not_stand_in_for_an_ended_runs() {
+fn a_keepers_stop_makes_no_batch_of_an_ended_writer_younger() {
     for (stopped, restarts) in KEEPERS.into_iter().flat_map(|name| [(name, false), (name, true)]) {
         for absent in KEEPERS.into_iter().filter(|&other| other != stopped) {
             let mut world = World::new(&chain(), 1);
@@ -49,14 +48,14 @@ fn a_keepers_stopped_clock_does_not_stand_in_for_an_ended_runs() {
             world.kill(absent);
             world.run(secs(5));
             assert_eq!(tight_ages(&mut world), 50, "{stopped} stopped, {absent} absent");
-            assert_eq!(world.clients[y].lost, []);
+            assert_eq!(world.clients[y].recalls, 0);
             assert_eq!(world.clients[y].state() == StreamState::Live, restarts);
         }
     }
 }
 
 #[test]
-fn nor_does_one_whose_stop_a_relay_hides_behind_a_delay() {
+fn a_stop_of_all_keepers_that_a_relay_hides_counts_across_a_restart_of_the_source() {
     let mut world = World::new(&chain(), 1);
     world.liars.insert(world.id("b"), Liar::Delays(ms(900)));
     world.run(secs(8));
@@ -64,23 +63,23 @@ fn nor_does_one_whose_stop_a_relay_hides_behind_a_delay() {
     world.run(ms(890));
     world.liars.clear();
     world.publish(1, 100);
-    world.start("s");
+    world.restart("s");
     world.run(secs(3));
     tight_ages(&mut world);
 }
 
 #[test]
-fn a_stop_of_the_source_while_all_keepers_restart_leaves_earlier_ages_unknown() {
+fn a_stop_of_the_source_counts_although_all_keepers_restart_meanwhile() {
     let mut world = World::new(&chain(), 1);
     world.load(50, 100, secs(3));
     KEEPERS.iter().for_each(|keeper| world.kill(keeper));
     world.stop("s", secs(2));
     world.run(secs(3));
-    KEEPERS.iter().for_each(|keeper| world.start(keeper));
+    KEEPERS.iter().for_each(|keeper| world.restart(keeper));
     world.run(secs(3));
     world.load(50, 100, secs(1));
     world.start("x");
-    assert_eq!(tight_ages(&mut world), 50);
+    assert_eq!(tight_ages(&mut world), 200);
 }
 
 #[test]
@@ -130,7 +129,7 @@ fn a_stop_of_the_sources_clock_is_not_taken_for_overload() {
 }
 
 #[test]
-fn nor_is_one_that_is_followed_by_a_late_heartbeat_or_by_another_stop() {
+fn a_stop_that_a_late_heartbeat_or_another_stop_follows_is_not_taken_for_overload() {
     for (late, again) in [(ms(100), ms(0)), (ms(0), secs(1))] {
         let mut world = World::new(&chain(), 1);
         let x = world.subscribe("x", Start::At(1));
@@ -168,32 +167,25 @@ fn a_stop_of_the_source_counts_although_its_first_poll_went_unanswered() {
     tight_ages(&mut world);
 }
 
-/// A publisher on another machine goes on through the stop. Its offers then lie in the source's future, and count
-/// from their arrival, until the source has counted the stop and ended its call.
+/// A publisher on another machine goes on through the stop, by its last reading.
 #[test]
 fn what_was_published_during_a_stop_of_the_source_keeps_its_age() {
-    for (format, late) in [(Format::NEWEST, false), (Format::NEWEST, true), (Format::Two, false)] {
-        let mut sample = chain();
-        sample.draft.format = Some(format);
-        let mut world = World::new(&sample, 1);
+    for late in [false, true] {
+        let mut world = World::new(&chain(), 1);
         world.subscribe("y", Start::At(1));
         world.load(50, 100, secs(3));
         assert_eq!(world.counter("s", Counter::ClockStops), 0);
+        let (made, stamp) = (world.now + secs(3), world.reading().unwrap() + ms(2997));
         world.stop("s", secs(7));
-        let made = world.now + secs(3);
         world.run(secs(7));
         if late {
             world.start("x");
         }
-        let limit = world.now + secs(2);
-        while world.counter("s", Counter::ClockStops) == 0 {
-            assert!(world.now < limit, "the stop was not found");
-            world.run(ms(10));
-        }
-        for _ in 0..8 {
+        for _ in 0..30 {
+            world.publish_stamped(1, 100, made, stamp);
             world.run(ms(50));
-            world.publish_made(1, 100, made);
         }
+        assert_eq!(world.counter("s", Counter::ClockStops), 1);
         world.run(ms(200));
         world.load(50, 100, secs(1));
         let x = world.subscribe("x", Start::At(1));
@@ -210,7 +202,7 @@ fn a_stop_of_the_source_counts_although_a_poll_was_on_its_way() {
         let mut world = World::new(&chain(), 1);
         ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
         world.liars.insert(world.id("s"), Liar::Delays(ms(450)));
-        world.start(if first_poll { "s" } else { "s-k1" });
+        world.restart(if first_poll { "s" } else { "s-k1" });
         world.run(ms(20));
         world.publish(1, 100);
         world.stop("s", ms(400));
@@ -377,6 +369,7 @@ fn what_was_dated_by_a_reading_from_before_a_short_stop_keeps_its_age() {
     for late in [false, true] {
         let mut world = World::new(&chain(), 1);
         world.run(secs(5));
+        let (read, reading) = (world.now, world.reading().unwrap());
         world.stop("s", ms(80));
         world.run(ms(80));
         if late {
@@ -384,7 +377,8 @@ fn what_was_dated_by_a_reading_from_before_a_short_stop_keeps_its_age() {
         }
         for _ in 0..19 {
             world.run(ms(100));
-            world.publish_made(1, 100, world.now - ms(80));
+            let made = world.now - ms(80);
+            world.publish_stamped(1, 100, made, reading + (made - read).mul_f64(0.999));
         }
         assert_eq!(tight_ages(&mut world), 19);
     }
@@ -427,23 +421,15 @@ fn a_long_run_of_restarts_leaves_later_ages_no_looser_for_good() {
     );
 }
 
-/// The only keeper that is up stops, and then the source does. Returns whether every age holds.
-fn ages_hold_after_stops_in_turn(keepers: Duration, sources: Duration) -> bool {
-    ages_hold_beside_a_lone_keeper(|world| {
-        for (node, span) in [("s-k1", keepers), ("s", sources)] {
-            world.stop(node, span);
-            world.run(span);
-        }
-    })
-}
-
-fn ages_hold_beside_a_lone_keeper(stops: impl Fn(&mut World)) -> bool {
+/// The source and the only keeper that is up have these `stops`, and the other keepers then `come_back`. Returns whether
+/// every age holds.
+fn ages_hold_beside_a_lone_keeper(stops: impl Fn(&mut World), come_back: fn(&mut World, &str)) -> bool {
     let mut world = World::new(&chain(), 1);
     ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
     world.load(50, 100, secs(3));
     KEEPERS[1..].iter().for_each(|keeper| world.kill(keeper));
     stops(&mut world);
-    KEEPERS[1..].iter().for_each(|keeper| world.start(keeper));
+    KEEPERS[1..].iter().for_each(|keeper| come_back(&mut world, keeper));
     world.run(secs(3));
     world.start("x");
     let x = world.subscribe("x", Start::At(1));
@@ -453,39 +439,48 @@ fn ages_hold_beside_a_lone_keeper(stops: impl Fn(&mut World)) -> bool {
     world.clients[x].batches.iter().all(|got| got.age.is_none_or(|age| age >= got.latency))
 }
 
+fn stop_in_turn(world: &mut World, stops: [(&str, u64); 2], gap: Duration) {
+    for (node, seconds) in stops {
+        world.stop(node, secs(seconds));
+        world.run(secs(seconds) + gap);
+    }
+}
+
+const TURNS: [[(&str, u64); 2]; 4] =
+    [[("s-k1", 3), ("s", 2)], [("s-k1", 2), ("s", 2)], [("s-k1", 1), ("s", 3)], [("s", 2), ("s-k1", 2)]];
+
 #[test]
-fn a_keeper_whose_own_clock_stopped_does_not_vouch_for_that_time() {
-    assert!(ages_hold_after_stops_in_turn(secs(3), secs(2)));
+fn stops_of_the_source_and_its_only_keeper_count_if_a_poll_lies_between_them() {
+    for stops in TURNS {
+        assert!(ages_hold_beside_a_lone_keeper(|world| stop_in_turn(world, stops, ms(600)), World::start));
+    }
 }
 
 #[test]
-fn nor_does_one_that_stopped_for_just_as_long_as_the_source() {
-    assert!(ages_hold_after_stops_in_turn(secs(2), secs(2)));
-}
-
-#[test]
-fn nor_one_that_stopped_for_less_long_or_later() {
-    assert!(ages_hold_after_stops_in_turn(secs(1), secs(3)));
-    assert!(ages_hold_beside_a_lone_keeper(|world| {
-        for node in ["s", "s-k1"] {
-            world.stop(node, secs(2));
-            world.run(ms(2600));
-        }
-    }));
-}
-
-/// To every node, that is the same as no stop at all.
-#[test]
-#[should_panic(expected = "known bug: two stops hide each other")]
-fn nor_one_that_stopped_together_with_the_source() {
-    let holds = ages_hold_beside_a_lone_keeper(|world| {
+fn any_stops_of_the_source_and_its_only_keeper_count_if_a_dead_keepers_machine_runs_on() {
+    for stops in TURNS {
+        assert!(ages_hold_beside_a_lone_keeper(|world| stop_in_turn(world, stops, ms(0)), World::restart));
+    }
+    let together = |world: &mut World| {
         ["s", "s-k1"].iter().for_each(|node| world.stop(node, secs(2)));
         world.run(secs(2));
-    });
-    assert!(holds, "known bug: two stops hide each other");
+    };
+    assert!(ages_hold_beside_a_lone_keeper(together, World::restart));
 }
 
-/// Ties from after the source's stop miss that, so the earlier ones must be mended.
+#[test]
+fn the_clock_outlasts_a_restart_of_the_whole_log_and_ends_when_all_its_machines_boot() {
+    for survivor in KEEPERS.into_iter().chain(["s", "none"]) {
+        let (mut world, log) = (World::new(&chain(), 1), [&KEEPERS[..], &["s"]].concat());
+        world.load(50, 100, secs(3));
+        log.iter().for_each(|node| world.kill(node));
+        world.run(secs(5));
+        log.iter().for_each(|&node| if node == survivor { world.restart(node) } else { world.start(node) });
+        world.load(50, 100, secs(1));
+        assert_eq!(tight_ages(&mut world), if survivor == "none" { 50 } else { 200 }, "{survivor}");
+    }
+}
+
 #[test]
 fn short_stops_of_the_receiver_count_beside_one_of_the_source() {
     for (span, source_dies) in [(ms(80), false), (ms(20), false), (ms(80), true)] {
@@ -507,8 +502,9 @@ fn short_stops_of_the_receiver_count_beside_one_of_the_source() {
         world.run(secs(1));
         let got = &world.clients[x].batches[0];
         assert!(got.age.unwrap().abs_diff(got.latency) < ms(200), "{:?} for {:?}", got.age, got.latency);
-        let told: Duration = world.clients[waiting].lost.iter().sum();
-        assert!(told + ms(200) > 25 * span, "batches that wait are told of only {told:?}");
+        let (Age::AtMost(age), truth) = world.age_at_hand_over(waiting, 1) else { panic!("no age") };
+        assert!(age >= truth.mul_f64(0.9995), "a batch that waits looks {age:?} old, for {truth:?}");
+        assert!(world.clients[waiting].recalls as u32 >= 25 * span.as_millis() as u32 / 200);
     }
 }
 
@@ -527,7 +523,7 @@ fn a_stop_of_the_receiver_counts_although_the_source_and_all_keepers_restart_mea
         restarted.iter().for_each(|node| world.start(node));
         world.run(ms(1300));
         let limit = world.now + secs(2);
-        while world.clients[x].lost.is_empty() {
+        while world.clients[x].recalls == 0 {
             assert!(world.now < limit, "batches that wait are not told of the stop");
             world.run(ms(10));
         }
@@ -535,7 +531,11 @@ fn a_stop_of_the_receiver_counts_although_the_source_and_all_keepers_restart_mea
         let again = world.subscribe("x", Start::At(1));
         world.load(50, 100, secs(3));
         world.assert_complete(again);
-        assert!(matches!(world.clients[x].lost[..], [lost] if lost >= ms(1400)), "{restarted:?}");
+        assert_eq!(world.clients[x].recalls, 1, "{restarted:?}");
+        match world.age_at_hand_over(x, 1) {
+            (Age::AtMost(age), truth) => assert!(age >= truth.mul_f64(0.9995)),
+            (age, _) => assert_eq!((age, restarted), (Age::Unknown, &log[..])),
+        }
     }
 }
 
@@ -568,7 +568,7 @@ fn short_stops_count_although_keepers_restart_in_turn_while_the_others_answer_sl
         world.liars.extend(KEEPERS.map(|keeper| (world.id(keeper), Liar::Delays(ms(60)))));
         world.liars.remove(&world.id(keeper));
         world.run(ms(300));
-        world.start(keeper);
+        world.restart(keeper);
         world.run(ms(2200));
     }
     world.start("x");
@@ -632,13 +632,18 @@ fn a_receiver_that_resumes_cut_off_is_not_live_for_long() {
 
 /// How much too high a late receiver's age is, after 52 restarts of keepers whose links add up to `jitter` each way.
 /// The source has a `stop` before each.
-fn excess_after_restarts(seed: u64, jitter: Duration, stop: Duration) -> Duration {
+fn excess_after_restarts(
+    seed: u64,
+    jitter: Duration,
+    stop: Duration,
+    restart: fn(&mut World, &str),
+) -> Duration {
     let mut world = World::new(&chain(), seed);
     world.run(secs(3));
     for (restarts, keeper) in KEEPERS.iter().cycle().take(52).enumerate() {
         world.stop("s", stop);
         world.run(stop);
-        world.start(keeper);
+        restart(&mut world, keeper);
         for _ in 0..200 {
             for node in KEEPERS.into_iter().chain(["s"]) {
                 let delay = jitter.mul_f64(world.rng.random());
@@ -660,20 +665,14 @@ fn excess_after_restarts(seed: u64, jitter: Duration, stop: Duration) -> Duratio
 }
 
 #[test]
-fn restarts_of_keepers_add_little_of_their_links_jitter_to_a_late_receivers_ages() {
+fn restarts_of_keepers_add_no_more_jitter_to_a_late_receivers_ages_than_one_answer_can_have() {
     for seed in 0..3 {
-        assert!(excess_after_restarts(seed, ms(20), ms(0)) < ms(100));
-        assert!(excess_after_restarts(seed, ms(300), ms(0)) < secs(1));
+        for restart in [World::start, World::restart] {
+            assert!(excess_after_restarts(seed, ms(20), ms(0), restart) < ms(100));
+            assert!(excess_after_restarts(seed, ms(300), ms(0), restart) < ms(300));
+        }
         // No age is too low either.
-        excess_after_restarts(seed, ms(20), ms(50));
-        excess_after_restarts(seed, ms(300), ms(50));
+        excess_after_restarts(seed, ms(20), ms(50), World::restart);
+        excess_after_restarts(seed, ms(300), ms(50), World::restart);
     }
-}
-
-/// A stop could hide in what is left of it at each restart.
-#[test]
-#[should_panic(expected = "known bug: jitter adds up")]
-fn nor_more_in_all_than_one_answer_can_have() {
-    let excess = (0..3).map(|seed| excess_after_restarts(seed, ms(300), ms(0))).max();
-    assert!(excess < Some(ms(300)), "known bug: jitter adds up to {excess:?}");
 }

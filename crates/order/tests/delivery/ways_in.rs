@@ -63,7 +63,7 @@ fn a_keeper_whose_disk_is_empty_or_hangs_fetches_what_it_is_asked_for() {
 }
 
 #[test]
-fn keepers_that_are_nearly_a_second_from_their_source_leave_commands_fresh() {
+fn keepers_that_are_nearly_a_second_from_their_source_add_only_their_round_trip_to_ages() {
     for delay_ms in [260.0, 495.0] {
         let mut sample = chain();
         let far = sample.draft.links.iter_mut().filter(|link| link.name.contains("s-k"));
@@ -75,7 +75,9 @@ fn keepers_that_are_nearly_a_second_from_their_source_leave_commands_fresh() {
         world.load(50, 100, secs(20));
         let client = &world.clients[x];
         assert_eq!(client.states, [StreamState::Live]);
-        assert!(client.batches.len() == 1000 && client.batches.iter().all(|got| !got.stale));
+        let most = ms(2 * delay_ms as u64 + 20);
+        assert_eq!(client.batches.len(), 1000);
+        assert!(client.batches.iter().all(|got| got.age.is_some_and(|age| age < got.latency + most)));
         assert!(client.slowest(0) < ms(10), "none waited for a tie");
     }
 }

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_order::{Receiver, Writing, frames::join};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
-    Action, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Time, Topic,
+    Action, Age, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Seq, Time, Topic,
     api::{Answer, Delivery, Request, Start},
 };
 
@@ -82,6 +82,7 @@ pub struct World {
     pub sent: BTreeMap<(NodeId, Topic), (usize, usize)>,
     pub rng: ChaCha8Rng,
     nodes: BTreeMap<NodeId, Node>,
+    killed: BTreeMap<NodeId, Node>,
     cut: BTreeSet<LinkId>,
     up: BTreeSet<LinkId>,
     /// When each link will have sent what a node has queued on a topic.
@@ -126,6 +127,7 @@ impl World {
             sent: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: BTreeMap::new(),
+            killed: BTreeMap::new(),
             cut: BTreeSet::new(),
             up: BTreeSet::new(),
             busy: BTreeMap::new(),
@@ -142,7 +144,15 @@ impl World {
         self.mesh.node_named(name).unwrap()
     }
 
+    /// Boots a node's machine, with a clock that starts anew.
     pub fn start(&mut self, name: &str) {
+        self.kill(name);
+        self.killed.remove(&self.id(name));
+        self.restart(name);
+    }
+
+    /// Starts a node's process again, on a machine that has run on.
+    pub fn restart(&mut self, name: &str) {
         self.kill(name);
         let node = self.id(name);
         let identity = Identity {
@@ -152,7 +162,9 @@ impl World {
             held_keys: Vec::new(),
             entropy: self.rng.random(),
         };
-        self.nodes.insert(node, Node::start(&identity, self.now, self.rng.random_range(0.99951..1.00049)));
+        let mut started = Node::start(&identity, self.now, self.rng.random_range(0.99951..1.00049));
+        self.killed.remove(&node).into_iter().for_each(|earlier| started.follow(earlier, self.now));
+        self.nodes.insert(node, started);
         self.log.epoch += u64::from(node == self.log.writer);
         self.input(node, Input::Tick);
         self.relink();
@@ -164,7 +176,7 @@ impl World {
 
     pub fn kill(&mut self, name: &str) {
         let node = self.id(name);
-        self.nodes.remove(&node);
+        self.killed.extend(self.nodes.remove_entry(&node));
         self.queue.retain(|_, (to, _)| *to != node);
         self.relink();
     }
@@ -174,6 +186,11 @@ impl World {
         let node = self.id(name);
         self.nodes.get_mut(&node).unwrap().stop(self.now, span);
         self.after(span, node, Input::Tick);
+    }
+
+    /// Puts a node's wall clock forward.
+    pub fn step_wall(&mut self, name: &str, by: Duration) {
+        self.nodes.get_mut(&self.id(name)).unwrap().out.wall += by.as_micros() as u64;
     }
 
     /// Cuts or heals the link with this name.
@@ -221,18 +238,29 @@ impl World {
 
     /// Commits one flight, if the writer runs, and sends it live.
     pub fn publish(&mut self, count: u64, len: usize) {
-        self.publish_made(count, len, self.now);
+        // A writer takes no batch until it has a clock for its epoch.
+        let limit = self.now + secs(2);
+        while self.nodes.contains_key(&self.log.writer) && self.reading().is_none() && self.now < limit {
+            self.input(self.log.writer, Input::Tick);
+            self.run(ms(1));
+        }
+        self.publish_stamped(count, len, self.now, Time::NEVER);
     }
 
-    /// The same for batches that were made at an earlier true time, but are dated by the writer's clock now.
-    pub fn publish_made(&mut self, count: u64, len: usize, made: Duration) {
-        self.publish_dated(count, len, made, self.now);
+    /// The stream clock, as the writer shows it to publishers.
+    pub fn reading(&self) -> Option<Time> {
+        let writer = self.nodes.get(&self.log.writer)?;
+        let Side::Source(source) = &writer.side else { return None };
+        source
+            .clock()
+            .filter(|clock| clock.epoch == self.log.epoch)
+            .map(|clock| clock.at(writer.clock(self.now)))
     }
 
-    /// The same, dated by the writer's clock at the true time `dated`.
-    pub fn publish_dated(&mut self, count: u64, len: usize, made: Duration, dated: Duration) {
-        let Some(writer) = self.nodes.get(&self.log.writer) else { return };
-        let flight = self.log.commit(count, len, &self.mesh, writer.clock(dated), made);
+    /// Commits batches that were made at an earlier true time, to which their publisher gave this stamp.
+    pub fn publish_stamped(&mut self, count: u64, len: usize, made: Duration, stamp: Time) {
+        let Some(reading) = self.reading() else { return };
+        let flight = self.log.commit(count, len, &self.mesh, stamp.min(reading), made);
         self.input(self.log.writer, Input::Committed(flight.clone()));
         let fed: Vec<_> = self.fed().collect();
         for (node, batch) in fed.into_iter().flat_map(|node| flight.batches().map(move |batch| (node, batch)))
@@ -268,6 +296,13 @@ impl World {
             panic!("{name} is no receiver")
         };
         receiver
+    }
+
+    /// The age that a batch gets if it leaves a client's queue now, and its true age.
+    pub fn age_at_hand_over(&self, client: usize, seq: Seq) -> (Age, Duration) {
+        let (client, (made, flight)) = (&self.clients[client], self.log.holding(seq).unwrap());
+        let now = self.nodes[&client.node].clock(self.now);
+        (client.ties.age(flight.header().epoch, flight.header().accepted, now), self.now - *made)
     }
 
     pub fn wants_live(&self, name: &str) -> bool {
@@ -321,6 +356,7 @@ impl World {
         let ticked = matches!(input, Input::Tick);
         handle(&mut node.side, input, &mut node.out);
         self.tell_of_log(id, &mut node);
+        node.keep_memo();
         let false_link = match &mut node.side {
             Side::Relay(relay) => relay.next_false_link(),
             Side::Receiver(receiver) => receiver.next_false_link(),

@@ -57,12 +57,14 @@ impl Machine for Keeper {
                 self.log.set_mesh(mesh.clone(), io);
                 self.order.set_mesh(mesh, io);
             }
+            Input::Memo(memo) => self.order.recall(&memo, io.now),
             Input::Tick => {
                 self.log.tick(io);
                 self.order.tick(io);
             }
             _ => {}
         }
+        out.memo = self.order.memo(io.now).or(out.memo.take());
         let extent = self.log.extent();
         if let Some(extent) = &extent {
             self.order.set_due(self.log.due().unwrap_or(extent.oldest));

@@ -31,7 +31,7 @@ impl Source {
     pub fn new(me: &Identity, stream: StreamId) -> Self {
         Self {
             me: me.clone(),
-            writer: Writer::new(me, stream).with_far_witnesses(),
+            writer: Writer::new(me, stream).with_far_witnesses().with_stream_clock(),
             sender: Sender::new(me),
             unsent: Vec::new(),
             order: rankcast_order::Source::new(me, stream),
@@ -58,14 +58,9 @@ impl Source {
         }
     }
 
-    /// The writer's epoch, once keepers watch its clock. Until then it has no plan, and so takes no batch.
-    fn epoch(&self) -> Option<Epoch> {
-        self.writer.epoch().filter(|_| self.order.is_watched())
-    }
-
     /// Only the writer signs a plan, so that plans are ordered as epochs are.
     fn sign_plan(&mut self, out: &mut Outbox) {
-        let (Some(epoch), Some((drafts, signed_in))) = (self.epoch(), &mut self.draft) else { return };
+        let (Some(epoch), Some((drafts, signed_in))) = (self.writer.epoch(), &mut self.draft) else { return };
         let Some(first) = drafts.first().filter(|draft| draft.topology == self.me.mesh.hash()) else {
             return;
         };
@@ -89,7 +84,7 @@ impl Source {
 
     fn writing(&self) -> Option<Writing> {
         Some(Writing {
-            epoch: self.epoch()?,
+            epoch: self.writer.epoch()?,
             extent: self.writer.extent()?,
             history: self.writer.history()?,
             due: self.writer.due()?,
@@ -111,7 +106,6 @@ impl Machine for Source {
             }
             Input::Message { link, topic, bytes } => match topic {
                 Topic::Log => {
-                    self.order.heard_keeper(io.now);
                     let flights = self.writer.message(link, bytes, io);
                     self.committed(flights, io);
                 }
@@ -144,6 +138,7 @@ impl Machine for Source {
                 self.order.set_mesh(mesh, io);
             }
             Input::Note(Note::Plan(plans)) => self.draft = Some((plans, None)),
+            Input::Memo(memo) => self.order.recall(&memo, io.now),
             Input::Tick => {
                 self.send(io);
                 self.writer.tick(io);
@@ -153,6 +148,11 @@ impl Machine for Source {
         }
         self.sign_plan(io);
         self.order.set_writing(self.writing(), io);
+        out.memo = self.order.memo(io.now).or(out.memo.take());
+        if let Some(clock) = self.order.clock() {
+            self.writer.set_clock(clock, io);
+            out.clock = Some(clock);
+        }
         let standing = || {
             let (state, newest) =
                 self.writer.extent().map_or((State::Standby, 0), |extent| (State::Live, extent.next - 1));

@@ -11,7 +11,7 @@ use rankcast_node::Hooks;
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_topology::{Hash, StreamId};
 use rankcast_wire::{
-    Flight, FlightHeader, Hashed, Identity, Lane, MAX_FLIGHT_BATCHES, Seq, Time,
+    Flight, FlightHeader, Hashed, Identity, Lane, MAX_FLIGHT_BATCHES, Seq, Tie, Ties, Time,
     api::{Answer, Delivery, Outcome, Publish, Reply, Request, Ticket},
 };
 
@@ -91,6 +91,17 @@ impl Machine for StandIn {
                     payload,
                 };
                 self.readers.insert(ticket, (1, Hashed::new(batch)));
+                let tie = Tie {
+                    epochs: (1, 1),
+                    floor: Time(0),
+                    most: Time(0),
+                    drawn: out.io.now,
+                    lapses: Time::NEVER,
+                };
+                out.io.reply(Reply {
+                    ticket,
+                    answer: Answer::Ties(Ties { list: vec![tie], ..Ties::default() }),
+                });
                 out.io.reply(Reply { ticket, answer: Answer::Delivery(Delivery::Begin(1)) });
                 self.deliver(ticket, credit, out);
             }

@@ -1,49 +1,80 @@
-//! Offers that were dated by a source's clock, when that may since have stood still.
+//! Ages on real processes: through restarts of the whole log, and for batches that wait in a client.
 
-use rankcast_client::proto::{self, rankcast_client::RankcastClient};
-use tokio::sync::mpsc;
-use tokio_stream::wrappers::UnboundedReceiverStream;
-use tonic::Code;
+use std::time::{Duration, Instant};
+
+use rankcast_client::{
+    Batch, Kind, Publisher, Start, State, Subscriber,
+    proto::{self, rankcast_client::RankcastClient},
+};
+use tokio::time::timeout;
 
 use crate::{
-    grid::{Grid, eventually},
+    grid::{Grid, PATIENCE, eventually},
     outcomes::channel,
 };
 
-#[tokio::test]
-async fn a_call_takes_no_dated_offer_after_a_time_in_which_no_keeper_watched_the_clock() {
-    let mut grid = Grid::running();
-    // A plain call does not wait long for keepers that are slow to start.
-    grid.publish("first");
-    let (requests, outgoing) = mpsc::unbounded_channel();
-    let publisher = Some(proto::Publisher { id: "dated".into(), ..Default::default() });
-    let open = Some(proto::Open { publisher, clock: true, ..Default::default() });
-    requests.send(proto::PublishRequest { open, offers: Vec::new() }).unwrap();
-    let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
-    let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
-    let made_us = replies.message().await.unwrap().unwrap().clock_us;
+const KEEPERS: &str = "keeper-1 keeper-2 keeper-3";
 
-    let stops = |grid: &Grid| {
-        let status: serde_json::Value = serde_json::from_str(&grid.ok("status source-1 --json")).unwrap();
-        status["nodes"][0]["counters"]["clock_stops"].as_u64().unwrap_or(0)
-    };
-    let before = stops(&grid);
-    grid.kill("keeper-1 keeper-2 keeper-3");
-    grid.start("keeper-1 keeper-2 keeper-3");
-    eventually("the source doubts its clock", || stops(&grid) > before);
-
-    let offer = proto::Offer { request: 1, payload: "old".into(), made_us, ..Default::default() };
-    requests.send(proto::PublishRequest { open: None, offers: vec![offer] }).unwrap();
-    let end = loop {
-        match replies.message().await {
-            Ok(reply) => assert_eq!(reply.unwrap().outcomes, []),
-            Err(end) => break end,
-        }
-    };
-    assert_eq!((end.code(), end.message().contains("clock")), (Code::Unavailable, true), "{end}");
+/// Commits commands that are valid for an hour. Returns times just before and after.
+async fn send(grid: &Grid, count: usize) -> (Instant, Instant) {
+    let builder = Publisher::temporary(grid.endpoints(["source-1"])).give_up_after(PATIENCE);
+    let (mut publisher, before) = (builder.open().await.unwrap(), Instant::now());
+    for _ in 0..count {
+        publisher.send("open".into(), Some(Duration::from_secs(3600))).await.unwrap().await.unwrap();
+    }
+    (before, Instant::now())
 }
 
-/// A stop of the clock until then ends no call, so an offer that was dated by such a reading would look young.
+fn subscribe(grid: &Grid) -> Subscriber {
+    Subscriber::new(grid.endpoints(["receiver-1"]), [Start::Oldest("north".into())])
+}
+
+async fn next_batch(subscriber: &mut Subscriber) -> Batch {
+    loop {
+        if let Kind::Batch(batch) = timeout(PATIENCE, subscriber.next()).await.unwrap().unwrap().kind {
+            return batch;
+        }
+    }
+}
+
+/// Demands that the next batch is fresh, and has the age of one that was `sent` between two times.
+async fn assert_next_is_fresh(subscriber: &mut Subscriber, (before, after): (Instant, Instant)) {
+    let least = after.elapsed();
+    let batch = next_batch(subscriber).await;
+    let most = before.elapsed() + Duration::from_secs(5);
+    assert!(
+        !batch.stale && batch.age.is_some_and(|age| (least..most).contains(&age)),
+        "{batch:?}, {least:?}"
+    );
+}
+
+#[tokio::test]
+async fn commands_keep_their_ages_through_a_restart_of_the_whole_log_and_the_receiver() {
+    let mut grid = Grid::running();
+    let sent = send(&grid, 1).await;
+    eventually("a keeper has saved the clock", || grid.path("keeper-1/clocks").exists());
+    let nodes = format!("{KEEPERS} source-1 standby-1 receiver-1");
+    grid.kill(&nodes);
+    grid.start(&nodes);
+    assert_next_is_fresh(&mut subscribe(&grid), sent).await;
+}
+
+#[tokio::test]
+async fn commands_that_wait_in_a_client_are_held_back_while_no_tie_comes_and_are_then_fresh() {
+    let mut grid = Grid::running();
+    let (sent, mut subscriber) = (send(&grid, 3).await, subscribe(&grid));
+    assert_next_is_fresh(&mut subscriber, sent).await;
+    grid.kill(&format!("{KEEPERS} source-1"));
+    while subscriber.next_notice().await.unwrap().kind != Kind::State(State::Silent) {}
+    let unvouched = timeout(Duration::from_secs(3), next_batch(&mut subscriber)).await;
+    assert!(unvouched.is_err(), "{unvouched:?} came with no tie");
+    grid.start(&format!("{KEEPERS} source-1"));
+    for _ in 0..2 {
+        assert_next_is_fresh(&mut subscriber, sent).await;
+    }
+}
+
+/// The source may have no clock for its epoch until then, and an offer that was dated by another would be of any age.
 #[tokio::test]
 async fn a_call_shows_no_clock_before_it_has_opened() {
     let mut grid = Grid::running();

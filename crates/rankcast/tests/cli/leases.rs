@@ -123,9 +123,8 @@ async fn replies_that_are_held_up_keep_nothing_live_and_make_nothing_young() {
     comes_aged(&mut subscriber, committed).await;
 }
 
-/// A short stop of the source's clock since the last reading would be missing from the batch's age.
 #[tokio::test]
-async fn a_publisher_dates_no_batch_by_an_old_reading() {
+async fn a_publisher_whose_replies_are_held_up_stamps_a_batch_by_its_last_reading() {
     let grid = Grid::running();
     grid.publish("first");
     let hold = hold_replies(&grid, "source-1");
@@ -136,8 +135,14 @@ async fn a_publisher_dates_no_batch_by_an_old_reading() {
     hold.send(true).unwrap();
     sleep(Duration::from_millis(2500)).await;
     let receipt = publisher.send("command".into(), None).await.unwrap();
-    let arrives = async { while !matches!(next(&mut subscriber).await, Kind::Batch(_)) {} };
-    assert!(timeout(Duration::from_secs(1), arrives).await.is_err(), "it was sent with no new reading");
+    let sent = Instant::now();
+    sleep(Duration::from_millis(500)).await;
+    let (least, batch) = loop {
+        if let (least, Kind::Batch(batch)) = (sent.elapsed(), next(&mut subscriber).await) {
+            break (least, batch);
+        }
+    };
+    assert!((least..sent.elapsed() + Duration::from_secs(2)).contains(&batch.age.unwrap()), "{batch:?}");
     hold.send(false).unwrap();
     assert_eq!(receipt.await.unwrap().seq, Some(2));
 }

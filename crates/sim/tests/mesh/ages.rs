@@ -1,46 +1,183 @@
-//! A source that doubts its own clock leaves batches without an age, which a plain restart must not cause.
+//! A command of unknown age is not acted on, so no ordinary step may leave one without. Here a restart is a new boot.
 
 use std::time::Duration;
 
-use rankcast_protocol::Input;
-use rankcast_wire::{Counter, Topic};
-
-use crate::{
-    rig::{Rig, two_paths},
-    tamper::{rig_with, tampered},
+use rankcast_protocol::machine;
+use rankcast_sim::{Happening, World};
+use rankcast_topology::{Format, Mesh, NodeId, Sample, StreamId};
+use rankcast_wire::{
+    Counter, Lane, Time,
+    api::{Answer, Delivery, Outcome, Publish, Request, Start},
+    decode, encode,
 };
 
-#[test]
-fn keepers_watch_a_sources_clock_before_its_first_batch() {
-    let mut rig = Rig::new(&two_paths());
-    for nodes in [&["s"][..], &["s", "s-k1", "s-k2", "s-k3"], &["s-k1", "s-k2", "s-k3", "s"]] {
-        for gap_ms in [0, 40, 700] {
-            nodes.iter().for_each(|name| rig.world.kill(rig.id(name)));
-            for name in nodes {
-                rig.wait(gap_ms);
-                rig.world.start(rig.id(name));
+const STREAM: Lane = Lane::Stream(StreamId(0));
+const KEEPERS: &[&str] = &["s-k1", "s-k2", "s-k3"];
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Takeover,
+    Restart(&'static [&'static str]),
+    Rotate(&'static [&'static str]),
+    RaiseFormat,
+}
+
+const STEPS: [Step; 11] = [
+    Step::Takeover,
+    Step::Restart(&["s"]),
+    Step::Restart(&["s-k1"]),
+    Step::Restart(KEEPERS),
+    Step::Restart(&["r"]),
+    Step::Restart(&["x"]),
+    Step::Rotate(&["s"]),
+    Step::Rotate(KEEPERS),
+    Step::Rotate(&["r"]),
+    Step::Rotate(&["x"]),
+    Step::RaiseFormat,
+];
+
+/// A source with a standby, and a reader at `x` that checks each age.
+struct Site {
+    world: World,
+    sample: Sample,
+    mesh: Mesh,
+    offers: u64,
+    /// The highest numbers that were committed and read.
+    committed: u64,
+    read: u64,
+    subscription: u64,
+    case: String,
+}
+
+impl Site {
+    fn new(case: String) -> Self {
+        let mut sample = Sample::new().stream("s", &["r"]).standby("t", &["r"]).receiver("x", &["r"]);
+        sample.draft.format = Some(Format::Four);
+        let (mesh, mut world) = (sample.mesh(), World::new(1, Box::new(machine)));
+        for (&id, node) in &mesh.nodes {
+            world.install(id, Sample::key(&node.name), mesh.clone());
+            world.start(id);
+        }
+        Self { world, sample, mesh, offers: 0, committed: 0, read: 0, subscription: 0, case }
+    }
+
+    fn id(&self, name: &str) -> NodeId {
+        self.mesh.node_named(name).unwrap()
+    }
+
+    /// Reads from the first batch.
+    fn subscribe(&mut self) {
+        self.world.request(self.id("x"), STREAM, Request::Unsubscribe { ticket: self.subscription });
+        (self.subscription, self.read) = (self.subscription + 1, 0);
+        let (ticket, from) = (self.subscription, Start::At(1));
+        self.world.request(
+            self.id("x"),
+            STREAM,
+            Request::Subscribe { ticket, from, credit: u32::MAX, timely: false },
+        );
+    }
+
+    /// Takes steps at one moment, with all changes in one version.
+    fn take(&mut self, steps: &[Step]) {
+        let mut changed = false;
+        for &step in steps {
+            match step {
+                Step::Restart(names) => names.iter().for_each(|name| self.world.kill(self.id(name))),
+                Step::Rotate(names) => names.iter().for_each(|name| self.rotate(name)),
+                Step::RaiseFormat => self.sample.draft.format = Some(Format::Five),
+                Step::Takeover => self.world.request(self.id("t"), STREAM, Request::Takeover { ticket: 0 }),
             }
-            rig.wait(5000);
-            rig.load(100);
-            rig.drain();
-            assert_eq!(rig.world.counters(rig.id("s"))[Counter::ClockStops], 0, "{nodes:?}, {gap_ms} ms");
+            changed |= matches!(step, Step::Rotate(_) | Step::RaiseFormat);
+        }
+        if changed {
+            self.mesh = self.sample.after(&self.mesh);
+            let apply = Request::Apply { ticket: 0, topology: encode(self.mesh.signed()) };
+            self.world.request(self.id("t"), Lane::Mesh, apply);
+        }
+        self.load(500);
+        self.mesh.nodes.keys().for_each(|&node| self.world.start(node));
+    }
+
+    fn rotate(&mut self, name: &str) {
+        let key = Sample::key(&format!("{name} after version {}", self.mesh.version));
+        self.sample.draft.nodes.iter_mut().find(|node| node.name == name).unwrap().key =
+            key.public().to_string();
+        self.world.prepare_key(self.id(name), key);
+    }
+
+    /// Offers five commands a second to both sources. Each holds the time of its offer.
+    fn load(&mut self, millis: u64) {
+        for source in ["s", "t"].into_iter().cycle().take(millis as usize / 100) {
+            self.offers += 1;
+            let publish = Publish {
+                publisher: self.offers.to_string(),
+                request: 1,
+                resumes: false,
+                repeats: false,
+                epoch: None,
+                made: None,
+                valid_for_ms: Some(60_000),
+                payload: encode(&self.world.now()),
+            };
+            self.world.request(
+                self.id(source),
+                STREAM,
+                Request::Publish { ticket: 1000 + self.offers, publish },
+            );
+            self.wait(100);
+        }
+    }
+
+    fn wait(&mut self, millis: u64) {
+        let limit = self.world.now() + Duration::from_millis(millis);
+        while let Some(happening) = self.world.run_until(limit) {
+            let Happening::Reply(_, reply) = happening else { continue };
+            match reply.answer {
+                Answer::Outcome(Outcome::Committed(Some(seq))) => self.committed = self.committed.max(seq),
+                Answer::Delivery(Delivery::Batch { batch, age, .. }) => {
+                    let truth = self.world.now().since(decode::<Time>(batch.payload()).unwrap());
+                    // It may have lain in the source's mailbox, and the reply in the receiver's.
+                    let least = truth.saturating_sub(Duration::from_millis(2));
+                    let is_right =
+                        age.is_some_and(|age| (least..truth + Duration::from_secs(1)).contains(&age));
+                    assert!(is_right, "{}: batch {} is {truth:?} old, not {age:?}", self.case, batch.seq());
+                    self.read = batch.seq();
+                }
+                _ => {}
+            }
         }
     }
 }
 
+fn costs_no_command(rounds: &[&[Step]]) {
+    let mut site = Site::new(format!("{rounds:?}"));
+    site.subscribe();
+    site.load(3000);
+    for steps in rounds {
+        site.take(steps);
+        site.load(2000);
+    }
+    let before = site.committed;
+    // A receiver that has restarted, or has a new key, has lost its subscriptions.
+    site.subscribe();
+    site.load(3000);
+    site.wait(1000);
+    assert!(site.committed > before && site.read >= site.committed, "{}: it has halted", site.case);
+    let stops = ["s", "t"].map(|source| site.world.counters(site.id(source))[Counter::ClockStops]);
+    assert_eq!(stops, [0; 2], "{}", site.case);
+}
+
 #[test]
-fn even_if_it_has_its_epoch_before_any_answer_to_its_polls() {
-    let mut rig = rig_with(&two_paths(), &["s"], |lane, _, _| {
-        let mut started = None;
-        tampered(lane, move |lane, input, out| {
-            let early = out.io.now < *started.get_or_insert(out.io.now) + Duration::from_millis(700);
-            if !(early && matches!(input, Input::Message { topic: Topic::Head, .. })) {
-                lane.handle(input, out);
-            }
-        })
-    });
-    rig.wait(1000);
-    rig.load(100);
-    rig.drain();
-    assert_eq!(rig.world.counters(rig.id("s"))[Counter::ClockStops], 0);
+fn no_ordinary_step_costs_a_command_alone_or_at_once_with_another() {
+    for (place, &first) in STEPS.iter().enumerate() {
+        costs_no_command(&[&[first]]);
+        STEPS[..place].iter().for_each(|&second| costs_no_command(&[&[first, second]]));
+    }
+}
+
+#[test]
+fn no_ordinary_step_costs_a_command_just_after_another() {
+    for (first, second) in STEPS.into_iter().flat_map(|first| STEPS.map(|second| (first, second))) {
+        costs_no_command(&[&[first], &[second]]);
+    }
 }

@@ -121,7 +121,11 @@ impl Rig {
                         delivered.push(self.world.now());
                         assert_eq!(*batch.payload(), payload(delivered.len()));
                     }
-                    Answer::Delivery(_) | Answer::History(_) | Answer::Lease(_) | Answer::Outcome(_) => {}
+                    Answer::Delivery(_)
+                    | Answer::History(_)
+                    | Answer::Lease(_)
+                    | Answer::Ties(_)
+                    | Answer::Outcome(_) => {}
                     answer => self.answer = Some(answer),
                 },
             }

@@ -1,0 +1,94 @@
+//! Works a batch's age out as it is handed over, from its stamp and a tie to the stream clock that has not lapsed.
+//!
+//! An age that came with the batch would leave out any time for which either end's machine has since stood still.
+
+use std::{collections::HashMap, time::Duration};
+
+use crate::proto::{self, event::Kind};
+
+/// The stream clock and this one may differ in rate by one part in this many.
+const DRIFT: u64 = 1000;
+/// Any batch waits this long for a tie, and one with a `valid_for` for as long as that.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// Each request brings a tie, and a few of them outlast one that was slow.
+const MAX_TIES: usize = 8;
+
+/// The ties of one call.
+#[derive(Default)]
+pub(super) struct Ages(HashMap<String, Stream>);
+
+#[derive(Default)]
+struct Stream {
+    /// Oldest first.
+    ties: Vec<proto::Tie>,
+    /// Whether the receiver has given up waiting for one.
+    withheld: bool,
+    /// Since when batches have had none, and until when the next is held back for one.
+    waiting: Option<Duration>,
+    held_until: Option<Duration>,
+}
+
+fn most_at(tie: &proto::Tie, now_us: u64) -> u64 {
+    let elapsed = now_us.saturating_sub(tie.as_of_us);
+    tie.most_us.saturating_add(elapsed + elapsed / DRIFT)
+}
+
+impl Ages {
+    /// Takes what a reply says of a stream.
+    pub fn tie(&mut self, proto::StreamTies { stream, ties, withheld }: proto::StreamTies) {
+        let stream = self.0.entry(stream).or_default();
+        (stream.withheld, stream.held_until) = (withheld, None);
+        for new in ties {
+            // A tie is of use only while it is tighter than a later one, or outlasts it.
+            let is_of_use =
+                |old: &proto::Tie| most_at(old, new.as_of_us) < new.most_us || old.until_us > new.until_us;
+            stream.ties.retain(|old| old.epoch == new.epoch && old.until_us > new.as_of_us && is_of_use(old));
+            stream.ties.truncate(MAX_TIES - 1);
+            stream.ties.push(new);
+        }
+    }
+
+    /// Whether an event may be handed over now. If so, a batch has its age as of now. Ties last longer by the `trip`
+    /// that they take to come.
+    pub fn release(&mut self, event: &mut proto::Event, now: Duration, trip: Duration) -> bool {
+        if !self.0.contains_key(&event.stream) {
+            self.0.insert(event.stream.clone(), Stream::default());
+        }
+        let stream = self.0.get_mut(&event.stream).expect("it has been added");
+        if stream.held_until.is_some_and(|until| now < until) {
+            return false;
+        }
+        stream.held_until = None;
+        let Some(Kind::Batch(batch)) = &mut event.kind else { return true };
+        let Some(stamp) = batch.stamp else { return true };
+        let now_us = now.as_micros() as u64;
+        let holds =
+            |tie: &&proto::Tie| stamp.epoch <= tie.epoch && now < Duration::from_micros(tie.until_us) + trip;
+        let age = stream
+            .ties
+            .iter()
+            .filter(holds)
+            .filter_map(|tie| most_at(tie, now_us).checked_sub(stamp.time_us))
+            .min();
+        if age.is_none() {
+            let valid_for = batch.valid_for_ms.filter(|_| !stream.withheld && !batch.stale);
+            let wait = Duration::from_millis(valid_for.unwrap_or(0).into()).max(LEAST_WAIT);
+            stream.held_until = Some(*stream.waiting.get_or_insert(now) + wait).filter(|&until| now < until);
+        } else {
+            stream.waiting = None;
+        }
+        batch.age =
+            age.map(|age| proto::Age { at_most_us: age.saturating_add(age / DRIFT), as_of_us: now_us });
+        stream.held_until.is_none()
+    }
+
+    /// Whether a stream's batches wait for a tie.
+    pub fn holds_back(&self, stream: &str, now: Duration) -> bool {
+        self.0.get(stream).is_some_and(|stream| stream.held_until > Some(now))
+    }
+
+    /// When a batch stops waiting.
+    pub fn deadline(&self, now: Duration) -> Option<Duration> {
+        self.0.values().filter_map(|stream| stream.held_until).filter(|&until| now < until).min()
+    }
+}

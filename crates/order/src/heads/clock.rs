@@ -1,0 +1,248 @@
+//! The stream clock, which a stream's sources and keepers keep between them.
+//!
+//! A machine that is paused with its clock can only fall behind. So the writer advances the stream clock by its own, and
+//! raises it to whatever a keeper shows that it must have reached. The others hold bounds on it, which polls keep tight.
+//!
+//! 1. A stamp is at most the writer's reading, and a fresh head gives the highest upper bound of its poll.
+//! 2. The writer is raised only to a lower bound, so slow answers never put the clock forward.
+//! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
+//! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use rankcast_topology::{LinkId, NodeId, Tagged};
+use rankcast_wire::{Counter, DRIFT, Epoch, Outbox, StreamClock, Time, decode, encode};
+use serde::{Deserialize, Serialize};
+
+/// A clock that loses less than this is not worth a word to operators, or to readers.
+pub(crate) const LEAST_STOP: Duration = Duration::from_millis(100);
+/// A clock starts at random below this, so its readings stay exact in a client's doubles. Should a writer revive a clock
+/// that a later one had replaced, the stamps of that later one then lie years away, and pass for nothing recent.
+const ORIGINS: u128 = 1 << 52;
+/// A memo is renewed when it is this far out, which drift makes it every 10 s.
+const MEMO_ERROR: Duration = Duration::from_millis(10);
+
+/// Bounds on a stream clock at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// The epoch that started the clock, which names it.
+    pub since: Epoch,
+    /// The latest writer that they account for.
+    pub epoch: Epoch,
+    /// The least that it shows.
+    pub least: Time,
+    /// The most that it shows.
+    pub most: Time,
+}
+
+impl Bounds {
+    fn exactly(clock: StreamClock, local: Time) -> Self {
+        Self { since: clock.since, epoch: clock.epoch, least: clock.at(local), most: clock.at(local) }
+    }
+
+    fn width(&self) -> Duration {
+        self.most.since(self.least)
+    }
+
+    /// The same bounds once they have been up to this long on their way.
+    fn delayed(self, delay: Duration) -> Self {
+        Self { most: self.most + delay, ..self }
+    }
+
+    /// What bounds that held at the local time `then` say of another.
+    fn moved(self, then: Time, to: Time) -> Self {
+        let micros = to.0.wrapping_sub(then.0).cast_signed();
+        let drift = micros.abs() / i64::from(DRIFT);
+        let by = |time: Time, micros| Time(time.0.saturating_add_signed(micros));
+        Self { least: by(self.least, micros - drift), most: by(self.most, micros + drift), ..self }
+    }
+
+    /// What two accounts of one moment come to.
+    fn merge(self, told: Self) -> Self {
+        let latest = if (told.epoch, told.since) > (self.epoch, self.since) { told } else { self };
+        if told.since != self.since {
+            return latest;
+        }
+        let (behind, ahead) = if told.least < self.least { (told, self) } else { (self, told) };
+        let width = if behind.most < ahead.least {
+            // The one that is wholly behind has stood still, or has come late.
+            ahead.width()
+        } else if told.epoch == self.epoch {
+            told.width().min(self.width())
+        } else {
+            latest.width()
+        };
+        Self { least: ahead.least, most: ahead.least + width, ..latest }
+    }
+}
+
+/// One source's or keeper's share in the stream clock.
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// Its bounds, and the local time at which they held.
+    known: Option<(Bounds, Time)>,
+    /// The same, as its last memo has them.
+    noted: Option<(Bounds, Time)>,
+    duty: Duty,
+    /// By each keeper's link since it came up: the quickest round trip of a poll, and when that began.
+    trips: BTreeMap<LinkId, (Duration, Time)>,
+}
+
+#[derive(Default)]
+enum Duty {
+    /// It is a keeper, or a source with no epoch.
+    #[default]
+    Follows,
+    /// It has had an epoch since `began`, and asks the keepers where the clock stands.
+    Seeks { epoch: Epoch, began: Time, remembers: BTreeMap<NodeId, bool> },
+    /// It is the writer.
+    Leads(StreamClock),
+}
+
+impl Clock {
+    /// Takes the epoch that this source writes in, whenever that changes.
+    pub fn begin(&mut self, epoch: Option<Epoch>, now: Time) {
+        let is_earlier = |known: &Bounds| epoch.is_none_or(|epoch| known.epoch <= epoch);
+        self.known = self.bounds(now).filter(is_earlier).map(|bounds| (bounds, now));
+        self.duty = epoch.map_or(Duty::Follows, |epoch| Duty::Seeks {
+            epoch,
+            began: now,
+            remembers: BTreeMap::new(),
+        });
+    }
+
+    /// The clock that it stamps batches by, once it has settled on one.
+    pub fn led(&self) -> Option<StreamClock> {
+        if let Duty::Leads(clock) = self.duty { Some(clock) } else { None }
+    }
+
+    /// Since when it has sought the clock.
+    pub fn seeks_since(&self) -> Option<Time> {
+        if let Duty::Seeks { began, .. } = self.duty { Some(began) } else { None }
+    }
+
+    /// Its bounds at a local time.
+    pub fn bounds(&self, local: Time) -> Option<Bounds> {
+        let known = || self.known.map(|(bounds, then)| bounds.moved(then, local));
+        self.led().map(|clock| Bounds::exactly(clock, local)).or_else(known)
+    }
+
+    /// Its bounds for a later run on this machine, if the last memo no longer gives them.
+    pub fn memo(&mut self, now: Time) -> Option<Bytes> {
+        let bounds = self.bounds(now)?;
+        let is_near = |one: Time, other: Time| Duration::from(one).abs_diff(other.into()) <= MEMO_ERROR;
+        if let Some(noted) = self.noted.map(|(noted, then)| noted.moved(then, now))
+            && (noted.since, noted.epoch) == (bounds.since, bounds.epoch)
+            && is_near(noted.least, bounds.least)
+            && is_near(noted.most, bounds.most)
+        {
+            return None;
+        }
+        self.noted = Some((bounds, now));
+        Some(encode(&Tagged((bounds, now))))
+    }
+
+    /// Takes an earlier run's memo.
+    pub fn recall(&mut self, memo: &[u8], now: Time) {
+        let noted = decode::<Tagged<(Bounds, Time)>>(memo).map(|it| it.0).filter(|&(_, then)| then <= now);
+        self.known = noted.map(|(bounds, then)| (bounds.delayed(MEMO_ERROR), then));
+        self.noted = self.known;
+    }
+
+    /// What a poll tells a keeper. It takes an earlier poll to know how late that may come.
+    pub fn tell(&self, link: LinkId, now: Time) -> Option<Bounds> {
+        Some(self.bounds(now)?.delayed(self.round_trip(link, now)?))
+    }
+
+    /// A keeper's bound is as good as its best poll made it, less what the clocks may have drifted since.
+    fn round_trip(&self, link: LinkId, now: Time) -> Option<Duration> {
+        self.trips.get(&link).map(|&(trip, began)| trip + 2 * now.since(began) / DRIFT)
+    }
+
+    /// Whether the keeper on this link has answered since it came up.
+    pub fn has_heard(&self, link: LinkId) -> bool {
+        self.trips.contains_key(&link)
+    }
+
+    /// A link came up or went down.
+    pub fn link(&mut self, link: LinkId) {
+        self.trips.remove(&link);
+    }
+
+    /// Takes the bounds in a poll. A source that `leads` says which clock is the stream's, even in a lower epoch than was
+    /// known, as after a restore. Only it replaces one clock by another, so that no memory of a lost log lingers.
+    pub fn told(&mut self, told: Bounds, leads: bool, out: &mut Outbox) {
+        if leads {
+            self.known.take_if(|(known, _)| known.since != told.since);
+            self.known.iter_mut().for_each(|(known, _)| known.epoch = known.epoch.min(told.epoch));
+        }
+        if self.known.is_none_or(|(known, _)| known.since == told.since) {
+            self.learn(told, out);
+        }
+    }
+
+    /// Takes bounds that hold now.
+    fn learn(&mut self, told: Bounds, out: &mut Outbox) {
+        let now = out.now;
+        match &mut self.duty {
+            Duty::Leads(clock) if told.since == clock.since && told.least > clock.at(now) => {
+                out.count(Counter::ClockStops, (told.least > clock.at(now) + LEAST_STOP).into());
+                clock.set(told.least, now);
+            }
+            Duty::Leads(_) => {}
+            Duty::Seeks { epoch, .. } if told.epoch > *epoch => {}
+            _ => self.known = Some((self.bounds(now).map_or(told, |own| own.merge(told)), now)),
+        }
+    }
+
+    /// Takes a keeper's answer to the poll that began at `polled`.
+    pub fn answered(
+        &mut self,
+        link: LinkId,
+        keeper: NodeId,
+        told: Option<Bounds>,
+        polled: Time,
+        out: &mut Outbox,
+    ) {
+        let trip = out.now.since(polled);
+        if self.round_trip(link, polled).is_none_or(|quickest| trip < quickest) {
+            self.trips.insert(link, (trip, polled));
+        }
+        told.into_iter().for_each(|told| self.learn(told.delayed(trip), out));
+        if let Duty::Seeks { began, remembers, .. } = &mut self.duty
+            && polled >= *began
+        {
+            remembers.insert(keeper, told.is_some());
+        }
+    }
+
+    /// Settles on a clock, if it has heard enough of so many `keepers`. A majority that remembers one has the latest
+    /// writer's. Failing that any keeper may be the last who does, so it waits for all while it is `patient`.
+    pub fn settle(&mut self, keepers: usize, patient: bool, out: &mut Outbox) -> bool {
+        let Duty::Seeks { epoch, remembers, .. } = &self.duty else { return false };
+        let (heard, sure) = (remembers.len(), remembers.values().filter(|&&it| it).count());
+        if !(2 * sure > keepers || heard >= keepers || (2 * heard > keepers && !patient)) {
+            return false;
+        }
+        let mut clock = StreamClock { since: *epoch, epoch: *epoch, ahead: 0 };
+        match self.bounds(out.now) {
+            Some(known) => {
+                clock.since = known.since;
+                clock.set(known.most, out.now);
+            }
+            None => clock.ahead = (out.entropy.draw() % ORIGINS) as i64,
+        }
+        self.duty = Duty::Leads(clock);
+        true
+    }
+
+    /// The bounds for a fresh head, whose poll began at `polled` and brought these answers. Any one clock that has run on
+    /// makes them right.
+    pub fn testify(&self, polled: Time, answers: impl Iterator<Item = Bounds>) -> Option<Bounds> {
+        let own = self.bounds(polled)?;
+        let most =
+            answers.filter(|told| told.since == own.since).map(|told| told.most).fold(own.most, Time::max);
+        Some(Bounds { most, ..own })
+    }
+}
