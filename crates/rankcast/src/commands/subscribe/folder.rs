@@ -2,13 +2,17 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    },
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rankcast_client::{Event, Kind};
 use rustix::fs::{Advice, Mode, OFlags, fadvise, openat};
 
@@ -16,6 +20,8 @@ use super::sink::{Flags, Record, Sink};
 
 /// Batches that are ready go to the disk together, and share its flushes.
 const MAX_GROUP: usize = 64;
+/// One thread syncs so many of them. The kernel merges only flushes that are waited for at once.
+const SHARE: usize = 4;
 /// They go on ageing until their turn, so a group may take only so much longer than one batch does.
 const ROUND: Duration = Duration::from_millis(250);
 
@@ -67,7 +73,8 @@ impl Folder {
             let hidden = format!(".{name}.{:08x}", self.run);
             let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::CLOEXEC;
             let file = File::from(openat(folder, &hidden, flags, 0o666.into())?);
-            let mut draft = Draft { file, hidden: Some(self.path.join(hidden)), path: self.path.join(name) };
+            let [hidden, path] = [hidden, name].map(|name| self.path.join(name));
+            let mut draft = Draft { file, hidden, path, synced: OnceLock::new() };
             draft.file.write_all(bytes)?;
             // This starts the write to the disk. A refusal only costs speed.
             _ = fadvise(&draft.file, 0, None, Advice::DontNeed);
@@ -87,11 +94,18 @@ impl Folder {
         let drafted =
             records.iter().try_for_each(|it| self.draft(&folder, &it.event).map(|it| drafts.push(it)));
         let syncing = Instant::now();
-        let renamed = drafts.into_iter().take_while(|_| !flags.is_stopped()).try_for_each(|files| {
-            files.into_iter().try_for_each(Draft::commit)?;
-            first.get_or_insert_with(|| syncing.elapsed());
-            named += 1;
-            anyhow::Ok(())
+        let renamed = thread::scope(|scope| {
+            // They only run ahead of the loop below, which does without any that cannot start.
+            for share in drafts.chunks(SHARE).skip(1) {
+                let ahead = share.iter().flatten().take_while(|_| !flags.is_stopped());
+                _ = thread::Builder::new().spawn_scoped(scope, || ahead.for_each(|draft| _ = draft.sync()));
+            }
+            drafts.iter().take_while(|_| !flags.is_stopped()).try_for_each(|files| {
+                files.iter().try_for_each(Draft::commit)?;
+                first.get_or_insert_with(|| syncing.elapsed());
+                named += 1;
+                anyhow::Ok(())
+            })
         });
         first.into_iter().for_each(|first| self.pace(records.len(), began.elapsed(), first));
         self.syncs_names.then(|| folder.sync_all()).transpose()?;
@@ -117,23 +131,26 @@ impl Sink for Folder {
 /// A file under a hidden name, which appears whole or not at all.
 struct Draft {
     file: File,
-    hidden: Option<PathBuf>,
+    hidden: PathBuf,
     path: PathBuf,
+    synced: OnceLock<io::Result<()>>,
 }
 
 impl Draft {
+    fn sync(&self) -> &io::Result<()> {
+        self.synced.get_or_init(|| self.file.sync_data())
+    }
+
     /// Without the sync, a power cut could keep the name and lose the bytes.
-    fn commit(mut self) -> Result<()> {
-        self.file.sync_data()?;
-        self.hidden.iter().try_for_each(|hidden| fs::rename(hidden, &self.path))?;
-        self.hidden = None;
-        Ok(())
+    fn commit(&self) -> Result<()> {
+        self.sync().as_ref().map_err(|error| anyhow!("{error}"))?;
+        Ok(fs::rename(&self.hidden, &self.path)?)
     }
 }
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        _ = self.hidden.take().map(fs::remove_file);
+        _ = fs::remove_file(&self.hidden);
     }
 }
 
