@@ -56,3 +56,5 @@ skips nothing, but any reset or crash would repeat every command since the start
 
 Found by a tester, on real processes. `eprintln!` panicked at the next change of state, so no position was saved, and the next run repeated 11 commands. It is now an error like any other, since a gap or a silence
 must not pass untold. A closed pipe there is still ignored. The test is `a_notice_that_cannot_be_written_is_an_error_that_leaves_the_position_true`.
+
+**Closed.** `--position` is refused on a TCP socket, and what lies unread in a pipe no longer counts: see [consumers](../consumers.md).

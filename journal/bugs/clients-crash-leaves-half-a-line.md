@@ -30,3 +30,5 @@ Found by a tester, on real processes. A loop that restarts `subscribe` keeps one
 **Cost.** A quick reader of large batches waits about 0.1 ms for each, until its pipe has been lengthened.
 
 **Test.** `a_kill_leaves_no_half_batch_in_the_pipe_of_a_slow_reader`.
+
+**Closed.** The next start cuts the half off a file, and a pipe always has room first: see [consumers](../consumers.md).

@@ -20,3 +20,5 @@ Found by a tester, on real processes. **Ctrl-C is fixed, and a hang-up is open.*
 **What is left.** A terminal that hangs up loses what it held, as a TCP socket does, and nothing tells the writer how much. So does Ctrl-C while the command is stopped or in the background, since the terminal's modes are then the shell's.
 
 **Tests.** `rankcast/tests/hosts/test_terminals.py`, of which the last two are expected failures.
+
+**Closed.** `--position` is refused on a terminal, and `NOFLSH` is gone: see [consumers](../consumers.md).

@@ -11,3 +11,5 @@ Found by a tester, on real processes. **It is fixed for `SOCK_SEQPACKET`, and op
 **Cost.** Such a socket is paced, as a pipe is.
 
 **Tests.** `and_of_one_that_keeps_packets_apart`, in `rankcast/tests/cli/stops.rs`, and the expected failure after it.
+
+**Closed.** `--position` is refused on a datagram socket: see [consumers](../consumers.md).

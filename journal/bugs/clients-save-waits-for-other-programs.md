@@ -14,3 +14,5 @@ Found by a tester, on real processes. **It is open. Two fixes were undone.**
 That last one, with a link that is changed to another file system during a run, is open too.
 
 **Tests.** None shows it, as the tests may mount no slow file system. `test_a_position_is_saved_though_the_folder_has_been_taken_away` holds what a fix must keep.
+
+**Closed.** Each group syncs the folder that it was written in, and nothing syncs the file system: see [consumers](../consumers.md).
