@@ -19,3 +19,5 @@ Now `lost+found` is skipped, and another user's segment must be readable and wri
 Now the owner's rights are judged for both. The test is `and_one_that_its_keeper_cannot_write_to`. Every file in `data/` whose name starts with `log-` counts as a segment.
 
 **Left,** as a fourth found, with no fix tried and no test: a read-only node folder and a `data` that links to root's folder pass, and a `data/` that only a supplementary group may write to is faulted.
+
+**Mended in 0.5.0.** Four rounds of reckoning from modes had each missed something. A thread now becomes the folder's owner, with all its groups, and asks the kernel. The tests are in `node/src/doctor/access.rs`.

@@ -19,3 +19,5 @@ None was built. The first two give a wrong answer, and the others still lose the
 **Meanwhile.** Take over, or start the source under its new key, and let subscribers catch up before you revoke.
 
 **Test.** `nor_is_a_retry_acknowledged_for_what_a_dead_source_left_under_that_key`, an expected failure in `sim/tests/mesh/revoking.rs`.
+
+**Mended in 0.5.0.** The next writer signs such a batch anew. See [revocation](../revocation.md).

@@ -20,3 +20,5 @@ On real processes, with 12 MB of tmpfs where small writes still succeeded now an
 **Cost.** One file made, synced and removed each second, while full disks halt a stream. A file system that refuses an empty file behaves as before.
 
 **Test.** `nor_does_a_restart_of_all_keepers` in `log/tests/sim/full.rs`. The expected failure is `even_if_their_disks_refuse_an_empty_file`.
+
+**Mended in 0.5.0** for disks that refuse a new file. The file is made while the disk has room, and is then only renamed. A disk that refuses that too still loses the count.

@@ -11,3 +11,5 @@ The tester found no crash that leaves that length.
 and `keepers_that_free_expired_segments_while_they_cannot_write_lose_nothing_else_in_a_power_cut` failed. Full disks are the likelier fault, and both leave the same bytes.
 
 **Test.** `nor_does_one_that_is_cut_to_just_its_first_frame`, in `log/tests/sim/keeping.rs`, is an expected failure.
+
+**Mended in 0.5.0.** A keeper notes what it is about to free in the name of an empty file. Any other entry that lies beyond its segment's end is damage, and is now found at the start. Cutting to an odd length instead would only have moved the coincidence.

@@ -10,3 +10,5 @@ Found by a tester, on real processes.
 
 **Test.** `a_keeper_needs_more_than_was_seen_with_a_long_retention`, in `node/src/doctor/memory.rs`.
 The expected failure is `a_keeper_stays_within_its_memory_at_a_retention_of_an_hour`. It weighs a keeper after 12 and 24 s, and extends that growth to the hour.
+
+**Mended in 0.5.0.** Long times belong in `keep_s`, which takes next to no memory, and a `retention_s` that would take too much is refused. See [keeping](../keeping.md#memory-within-retention_s).

@@ -15,3 +15,5 @@ Waiting while the newest entry cannot be read either was considered: a bad block
 **Cost.** One more read and beat before a cut. A revoked flight that is also damaged is no longer mended just to be judged.
 
 **Tests.** `an_order_gives_up_no_batch_whose_reads_have_failed_only_for_a_while`, and the expected failure `nor_one_that_is_asked_for_while_they_fail_for_seconds_after_it`.
+
+**Mended in 0.5.0.** The cause was that a refused read and a failed checksum counted alike. Only the second shows that the bytes are gone. An entry that the disk refuses is now read again at each beat, keeps its keeper out of the majority that runs the log's clock, and is not given up by an order. The price is that one which no disk will ever read stops expiry, until operators run `log expire`, which the alarm names. Each damaged entry also has its own 3 s now: with one time for all, a flight that was being committed could be dropped as a damaged end.

@@ -52,3 +52,5 @@ By reading, there is no pause if the mark passes the run while full keepers run 
   They now look again once they have withheld a flight, as before 01b3b26, which leaves the case that a relay answers for it. The test is `nor_when_the_format_is_raised_and_does_not_list_that_key`.
 - One keeper's word pauses expiry, and across a fork it may only lack a new key. Four takeovers then halted publishing for 28.5 s, on disks of about the advised size.
   The expected failure is `a_keeper_that_lacks_a_key_across_a_fork_pauses_nothing`. Waiting for a majority's word was not tried.
+
+**Mended in 0.5.0.** Nothing is withheld any more, so expiry no longer pauses. See [revocation](../revocation.md).

@@ -59,7 +59,7 @@ fn settings(site: &Site) -> Result<String> {
     // The source admits only the declared rate, so a publisher needs some slack to make up for a pause.
     let rate = site.rate + site.rate.div_ceil(4);
     Ok(format!(
-        "deployment = '{deployment}'\noperators = ['{operator}']\n\n[[stream]]\nname = '{STREAM}'\nrate = {rate}\n\
+        "deployment = '{deployment}'\noperators = ['{operator}']\n\n[[stream]]\nname = '{STREAM}'\nrate = {rate}\nkeep_s = 0\n\
          sources = ['source-1']\nkeepers = ['keeper-1', 'keeper-2', 'keeper-3']\n"
     ))
 }

@@ -113,15 +113,21 @@ impl Replica {
         asked.min(room)
     }
 
-    /// The number below which no keeper that can serve holds a batch.
+    /// The number below which no keeper that can serve holds a batch, or 0 while too few are heard to tell.
     fn lowest_floor(&self, group: &Group, now: Time) -> Seq {
         let Retention { floor, floors, started, .. } = &self.retention;
-        let is_present = |peer: &NodeId| now.since(*self.serving.get(peer).unwrap_or(started)) < ABSENCE;
-        group
-            .peers()
-            .filter(is_present)
-            .map(|peer| floors.get(&peer).copied().unwrap_or(0))
-            .fold(*floor, Seq::min)
+        let is_recent = |at: Time| now.since(at) < ABSENCE;
+        let mut heard = Vec::from_iter(self.peers.iter().filter(|(_, peer)| is_recent(peer.heard)));
+        let awaits_one = is_recent(*started) && heard.len() < group.peers().count();
+        // One that is behind all that can be copied, as a spare is, will begin an empty archive.
+        let base = self.store.index().base().at;
+        heard.retain(|(_, peer)| peer.state.tip >= base || now.since(peer.heard) >= SILENCE);
+        if awaits_one || heard.len() + 1 < group.quorum() {
+            return 0;
+        }
+        let holders =
+            heard.into_iter().filter(|(node, _)| self.serving.get(node).is_some_and(|&at| is_recent(at)));
+        holders.map(|(node, _)| floors.get(node).copied().unwrap_or(0)).fold(*floor, Seq::min)
     }
 
     /// Whether a majority is there to serve batches, and one of them has all that this keeper knows to be committed.

@@ -101,3 +101,47 @@ impl Reindex {
         goes_on
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        ledger::{Receipt, Step},
+        store::index::{Place, Slot},
+    };
+
+    /// The first number that is found behind a base at the third entry, if a checkpoint lists three of these epochs.
+    fn found(epochs: [u64; 3], stored: u64) -> Option<Seq> {
+        let step = |epoch, next| {
+            let receipt = Receipt { publisher: "p".into(), request: next, fingerprint: Default::default() };
+            Step { epoch, next, receipts: [receipt].into(), history: 0 }
+        };
+        let mut base = Ledger::default();
+        [1, 2, 2].into_iter().zip(2..).for_each(|(epoch, next)| base.apply(&step(epoch, next)));
+        let slot = |(epoch, next)| Slot {
+            step: step(epoch, next),
+            place: Place { segment: next, offset: 0, len: 9 },
+        };
+        let slots = epochs.into_iter().zip(2..).map(slot).collect();
+        let checkpoint = Checkpoint {
+            base: Ledger::default(),
+            previous: 0,
+            listed: 0,
+            slots,
+            charters: Default::default(),
+        };
+        let mut archive = Archive::default();
+        Reindex::new(&base).take(checkpoint, &[(2, 9), (3, stored), (4, 9)].into(), &mut archive);
+        archive.first()
+    }
+
+    #[test]
+    fn entries_that_a_peers_base_has_overruled_are_not_archived() {
+        assert_eq!([found([1, 2, 2], 9), found([1, 1, 1], 9)], [Some(1), None]);
+    }
+
+    #[test]
+    fn the_archive_begins_after_a_segment_that_is_cut_short() {
+        assert_eq!(found([1, 2, 2], 8), Some(3));
+    }
+}

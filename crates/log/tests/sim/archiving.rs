@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use rankcast_topology::Keeping;
-use rankcast_wire::{
-    Seq,
-    api::{Publish, Request},
-};
+use rankcast_wire::{Seq, api::Request};
 
 use crate::{
+    chaos::run_seeds,
     checker::{Survivor, check_converged},
-    publisher::{Load, publish},
+    publisher::Load,
     world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, World, ms},
 };
 
@@ -165,6 +164,75 @@ fn one_keeper_that_is_short_of_room_or_new_costs_the_others_nothing() {
 }
 
 #[test]
+fn a_keeper_that_is_left_far_behind_does_not_hide_from_receivers_what_the_others_let_go() {
+    let (world, load) = (&mut keeping(9, 600, Some(3)), &mut Load::new());
+    load.run(1000, world);
+    // The others hear it, and it hears nobody.
+    world.cut.extend((0..world.hosts.len()).map(|from| (from, KEEPER)));
+    load.run(45_000, world);
+    load.finish(world);
+    assert!(oldest(world) > 1);
+}
+
+#[test]
+fn a_new_keeper_that_is_cut_off_from_its_peers_expires_nothing() {
+    let (world, load) = (&mut keeping(10, 600, None), &mut Load::new());
+    load.run(15_000, world);
+    world.wipe(KEEPER);
+    world.start(KEEPER);
+    load.run(1000, world);
+    world.cut.extend(KEEPERS.map(|peer| (peer, KEEPER)));
+    load.run(15_000, world);
+    assert_eq!(oldest(world), 1);
+}
+
+/// One of the faults that leave most disks as they were.
+fn fault(world: &mut World, load: &mut Load) {
+    let (keeper, span) = (KEEPERS[world.rng.random_range(0..3)], world.rng.random_range(0..9000));
+    match world.rng.random_range(0..8) {
+        0 => restart(world, &[SOURCE, KEEPER, KEEPER + 1, KEEPER + 2]),
+        1 => world.cut_power(keeper),
+        2 => world.wipe(keeper),
+        3 => world.hosts[keeper].disk.failing_syncs = Some(span),
+        4 => world.hosts[keeper].disk.capacity = Some(world.hosts[keeper].disk.used() + span),
+        5 => {
+            // One keeper stores flights that the next writer's replace.
+            let others = KEEPERS.into_iter().filter(|&other| other != keeper);
+            world.cut.extend(others.flat_map(|to| [(SOURCE, to), (STANDBY, to), (keeper, to)]));
+            load.run(200, world);
+            world.cut_power(keeper);
+            restart(world, &[SOURCE, STANDBY]);
+            world.cut.clear();
+        }
+        _ => _ = world.ask([SOURCE, STANDBY][span as usize % 2], |ticket| Request::Takeover { ticket }),
+    }
+    load.run(span, world);
+    (world.hosts[keeper].disk.failing_syncs, world.hosts[keeper].disk.capacity) = (None, None);
+    world.start(keeper);
+    load.run(3000, world);
+}
+
+#[test]
+fn after_random_faults_some_keeper_serves_each_unexpired_batch_and_none_serves_another() {
+    run_seeds("0..4", |seed| {
+        let megabytes = [None, Some(3)][seed as usize % 2];
+        let (world, load) = (&mut keeping(seed, 600, megabytes), &mut Load::new());
+        load.run(1000, world);
+        (0..8).for_each(|_| fault(world, load));
+        load.finish(world);
+        world.amend(|topology| topology.extensions.keeping.clear());
+        world.run(ms(500));
+        check_hold_all(world, &KEEPERS);
+        for host in KEEPERS {
+            let mut survivor = Survivor::of(world, host);
+            for seq in (1..world.extent(host).unwrap().next).step_by(40) {
+                survivor.serve(seq).iter().for_each(|flight| world.checker.saw(flight));
+            }
+        }
+    });
+}
+
+#[test]
 fn a_keeper_counts_before_it_has_read_what_it_archived() {
     let bytes_read = |seconds| {
         let (world, load) = (&mut keeping(7, seconds, None), &mut Load::new());
@@ -174,41 +242,4 @@ fn a_keeper_counts_before_it_has_read_what_it_archived() {
     };
     let [(short, _), (long, all)] = [0, 600].map(bytes_read);
     assert!(long <= short + 4 && all > 5 * long, "{short} reads, against {long} of {all}");
-}
-
-#[test]
-fn entries_of_a_log_that_lost_are_not_served_from_the_archive() {
-    let (world, load) = (&mut keeping(8, 600, None), &mut Load::new());
-    load.run(1000, world);
-    load.finish(world);
-    // One keeper stores flights that are never committed, in several segments.
-    world.cut.extend([KEEPER + 1, KEEPER + 2].into_iter().flat_map(|to| [(SOURCE, to), (KEEPER, to)]));
-    for request in 1..=60 {
-        let publish = Publish { payload: vec![7; 5000].into(), ..publish("lost", request) };
-        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
-        world.run(ms(10));
-    }
-    [SOURCE, KEEPER].into_iter().for_each(|host| world.kill(host));
-    world.run(ms(100));
-    world.cut.clear();
-    world.start(SOURCE);
-    load.run(200, world);
-    load.finish(world);
-    // The others begin segments, so their bases move to within those.
-    for host in [KEEPER + 1, KEEPER + 2] {
-        restart(world, &[host]);
-        world.start(KEEPER);
-        world.run(ms(0));
-        world.kill(KEEPER);
-    }
-    world.cut.extend([(SOURCE, KEEPER), (KEEPER, SOURCE)]);
-    world.start(KEEPER);
-    world.cut.extend(KEEPERS.map(|peer| (peer, KEEPER)));
-    world.run(2 * RETENTION);
-    world.cut.clear();
-    world.run(ms(1000));
-    let mut survivor = Survivor::of(world, KEEPER);
-    for seq in 1..world.extent(SOURCE).unwrap().next {
-        survivor.serve(seq).iter().for_each(|flight| world.checker.saw(flight));
-    }
 }

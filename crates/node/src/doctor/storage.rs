@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -22,8 +23,13 @@ fn log_rate(folder: &Folder) -> Option<f64> {
     (folder.mesh.nodes[&folder.node].role == Role::Keeper).then(|| load(&folder.mesh, folder.node) as f64)
 }
 
+/// Where a log goes, which may be a disk of its own.
+fn log_folder(folder: &Folder) -> PathBuf {
+    Some(folder.path.join(DATA)).filter(|data| data.is_dir()).unwrap_or(folder.path.clone())
+}
+
 pub(super) fn room(folder: &Folder) -> Finding {
-    let free = match rustix::fs::statvfs(&folder.path) {
+    let free = match rustix::fs::statvfs(log_folder(folder)) {
         Ok(disk) => (disk.f_bavail * disk.f_frsize) as f64,
         Err(error) => return finding(Verdict::Fault, "disk room", error),
     };
@@ -76,8 +82,7 @@ pub(super) fn speed(folder: &Folder) -> Option<Finding> {
 
 /// The mean time to append `chunk` bytes and sync them.
 fn time_syncs(folder: &Folder, chunk: usize) -> io::Result<Duration> {
-    let data = Some(folder.path.join(DATA)).filter(|data| data.is_dir());
-    let path = data.unwrap_or(folder.path.clone()).join(".doctor");
+    let path = log_folder(folder).join(".doctor");
     let mut file = File::create(&path)?;
     fs::remove_file(&path)?;
     // A file system that compresses would flatter zeros.
