@@ -27,6 +27,9 @@ checkpoints list a log that lost, whose flights are validly signed. So the walk 
 
 **A span may hold replaced entries,** even one with the same position, after a writer's memory went back. The later copy is the true one, so a span is served only if all of it is sound.
 
+**Segments grew without bound,** which the test of memory showed. A segment ended at its usual size and four times its checkpoint. With tiny batches and long ids a checkpoint is over a quarter of the segment that it lists, so each was longer than
+the last. Expiry had always ended one every 5 s, and the archive took that away. Only the checkpoint's base counts now.
+
 ## Who moves `oldest`
 
 The first thought was that a keeper which is short of room raises `oldest`, as it did for revoked flights. Then one small disk, one write error or one new keeper would cost all three their archives.

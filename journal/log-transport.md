@@ -84,3 +84,10 @@ Runs of 60 s gave 5.5, 15.0 and 28.3.
 
 The slowest batch of `keeper-death.toml` took 26, 58, 172, 44, 35 and 57 ms with messages, and 20, 50, 50, 16, 49, 23, 22, 20, 34, 18 and 59 with frames.
 Where it was counted, the host had taken 11 s or more from the runs above 30 ms, and under 2 s from the others.
+
+## The window follows the syncs
+
+On disks that take 150 ms to sync, a stream of full batches at half its declared rate got 68 of 100 a second through. The window held 100 ms of the declared bytes, and an entry stays unsynced for up to two syncs.
+Keepers now report a smoothed time for a group, and the window holds three of the quickest quorum's. On real processes with that delay added to `fdatasync`, the slowest of 2,000 full batches took 669 ms, against over 6 s and rising.
+
+Timing entries at the writer was not tried. That time includes the window's own queue, so on a link that is too narrow it would widen the window without end, and marks would wait behind it. A disk that is too slow does that to a sync's time too, so one counts for 400 ms at most.

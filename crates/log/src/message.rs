@@ -1,6 +1,6 @@
 //! What a stream's sources and keepers say to each other.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::{Signed, Tagged};
@@ -204,6 +204,8 @@ pub struct Report {
     pub serial: Serial,
     /// Its disk hangs or fails every read.
     pub cannot_serve: bool,
+    /// How long it has lately taken to write and sync a group.
+    pub sync_time: Duration,
 }
 
 /// Answers the latest mark that passed a keeper's fence.

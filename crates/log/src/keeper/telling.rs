@@ -56,6 +56,7 @@ impl Replica {
             echo: self.fencing.echo,
             quiet: self.fencing.is_quiet(out.now),
             serial: self.telling.serial,
+            sync_time: self.store.sync_time,
             cannot_serve: !self.serves(group, out.now),
         })
     }

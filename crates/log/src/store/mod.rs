@@ -25,6 +25,7 @@ use rankcast_wire::{
     Epoch, Outbox, Seq, Time,
     charter::Charter,
     disk::{BLOCK_BYTES, Op},
+    encode,
 };
 use reindex::Reindex;
 use seal::{Seal, Sealer};
@@ -61,6 +62,9 @@ const TIDY_GAP: Duration = Duration::from_secs(5);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// The same, if the archive has made way, as it must where the disk has a quota that its free room does not show.
 const QUICK_RETRY_GAP: Duration = Duration::from_millis(50);
+
+/// A group that takes longer counts as this slow. Four such make publishers give up, so no wider window would help.
+const SLOWEST_SYNC: Duration = Duration::from_millis(400);
 
 /// About 5 s: longer than a busy disk's stalls, and publishers would long have been turned away if commits needed it.
 pub const HUNG_BEATS: u32 = 50;
@@ -107,6 +111,7 @@ struct Writing {
     /// The rank of the last bequest in its segment.
     bequeathed: Option<(Epoch, Time)>,
     error: Option<String>,
+    began: Time,
     /// How many of the keeper's beats it has taken. A pause of the whole process adds none.
     beats: u32,
 }
@@ -143,6 +148,8 @@ pub struct Store {
     /// Where the last frame that this run has synced begins.
     synced_seal: Option<u64>,
     synced_entries: u64,
+    /// The smoothed time that a group takes.
+    pub sync_time: Duration,
     /// Checkpoints so far list the entries up to here as they now are.
     listed: u64,
     /// What `listed` falls back to, if checkpoints that are not yet synced fail.
@@ -178,6 +185,7 @@ impl Store {
             synced: None,
             synced_end: (loaded.last, loaded.sound_len.unwrap_or(u64::MAX)),
             synced_seal: None,
+            sync_time: Duration::ZERO,
             listed: loaded.listed,
             synced_listed: u64::MAX,
             bequest: loaded.bequest,
@@ -375,7 +383,11 @@ impl Store {
         });
         (self.listed, self.synced_listed) = (self.index.tip().index, self.synced_listed.min(self.listed));
         self.segments.insert(number, frame.len() as u64);
-        let limit = bytes + 4 * frame.len() as u64;
+        // Each checkpoint repeats the base, which must stay a small part of the log. Its slots are as many as the last
+        // segment had, and allowing for them could make each segment longer than that.
+        let limit = bytes
+            + frame.len() as u64
+            + 3 * encode(&(self.index.base(), self.index.base().annex())).len() as u64;
         self.active = Some(Active {
             number,
             len: 0,
@@ -406,6 +418,7 @@ impl Store {
             needs,
             bequeathed: bequeathed.map(|(_, rank)| rank),
             error: None,
+            began: out.now,
             beats: 0,
         });
     }
@@ -434,7 +447,7 @@ impl Store {
     ) -> Option<Result<(), String>> {
         let writing = self.writing.as_mut()?;
         writing.error = writing.error.take().or(error);
-        let Writing { state, end, sealed_at, entries, needs, bequeathed, error, .. } =
+        let Writing { state, end, sealed_at, entries, needs, bequeathed, error, began, .. } =
             self.writing.take_if(|_| token == token::SYNC)?;
         if let Some(error) = error {
             // Nothing since the last sync can be trusted, or was told to anyone.
@@ -449,6 +462,7 @@ impl Store {
         }
         (self.synced, self.synced_end, self.synced_entries, self.retry) = (Some(state), end, entries, None);
         self.synced_seal = Some(sealed_at);
+        self.sync_time = (3 * self.sync_time + out.now.since(began).min(SLOWEST_SYNC)) / 4;
         self.tally.restart(bequeathed, out);
         if self.active.as_ref().is_some_and(|active| active.number == end.0) {
             self.synced_listed = u64::MAX;

@@ -2,6 +2,7 @@
 //! or dead one holds up nobody.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
@@ -20,7 +21,7 @@ use super::{
 use crate::{
     entry::{Body, Entry, salt},
     epoch::Position,
-    group::Group,
+    group::{Group, SILENCE},
     message::{Bequest, Echo, Mark, Message, Report},
     pieces::MAX_WINDOW,
 };
@@ -31,6 +32,8 @@ const HOLD: Duration = Duration::from_millis(500);
 const MAX_UNCOMMITTED: u64 = 1024;
 /// The widest window for messages, which must fit in a link's queue.
 const MAX_POSTED: u64 = 16 << 20;
+/// What a window allows for syncs, however quick they have been, since any disk has a slow one now and then.
+const LEAST_SYNCING: Duration = Duration::from_millis(100);
 /// How much of a capped link's time may be queued, beyond its round trip. Marks wait behind that and one more batch,
 /// and a writer needs an echo each second. With less, a slow sync would leave the link idle.
 const MOST_QUEUE: Duration = Duration::from_millis(200);
@@ -57,6 +60,8 @@ pub struct Pipeline {
     followers: BTreeMap<NodeId, Follower>,
     /// When the last marks must have been answered, if any went as frames.
     marks_due: Option<Time>,
+    /// How long the quickest quorum takes for a sync.
+    sync_time: Duration,
     /// A quorum has synced the entries up to here.
     stored: u64,
     /// A quorum has synced a mark that says so up to here.
@@ -69,10 +74,13 @@ pub struct Pipeline {
     pub progressed: Time,
 }
 
-/// The most unsynced bytes that one keeper is sent: enough for a slow sync, and for two round trips, since a loss
-/// costs a second one.
-fn window(group: &Group) -> u64 {
-    let syncing = group.declared_bytes(Duration::from_millis(100)).clamp(1 << 20, MAX_POSTED);
+/// The most unsynced bytes that one keeper is sent. An entry waits for the sync under way and then for its own, and a
+/// third lets the stream make up time. Two round trips come on top, since a loss costs a second one.
+fn window(group: &Group, sync_time: Duration) -> u64 {
+    let syncing = group
+        .declared_bytes(LEAST_SYNCING)
+        .clamp(1 << 20, MAX_POSTED)
+        .max(group.declared_bytes(3 * sync_time));
     (syncing + group.declared_bytes(2 * group.longest_round_trip())).min(MAX_WINDOW)
 }
 
@@ -107,6 +115,7 @@ impl Pipeline {
             bytes: 0,
             followers: BTreeMap::new(),
             marks_due: None,
+            sync_time: Duration::ZERO,
             stored: adopted.index,
             committed: adopted.index,
             next: None,
@@ -206,7 +215,7 @@ impl Pipeline {
 
     /// Whether another flight may be added.
     pub fn has_room(&self, group: &Group) -> bool {
-        self.bytes - self.bytes_upto(self.committed) < 2 * window(group)
+        self.bytes - self.bytes_upto(self.committed) < 2 * window(group, self.sync_time)
             && self.tip() - self.committed < MAX_UNCOMMITTED
     }
 
@@ -241,7 +250,7 @@ impl Pipeline {
 
     /// Sends each keeper what its window allows.
     pub fn send(&mut self, reports: &Reports, group: &Group, out: &mut Outbox) {
-        let window = window(group);
+        let window = window(group, self.sync_time);
         for at in 0..self.audience.len() {
             let keeper = self.audience[at];
             let synced = self.synced(keeper, reports);
@@ -363,6 +372,9 @@ impl Pipeline {
         self.confirmed =
             self.confirmed.max(reports.reached(&self.electorate, out.now, |_, report| echoed(report)));
         if stored > self.stored {
+            let quickest =
+                reports.reached(&self.electorate, out.now, |_, report| Some(Reverse(report.sync_time)));
+            self.sync_time = quickest.map_or(self.sync_time, |Reverse(time)| time.min(SILENCE));
             self.stored = stored;
             self.mark(expired, bequest, true, group, out);
         }

@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rankcast_topology::Keeping;
-use rankcast_wire::{Seq, api::Request};
+use rankcast_wire::{
+    Seq,
+    api::{Publish, Request},
+    disk,
+};
 
 use crate::{
     chaos::run_seeds,
     checker::{Survivor, check_converged},
-    publisher::Load,
+    publisher::{Load, publish},
     world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, World, ms},
 };
 
@@ -242,4 +246,20 @@ fn a_keeper_counts_before_it_has_read_what_it_archived() {
     };
     let [(short, _), (long, all)] = [0, 600].map(bytes_read);
     assert!(long <= short + 4 && all > 5 * long, "{short} reads, against {long} of {all}");
+}
+
+#[test]
+fn segments_of_tiny_batches_stay_of_one_size_while_none_is_removed() {
+    let (world, id) = (&mut keeping(11, 600, None), "p".repeat(64));
+    world.order(|stream| (stream.rate, stream.batch_bytes) = (3000, 1));
+    world.run(ms(500));
+    for request in 1..=30_000 {
+        let publish = Publish { payload: "x".into(), ..publish(&id, request) };
+        world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+        world.run(ms(1) / 3);
+    }
+    let list = disk::Request { token: 0, op: disk::Op::List { prefix: "log-".into() } };
+    let Ok(disk::Outcome::Listed(files)) = world.hosts[KEEPER].disk.apply(list).result else { panic!() };
+    let longest = files.iter().map(|&(_, len)| len).max().unwrap();
+    assert!(longest < 200_000, "{longest} B");
 }

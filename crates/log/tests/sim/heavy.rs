@@ -115,3 +115,22 @@ fn a_power_cut_may_leave_any_blocks_of_a_group_and_those_of_a_removed_segment_in
         keepers.iter().all(|&host| world.alarmed(host, "disk_torn") && !world.alarmed(host, "disk_damaged"))
     );
 }
+
+#[test]
+fn slow_syncs_add_a_steady_delay_and_cost_no_rate() {
+    for (rate, seconds) in [(200, 15), (2000, 3)] {
+        let world = &mut World::new(1, 3);
+        world.order(|stream| (stream.rate, stream.batch_bytes) = (rate, 48_000));
+        // A group's two operations take 150 ms on average.
+        world.keepers().into_iter().for_each(|host| world.hosts[host].disk_delay = 150_000);
+        world.run(ms(5000));
+        let (payload, batches) = (bytes::Bytes::from(vec![7; 48_000]), u64::from(rate * seconds));
+        for request in 1..=batches {
+            let publish = Publish { payload: payload.clone(), ..publish("p", request) };
+            world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+            world.run(ms(1000) / rate);
+        }
+        world.run(ms(1200));
+        assert_eq!(world.checker.released.len() as u64, batches, "at {rate} a second");
+    }
+}
