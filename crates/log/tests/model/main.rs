@@ -37,6 +37,8 @@ struct Scope {
     polls: bool,
     takeovers: bool,
     snapshots: bool,
+    /// Operators may delete one keeper.
+    deletes: bool,
     protocol: Protocol,
     /// Steps that are taken before the search begins, where it would otherwise take minutes.
     after: &'static [Step],
@@ -53,6 +55,7 @@ const PLAIN: Scope = Scope {
     polls: false,
     takeovers: false,
     snapshots: false,
+    deletes: false,
     protocol: Protocol { without: None, marks: false },
     after: &[],
 };
@@ -103,6 +106,9 @@ impl Scope {
         steps.extend(
             (0..self.keepers).filter(|&from| self.copies && from != k).map(|from| Step::Copy { k, from }),
         );
+        steps.extend(
+            (self.deletes && state.keepers.iter().all(|it| !it.is_deleted)).then_some(Step::Delete(k)),
+        );
         if !self.snapshots {
             let old = (1..=keeper.disk.log.0.len() as u8).map(Loss::After);
             let losses = [Loss::Nothing, Loss::Disk].into_iter().chain(old);
@@ -132,7 +138,7 @@ impl Model for Scope {
             let disk = Disk { fence: 1, log: Log(vec![entry]), marked: self.protocol.marks.into() };
             state.keepers[..self.seats].iter_mut().for_each(|keeper| keeper.disk = disk.clone());
             let lead = Lead { log: Log(vec![entry; 2]), opening: 1, committed: 1, ..Lead::default() };
-            let roll = Roll { charter: entry.charter, runs: seats.0 };
+            let roll = Roll { charter: entry.charter, runs: seats.0, ..Roll::default() };
             state.sources[0] = Source { epoch: 1, roll, role: Role::Leading(lead), takeover: None };
             state.committed[0] = disk.log;
         }
@@ -246,6 +252,11 @@ fn restarted_keepers_vote_only_for_seats_that_were_heard_of_before_the_claim() {
 }
 
 #[test]
+fn a_deleted_keeper_counts_as_a_lost_disk() {
+    needs(Scope { restarts: 2, deletes: true, ..PLAIN }, Promise::OneContent, &[Rule::DeletedAreLost]);
+}
+
+#[test]
 fn an_acknowledged_entry_can_be_served_only_thanks_to_marks() {
     let protocol = Protocol { without: None, marks: true };
     needs(Scope { restarts: 1, protocol, ..PLAIN }, Promise::Served, &[Rule::Marks]);
@@ -303,6 +314,7 @@ fn every_promise_holds_in_wider_scopes() {
     for scope in [
         Scope { restarts: 2, changes: 2, ..PLAIN },
         Scope { keepers: 4, changes: 2, ..PLAIN },
+        Scope { restarts: 2, changes: 1, deletes: true, ..PLAIN },
         Scope { sources: 3, restarts: 1, orders: 1, ..PLAIN },
         Scope { sources: 3, restarts: 1, takeovers: true, ..PLAIN },
         Scope { keepers: 5, seats: 5, restarts: 2, ..PLAIN },

@@ -3,8 +3,8 @@
 use std::array::from_fn;
 
 use crate::state::{
-    Charter, Disk, ERA, Each, Entry, Lead, Log, Loss, Promise, Role, Roll, Run, Seats, Snapshot, Source,
-    State, Takeover,
+    Charter, Disk, ERA, Each, Entry, Keeper, Lead, Log, Loss, Promise, Role, Roll, Run, Seats, Snapshot,
+    Source, State, Takeover,
 };
 
 /// A part of the protocol that a search can leave out.
@@ -16,6 +16,8 @@ pub enum Rule {
     SeatedRuns,
     /// R4a: when every seat answers, fewer than `need` may have another disk.
     FewNewDisks,
+    /// R4a: a deleted keeper need not answer, and counts as one of those.
+    DeletedAreLost,
     /// R4b: they answer in the very runs that the asker had heard of.
     RollOfRuns,
     /// R4c: the asker had heard of these very seats.
@@ -100,6 +102,8 @@ pub enum Step {
         k: usize,
         loss: Loss,
     },
+    /// Operators delete a keeper from the topology.
+    Delete(usize),
     /// Operators name the present runs of the keepers in `mask`. A source may learn of that at any later time.
     Order {
         mask: u8,
@@ -143,6 +147,7 @@ fn roll(state: &State, k: usize) -> Roll {
     Roll {
         charter: state.keepers[k].disk.log.charter().unwrap_or_default(),
         runs: present_runs(state, u8::MAX),
+        deleted: from_fn(|k| state.keepers.get(k).is_some_and(|keeper| keeper.is_deleted)),
     }
 }
 
@@ -157,9 +162,13 @@ impl Protocol {
         let answers = || (0..said.len()).filter_map(|k| Some((k, seats.0[k]?, said[k]?)));
         let is_seated =
             |seat: Run, run: Run| seat.disk == run.disk && self.meets(Rule::SeatedRuns, seat == run);
-        let new_disks = answers().filter(|(_, seat, run)| seat.disk != run.disk).count();
+        let deleted =
+            (0..said.len()).filter(|&k| seats.0[k].is_some() && roll.deleted[k] && said[k].is_none()).count();
+        let new_disks = answers().filter(|(_, seat, run)| seat.disk != run.disk).count()
+            + if self.without == Some(Rule::DeletedAreLost) { 0 } else { deleted };
         answers().filter(|&(_, seat, run)| is_seated(seat, run)).count() >= seats.need()
-            || (answers().count() == seats.0.iter().flatten().count()
+            || (answers().count() + deleted == seats.0.iter().flatten().count()
+                && answers().count() >= seats.need()
                 && self.meets(Rule::FewNewDisks, new_disks < seats.need())
                 && self.meets(Rule::RollOfRuns, answers().all(|(k, _, run)| roll.runs[k] == Some(run)))
                 && self.meets(
@@ -232,6 +241,10 @@ impl Protocol {
                 disk.fence = disk.fence.max(theirs.epoch());
             }
             Step::Restart { k, loss } => restart(&mut state, k, loss)?,
+            Step::Delete(k) => {
+                state.keepers[k].is_deleted = true;
+                is_within_the_fault_model(&state).then_some(())?;
+            }
             Step::Order { mask } => {
                 let (seats, committed) =
                     (Seats(present_runs(before, mask)), &before.committed[before.orders.len()].0);
@@ -414,8 +427,11 @@ fn restart(state: &mut State, k: usize, loss: Loss) -> Option<()> {
     is_within_the_fault_model(state).then_some(())
 }
 
-/// All disks but one may be emptied. One that has gone back unseen must be the only loss that is yet to be made up for.
+/// All disks but one may be emptied or deleted. One that has gone back unseen must be the only loss that is yet to be made up for.
 fn is_within_the_fault_model(state: &State) -> bool {
-    let losses = || state.keepers.iter().map(|keeper| keeper.loss).filter(|&loss| loss != Loss::Nothing);
+    let loss = |keeper: &Keeper| {
+        if keeper.is_deleted && keeper.loss == Loss::Nothing { Loss::Disk } else { keeper.loss }
+    };
+    let losses = || state.keepers.iter().map(loss).filter(|&loss| loss != Loss::Nothing);
     losses().count() <= 1 || (losses().all(|loss| loss == Loss::Disk) && losses().count() < 3)
 }

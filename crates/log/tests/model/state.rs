@@ -78,6 +78,8 @@ impl Hash for Log {
 pub struct Roll {
     pub charter: Charter,
     pub runs: Each<Run>,
+    /// The keepers that its topology has deleted.
+    pub deleted: [bool; NODES],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -116,6 +118,8 @@ pub struct Keeper {
     /// What it has lost since it was last seated. The protocol cannot see this.
     pub loss: Loss,
     pub snapshot: Option<Snapshot>,
+    /// The newest topology lacks it. It may run on, with sources that have an earlier one.
+    pub is_deleted: bool,
     /// It has found its clock behind, and waits for the writer's word.
     pub doubts: bool,
 }
@@ -198,7 +202,7 @@ impl State {
         self.keepers[k].hash(to);
         self.orders.iter().for_each(|(seats, held)| (seats.0[k], held).hash(to));
         for Source { roll, role, .. } in &self.sources {
-            (roll.runs[k], seat(&roll.charter)).hash(to);
+            (roll.runs[k], roll.deleted[k], seat(&roll.charter)).hash(to);
             match role {
                 Role::Idle => {}
                 Role::Polling { answers: said, .. } | Role::Claiming { promises: said } => said[k].hash(to),
