@@ -1,0 +1,185 @@
+//! What the nemesis can do.
+
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rankcast_wire::api::Request;
+
+use super::{Loss, Nemesis, members, vote};
+use crate::{
+    restoring::split,
+    world::{KEEPER, SOURCE, STANDBY, STREAM, TWIN, ms},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Split,
+    /// Cuts a source off with the keepers that have the latest charter, or with those that lack it.
+    SplitByCharter,
+    OneWayCut,
+    /// A link holds back what it carries.
+    Stall,
+    Loss,
+    Pause,
+    /// A pause in which the clock stands still.
+    Freeze,
+    Kill,
+    Restart,
+    PowerCut,
+    Backup,
+    OldDisk,
+    EmptyDisk,
+    Takeover,
+    Twin,
+    /// Lists other keepers, and makes spares of those that leave.
+    Relist,
+    DeleteSpares,
+    Order,
+    Reconnect,
+    Start,
+    StartAll,
+}
+
+use Fault::*;
+
+/// Those that make nobody forget anything.
+pub const GENTLE: &[Fault] = &[Split, Split, OneWayCut, Stall, Pause, Takeover, Takeover, Kill];
+#[rustfmt::skip]
+pub const FAULTS: &[Fault] = &[
+    Split, SplitByCharter, OneWayCut, Stall, Fault::Loss, Pause, Freeze, Kill, Restart, PowerCut, Backup, OldDisk, OldDisk,
+    EmptyDisk, Takeover, Takeover, Twin, Relist, Relist, DeleteSpares, Order,
+];
+
+impl Nemesis {
+    pub(super) fn inflict(&mut self, fault: Fault) {
+        let keepers = members(&self.world);
+        let hosts = [&[SOURCE, STANDBY], &keepers[..]].concat();
+        let (host, other, keeper, source) =
+            (self.any(&hosts), self.any(&hosts), self.any(&keepers), self.any(&[SOURCE, STANDBY]));
+        let side = Vec::from_iter((0..self.world.hosts.len()).filter(|_| self.world.rng.random_bool(0.5)));
+        let span = ms(self.world.rng.random_range(2..2500));
+        self.trace(format_args!(
+            "{fault:?}: host {host}, other {other}, keeper {keeper}, source {source}, {side:?}, {span:?}"
+        ));
+        let world = &mut self.world;
+        match fault {
+            Split => split(world, &side),
+            SplitByCharter => {
+                let charter = |host| vote(world, host).map(|vote| (vote.tip.0, vote.charter));
+                let alike = keepers.iter().copied().filter(|&host| charter(host) == charter(keeper));
+                let side = Vec::from_iter(alike.chain([source]));
+                split(world, &side);
+            }
+            OneWayCut => drop(world.cut.insert((host, other))),
+            Stall => {
+                let clear = world.clear.entry((host, other)).or_default();
+                *clear = (world.now + span).max(*clear);
+            }
+            Fault::Loss => world.loss = world.rng.random_range(0.0..0.2),
+            Pause => world.hosts[host].paused_until = world.now + span,
+            Freeze if world.hosts[host].paused_until <= world.now => world.freeze(host, span),
+            Freeze => {}
+            Kill => world.kill(host),
+            Restart => {
+                world.cut_power(host);
+                world.start(host);
+            }
+            PowerCut => {
+                hosts.iter().for_each(|&host| world.cut_power(host));
+                hosts.iter().filter(|&&it| it != host).for_each(|&host| world.start(host));
+            }
+            Backup => self.backups.push((keeper, world.hosts[keeper].disk.clone())),
+            OldDisk => self.put_disk_back(keeper),
+            EmptyDisk => self.empty_disk(host),
+            Takeover => drop(world.ask(source, |ticket| Request::Takeover { ticket })),
+            Twin => world.start(TWIN),
+            Relist => self.relist(),
+            DeleteSpares => self.delete_spares(),
+            Order => self.order(&[&side[..], &[keeper, host, other]].concat()),
+            Reconnect => self.reconnect(),
+            Start => world.start(host),
+            StartAll => self.start_all(),
+        }
+    }
+
+    /// A disk that goes back unseen must be the only loss that is yet to be made up for.
+    fn put_disk_back(&mut self, keeper: usize) {
+        let own = Vec::from_iter(self.backups.iter().filter(|(host, _)| *host == keeper));
+        let Some((_, disk)) = own.choose(&mut self.world.rng) else { return };
+        if self.losses.keys().all(|&host| host == keeper) {
+            self.world.hosts[keeper].disk = disk.clone();
+            self.world.cut_power(keeper);
+            self.world.start(keeper);
+            self.losses.insert(keeper, Loss::Unseen);
+        }
+    }
+
+    /// Any disk may be emptied, so long as one listed keeper shows that the log has begun.
+    fn empty_disk(&mut self, host: usize) {
+        let knows = |&other: &usize| other != host && vote(&self.world, other).is_some_and(|it| it.tip.1 > 0);
+        let is_known =
+            self.world.keepers().iter().any(|other| knows(other) && !self.losses.contains_key(other));
+        if host >= KEEPER && (!is_known || self.losses.values().any(|&loss| loss == Loss::Unseen)) {
+            return;
+        }
+        self.world.wipe(host);
+        self.world.hosts[host].mesh = self.world.mesh.clone();
+        self.world.start(host);
+        self.losses.extend((host >= KEEPER).then_some((host, Loss::Disk)));
+    }
+
+    fn relist(&mut self) {
+        let (mut hosts, before) = (Vec::from_iter(KEEPER..self.world.hosts.len()), members(&self.world));
+        hosts.shuffle(&mut self.world.rng);
+        hosts.truncate(if hosts.len() > 5 { self.any(&[3, 5]) } else { 3 });
+        self.trace(format_args!("lists {hosts:?}"));
+        let keepers = Vec::from_iter(hosts.iter().map(|&host| self.world.hosts[host].node));
+        self.world.sign(|topology| {
+            let spares = topology.keepers_and_spares(STREAM).filter(|node| !keepers.contains(node)).collect();
+            topology.extensions.spares.insert(STREAM, spares);
+            topology.streams.get_mut(&STREAM).unwrap().keepers = keepers;
+        });
+        self.spread();
+        for host in hosts.into_iter().filter(|host| !before.contains(host)) {
+            self.world.hosts[host].mesh = self.world.mesh.clone();
+            self.world.start(host);
+        }
+    }
+
+    /// Does so whether or not a quorum needs them, as a version that is copied by hand can. They may run on unaware.
+    /// A deleted seat counts as a lost disk.
+    fn delete_spares(&mut self) {
+        let listed = self.world.keepers();
+        let spares = Vec::from_iter(members(&self.world).into_iter().filter(|host| !listed.contains(host)));
+        if spares.is_empty() || self.losses.values().any(|&loss| loss == Loss::Unseen) {
+            return;
+        }
+        for host in spares {
+            self.losses.insert(host, Loss::Disk);
+            if self.world.rng.random_bool(0.5) {
+                self.world.kill(host);
+            }
+        }
+        self.world.sign(|topology| topology.extensions.spares.clear());
+        self.spread();
+    }
+
+    /// Gives the newest topology to everybody, or only to some. A keeper that it deletes never gets it.
+    fn spread(&mut self) {
+        let share = self.any(&[1.0, 0.5]);
+        for host in (0..KEEPER).chain(members(&self.world)) {
+            if self.world.rng.random_bool(share) {
+                self.world.spread_mesh(host);
+            }
+        }
+    }
+
+    /// Restarts the log from the keepers that run on one side.
+    pub(super) fn order(&mut self, side: &[usize]) {
+        self.world.sign_on(side, |topology| topology.streams.get_mut(&STREAM).unwrap().era += 1);
+        self.trace(format_args!("orders {:?}", self.world.mesh.founding(STREAM)));
+        self.judge.note_order(&self.world);
+        self.spread();
+    }
+}

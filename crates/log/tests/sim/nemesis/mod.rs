@@ -1,0 +1,328 @@
+//! A seeded adversary for charters and orders. It aims its faults at the moments just after a claim, an opening or a
+//! joint charter, and stays within the fault model of `docs/log.md`. [`judge`] holds the promises.
+//!
+//! `LOG_SEEDS=1000..11000` picks other seeds for `no_promise_breaks_0`, and `LOG_TRACE=1` prints each step.
+
+mod faults;
+mod judge;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{RngExt, seq::IndexedRandom};
+use rankcast_wire::{Time, charter::Vote, disk::MemoryDisk};
+
+use self::{
+    faults::{FAULTS, Fault, GENTLE},
+    judge::Judge,
+};
+use crate::{
+    chaos::run_seeds,
+    checker::check_converged,
+    publisher::Load,
+    restoring::split,
+    world::{KEEPER, SOURCE, STANDBY, STREAM, TWIN, World, ms},
+};
+
+/// From when a quorum and the sources are in touch to when batches are acknowledged again. It allows for a rival's
+/// silence to be noticed, for one claim that was spoilt, and for a publisher's round of the sources.
+const RECOVERY: Duration = Duration::from_secs(5);
+
+/// What a keeper has lost since it was last seated.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Loss {
+    Disk,
+    /// Its disk or memory has gone back, and nothing on it shows that.
+    Unseen,
+}
+
+struct Nemesis {
+    world: World,
+    load: Load,
+    judge: Judge,
+    /// The faults that this run draws from. Runs with few reach deeper into each.
+    faults: Vec<Fault>,
+    backups: Vec<(usize, MemoryDisk)>,
+    losses: BTreeMap<usize, Loss>,
+}
+
+fn vote(world: &World, host: usize) -> Option<Vote> {
+    world.keeper(host)?.ballot()?.0
+}
+
+/// The hosts that may keep the log.
+fn members(world: &World) -> Vec<usize> {
+    let is_member =
+        |&host: &usize| world.mesh.keepers_and_spares(STREAM).any(|it| it == world.hosts[host].node);
+    (KEEPER..world.hosts.len()).filter(is_member).collect()
+}
+
+impl Nemesis {
+    fn new(seed: u64) -> Self {
+        let mut world = World::new(seed, if seed % 4 == 3 { 5 } else { 3 });
+        let share = world.rng.random_range(0.2..0.9);
+        let faults =
+            FAULTS.iter().filter(|_| world.rng.random_bool(share)).chain(&[Fault::Split, Fault::Restart]);
+        let faults = faults.copied().collect();
+        let mut load = Load::new();
+        load.run(400, &mut world);
+        Self { world, load, judge: Judge::default(), faults, backups: Vec::new(), losses: BTreeMap::new() }
+    }
+
+    fn any<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.world.rng).unwrap()
+    }
+
+    fn trace(&self, what: impl std::fmt::Debug) {
+        if std::env::var_os("LOG_TRACE").is_none() {
+            return;
+        }
+        println!("{} ms: {what:?}", self.world.now.0 / 1000);
+        for host in 0..self.world.hosts.len() {
+            if let Some(epoch) = self.world.writer(host).and_then(|writer| writer.epoch()) {
+                println!("    {host} writes in {epoch:x}, at {:x}", self.world.extent(host).unwrap().next);
+            } else if let Some(Vote { run, tip: (epoch, index), charter }) = vote(&self.world, host) {
+                let seat = |(node, run): (&_, &rankcast_wire::charter::Run)| {
+                    let host = self.world.hosts.iter().position(|host| host.node == *node).unwrap();
+                    format!("{host}:{}.{}", run.disk % 100, run.id % 100)
+                };
+                let lists = charter.iter().flat_map(|charter| charter.lists());
+                let lists =
+                    Vec::from_iter(lists.map(|seats| Vec::from_iter(seats.runs.iter().map(seat)).join(" ")));
+                println!(
+                    "    {host}:{}.{} holds {epoch:x}/{index} under {lists:?}",
+                    run.disk % 100,
+                    run.id % 100
+                );
+            }
+        }
+    }
+
+    /// Runs for a short while, in which the publishers take turns to make 20 requests a second.
+    fn advance(&mut self, span: Duration) {
+        let turn = |now: Time| now.0 / 50_000;
+        let before = turn(self.world.now);
+        self.world.run(span);
+        if turn(self.world.now) > before {
+            for (place, publisher) in self.load.0.iter_mut().enumerate() {
+                publisher.step((before as usize % 3 == place).into(), &mut self.world);
+            }
+        }
+    }
+
+    fn wait(&mut self, millis: u64) {
+        (0..millis.div_ceil(10)).for_each(|_| self.advance(ms(10)));
+    }
+
+    /// Runs until `is_over`, or for `limit`. Returns whether it was over.
+    fn run_until(&mut self, limit: Duration, mut is_over: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.world.now + limit;
+        while self.world.now < end && !is_over(self) {
+            self.advance(ms(1));
+        }
+        self.world.now < end
+    }
+
+    /// Waits for a random time, or until some keeper's log has a new opening or charter.
+    fn take_aim(&mut self) {
+        if self.world.rng.random_bool(0.5) {
+            let span = self.any(&[0, 0, 20, 100, 600, 1500, 3500]);
+            self.wait(span);
+        } else {
+            let charters = |world: &World| {
+                Vec::from_iter(
+                    (KEEPER..world.hosts.len())
+                        .map(|host| vote(world, host).map(|it| (it.tip.0, it.charter))),
+                )
+            };
+            let before = charters(&self.world);
+            let is_news = |this: &Self| {
+                charters(&this.world)
+                    .iter()
+                    .zip(&before)
+                    .any(|(now, was)| now.is_some() && was.is_some() && now != was)
+            };
+            let limit = self.any(&[100, 400, 400, 3500]);
+            self.run_until(ms(limit), is_news);
+        }
+        self.load.0[0].step(2, &mut self.world);
+        let moment = self.world.rng.random_range(0..4000);
+        self.world.run(Duration::from_micros(moment));
+    }
+
+    fn step(&mut self, faults: &[Fault]) {
+        let fault = self.any(faults);
+        self.inflict(fault);
+        self.take_aim();
+        self.judge.look(&mut self.world);
+        self.note_reseating();
+    }
+
+    fn steps(&mut self, count: u64) {
+        for _ in 0..count {
+            let mends = self.world.rng.random_bool(0.3);
+            self.step(&if mends {
+                vec![Fault::Reconnect, Fault::Start, Fault::StartAll]
+            } else {
+                self.faults.clone()
+            });
+        }
+    }
+
+    /// A keeper has made up for its loss once every seat holds a settled charter that seats its present run.
+    /// One that was deleted no longer matters once no keeper's charter names it.
+    fn note_reseating(&mut self) {
+        let (world, members) = (&self.world, members(&self.world));
+        self.losses.retain(|&host, _| {
+            if !members.contains(&host) {
+                let is_rid = |vote: Vote| vote.charter.is_some_and(|it| !it.names(world.hosts[host].node));
+                return world.keeper(host).is_some()
+                    || !members.iter().all(|&it| vote(world, it).is_some_and(is_rid));
+            }
+            let Some(Vote { run, charter: Some(charter), .. }) = vote(world, host) else { return true };
+            let mut seats = (KEEPER..world.hosts.len()).filter(|&seat| charter.names(world.hosts[seat].node));
+            let is_settled = charter.leaving.is_none()
+                && seats
+                    .all(|seat| vote(world, seat).is_some_and(|it| it.charter.as_ref() == Some(&charter)));
+            !(is_settled && charter.seats.holds(world.hosts[host].node, run))
+        });
+    }
+
+    /// Starts every process but the twin.
+    fn start_all(&mut self) {
+        self.world.kill(TWIN);
+        for host in [SOURCE, STANDBY].into_iter().chain(members(&self.world)) {
+            self.world.start(host);
+        }
+    }
+
+    fn reconnect(&mut self) {
+        (self.world.loss, self.world.cut) = Default::default();
+    }
+
+    /// Runs until no pause or stall is left, and every host has the newest topology.
+    fn outlast_stalls(&mut self) {
+        (0..KEEPER).chain(members(&self.world)).for_each(|host| self.world.spread_mesh(host));
+        let paused = self.world.hosts.iter().map(|host| host.paused_until);
+        let until = paused.chain(self.world.clear.values().copied()).max().unwrap();
+        self.wait(until.since(self.world.now).as_millis() as u64 + 220);
+    }
+
+    fn expect_a_writer(&mut self, whom: &str) {
+        self.trace(format_args!("expects a writer with {whom}"));
+        let since = self.world.now;
+        let commits =
+            |this: &Self| this.world.checker.released.last_key_value().is_some_and(|(_, &at)| at > since);
+        let recovers = self.run_until(RECOVERY, commits);
+        let alarms = Vec::from_iter(self.world.alarms.iter().rev().take(5));
+        self.trace(format_args!("recovery takes {:?}", self.world.now.since(since)));
+        assert!(recovers, "nothing is committed with {whom}: {alarms:#?}");
+    }
+
+    /// Mends everything. Where the rules say that the log cannot go on, and only there, it gives an order.
+    fn recover(&mut self) {
+        self.reconnect();
+        self.start_all();
+        self.outlast_stalls();
+        if !judge::can_go_on(&self.world) {
+            self.order(&Vec::from_iter(0..self.world.hosts.len()));
+            self.outlast_stalls();
+        }
+        self.expect_a_writer("everybody");
+        self.wait(1500);
+        self.note_reseating();
+    }
+
+    /// Leaves the sources with a bare quorum of seated runs, if there is one.
+    fn recover_with_a_bare_quorum(&mut self) {
+        self.world.kill(TWIN);
+        [SOURCE, STANDBY].into_iter().for_each(|host| self.world.start(host));
+        self.world.loss = 0.0;
+        split(&mut self.world, &[SOURCE, STANDBY]);
+        self.outlast_stalls();
+        // Until a writer has missed them all, it may yet unseat one that is chosen here.
+        self.wait(1000);
+        if let Some(quorum) = judge::bare_quorum(&mut self.world) {
+            split(&mut self.world, &[&quorum[..], &[SOURCE, STANDBY]].concat());
+            self.expect_a_writer(&format!("keepers {quorum:?}"));
+        }
+    }
+
+    /// Puts a source or a keeper back to its memory and disk in `snapshot`, with faults before and after. Those restart
+    /// nobody, as a restore that no running node can notice is beyond the fault model.
+    fn restore(&mut self, snapshot: World) {
+        let host = self.any(&[&[SOURCE, STANDBY], &members(&self.world)[..]].concat());
+        if host >= KEEPER && !self.losses.is_empty() {
+            return;
+        }
+        (0..self.any(&[1, 2, 3])).for_each(|_| self.step(GENTLE));
+        self.trace(format_args!("restores {host}"));
+        // No machine is restored within a round trip.
+        self.world.kill(host);
+        self.world.run(ms(20));
+        self.world.hosts[host].disk = snapshot.hosts[host].disk.clone();
+        self.world.restore(host, snapshot, true);
+        if host < KEEPER {
+            self.world.checker.may_repeat = true;
+        } else {
+            self.losses.insert(host, Loss::Unseen);
+        }
+        let losses = self.losses.clone();
+        (0..self.any(&[0, 1, 3])).for_each(|_| self.step(GENTLE));
+        self.reconnect();
+        self.outlast_stalls();
+        self.losses = losses;
+    }
+
+    /// Demands one lasting writer, an end to every request, and identical keepers.
+    fn converge(&mut self) {
+        self.recover();
+        self.wait(3000);
+        let epochs = |world: &World| {
+            Vec::from_iter((0..KEEPER).filter_map(|host| Some((host, world.writer(host)?.epoch()?))))
+        };
+        let before = epochs(&self.world);
+        self.load.finish(&mut self.world);
+        self.trace("converges");
+        assert!(before.len() == 1 && before == epochs(&self.world), "no lasting writer: {before:?}");
+        check_converged(&mut self.world, before[0].0);
+        self.judge.conclude(&self.world, &self.load, before[0].0);
+    }
+}
+
+fn run(seed: u64) {
+    let begin = || {
+        let mut nemesis = Nemesis::new(seed);
+        nemesis.steps(10);
+        nemesis
+    };
+    let mut nemesis = begin();
+    if seed.is_multiple_of(3) {
+        let mut snapshot = begin();
+        snapshot.recover();
+        nemesis.recover();
+        nemesis.restore(snapshot.world);
+    }
+    nemesis.steps(30);
+    nemesis.recover_with_a_bare_quorum();
+    nemesis.converge();
+}
+
+/// Several tests, so that they run side by side.
+macro_rules! sweeps {
+    ($($name:ident $seeds:literal)*) => {$(
+        #[test]
+        fn $name() {
+            run_seeds($seeds, run);
+        }
+    )*};
+}
+
+sweeps! {
+    no_promise_breaks_0 "0..30"
+    no_promise_breaks_1 "30..60"
+    no_promise_breaks_2 "60..90"
+    no_promise_breaks_3 "90..120"
+    no_promise_breaks_4 "120..150"
+    no_promise_breaks_5 "150..180"
+    no_promise_breaks_6 "180..210"
+}
