@@ -207,6 +207,14 @@ impl Group {
         links.find(|far| far.node == node && self.up.contains_key(&far.link)).map(|far| far.link)
     }
 
+    /// Whether a link to a relay works.
+    pub fn has_relay(&self) -> bool {
+        self.mesh
+            .neighbours(self.me)
+            .iter()
+            .any(|far| far.role == Role::Relay && self.up.contains_key(&far.link))
+    }
+
     /// When every relay next to this node has had time to say what it knows, as it does when its link comes up.
     pub fn relays_heard_at(&self) -> Time {
         let is_relay = |node| self.mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Relay);

@@ -161,6 +161,8 @@ pub struct News {
     /// Its log may be ahead of its disk here.
     pub vote: Vote,
     pub sightings: Vec<Sighting>,
+    /// It has a link to a relay that works.
+    pub has_relay: bool,
 }
 
 /// What a keeper tells its peers.

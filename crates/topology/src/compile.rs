@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
     Additions, Code, Draft, End, Extensions, Format, Founding, Link, LinkId, Mesh, Node, NodeId, PublicKey,
-    SecretKey, Stream, StreamId, Topology, Verified,
+    SecretKey, Stream, StreamId, Topology, Verified, dismissal,
     draft::{self, Mistake},
     era, handover, lineage, validate,
 };
@@ -25,6 +25,7 @@ impl Draft {
         if let Some(previous) = previous {
             handover::record(&mut topology, previous, operator);
         }
+        dismissal::sign(&mut topology, operator);
         Ok(Mesh::new(Verified::sign(topology, operator)))
     }
 
@@ -108,6 +109,7 @@ impl Draft {
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });
         if let Some(previous) = previous {
             keep_former_keys(&mut topology, previous, &revoked);
+            dismissal::inherit(&mut topology, previous);
             era::inherit(&mut topology, previous).map_err(Mistake::at("stream", None))?;
             if topology.format >= Format::Three {
                 topology.additions.handovers.clone_from(&previous.additions.handovers);

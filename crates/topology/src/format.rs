@@ -50,6 +50,8 @@ pub struct Extensions {
     pub orders: BTreeMap<StreamId, Founding>,
     /// The streams that have spare keepers, each with those.
     pub spares: BTreeMap<StreamId, Vec<NodeId>>,
+    /// The latest sources that were removed or given new keys, oldest first.
+    pub dismissed: Vec<crate::Dismissed>,
 }
 
 /// The fields that format 3 adds. They end a signed topology, and take no byte while all have their defaults,

@@ -2,6 +2,7 @@
 
 mod compile;
 mod decoding;
+mod dismissal;
 pub mod draft;
 mod era;
 mod format;
@@ -21,6 +22,7 @@ pub mod text;
 mod validate;
 
 pub use decoding::take_decoded;
+pub use dismissal::{Dismissal, Dismissed};
 pub use draft::Draft;
 pub use era::Turnover;
 pub use format::{Additions, Extensions, Format, Past, StreamsPast};

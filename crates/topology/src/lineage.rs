@@ -145,6 +145,11 @@ impl Topology {
         let fresh = era::fresh(self).max(era::fresh(other));
         base.additions.fresh_era = gone.map(|(_, stream)| u64::from(stream.era) + 1).fold(fresh, u64::max);
         base.unused = (self.unused.0.max(unused.0), self.unused.1.max(unused.1), self.unused.2.max(unused.2));
+        // Either side's sources may run on under a version that is higher than the other side's dismissal.
+        let dismissed = other.extensions.dismissed.iter().cloned();
+        base.extensions
+            .dismissed
+            .extend(dismissed.chain([self, other].into_iter().flat_map(Self::dismissible)));
         base.format = self.format.max(other.format);
         let (past, theirs) = (&mut base.additions.past, &other.additions.past);
         past.revoked.extend(&theirs.revoked);

@@ -323,14 +323,5 @@ fn change(topology: &Topology, previous: &Topology) -> Checked {
             "a node cannot change its role; add it under a new name"
         );
     }
-    for (id, stream) in &topology.streams {
-        let (at, Some(before)) = (Place::Stream(*id), previous.streams.get(id)) else { continue };
-        let stayed = stream.keepers.iter().filter(|keeper| before.keepers.contains(keeper)).count();
-        let gentle = match stream.keepers.len() == before.keepers.len() {
-            true => stayed + 1 >= before.keepers.len(),
-            false => stayed == stream.keepers.len().min(before.keepers.len()),
-        };
-        require!(gentle || stream.era > before.era, at, "replace one keeper at a time, or restart the log");
-    }
     Ok(())
 }

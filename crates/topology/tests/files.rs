@@ -165,16 +165,6 @@ fn only_the_operators_in_force_sign_the_next_version() {
     assert!(first.vouch(usurped.after(&first).signed().clone()).is_ok());
 }
 
-#[test]
-fn keepers_change_one_at_a_time() {
-    let first = sample().mesh();
-    let swapped = sample().draft.to_toml().replace("north-k1", "north-k4").replace("north-k2", "north-k5");
-    let mut edited = Sample { draft: toml::from_str(&swapped).unwrap() };
-    assert!(refusal(&edited, Some(&first)).contains("one keeper at a time"));
-    edited.draft.streams[0].era = 1;
-    assert_eq!(edited.after(&first).version, 2);
-}
-
 /// The sample, with more streams.
 fn with_streams(names: &[&str], format: Format) -> Sample {
     let mut sample = names.iter().fold(sample(), |sample, name| sample.stream(name, &["r1"]));

@@ -108,3 +108,13 @@ fn a_spare_keeps_its_stream_and_has_a_seat_only_by_an_order() {
     edited.draft.links.retain(|link| link.name != "t--spare");
     assert!(refusal(&edited, &first).contains("t needs a link to keeper spare"));
 }
+
+#[test]
+fn a_merge_does_not_give_one_sides_era_to_the_other_sides_keepers() {
+    let first = sample().mesh();
+    let mut theirs = swapping(&sample(), &[1, 2]);
+    theirs.draft.streams[0].era = 9;
+    let base = sample().after(&first).merged_with(&theirs.after(&first));
+    let merged = sample().draft.sign(Some(&base), &Sample::key("operator")).unwrap();
+    assert_eq!((merged.streams[&STREAM].era, seats(&merged)), (9, None));
+}

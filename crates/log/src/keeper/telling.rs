@@ -44,7 +44,11 @@ impl Replica {
 
     fn news(&self, of: &[NodeId], group: &Group, now: Time) -> News {
         let vote = self.vote();
-        News { sightings: group.sightings.tell(of, vote.charter.as_deref(), now), vote }
+        News {
+            sightings: group.sightings.tell(of, vote.charter.as_deref(), now),
+            vote,
+            has_relay: group.has_relay(),
+        }
     }
 
     fn next_report(&mut self, group: &Group, out: &mut Outbox) -> Option<Report> {

@@ -148,17 +148,17 @@ impl Writer {
         is_short && self.reports.present(now, |_, _| true)
     }
 
-    /// Why it cannot write, if its topology has an earlier era than the log has reached.
+    /// Why it cannot write, if its topology has been superseded, or has an earlier era than the log has reached.
     pub(super) fn outdated(&self) -> Option<String> {
         let (ours, reached) =
             (self.group.stream.era, era(self.reports.highest.epoch).max(era_of(self.used().1)));
-        (ours < reached).then(|| {
+        self.dismissal().or_else(|| (ours < reached).then(|| {
             format!(
                 "the log has reached era {reached}, and this source's topology gives it era {ours}. If no node \
                  has a newer topology, set `era = {}` and apply",
                 u32::from(reached) + 1
             )
-        })
+        }))
     }
 
     /// Whether it has stopped until operators restart the log.
@@ -211,6 +211,8 @@ impl Writer {
         if !matches!(self.role, Role::Waiting) {
             if era(claimed) != self.group.stream.era {
                 self.resign("operators have restarted the log", out);
+            } else if let Some(reason) = self.dismissal() {
+                self.resign(&reason, out);
             } else if self.reports.highest.epoch > claimed {
                 self.step_down("another writer has taken the stream", out);
             } else if self.is_forgetful() {

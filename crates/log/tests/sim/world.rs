@@ -88,6 +88,8 @@ enum Input {
     Message(LinkId, Bytes),
     Frame(LinkId, Bytes),
     LinkUp(LinkId),
+    LinkDown(LinkId),
+    Dismissal(u64),
     /// A disk operation of one run.
     Disk(u64, disk::Request),
     /// The answer to a read of one run.
@@ -391,6 +393,23 @@ impl World {
         self.schedule(self.now, host, Input::Hearsay(epoch, next));
     }
 
+    /// Takes a host's links to relays down, or brings them up. The unlisted keeper passes for one.
+    pub fn set_relay(&mut self, host: usize, up: bool) {
+        let mesh = self.mesh.clone();
+        for far in mesh.neighbours(self.hosts[host].node).iter().filter(|far| far.role == Role::Relay) {
+            self.schedule(
+                self.now,
+                host,
+                if up { Input::LinkUp(far.link) } else { Input::LinkDown(far.link) },
+            );
+        }
+    }
+
+    /// Shows a source that a version has dismissed it.
+    pub fn dismiss(&mut self, host: usize, version: u64) {
+        self.schedule(self.now, host, Input::Dismissal(version));
+    }
+
     /// Stops a host's clock for a while, as a pause of its virtual machine does.
     pub fn freeze(&mut self, host: usize, span: Duration) {
         self.hosts[host].paused_until = self.now + span;
@@ -456,6 +475,9 @@ impl World {
             (Process::Writer(writer), Input::Disk(of, request)) if of == *run => {
                 writer.disk(disk.apply(request), out)
             }
+            (Process::Writer(writer), Input::LinkDown(link)) => writer.link(link, false, out),
+            (Process::Writer(writer), Input::Dismissal(version)) => writer.dismiss(version, out),
+            (Process::Keeper(keeper), Input::LinkDown(link)) => keeper.link(link, false, out),
             (Process::Keeper(keeper), Input::Tick) => keeper.tick(out),
             (Process::Keeper(keeper), Input::Message(link, bytes)) => keeper.message(link, bytes, out),
             (Process::Keeper(keeper), Input::Frame(link, frame)) => keeper.frames(link, vec![frame], out),

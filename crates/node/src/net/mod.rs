@@ -4,6 +4,7 @@ mod adopt;
 pub(crate) mod advice;
 pub(crate) mod backlog;
 mod change;
+mod dismissals;
 mod drops;
 pub(crate) mod links;
 mod outlet;
@@ -63,6 +64,7 @@ pub(crate) struct Net {
     buffer: Vec<u8>,
     upkeep: upkeep::Upkeep,
     drops: drops::Drops,
+    dismissals: dismissals::Dismissals,
     /// When to try again for a link whose port could not be bound.
     retry_at: Option<Time>,
 }
@@ -107,6 +109,7 @@ impl Net {
             buffer: Vec::new(),
             upkeep: upkeep::Upkeep::new(folder),
             drops: drops::Drops::new(),
+            dismissals: Default::default(),
             retry_at: None,
         };
         net.show_keys();
@@ -155,10 +158,16 @@ impl Net {
         });
         let Batch { from, bytes, segment, dropped, reached } = batch?;
         let len = bytes.len();
+        let dismissal = dismissals::parse(&bytes[..segment.min(len)]);
         if dropped > 0 {
             self.drops.add(&self.sockets[socket], dropped);
             self.explain_drops(clock::now());
         }
+        if let Some(notice) = dismissal {
+            self.take_dismissal(notice, from, local);
+            return Some(len);
+        }
+        self.dismiss_caller(socket, from);
         match self.routes.get(&(near, from)).filter(|_| len > 0) {
             Some(&link) => {
                 let read = self.shelf.take(len);

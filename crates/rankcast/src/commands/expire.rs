@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rankcast_node::folder;
 use rankcast_topology::{Format, Role};
 
-use super::log::with_number;
+use super::log::with_key;
 use crate::{
     block_on,
     operator::{ApplyArgs, Desk, Session},
@@ -47,7 +47,7 @@ pub fn run(Args { stream, before, topology, apply }: Args) -> Result<()> {
 
         let file = session.desk.file.display().to_string();
         session.desk.text.text =
-            with_number(&session.desk.text.text, &stream, "expire_before", before.try_into()?)
+            with_key(&session.desk.text.text, &stream, "expire_before", i64::try_from(before)?.into())
                 .with_context(|| format!("{file} has no stream named {stream:?}"))?;
         println!("Subscribers of {name} that lack batches below {before} will never get them.");
         let next = session.agree().await?;

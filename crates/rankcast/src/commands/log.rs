@@ -1,27 +1,38 @@
 //! `rankcast log`
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use rankcast_node::folder;
-use toml_edit::{DocumentMut, Item, TableLike, Value};
+use rankcast_topology::{Format, draft::Order};
+use tokio::time::Instant;
+use toml_edit::{DocumentMut, InlineTable, Item, TableLike, Value};
 
 use crate::{
     block_on,
     operator::{ApplyArgs, Desk, Session},
 };
 
+/// Time enough for every node that runs to get a version and say so.
+const SPREAD: Duration = Duration::from_secs(2);
+
 #[derive(clap::Subcommand)]
 pub enum Args {
-    /// Restart a stream's log from the keepers that survive, when too few do for it to go on
+    /// Restart a stream's log from the keepers that run, when too few have their seats for it to go on
     ///
     /// Batches that only the lost keepers held are gone, and subscribers are told which numbers
-    /// those may be. This raises the stream's era in topology.toml, and applies that. If the mesh is
-    /// split, run it on one side only.
+    /// those may be. This signs an order that names the keepers' present runs, and applies it with
+    /// any edits to topology.toml. If the mesh is split, run it on one side only.
     Restart {
         /// The stream
         stream: String,
+        /// The source that is to write [default: the active one if it runs, or else the first that does]
+        #[arg(long, value_name = "SOURCE")]
+        writer: Option<String>,
+        /// Change nothing, and print the line for the stream's table in topology.toml, to sign elsewhere
+        #[arg(long)]
+        print: bool,
         /// topology.toml, or the folder that holds it
         #[arg(long, default_value = ".", value_name = "FILE")]
         topology: PathBuf,
@@ -37,41 +48,84 @@ pub enum Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (stream, topology, apply) = match args {
-        Args::Restart { stream, topology, apply } => (stream, topology, apply),
+    let (stream, writer, print, topology, apply) = match args {
+        Args::Restart { stream, writer, print, topology, apply } => (stream, writer, print, topology, apply),
         Args::Expire(args) => return super::expire::run(args),
     };
     block_on(async {
         let mut session = Session::open(Desk::open(&topology)?, &apply).await?;
-        let in_force = &session.in_force;
+        let in_force = session.in_force.clone();
         let id = in_force.stream_named(&stream).with_context(|| format!("no stream is named {stream:?}"))?;
-        let era = session.desk.next_era(in_force, id)?;
-        let file = session.desk.file.display().to_string();
-        session.desk.text.text = with_era(&session.desk.text.text, &stream, era)
-            .with_context(|| format!("{file} has no stream named {stream:?}"))?;
-        // Keepers cannot tell a version that was never applied from one that they missed.
-        let (now, skipped) = (session.in_force.version, session.next()?.version - 1);
-        ensure!(
-            skipped == now,
-            "nothing was applied: version {skipped} was signed here and {now} is in force, and keepers may ignore an order \
-             that skips a version. First run `rankcast topology apply`, and then this again"
-        );
+        let (file, edited) = (session.desk.file.display().to_string(), session.desk.as_restarted(&stream)?);
+        let absent = || format!("{file} has no stream named {stream:?}");
+        ensure!(edited.streams.contains_key(&id), absent());
 
+        let mut order = Order { era: 0, writer, runs: Default::default() };
+        if in_force.format.min(edited.format) >= Format::Five {
+            let survey = session.survey(id).await?;
+            order.runs = survey.founders(&in_force, &edited, id)?;
+            order.writer = Some(order.writer.map_or_else(|| survey.writer(&edited, id), Ok)?);
+        } else {
+            ensure!(
+                order.writer.is_none(),
+                "--writer needs format 5; run `rankcast takeover` after the restart"
+            );
+            session.check_all_run(&edited, id).await?;
+        }
+        let founders = Vec::from_iter(order.runs.keys().filter_map(|name| edited.node_named(name)));
+        // A version that was signed and never applied may have used an era up.
+        let last =
+            session.desk.signed.as_ref().filter(|last| last.streams.contains_key(&id)).unwrap_or(&in_force);
+        order.era = session.desk.next_era(last, &edited, id, &founders)?;
+        let (era, named) = (Value::from(i64::from(order.era)), inline(&order));
+        if print {
+            eprintln!(
+                "Put this in the table of stream {stream}, then sign and apply before any of its keepers restarts:"
+            );
+            println!("{}", named.map_or(format!("era = {era}"), |order| format!("order = {order}")));
+            return Ok(());
+        }
+
+        // The order is good for one version, so the file keeps only its era.
+        let written = with_key(&session.desk.text.text, &stream, "era", era).with_context(absent)?;
+        let ordered = named.and_then(|order| with_key(&written, &stream, "order", order));
+        session.desk.text.text = ordered.unwrap_or_else(|| written.clone());
         println!("Restarting the log of {stream} gives up any batch that the surviving keepers lack.");
-        let next = session.agree().await?;
-        folder::replace(&session.desk.file, session.desk.text.text.as_bytes())
+        let left_out =
+            in_force.keepers_and_spares(id).filter(|it| !founders.is_empty() && !founders.contains(it));
+        left_out.for_each(|keeper| println!("  ! it does without {}", in_force.node_name(keeper)));
+        let (next, deadline) = (session.agree().await?, Instant::now() + apply.wait);
+        session.desk.save(&next)?;
+        folder::replace(&session.desk.file, written.as_bytes())
             .with_context(|| format!("cannot write {file}"))?;
-        session.put_in_force(&next).await
+        session.hand_over(&next).await?;
+        if order.runs.is_empty() {
+            println!("Era {} begins once every listed keeper runs.", order.era);
+        } else if session.await_order(&order, id, deadline).await? {
+            println!("Era {} has begun.", order.era);
+        } else {
+            let names = Vec::from_iter(order.runs.into_keys()).join(", ");
+            println!(
+                "Era {} begins once its writer hears {names}. If one restarts first, run this again.",
+                order.era
+            );
+        }
+        // A keeper that the order does without would hold the command up for all of --wait.
+        let wait = if apply.all { apply.wait } else { apply.wait.min(SPREAD) };
+        session.watch_spread(&next, wait).await
     })
 }
 
-/// Sets one stream's era, and keeps the rest of the file as it was written.
-fn with_era(text: &str, stream: &str, era: u16) -> Option<String> {
-    with_number(text, stream, "era", era.into())
+/// An order as `topology.toml` has it, if it names anybody.
+fn inline(Order { era, writer, runs }: &Order) -> Option<Value> {
+    let runs = InlineTable::from_iter(runs.iter().map(|(keeper, run)| (keeper, run.as_str())));
+    let fields =
+        [("era", Value::from(i64::from(*era))), ("writer", writer.as_ref()?.into()), ("runs", runs.into())];
+    Some(InlineTable::from_iter(fields).into())
 }
 
-/// Sets a number in one stream's table.
-pub(super) fn with_number(text: &str, stream: &str, key: &str, number: i64) -> Option<String> {
+/// Sets one key of one stream, and keeps the rest of the file as it was written.
+pub(super) fn with_key(text: &str, stream: &str, key: &str, new: Value) -> Option<String> {
     let mut document: DocumentMut = text.parse().ok()?;
     let mut tables: Vec<&mut dyn TableLike> = match field(document.as_table_mut(), "stream")? {
         Item::ArrayOfTables(tables) => tables.iter_mut().map(|table| table as _).collect(),
@@ -84,10 +138,10 @@ pub(super) fn with_number(text: &str, stream: &str, key: &str, number: i64) -> O
             == Some(stream.to_lowercase())
     };
     let at = tables.iter_mut().position(named)?;
-    let number = Value::from(number);
-    match field(tables[at], key).and_then(Item::as_value_mut) {
-        Some(value) => *value.decor_mut() = std::mem::replace(value, number).decor().clone(),
-        None => drop(tables[at].insert(key, number.into())),
+    match field(tables[at], key) {
+        Some(Item::Value(value)) => *value.decor_mut() = std::mem::replace(value, new).decor().clone(),
+        Some(table) => *table = new.into(),
+        None => drop(tables[at].insert(key, new.into())),
     }
     Some(document.to_string())
 }
@@ -99,6 +153,10 @@ fn field<'a>(table: &'a mut dyn TableLike, name: &str) -> Option<&'a mut Item> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn with_era(text: &str, stream: &str, era: i64) -> Option<String> {
+        with_key(text, stream, "era", era.into())
+    }
 
     #[test]
     fn only_the_era_changes() {

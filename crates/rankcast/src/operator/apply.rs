@@ -11,16 +11,18 @@ use anstream::{eprint, println};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
-use rankcast_protocol::status::{NodeStatus, State, Status};
-use rankcast_topology::{Mesh, NodeId, Wiring};
+use rankcast_protocol::status::{NodeStatus, Status};
+use rankcast_topology::{Mesh, Wiring};
 use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
 
-use super::{Desk, KEY, MONITOR, changes, check_source_stays, review};
+use super::{Desk, KEY, MONITOR, changes, check_source_stays, review, seats::check_quorum_stays};
 use crate::connect::TlsArgs;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Every node that runs has spoken within this time.
+pub(super) const RECENT: Duration = Duration::from_millis(2300);
 /// Far longer than a busy node takes to pass a version between its threads.
 const HANDOUT_POLLS: usize = 25;
 
@@ -40,13 +42,13 @@ pub struct ApplyArgs {
     yes: bool,
     /// How long to wait for every node to report the new version
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
-    wait: Duration,
+    pub wait: Duration,
     /// Fail unless every node reports it in that time
     // On, success means that every node has the version. Off by default, as a node that is away takes it when
     // it returns. Turn it on before a step that needs it everywhere, such as revoking a key. The gain was not
     // measured: journal/bugs/68-apply-reports-a-forked-version.md has how nodes are counted.
     #[arg(long)]
-    all: bool,
+    pub all: bool,
     #[command(flatten)]
     tls: TlsArgs,
 }
@@ -117,7 +119,13 @@ impl<'a> Session<'a> {
         Ok(next)
     }
 
-    pub async fn put_in_force(mut self, next: &Mesh) -> Result<()> {
+    pub async fn put_in_force(&mut self, next: &Mesh) -> Result<()> {
+        self.hand_over(next).await?;
+        self.watch_spread(next, self.args.wait).await
+    }
+
+    /// Saves a version, and gives it to the node.
+    pub async fn hand_over(&mut self, next: &Mesh) -> Result<()> {
         if next.version > self.in_force.version {
             if next.format > self.in_force.format {
                 self.check_releases(next).await?;
@@ -132,7 +140,13 @@ impl<'a> Session<'a> {
                 }
                 sleep(POLL_INTERVAL).await;
             }
+            self.in_force = next.clone();
         }
+        Ok(())
+    }
+
+    /// Says which nodes have a version, once all do or after `wait`.
+    pub async fn watch_spread(&mut self, next: &Mesh, wait: Duration) -> Result<()> {
         let (via, version) = (self.node.describe().await?, next.version);
         println!("Version {version} is in force at {}, and spreads from there.", via.node);
         if via.role != "monitor" {
@@ -140,7 +154,7 @@ impl<'a> Session<'a> {
             return Ok(());
         }
 
-        let deadline = Instant::now() + self.args.wait;
+        let deadline = Instant::now() + wait;
         let mut behind = self.nodes_without(next).await?;
         while !behind.is_empty() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
@@ -191,45 +205,26 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Going from five keepers to three needs each of them that has been among the five, and cannot be undone without it.
+    /// A stream whose log goes on must keep a quorum. What a merge has to give up is not held against it.
     async fn check_keepers(&mut self, next: &Mesh) -> Result<()> {
-        let nodes = self.nodes().await?;
-        for (id, stream) in &next.streams {
-            let shrinks = |from: &Mesh| {
-                from.streams
-                    .get(id)
-                    .is_some_and(|from| from.era == stream.era && from.keepers.len() > stream.keepers.len())
-            };
-            if !shrinks(&self.in_force) {
-                continue;
-            }
-            let (name, five) = (self.in_force.stream_name(*id), &self.in_force.streams[id].keepers);
-            let among = |keepers: &[NodeId], node: &NodeStatus| {
-                self.in_force.node_named(&node.name).is_some_and(|id| keepers.contains(&id))
-            };
-            let counts = |node: &NodeStatus| {
-                !node.unheard && node.streams.get(&name).is_some_and(|it| it.state == State::Live)
-            };
-            let works =
-                nodes.iter().filter(|node| among(five, node) && counts(node)).count() > five.len() / 2;
-            for node in nodes.iter().filter(|node| among(&stream.keepers, node) && !counts(node)) {
-                let halts = match node.version.filter(|_| node.unheard) {
-                    // In doubt, only a stream that has halted already has anything to gain.
-                    None => works,
-                    Some(version) => {
-                        version == self.in_force.version
-                            || self.desk.history.get(version)?.is_some_and(|theirs| shrinks(&theirs))
-                    }
-                };
-                ensure!(
-                    !halts,
-                    "nothing was applied: stream {name} would halt, as going to three keepers needs all three, and {} \
-                     is away or does not count. Keep three that are live",
-                    node.name
-                );
+        let in_force = self.in_force.clone();
+        let goes_on =
+            |id: &&_| next.streams.get(id).is_some_and(|stream| stream.era == in_force.streams[id].era);
+        let kept = self.desk.left_by_merges(&in_force, next.version)?;
+        let streams = || in_force.streams.keys().filter(goes_on);
+        self.check_nodes(|nodes| streams().try_for_each(|&id| check_quorum_stays(nodes, &kept, next, id)))
+            .await
+    }
+
+    /// Fails only if `check` still does once every node that runs has had time to speak.
+    pub(super) async fn check_nodes(&mut self, check: impl Fn(&[NodeStatus]) -> Result<()>) -> Result<()> {
+        let deadline = Instant::now() + RECENT;
+        loop {
+            match check(&self.nodes().await?) {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                verdict => return verdict,
             }
         }
-        Ok(())
     }
 
     /// A stream that is deleted with all its nodes passes, as they cannot stay without one.
@@ -243,8 +238,8 @@ impl<'a> Session<'a> {
                     anyhow!(
                         "nothing was applied: {refusal}. To delete the stream, stop all its nodes and remove them with it, and \
                          add any again in a later version. If `topology sign` has signed this already, begin where you \
-                         sign: move history/topology-{}.signed over topology.signed, put topology.toml back as it was \
-                         then, sign, and apply that, as keepers may ignore an order that skips a version",
+                         sign: move history/topology-{}.signed over topology.signed, and put topology.toml back as it \
+                         was then",
                         self.in_force.version
                     )
                 })?;

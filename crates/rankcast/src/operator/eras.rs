@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use rankcast_topology::{Format, Mesh, PublicKey, StreamId, Topology};
+use rankcast_topology::{Format, Mesh, NodeId, PublicKey, StreamId, Topology};
 
 use super::Desk;
 
@@ -18,13 +18,18 @@ fn keepers(topology: &Topology, stream: StreamId) -> BTreeSet<PublicKey> {
 
 impl Desk {
     /// The era for an order to restart a log. Keepers that it has had in this era may be running beyond a split, and
-    /// be given the next one there. So if the file has others, their keys choose a later one.
-    pub fn next_era(&self, in_force: &Topology, stream: StreamId) -> Result<u16> {
-        // The file may replace more keepers than it could without the order.
-        let (mut draft, name) = (self.draft()?, in_force.stream_name(stream).to_lowercase());
-        draft.streams.iter_mut().filter(|it| it.name.to_lowercase() == name).for_each(|it| it.era = u16::MAX);
-        let (era, file) = (in_force.streams[&stream].era, self.compile_draft(&draft, self.signed.as_ref())?);
-        let present = keepers(if file.streams.contains_key(&stream) { &file } else { in_force }, stream);
+    /// be given the next one there. So unless the `founders` are among keepers that have always been the same, their
+    /// keys choose a later one.
+    pub fn next_era(
+        &self,
+        in_force: &Topology,
+        next: &Topology,
+        stream: StreamId,
+        founders: &[NodeId],
+    ) -> Result<u16> {
+        let (era, present) = (in_force.streams[&stream].era, keepers(next, stream));
+        let spares = founders.iter().filter(|it| !next.streams[&stream].keepers.contains(it));
+        let spares = Vec::from_iter(spares.filter_map(|&spare| next.key(spare)));
         // A version that cannot be read may have had any.
         let earlier = self.history.newest_first().map(Result::ok);
         let earlier = earlier.filter(|past| past.as_ref().is_none_or(|past| past.version < in_force.version));
@@ -32,21 +37,33 @@ impl Desk {
             past.deployment == in_force.deployment
                 && past.streams.get(&stream).is_some_and(|it| it.era == era)
         };
-        let changed = keepers(in_force, stream) != present
+        let changed = !spares.is_empty()
+            || keepers(in_force, stream) != present
             || in_force.has_new_keepers(stream)
             || earlier
                 .take_while(|past| past.as_ref().is_none_or(is_of_era))
                 .any(|past| past.is_none_or(|past| keepers(&past, stream) != present));
-        let mixed = present.iter().fold(0, |mixed, key| mixed ^ key.0[0]);
+        let mixed = present.iter().chain(&spares).fold(0, |mixed, key| mixed ^ key.0[0]);
         let step = if changed { LEAST_LEAP + u16::from(mixed % LEAPS) } else { 1 };
         era.checked_add(step).context("the stream has used up its eras")
+    }
+
+    /// The file as it would be with a restart of this stream's log, which allows an even number of keepers.
+    pub fn as_restarted(&self, name: &str) -> Result<Topology> {
+        let (mut draft, name) = (self.draft()?, name.to_lowercase());
+        for stream in draft.streams.iter_mut().filter(|it| it.name.to_lowercase() == name) {
+            (stream.era, stream.order) = (u16::MAX, None);
+        }
+        self.compile_draft(&draft, self.signed.as_ref())
     }
 
     /// Refuses an era that was raised by hand, and by too little.
     pub(super) fn check_eras(&self, before: &Topology, next: &Topology) -> Result<()> {
         for (&id, stream) in &next.streams {
             if before.streams.get(&id).is_some_and(|before| before.era < stream.era) {
-                let least = self.next_era(before, id)?;
+                let founders =
+                    Vec::from_iter(next.order(id).into_iter().flat_map(|it| it.seats.keys().copied()));
+                let least = self.next_era(before, next, id, &founders)?;
                 ensure!(
                     stream.era >= least,
                     "stream {}: its keepers have changed, and the former ones may be given era {} too. Set `era = {least}`",
@@ -57,24 +74,6 @@ impl Desk {
         }
         Ok(())
     }
-}
-
-/// Refuses a merge that gives one side's era to other keepers, since they would take it for an order to begin it.
-pub fn check_merge(merged: &Topology, sides: [&Topology; 2]) -> Result<()> {
-    for (&id, stream) in &merged.streams {
-        let eras =
-            sides.map(|side| side.streams.get(&id).filter(|it| it.name == stream.name).map(|it| it.era));
-        let ([Some(one), Some(other)], era) = (eras, stream.era) else { continue };
-        let ahead = sides[usize::from(other > one)];
-        ensure!(
-            one == other || era > one.max(other) || keepers(ahead, id) == keepers(merged, id),
-            "stream {}: one side restarted its log in era {era}, with other keepers than topology.toml lists. List \
-             that side's keepers. Or, to give up the batches that only they hold, set `era = {}`",
-            stream.name,
-            u32::from(era) + 1
-        );
-    }
-    Ok(())
 }
 
 /// Refuses to drop a stream whose numbers could then be given again. Below format 3, a name comes back in the era of

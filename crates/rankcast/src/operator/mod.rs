@@ -5,6 +5,8 @@ mod capacity;
 mod changes;
 mod eras;
 mod history;
+mod order;
+mod seats;
 mod slips;
 
 use std::path::{Path, PathBuf};
@@ -13,7 +15,7 @@ use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
 use rankcast_node::folder;
 use rankcast_topology::{
-    DeploymentId, Draft, Mesh, NodeId, PublicKey, StreamId, Topology,
+    DeploymentId, Draft, Format, Mesh, NodeId, PublicKey, StreamId, Topology,
     text::{self, Text},
 };
 
@@ -45,7 +47,7 @@ pub fn review(old: Option<&Mesh>, new: &Topology) {
     changes.chain(capacity::shortfalls(old, new)).for_each(|line| println!("  {line}"));
 }
 
-/// Removed nodes never get the version that removes them. So a source that goes with most of its keepers can go on
+/// Format 4 has no room to dismiss a removed source. So there one that goes with most of its keepers can go on
 /// committing to them, and its publishers never move.
 fn check_source_stays(before: &Topology, next: &Topology, stream: StreamId) -> Result<()> {
     let removed = |ids: &[NodeId]| {
@@ -55,7 +57,7 @@ fn check_source_stays(before: &Topology, next: &Topology, stream: StreamId) -> R
     let stream = &before.streams[&stream];
     let (sources, keepers) = (removed(&stream.sources), removed(&stream.keepers));
     ensure!(
-        sources.is_empty() || keepers.len() <= stream.keepers.len() / 2,
+        next.format >= Format::Five || sources.is_empty() || keepers.len() <= stream.keepers.len() / 2,
         "removed nodes are not told, so {} could go on acknowledging batches that nobody gets, with {}. Keep the \
          source in topology.toml, linked to the new keepers, sign and apply that, and remove it once it has that \
          version. Or, if it is gone for good, first sign and apply a version that removes only the source, and then \
@@ -156,7 +158,6 @@ impl Desk {
         self.signed.iter().chain(other).try_for_each(|before| eras::check_dropped(before, &signed))?;
         if let Some(other) = other {
             self.compile(Some(other))?;
-            self.signed.iter().try_for_each(|own| eras::check_merge(&signed, [own, other]))?;
             other
                 .vouch(signed.signed().clone())
                 .context("sign with a key that is an operator's on both sides")?;

@@ -11,6 +11,7 @@ mod lab;
 mod leases;
 mod numbering;
 mod operating;
+mod orders;
 mod outages;
 mod outcomes;
 mod pipes;

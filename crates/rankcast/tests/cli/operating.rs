@@ -234,19 +234,20 @@ fn the_two_sides_of_a_split_order_different_eras_and_merge_into_none_that_was_us
     grid.ok("log restart north --yes --all --wait 50s");
     assert_eq!(era(&grid), ours + 1);
 
-    // Bob's keepers would begin this side's era again.
-    let merge = "topology sign bob --merge topology.signed";
-    grid.fails(merge, &format!("set `era = {}`", ours + 2));
-    grid.ok("topology sign --merge bob/topology.signed");
-    assert_eq!(era(&grid), ours + 1);
-    grid.edit("bob/topology.toml", "era = 1", &format!("era = {}", ours + 2));
-    grid.ok(merge);
+    // The order comes with the era, and names runs that Bob's keepers never had.
+    grid.ok("topology sign bob --merge topology.signed");
+    let [ours, merged] = ["topology.signed", "bob/topology.signed"].map(|file| {
+        let mesh = rankcast_node::folder::read_topology(&grid.path(file)).unwrap();
+        let id = mesh.stream_named("north").unwrap();
+        (mesh.streams[&id].era, mesh.order(id).unwrap().clone())
+    });
+    assert_eq!(ours, merged);
 }
 
 /// Each side gives a keeper another key. Among 65 such sides two must meet, if there are only 64 eras to leap to.
 #[test]
 #[should_panic(expected = "known bug: two sides order the same era")]
-fn so_they_do_if_each_has_changed_its_keepers() {
+fn the_sides_of_a_split_order_different_eras_if_each_has_changed_its_keepers() {
     const SIDES: usize = 65;
     let grid = Grid::new();
     grid.edit("topology.toml", "era = 0", "era = 1");
@@ -261,27 +262,6 @@ fn so_they_do_if_each_has_changed_its_keepers() {
     let eras = BTreeSet::from_iter((0..SIDES).map(era_of));
     assert!(eras.len() > 1, "keys choose no era");
     assert_eq!(eras.len(), SIDES, "known bug: two sides order the same era");
-}
-
-#[test]
-fn no_format_forgets_the_era_of_a_stream_that_is_renamed_after_a_leap() {
-    let grid = Grid::new();
-    fs::remove_file(grid.path("topology.signed")).unwrap();
-    fs::remove_dir_all(grid.path("history")).unwrap();
-    grid.edit("topology.toml", "\nt = 4", "\nt = 4\nformat = 2");
-    grid.ok("topology sign");
-    second_desk(&grid);
-    grid.edit("topology.toml", "era = 0", "era = 13");
-    grid.ok("topology sign");
-    grid.edit("bob/topology.toml", "name = \"north\"", "name = \"east\"");
-    grid.ok("topology sign bob");
-    grid.fails("topology sign bob --merge topology.signed", "reached era 13");
-
-    grid.edit("topology.toml", "name = \"north\"", "name = \"east\"");
-    grid.edit("topology.toml", "era = 13", "era = 0");
-    grid.fails("topology sign", "reached era 13");
-    grid.edit("topology.toml", "format = 2", "format = 3");
-    grid.ok("topology sign");
 }
 
 #[test]

@@ -97,15 +97,15 @@ fn every_keeper_is_replaced_in_turn() {
     mesh.delivered_all("receiver-2");
 }
 
-fn is_heard_and_out(grid: &Grid, keeper: &str) -> bool {
-    let status: serde_json::Value = serde_json::from_str(&grid.ok("status monitor --json")).unwrap();
-    let keeper = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == keeper).unwrap();
-    keeper["unheard"] == false
-        && keeper["streams"].as_object().unwrap().values().all(|it| it["state"] != "live")
+/// The keepers that have seats, as the writer reports them.
+fn seats(grid: &Grid) -> String {
+    let status: serde_json::Value = serde_json::from_str(&grid.ok("status source-1 --json")).unwrap();
+    let lists = status["nodes"][0]["log"]["seats"].as_array().into_iter().flatten();
+    Vec::from_iter(lists.flat_map(|seats| seats["runs"].as_object().unwrap().keys().cloned())).join(" ")
 }
 
 #[test]
-fn a_stream_is_not_taken_to_three_keepers_of_which_one_died_among_the_five() {
+fn a_stream_goes_to_three_keepers_of_which_one_is_dead_only_by_way_of_spares() {
     let mut mesh = Watched::new();
     let three = mesh.grid.read("topology.toml");
     let mut five = three.replace("\"keeper-3\"]\nrate", "\"keeper-3\", \"keeper-4\", \"keeper-5\"]\nrate");
@@ -123,42 +123,32 @@ fn a_stream_is_not_taken_to_three_keepers_of_which_one_died_among_the_five() {
         );
         peers.push(new);
     }
-    mesh.grid.write("topology.toml", five);
+    mesh.grid.write("topology.toml", &five);
     mesh.apply("topology apply --yes --wait 0s");
     ["keeper-4", "keeper-5"].into_iter().for_each(|new| mesh.install(new));
     mesh.grid.start("keeper-4 keeper-5");
     mesh.apply(APPLY);
 
+    eventually("five seats", || seats(&mesh.grid) == "keeper-1 keeper-2 keeper-3 keeper-4 keeper-5");
+
     mesh.grid.kill("keeper-3");
-    mesh.grid.write("topology.toml", three);
-    let refused = |grid: &Grid| grid.run("topology apply", b"").err.contains("keeper-3 is away");
+    mesh.grid.write("topology.toml", &three);
+    let refused =
+        |grid: &Grid| grid.run("topology apply", b"").err.contains("would halt without keeper-4, keeper-5");
     eventually("the monitor to miss it", || refused(&mesh.grid));
     mesh.grid.kill("monitor");
     mesh.grid.start("monitor");
     eventually("a monitor that has never heard it to miss it", || refused(&mesh.grid));
-    // It is back, and cannot read its log, where a folder stands for each segment.
-    let (data, aside) = (mesh.grid.path("keeper-3/data"), mesh.grid.path("aside"));
-    fs::rename(&data, &aside).unwrap();
-    for name in fs::read_dir(&aside).unwrap().map(|file| file.unwrap().file_name()) {
-        if name.to_str().unwrap().starts_with("log-") {
-            fs::create_dir_all(data.join(name)).unwrap();
-        }
-    }
-    mesh.grid.start("keeper-3");
-    eventually("the monitor to show that", || is_heard_and_out(&mesh.grid, "keeper-3"));
-    assert!(refused(&mesh.grid));
-    mesh.grid.kill("keeper-3");
-    fs::remove_dir_all(&data).unwrap();
-    fs::rename(&aside, &data).unwrap();
-    mesh.grid.start("keeper-3");
-    let let_through = |grid: &Grid| grid.run("topology apply", b"").err.contains("add --yes");
-    eventually("it to be let through", || let_through(&mesh.grid));
 
-    // With two lost, one that restarts cannot count, and going to three is the cure.
-    ["keeper-4", "keeper-5", "keeper-1"].into_iter().for_each(|name| mesh.grid.kill(name));
-    mesh.grid.start("keeper-1");
-    eventually("the monitor to show that", || is_heard_and_out(&mesh.grid, "keeper-1"));
-    eventually("the monitor to miss the two", || let_through(&mesh.grid));
+    let spares = "\"keeper-3\"]\nspares = [\"keeper-4\", \"keeper-5\"]\nrate";
+    mesh.grid.write("topology.toml", five.replace("\"keeper-3\", \"keeper-4\", \"keeper-5\"]\nrate", spares));
+    mesh.apply("topology apply --yes --wait 0s");
+    eventually("three seats", || seats(&mesh.grid).split(' ').count() == 3);
+    mesh.grid.write("topology.toml", three);
+    mesh.apply("topology apply --yes --wait 0s");
+    eventually("two seats", || seats(&mesh.grid) == "keeper-1 keeper-2");
+    mesh.flows();
+    mesh.delivered_all("receiver-2");
 }
 
 #[test]
@@ -232,13 +222,10 @@ fn a_receiver_that_is_away_moves_to_another_relay_and_is_never_stranded() {
 }
 
 #[test]
-fn an_order_is_refused_until_the_version_before_it_is_in_force() {
+fn an_order_may_follow_a_version_that_was_signed_and_never_applied() {
     let grid = Grid::running();
     grid.edit("topology.toml", "name = \"relay-1\"", "name = \"relay-1\"\ndrained = true");
     grid.ok("topology sign");
-    let (draft, order) = (grid.read("topology.toml"), "log restart north --yes --all --wait 50s");
-    grid.fails(order, "First run `rankcast topology apply`");
-    assert_eq!(grid.read("topology.toml"), draft);
-    grid.ok(APPLY);
-    assert!(grid.ok(order).contains("From version 2 to 3"));
+    let report = grid.ok("log restart north --yes --all --wait 50s");
+    assert!(report.contains("From version 1 to 3") && report.contains("Era 1 has begun"), "{report}");
 }

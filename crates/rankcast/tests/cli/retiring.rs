@@ -1,10 +1,11 @@
-//! Giving up most of a stream's keepers in one order.
+//! Giving up most of a stream's keepers, or its whole site, while the old machines run on.
 
 use std::fs;
 
 use crate::{
     grid::{Grid, eventually},
     operating::second_desk,
+    orders::at_format_four,
     reshaping::delete,
 };
 
@@ -49,11 +50,12 @@ fn two_lost_keepers_are_replaced_by_one_order() {
     grid.publish("a");
     grid.kill("keeper-1 keeper-2");
     replace_two_keepers(&grid);
-    grid.fails("topology apply --yes", "or restart the log");
+    grid.fails("topology apply --yes", "stream north would halt without keeper-1, keeper-2");
     grid.ok(ORDER);
     start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
     grid.ok(APPLY);
     grid.publish("b");
+    grid.delivers("receiver-2", "a b");
 }
 
 fn every_keeper_counts() -> Grid {
@@ -65,51 +67,56 @@ fn every_keeper_counts() -> Grid {
     grid
 }
 
-/// Orders a restart without two keepers that run on with the source, out of the monitor's reach.
-fn give_up_a_site() -> Grid {
-    let mut grid = every_keeper_counts();
-    grid.kill("relay-1 relay-2");
-    replace_two_keepers(&grid);
-    grid.edit("topology.toml", "era = 0", "era = 1");
-    let with_the_source = grid.read("topology.toml");
-    remove_the_source(&grid);
-    grid.fails(ORDER, "source-1 could go on acknowledging");
-    grid.write("topology.toml", with_the_source);
-    grid.ok(ORDER);
-    grid
+/// Waits until the old source says why it takes no batch.
+fn is_dismissed(grid: &Grid) {
+    eventually("its dismissal", || {
+        let offer = grid.run("publish source-1 --timeout 4s", b"x");
+        !offer.status.success() && offer.err.contains("has removed this source")
+    });
 }
 
 #[test]
-fn a_source_is_not_removed_together_with_keepers_that_it_could_go_on_with() {
-    let mut grid = give_up_a_site();
-    start_with_the_last_version(&mut grid, "relay-1 relay-2 fresh-1 fresh-2");
+fn a_source_that_is_removed_while_it_is_away_with_two_keepers_stops_when_it_returns() {
+    let mut grid = every_keeper_counts();
+    grid.kill("relay-1 relay-2 keeper-3 standby-1");
+    replace_two_keepers(&grid);
+    remove_the_source(&grid);
+    grid.ok(ORDER);
+    start_with_the_last_version(&mut grid, "keeper-3 standby-1 relay-1 relay-2 fresh-1 fresh-2");
+    grid.ok(APPLY);
+    is_dismissed(&grid);
+    assert!(grid.run("publish standby-1 --id b --timeout 50s", b"b").status.success());
+    grid.delivers("receiver-1", "a b");
+
+    // It learns the same again after a restart.
+    grid.kill("source-1");
+    grid.start("source-1");
+    is_dismissed(&grid);
+}
+
+#[test]
+fn at_format_four_a_source_is_not_removed_together_with_keepers_that_it_could_go_on_with() {
+    let mut grid = at_format_four();
+    grid.start_all();
+    grid.publish("a");
+    replace_two_keepers(&grid);
+    let with_the_source = grid.read("topology.toml");
+    remove_the_source(&grid);
+    grid.fails(ORDER, "source-1 could go on acknowledging");
+    grid.edit("topology.toml", "era = 0", "era = 80");
+    grid.fails("topology sign", "source-1 could go on acknowledging");
+    grid.write("topology.toml", with_the_source);
+    grid.ok(ORDER);
+    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
     grid.ok(APPLY);
     eventually("a takeover", || grid.run("takeover standby-1", b"").status.success());
     remove_the_source(&grid);
     grid.ok(APPLY);
     assert!(!grid.run("publish source-1 --id refused --timeout 2s", b"x").status.success());
-    let mut subscriber = grid.spawn("subscribe receiver-1 --from oldest --format lines");
-    grid.publish("b");
-    subscriber.prints("b");
 }
 
 #[test]
-#[should_panic(expected = "known bug: a removed source acknowledges")]
-fn nor_does_one_go_on_that_is_removed_later_while_it_is_still_away() {
-    let mut grid = give_up_a_site();
-    remove_the_source(&grid);
-    grid.ok("topology apply --yes --wait 0s");
-    // These are on the monitor's side too, so they have the version by the time that they meet the source.
-    grid.kill("keeper-3 standby-1");
-    start_with_the_last_version(&mut grid, "keeper-3 standby-1 relay-1 relay-2 fresh-1 fresh-2");
-    grid.ok(APPLY);
-    let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
-    assert!(!offer.status.success(), "known bug: a removed source acknowledges");
-}
-
-#[test]
-#[should_panic(expected = "known bug: a replaced source acknowledges")]
-fn nor_does_one_whose_key_is_replaced_with_theirs_while_it_is_away() {
+fn a_source_whose_key_is_replaced_with_its_keepers_keys_while_it_is_away_stops_when_it_returns() {
     let mut grid = every_keeper_counts();
     grid.kill("keeper-3 standby-1 relay-1 relay-2");
     for (node, port) in [("source-1", 17401), ("keeper-1", 17402), ("keeper-2", 17403)] {
@@ -124,30 +131,37 @@ fn nor_does_one_whose_key_is_replaced_with_theirs_while_it_is_away() {
     start_with_the_last_version(&mut grid, "keeper-3 standby-1 relay-1 relay-2");
     start_with_the_last_version(&mut grid, "new/source-1 new/keeper-1 new/keeper-2");
     grid.ok(APPLY);
-    let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
-    assert!(!offer.status.success(), "known bug: a replaced source acknowledges");
+    is_dismissed(&grid);
 }
 
 #[test]
-fn nor_does_one_whose_stream_is_renamed_without_them() {
-    let mut grid = every_keeper_counts();
+fn a_source_that_is_rekeyed_while_its_old_machine_runs_and_is_connected_stops() {
+    let grid = every_keeper_counts();
+    for node in ["source-1", "keeper-1", "keeper-2"] {
+        let (old, new) =
+            (grid.ok(&format!("keygen show {node}")), grid.ok(&format!("keygen node new/{node}")));
+        grid.edit("topology.toml", old.trim(), new.trim());
+    }
+    grid.ok("topology apply --yes --wait 0s");
+    let has_it = |node: &str| {
+        fs::read(grid.path(node).join("topology.signed")).ok() == fs::read(grid.path("topology.signed")).ok()
+    };
+    eventually("the relays to have it", || has_it("relay-1") && has_it("relay-2"));
+    is_dismissed(&grid);
+}
+
+#[test]
+fn a_source_whose_stream_is_renamed_without_it_stops() {
+    let grid = every_keeper_counts();
     replace_two_keepers(&grid);
     grid.edit("topology.toml", "name = \"north\"", "name = \"south\"");
-    let with_the_source = grid.read("topology.toml");
     remove_the_source(&grid);
-    grid.fails("topology apply --yes --wait 0s", "source-1 could go on acknowledging");
-    grid.write("topology.toml", with_the_source);
     grid.ok("topology apply --yes --wait 0s");
-    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
-    grid.ok(APPLY);
-    remove_the_source(&grid);
-    grid.ok(APPLY);
-    assert!(!grid.run("publish source-1 --id refused --timeout 2s", b"x").status.success());
+    is_dismissed(&grid);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a deleted stream's source acknowledges")]
-fn nor_does_one_whose_stream_is_deleted_with_them() {
+fn a_source_whose_stream_is_deleted_with_all_its_nodes_stops() {
     let mut grid = every_keeper_counts();
     replace_two_keepers(&grid);
     replace(&grid, "keeper", &[("keeper-3", "fresh-3", 17403)]);
@@ -157,8 +171,7 @@ fn nor_does_one_whose_stream_is_deleted_with_them() {
     grid.ok("topology apply --yes --wait 0s");
     start_with_the_last_version(&mut grid, "fresh-1 fresh-2 fresh-3 fresh-4");
     grid.ok(APPLY);
-    let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
-    assert!(!offer.status.success(), "known bug: a deleted stream's source acknowledges");
+    is_dismissed(&grid);
 }
 
 /// Signs in `desk`, with the era that `sign` asks for.
@@ -169,25 +182,6 @@ fn sign_an_order(grid: &Grid, desk: &str) {
         grid.edit(&file, "era = 1", era.split('`').next().unwrap());
     }
     grid.ok(&sign);
-}
-
-#[test]
-fn an_offline_signer_is_refused_before_a_version_is_used_up() {
-    let mut grid = every_keeper_counts();
-    grid.kill("source-1 keeper-1 keeper-2");
-    replace_two_keepers(&grid);
-    grid.edit("topology.toml", "era = 0", "era = 1");
-    let with_the_source = grid.read("topology.toml");
-    remove_the_source(&grid);
-    grid.edit("topology.toml", "era = 1", "era = 80");
-    grid.fails("topology sign", "source-1 could go on acknowledging");
-    grid.write("topology.toml", with_the_source);
-    sign_an_order(&grid, ".");
-    fs::remove_file(grid.path("operator.key")).unwrap();
-    assert!(grid.ok("topology apply --yes --wait 0s").contains("From version 1 to 2"));
-    start_with_the_last_version(&mut grid, "fresh-1 fresh-2");
-    eventually("a takeover", || grid.run("takeover standby-1", b"").status.success());
-    assert!(grid.run("publish standby-1 --id b", b"b").status.success());
 }
 
 #[test]
@@ -211,8 +205,7 @@ fn a_fork_is_healed_on_the_side_that_the_other_gave_up() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a source that a merge removes acknowledges")]
-fn and_the_source_that_a_merge_removes_with_its_keepers_does_not_go_on() {
+fn a_source_that_a_merge_removes_with_its_keepers_does_not_go_on() {
     let grid = every_keeper_counts();
     second_desk(&grid);
     let ours = grid.read("topology.toml");
@@ -232,12 +225,10 @@ fn and_the_source_that_a_merge_removes_with_its_keepers_does_not_go_on() {
         fs::read(grid.path("keeper-3/topology.signed")).ok() == fs::read(grid.path("topology.signed")).ok()
     };
     eventually("the version", has_it);
-    let offer = grid.run("publish source-1 --id refused --timeout 50s", b"x");
-    assert!(!offer.status.success(), "known bug: a source that a merge removes acknowledges");
+    is_dismissed(&grid);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a merge refuses the other side's keepers")]
 fn a_merge_takes_the_keepers_and_the_era_of_the_side_that_restarted_the_log() {
     let grid = Grid::new();
     second_desk(&grid);
@@ -245,10 +236,15 @@ fn a_merge_takes_the_keepers_and_the_era_of_the_side_that_restarted_the_log() {
     grid.write("bob/topology.toml", grid.read("topology.toml").replace("era = 0", "era = 1"));
     sign_an_order(&grid, "bob");
     grid.write("topology.toml", grid.read("bob/topology.toml"));
-    let merge = grid.run("topology sign --merge bob/topology.signed", b"");
-    assert!(
-        !merge.err.contains("one keeper at a time"),
-        "known bug: a merge refuses the other side's keepers"
-    );
-    assert!(merge.status.success(), "{}", merge.err);
+    grid.ok("topology sign --merge bob/topology.signed");
+    let era = |file| {
+        *rankcast_node::folder::read_topology(&grid.path(file))
+            .unwrap()
+            .streams
+            .values()
+            .map(|it| &it.era)
+            .next()
+            .unwrap()
+    };
+    assert_eq!(era("topology.signed"), era("bob/topology.signed"));
 }

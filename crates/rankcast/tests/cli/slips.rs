@@ -132,7 +132,8 @@ fn a_merge_that_adds_a_node_anew_is_applied_on_either_side() {
 
 #[test]
 fn an_operator_who_has_given_up_their_own_versions_can_order_a_restart() {
-    let grid = monitor_at(4);
+    let mut grid = monitor_at(4);
+    grid.start("relay-1 keeper-1 keeper-2 keeper-3");
     second_desk(&grid);
     grid.edit("topology.toml", "\nt = 4", "\nt = 3");
     grid.ok(APPLY_NOW);
@@ -144,9 +145,7 @@ fn an_operator_who_has_given_up_their_own_versions_can_order_a_restart() {
         fs::copy(grid.path(file), grid.path("bob").join(file)).unwrap();
     }
     let order = "log restart north --topology bob --via monitor --yes --wait 0s";
-    grid.fails(order, "First run `rankcast topology apply`");
-    grid.ok("topology apply bob --via monitor --yes --wait 0s");
-    grid.ok(order);
+    assert!(grid.ok(order).contains("From version 2 to 4"));
 }
 
 #[test]

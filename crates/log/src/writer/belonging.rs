@@ -1,0 +1,54 @@
+//! Whether the rest of the mesh still takes this source for one of its own. A source that has been replaced hears no more
+//! versions, and with its old keepers it would go on acknowledging batches that nobody gets.
+
+use rankcast_wire::{Outbox, Time};
+
+use super::Writer;
+
+#[derive(Default)]
+pub struct Belonging {
+    /// The version that has dismissed this source's key.
+    dismissed_by: u64,
+    /// When it, or a keeper that it hears, last had a link to a relay. It gets the benefit of the doubt at its start.
+    linked_at: Option<Time>,
+}
+
+impl Belonging {
+    pub fn note_relay(&mut self, is_linked: bool, now: Time) {
+        if is_linked || self.linked_at.is_none() {
+            self.linked_at = Some(now);
+        }
+    }
+}
+
+impl Writer {
+    /// Takes an operator's word that a version has removed this source, or replaced its key.
+    pub fn dismiss(&mut self, version: u64, out: &mut Outbox) {
+        self.belonging.dismissed_by = version.max(self.belonging.dismissed_by);
+        self.settle(out);
+    }
+
+    /// Why it must not be the writer, until it has the version that dismissed it and the key that this lists.
+    pub(super) fn dismissal(&self) -> Option<String> {
+        let mesh = &self.group.mesh;
+        let version = self.belonging.dismissed_by.max(mesh.version);
+        (version > mesh.version || mesh.key(self.group.me) != Some(self.key.public())).then(|| {
+            format!(
+                "topology version {version} has removed this source, or given it a key that it does not use. Publish at \
+                 another, and switch this one off or give it that version and key"
+            )
+        })
+    }
+
+    /// Why it takes no batch, if no relay has been in reach for so long that no dismissal could have come either.
+    pub(super) fn isolation(&self, now: Time) -> Option<String> {
+        let retention = self.group.mesh.retention;
+        self.belonging.linked_at.filter(|&at| now.since(at) > retention).map(|_| {
+            format!(
+                "neither this source nor its keepers have reached a relay for {} s, so nobody would get the batch. Mend \
+                 their links, or switch them off if they have been replaced",
+                retention.as_secs()
+            )
+        })
+    }
+}

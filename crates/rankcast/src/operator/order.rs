@@ -1,0 +1,159 @@
+//! An order to restart a log: whom it names, and whether it has been carried out.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use rankcast_protocol::status::NodeStatus;
+use rankcast_topology::{
+    Role, StreamId, Topology,
+    draft::{ANY_RUN, Order},
+};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    Session,
+    apply::{POLL_INTERVAL, RECENT},
+    seats::{is_live, reports},
+};
+
+/// A keeper that has stopped is missed within a second, and word of that is on its way soon after.
+const NOTICE: Duration = Duration::from_millis(1400);
+const MOST_SEATS: usize = 5;
+
+/// Who runs, as of some time after the command began.
+pub struct Survey {
+    /// Each keeper's run.
+    runs: BTreeMap<String, u64>,
+    /// The sources that are taken to write, and the others that run.
+    writers: Vec<String>,
+    sources: Vec<String>,
+}
+
+impl Survey {
+    fn of(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> Self {
+        let reports = reports(nodes, in_force, stream, RECENT);
+        let sources = || reports.iter().filter(|(node, _)| node.role == Role::Source);
+        // A source that has written may remember a takeover that restored keepers have forgotten.
+        let mut writers =
+            Vec::from_iter(sources().filter(|(node, _)| is_live(node)).map(|(node, _)| node.name.clone()));
+        if writers.is_empty() {
+            writers.extend(reports.iter().filter_map(|(_, log)| log.writer.clone()));
+        }
+        writers.sort();
+        writers.dedup();
+        let runs = reports.iter().rev().flat_map(|(_, log)| log.runs.clone()).collect();
+        Self { runs, writers, sources: sources().map(|(node, _)| node.name.clone()).collect() }
+    }
+
+    /// The keepers of `next` that are to begin the era: all that run, and if those are too few, also those that `next`
+    /// adds or gives new keys. These have yet to start, so any run of theirs will do.
+    pub fn founders(
+        &self,
+        in_force: &Topology,
+        next: &Topology,
+        stream: StreamId,
+    ) -> Result<BTreeMap<String, String>> {
+        let (listed, all) = (&next.streams[&stream].keepers, || next.keepers_and_spares(stream));
+        let is_new = |&keeper: &_| in_force.keeper_key(stream, keeper) != next.key(keeper);
+        let running = all().filter(|keeper| !is_new(keeper)).map(|keeper| next.node_name(keeper));
+        let running = running.filter_map(|name| Some((format!("{:x}", self.runs.get(&name)?), name)));
+        let mut founders = BTreeMap::from_iter(running.take(MOST_SEATS).map(|(run, name)| (name, run)));
+        let need = listed.len() / 2 + 1;
+        if founders.len() < need {
+            // With no survivor in sight, those that stay listed may be out of reach only from here, and hold the log.
+            let is_blind =
+                founders.is_empty() && listed.iter().filter(|keeper| is_new(keeper)).count() >= need;
+            let new =
+                listed.iter().filter(|keeper| is_blind || is_new(keeper)).take(MOST_SEATS - founders.len());
+            founders.extend(new.map(|&keeper| (next.node_name(keeper), ANY_RUN.into())));
+        }
+        let away =
+            listed.iter().map(|&keeper| next.node_name(keeper)).filter(|name| !founders.contains_key(name));
+        ensure!(
+            founders.len() >= need,
+            "nothing was applied: the log needs {need} keepers that run, and nothing is heard of {}. Start them, with \
+             any disks, or replace them in topology.toml. Go through a monitor, or one of the stream's sources",
+            Vec::from_iter(away).join(", ")
+        );
+        Ok(founders)
+    }
+
+    /// The source of `next` that is to write: the active one if it runs, or else the first that does.
+    pub fn writer(&self, next: &Topology, stream: StreamId) -> Result<String> {
+        let listed =
+            Vec::from_iter(next.streams[&stream].sources.iter().map(|&source| next.node_name(source)));
+        let running = Vec::from_iter(listed.iter().filter(|source| self.sources.contains(source)));
+        let candidates = if running.is_empty() { Vec::from_iter(&listed) } else { running };
+        match Vec::from_iter(candidates.iter().filter(|source| self.writers.contains(source)))[..] {
+            [] => Ok(candidates[0].clone()),
+            [writer] => Ok(writer.to_string()),
+            _ => bail!("nothing was applied: nodes disagree on which source writes. Name one with --writer"),
+        }
+    }
+}
+
+impl Session<'_> {
+    /// Finds out who runs. Words from before the command began may name a keeper that has just stopped.
+    pub async fn survey(&mut self, stream: StreamId) -> Result<Survey> {
+        let began = Instant::now();
+        sleep(NOTICE).await;
+        let nodes = self.nodes().await?;
+        let (survey, mesh) = (Survey::of(&nodes, &self.in_force, stream), &self.in_force);
+        let is_whole = survey.runs.len() == mesh.keepers_and_spares(stream).count();
+        // If this node has just been cut off from them all, nobody has told it.
+        let is_in_touch = !reports(&nodes, mesh, stream, NOTICE).is_empty();
+        if is_whole
+            && is_in_touch
+            && reports(&nodes, mesh, stream, RECENT).iter().all(|(_, log)| log.runs == survey.runs)
+        {
+            return Ok(survey);
+        }
+        sleep_until(began + NOTICE + RECENT).await;
+        Ok(Survey::of(&self.nodes().await?, &self.in_force, stream))
+    }
+
+    /// Format 4 has no room for names, so there an era begins only with every listed keeper.
+    pub async fn check_all_run(&mut self, next: &Topology, stream: StreamId) -> Result<()> {
+        let stays = |&&keeper: &&_| next.key(keeper) == self.in_force.key(keeper);
+        let listed =
+            Vec::from_iter(next.streams[&stream].keepers.iter().filter(stays).map(|&it| next.node_name(it)));
+        self.check_nodes(|nodes| {
+            let away = nodes.iter().filter(|node| node.unheard && listed.contains(&node.name));
+            let away = Vec::from_iter(away.map(|node| node.name.as_str())).join(", ");
+            ensure!(
+                away.is_empty(),
+                "nothing was applied: at format 4 a restart of the log needs every listed keeper, and nothing is heard \
+                 of {away}. Start it, or take it out of topology.toml, where two keepers will do for this"
+            );
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits for the order's era to begin, and returns whether it has. It fails once it never can.
+    pub async fn await_order(&mut self, order: &Order, stream: StreamId, deadline: Instant) -> Result<bool> {
+        loop {
+            let nodes = self.nodes().await?;
+            let reports = reports(&nodes, &self.in_force, stream, RECENT);
+            if reports.iter().any(|(_, log)| log.era >= order.era) {
+                return Ok(true);
+            }
+            // A keeper's own word on its run comes with its word on the era.
+            for (node, log) in reports.iter().filter(|(node, _)| node.version >= Some(self.in_force.version))
+            {
+                let (named, now) = (order.runs.get(&node.name), log.runs.get(&node.name));
+                ensure!(
+                    named
+                        .zip(now)
+                        .is_none_or(|(named, now)| named == ANY_RUN || *named == format!("{now:x}")),
+                    "{} has restarted, so this order can no longer be carried out. Run the command again",
+                    node.name
+                );
+            }
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! What a stream's sources and keepers report of its log, and which changes that log can bear.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, ensure};
+use rankcast_protocol::status::{Log, NodeStatus, Seats, State};
+use rankcast_topology::{StreamId, Topology};
+
+/// The words of a stream's sources and keepers that are no older than `age`, freshest first.
+pub fn reports<'a>(
+    nodes: &'a [NodeStatus],
+    topology: &Topology,
+    stream: StreamId,
+    age: Duration,
+) -> Vec<(&'a NodeStatus, &'a Log)> {
+    let is_member =
+        |node: &&NodeStatus| topology.node_named(&node.name).is_some_and(|id| topology.carries(id, stream));
+    let is_recent =
+        |node: &&NodeStatus| node.heard_ms_ago.is_some_and(|ago| Duration::from_millis(ago) <= age);
+    let recent = nodes.iter().filter(is_member).filter(is_recent).filter(|node| !node.unheard);
+    let mut reports = Vec::from_iter(recent.filter_map(|node| Some((node, node.log.as_ref()?))));
+    reports.sort_by_key(|(node, _)| node.heard_ms_ago);
+    reports
+}
+
+pub fn is_live(node: &NodeStatus) -> bool {
+    !node.unheard && node.streams.values().any(|standing| standing.state == State::Live)
+}
+
+/// The lists of seats, and the runs that hold theirs now. Where no log is reported, as at format 4, the listed keepers
+/// stand for the seats, and each for its run unless it is known not to count.
+fn seats(nodes: &[NodeStatus], in_force: &Topology, stream: StreamId) -> (Vec<Seats>, BTreeMap<String, u64>) {
+    let reports = reports(nodes, in_force, stream, Duration::MAX);
+    let is_writer = |(node, log): &&(&NodeStatus, &Log)| log.writer.as_ref() == Some(&node.name);
+    if let Some((_, log)) =
+        reports.iter().find(is_writer).or(reports.first()).filter(|(_, log)| !log.seats.is_empty())
+    {
+        return (log.seats.clone(), log.runs.clone());
+    }
+    let listed =
+        BTreeMap::from_iter(in_force.streams[&stream].keepers.iter().map(|&it| (in_force.node_name(it), 0)));
+    let is_out = |name: &String| {
+        nodes.iter().any(|node| node.name == *name && node.version.is_some() && !is_live(node))
+    };
+    let present = listed.clone().into_iter().filter(|(name, _)| !is_out(name)).collect();
+    (vec![Seats { need: listed.len() / 2 + 1, runs: listed }], present)
+}
+
+/// Refuses to delete keepers whose seats a quorum needs. A deleted keeper stops at once, so it cannot vote itself out.
+pub fn check_quorum_stays(
+    nodes: &[NodeStatus],
+    in_force: &Topology,
+    next: &Topology,
+    stream: StreamId,
+) -> Result<()> {
+    let keeps = |topology: &Topology, name: &String| {
+        in_force.node_named(name).is_some_and(|id| topology.keeper_key(stream, id).is_some())
+    };
+    let (lists, present) = seats(nodes, in_force, stream);
+    for Seats { need, runs } in &lists {
+        let deleted =
+            Vec::from_iter(runs.keys().filter(|name| keeps(in_force, name) && !keeps(next, name)).cloned());
+        let left =
+            runs.iter().filter(|&(name, run)| keeps(next, name) && present.get(name) == Some(run)).count();
+        ensure!(
+            deleted.is_empty() || left >= *need,
+            "nothing was applied: stream {0} would halt without {1}, as its log needs {need} keepers that vote, and \
+             {left} would be left. Move those that go to `spares`, and delete them once the others have their seats. \
+             If they are lost, run `rankcast log restart {0}`",
+            in_force.stream_name(stream),
+            deleted.join(", ")
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,81 @@
+//! Telling a source that it has been removed, or that its key has been replaced. Its links no longer come up, so no
+//! version reaches it, and with its old keepers it could go on acknowledging batches that nobody gets.
+
+use std::{collections::BTreeSet, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DeploymentId, Format, PublicKey, Role, SecretKey, Signable, Signed, Topology, Verified};
+
+/// Every source of eight streams with all their standbys, in about 20 kB.
+const MAX_DISMISSED: usize = 64;
+
+/// An operator's word that a key is no source's in a version. Whoever runs with it must not write before it has that version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dismissal {
+    deployment: DeploymentId,
+    version: u64,
+    signer: PublicKey,
+    key: PublicKey,
+}
+
+impl Signable for Dismissal {
+    const CONTEXT: &'static str = "rankcast dismissal 1";
+}
+
+/// A dismissal, and where its source was.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dismissed {
+    /// The key that it ran with.
+    pub key: PublicKey,
+    /// The source's ends of its links. Only callers from these are told.
+    pub addresses: BTreeSet<SocketAddr>,
+    /// What they are told. It is there once the version is signed.
+    pub notice: Option<Signed<Dismissal>>,
+}
+
+impl Topology {
+    /// Whether a notice claims that one of this version's operators has since dismissed `key`. Its signature is not checked.
+    pub fn claims_to_dismiss(&self, key: PublicKey, notice: &Signed<Dismissal>) -> bool {
+        notice.peek().is_ok_and(|it| {
+            (it.deployment, it.key) == (self.deployment, key)
+                && it.version > self.version
+                && self.operators.contains(&it.signer)
+        })
+    }
+
+    /// The version that a source with this topology and `key` must wait for, if the notice proves that claim.
+    pub fn awaited_version(&self, key: PublicKey, notice: Signed<Dismissal>) -> Option<u64> {
+        let applies = self.claims_to_dismiss(key, &notice);
+        notice.verify(|it| applies.then_some(it.signer)).ok().map(|dismissal| dismissal.version)
+    }
+
+    /// What it would take to dismiss each of its sources.
+    pub(crate) fn dismissible(&self) -> impl Iterator<Item = Dismissed> {
+        self.nodes.iter().filter(|(_, node)| node.role == Role::Source).map(|(&id, node)| {
+            let ends = self.links.values().flat_map(|link| &link.ends).filter(|end| end.node == id);
+            Dismissed { key: node.key, addresses: ends.map(|end| end.address).collect(), notice: None }
+        })
+    }
+}
+
+/// Carries dismissals on from `previous`, and adds its sources that have gone, if the format has room.
+pub fn inherit(topology: &mut Topology, previous: &Topology) {
+    let mut seen = BTreeSet::from_iter(topology.dismissible().map(|source| source.key));
+    let oldest_first =
+        Vec::from_iter(previous.extensions.dismissed.iter().cloned().chain(previous.dismissible()));
+    let latest =
+        oldest_first.into_iter().rev().filter(|it| topology.format >= Format::Five && seen.insert(it.key));
+    let mut dismissed = Vec::from_iter(latest.take(MAX_DISMISSED));
+    dismissed.reverse();
+    topology.extensions.dismissed = dismissed;
+}
+
+/// Signs the dismissals that are new in this version.
+pub fn sign(topology: &mut Topology, operator: &SecretKey) {
+    let Topology { deployment, version, signer, .. } = *topology;
+    for Dismissed { key, notice, .. } in &mut topology.extensions.dismissed {
+        let dismissal = Dismissal { deployment, version, signer, key: *key };
+        notice.get_or_insert_with(|| Verified::sign(dismissal, operator).signed().clone());
+    }
+}
