@@ -89,5 +89,5 @@ The lab's liar had been [eased](bugs/lab-liar-hid-its-packets.md), from giving u
 - **A colluder below a decoder that feigns failure** can lie among its k - 1 copies, if its own feed is narrower than that. It takes three relays.
 - **Lies that nobody decodes.** Any k - 1 packets fit some batch, so their holder sees no error without the true one. Fetching true batches on the chance of a lie would take the very links that are too narrow for them.
   To catch a run of 20 lies 99 times in 100, it would have to check 21% of all generations. No such lie is ever delivered.
-- **A deadline without processor time, or with a far monitor.** An audit is work, and a proof must cross the links to a monitor. A host can withhold the first for any time, and each hop of the second takes
-  an offer, a request and an answer. No protocol bounds either. The far monitor's delay could be cut, though never to nothing.
+- **A deadline without processor time, or with a far monitor.** An audit is work, which a host can put off for any time. A proof must cross the links to a monitor, which can be more than 5 s away.
+  That crossing [has been cut](bugs/naming-proof-crosses-long-links-slowly.md) by a round trip on each link.

@@ -56,7 +56,7 @@ impl Sender {
 
     /// Takes a neighbour's message on [`Topic::Feed`](rankcast_wire::Topic::Feed).
     pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
-        self.outlet.muted.message(link, bytes, out.now);
+        self.outlet.muted.message(link, bytes, out);
     }
 
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Outbox, Time, Topic};
+use rankcast_wire::{Counter, Outbox, Time, Topic};
 
 use crate::route::Route;
 
@@ -23,11 +23,10 @@ use crate::route::Route;
 const RENEW: Duration = Duration::from_millis(500);
 const LAPSE: Duration = RENEW.saturating_mul(3);
 
-/// Whole messages. Any other means that the child is current.
+/// Whole messages.
 const OVERLOADED: &[u8] = &[0];
 const BEHIND: &[u8] = &[0, 1];
 const CURRENT: &[u8] = &[2];
-/// Earlier releases take it for [`CURRENT`].
 const AWAY: &[u8] = &[2, 1];
 
 /// Why a child can do without its feed.
@@ -94,7 +93,11 @@ pub struct Muted {
 }
 
 impl Muted {
-    pub fn message(&mut self, link: LinkId, bytes: &[u8], now: Time) {
+    pub fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
+        if ![OVERLOADED, BEHIND, CURRENT, AWAY].contains(&bytes) {
+            return out.count(Counter::Malformed, 1);
+        }
+        let now = out.now;
         self.behind.insert(
             link,
             (if [BEHIND, OVERLOADED].contains(&bytes) { now + LAPSE } else { now }, bytes == OVERLOADED),

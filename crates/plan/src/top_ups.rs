@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rankcast_topology::{Format, LinkId, NodeId, Topology};
+use rankcast_topology::{LinkId, NodeId, Topology};
 
 use crate::Loss;
 
@@ -48,7 +48,7 @@ impl TopUps {
 
     /// For what `from` sends over a link, if top-ups can cover that loss there.
     pub fn new(topology: &Topology, id: LinkId, from: NodeId, loss: Loss) -> Option<Self> {
-        let link = topology.links.get(&id).filter(|_| topology.format >= Format::Three)?;
+        let link = topology.links.get(&id)?;
         let capacity = link.seen_from(from)?.0.capacity.map_or(f64::INFINITY, |bits| bits.max(1) as f64);
         let crossing = |bytes: f64| Duration::from_secs_f64(8.0 * bytes / capacity);
         // Streams take turns frame by frame, and a message may come between any two.

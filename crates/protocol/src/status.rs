@@ -151,10 +151,9 @@ impl Log {
 }
 
 impl NodeStatus {
-    /// Whether it has said that it holds this very topology. Releases before 0.4.0 give only the version.
+    /// Whether it has said that it holds this very topology.
     pub fn holds(&self, mesh: &Mesh) -> bool {
-        self.version == Some(mesh.version)
-            && self.counters.get(TOPOLOGY_HASH).is_none_or(|&hash| hash == short_hash(mesh))
+        self.version == Some(mesh.version) && self.counters.get(TOPOLOGY_HASH) == Some(&short_hash(mesh))
     }
 
     /// Whether it has said that its release knows `format`.

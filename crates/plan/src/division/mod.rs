@@ -9,7 +9,7 @@ mod packing;
 mod shares;
 mod trees;
 
-use rankcast_topology::{Format, NodeId, StreamId, Topology};
+use rankcast_topology::{NodeId, StreamId, Topology};
 
 use self::{
     packing::{Grove, ROOMY, Tree, pack, stream_loads},
@@ -61,8 +61,7 @@ impl Division {
 
 fn divide(topology: &Topology, graph: &Graph, scale: f64) -> (Shares, Vec<Grove>) {
     let divider = Divider::new(topology, graph, scale);
-    // Under the first format, other sources may run a release that knows only this search.
-    if topology.format == Format::One || divider.leaves_wide_paths() {
+    if divider.leaves_wide_paths() {
         return (divider.search(false).1, Vec::new());
     }
     let Some((peak, groves)) = pack(topology, graph, scale) else {

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_plan::{Conditions, Loss, Plan, report::Report};
-use rankcast_topology::{Format, Mesh, Sample, draft::Capacity};
+use rankcast_topology::{Mesh, Sample, draft::Capacity};
 
 use crate::{
     judge::{feeds, fullest},
@@ -14,15 +14,15 @@ use crate::{
 const LOAD: f64 = 38.4;
 
 /// A chain of six relays with a receiver at its end, and one whose two uplinks carry half as much each. Every
-/// link but the keepers' carries `times` the load.
-fn chain(format: Format, mut times: impl FnMut() -> f64) -> Sample {
+/// link but the keepers' carries `times` the load. Without `top_ups`, they are too long for those.
+fn chain(top_ups: bool, mut times: impl FnMut() -> f64) -> Sample {
     let hops = (1..6).map(|at| (format!("r{at}"), format!("r{}", at + 1)));
     let sample = hops.fold(Sample::new().stream("s", &["r1"]), |sample, (a, b)| sample.link(&a, &b));
     let mut sample = sample.receiver("end", &["r6"]).receiver("split", &["r2", "r3"]);
-    sample.draft.format = Some(format);
     for link in sample.draft.links.iter_mut().filter(|link| !link.name.contains("s-k")) {
         let part = if link.ends[1] == "split" { 0.5 } else { 1.0 };
         link.capacity_mbit = Some(Capacity::Both(part * times() * LOAD));
+        link.delay_ms = if top_ups { link.delay_ms } else { 300.0 };
     }
     sample
 }
@@ -40,10 +40,10 @@ fn flow(mesh: &Mesh, plan: &Plan, receiver: &str) -> usize {
 
 #[test]
 fn no_receiver_loses_its_feed_to_spares() {
-    for (seed, format) in (0..200).zip([Format::Two, Format::Three].into_iter().cycle()) {
+    for (seed, top_ups) in (0..200).zip([false, true].into_iter().cycle()) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let most = if seed % 4 < 2 { 2.2 } else { 6.0 };
-        let mesh = chain(format, || rng.random_range(2.0..most)).mesh();
+        let mesh = chain(top_ups, || rng.random_range(2.0..most)).mesh();
         let loss = || Loss { permille: rng.random_range(5..40), burst: rng.random_range(1..=12) };
         let planning = plan_under(&mesh, &measured(&mesh, loss));
         for receiver in ["end", "split"] {
@@ -51,13 +51,13 @@ fn no_receiver_loses_its_feed_to_spares() {
             assert!(least >= Some(mesh.code.n()), "seed {seed}: {receiver}");
         }
         assert!(fullest(&mesh, &planning.plans) <= 0.9, "seed {seed}");
-        assert!(format == Format::Two || planning.unserved.is_empty(), "seed {seed}");
+        assert!(!top_ups || planning.unserved.is_empty(), "seed {seed}");
     }
 }
 
 #[test]
 fn a_receiver_with_too_few_spares_and_no_top_ups_is_reported() {
-    let mesh = chain(Format::Two, || 2.1).mesh();
+    let mesh = chain(false, || 2.1).mesh();
     let planning = plan_under(&mesh, &measured(&mesh, || Loss { permille: 20, burst: 8 }));
     assert_eq!(planning.unserved.len(), 2);
     assert!(planning.plans.iter().all(|plan| plan.sinks.len() == 2));
@@ -104,7 +104,7 @@ fn one_streams_spares_for_bursts_cost_no_other_its_feed() {
 #[test]
 fn spares_stay_where_they_are_cheap_and_leave_room() {
     let topped_up = |times, burst| {
-        let mut sample = chain(Format::Three, || times);
+        let mut sample = chain(true, || times);
         sample.draft.links.iter_mut().for_each(|link| link.burst = Some(burst));
         let mesh = sample.mesh();
         let planning = plan(&mesh);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_plan::{Conditions, Loss, Plan};
-use rankcast_topology::{Format, LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
+use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
 
 use crate::{
     judge::feeds,
@@ -89,15 +89,21 @@ fn no_stage_within_reach_waits_for_a_link_that_is_down() {
 #[test]
 fn spares_follow_measured_loss_up_to_half_of_n_and_a_bad_link_gives_way_to_a_good_one() {
     let (mild, severe) = (Loss { permille: 20, burst: 2 }, Loss { permille: 800, burst: 9 });
-    for (format, loss, slice) in [
-        (Format::Two, mild, 44 + mild.spares(44)),
-        (Format::Two, severe, 66),
+    for (delay_ms, loss, slice) in [
+        // These links are too long for top-ups.
+        (300.0, mild, 44 + mild.spares(44)),
+        (300.0, severe, 66),
         // Top-ups take the place of spares, unless too much is lost.
-        (Format::Three, mild, 45),
-        (Format::Three, severe, 66),
+        (0.0, mild, 45),
+        (0.0, severe, 66),
     ] {
         let mut sample = two_paths(PlanKind::Lean);
-        sample.draft.format = Some(format);
+        sample
+            .draft
+            .links
+            .iter_mut()
+            .filter(|link| link.ends[0] != "s" && link.ends[0] != "b")
+            .for_each(|link| link.delay_ms += delay_ms);
         let mesh = sample.mesh();
         let lossy = ["x", "y"].map(|receiver| (direction(&mesh, "a", receiver), loss));
         let planning = plan_under(&mesh, &Conditions { loss: lossy.into(), ..Conditions::default() });

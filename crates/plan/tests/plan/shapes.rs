@@ -2,7 +2,7 @@
 //! link, and half of one 43.
 
 use rankcast_plan::Plan;
-use rankcast_topology::{Format, Mesh, PlanKind, Role, Sample, draft};
+use rankcast_topology::{Mesh, PlanKind, Role, Sample, draft};
 
 use crate::{
     judge::{Failure, feeds, fullest, ranks},
@@ -205,8 +205,4 @@ fn flights_take_turns_where_split_flows_do_not_fit_and_every_node_can_follow() {
     let (mesh, planning) = (sample.mesh(), plan(&sample.mesh()));
     assert_eq!((planning.unserved.len(), planning.plans.len()), (0, 3));
     assert!(fullest(&mesh, &planning.plans) <= 0.9);
-
-    sample.draft.format = Some(Format::One);
-    let planning = plan(&sample.mesh());
-    assert_eq!((planning.unserved.len(), planning.plans.len()), (1, 1));
 }

@@ -4,10 +4,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use rankcast_wire::{Event, Outbox, Time, disk::Op};
 
-use super::{
-    progress::{ALARM_SHOWN, is_word},
-    store,
-};
+use super::{progress::is_word, store};
 
 /// Each kind has a file, so that a new alarm cannot replace those that have yet to be loaded.
 pub const FILE_PREFIX: &str = "alarm-";
@@ -43,15 +40,12 @@ impl Alarms {
     }
 
     /// A word has left the node. A monitor that `called` both before and after such a word was there to hear it.
-    /// Where monitors make no calls, an alarm is kept for as long as it goes out.
-    pub fn sent(&mut self, called: Option<Time>, out: &mut Outbox) {
+    pub fn sent(&mut self, called: Time, out: &mut Outbox) {
         self.0.retain(|kind, alarm| {
-            let heard = alarm
-                .sent
-                .is_some_and(|sent| called.map_or(sent + ALARM_SHOWN < out.now, |called| sent < called));
+            let heard = alarm.sent.is_some_and(|sent| sent < called);
             if heard {
                 store::try_to(Op::Remove { file: file(kind) }, out);
-            } else if called.is_none_or(|called| alarm.raised <= called) {
+            } else if alarm.raised <= called {
                 alarm.sent.get_or_insert(out.now);
             }
             !heard

@@ -6,9 +6,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{
-    Format, LinkId, Mesh, Neighbour, NodeId, Rejected, Role, Signed, StreamId, Verified,
-};
+use rankcast_topology::{LinkId, Mesh, Neighbour, NodeId, Rejected, Role, Signed, StreamId, Verified};
 use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
 
 use super::{
@@ -196,7 +194,7 @@ impl Board {
             let mut findings = self.findings_of(&me.mesh, far.node..=far.node);
             findings.any(|((link, _), finding)| link == far.link && !finding.withheld.is_empty())
         };
-        let neighbours = me.mesh.neighbours(me.node).iter().filter(|_| me.mesh.format >= Format::Four);
+        let neighbours = me.mesh.neighbours(me.node).iter();
         let mut able =
             neighbours.filter(|far| far.role == Role::Receiver && me.mesh.neighbours(far.node).len() > 1);
         able.find(charges).map(|far| far.link)
@@ -228,10 +226,8 @@ impl Board {
     /// Sources and monitors do so too, as they may be the last to remember a restarted node's numbers.
     pub fn mend(&self, me: &Identity, link: LinkId, theirs: &Digest, out: &mut Outbox) -> u64 {
         let ours = self.digest(me, link);
-        // That neighbour acquits as this node does, unless it may run release 0.3.0.
-        let safe = |held: &Held| me.mesh.format >= Format::Three || held.findings == held.report.findings;
         let differs = |held: &Held| ours.get(&held.group()) != theirs.get(&held.group());
-        let due = self.shared(me, link).filter(|held| differs(held) && safe(held));
+        let due = self.shared(me, link).filter(|held| differs(held));
         due.map(|held| out.send(link, Topic::Gossip, &Message::Report(held.report.signed().clone()))).count()
             as u64
     }

@@ -6,9 +6,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{
-    DeploymentId, Format, LinkId, Mesh, NodeId, Rejected, Role, Signable, Signed, Verified,
-};
+use rankcast_topology::{DeploymentId, LinkId, Mesh, NodeId, Rejected, Role, Signable, Signed, Verified};
 use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
 use serde::{Deserialize, Serialize};
 
@@ -69,9 +67,9 @@ struct Dated {
 }
 
 impl Calls {
-    /// When this node next calls. Releases before format 4 would count a call as malformed.
+    /// When this node next calls.
     pub fn deadline(&self, me: &Identity) -> Option<Time> {
-        (me.mesh.format >= Format::Four && has_role(&me.mesh, me.node, Role::Monitor)).then_some(self.due)
+        has_role(&me.mesh, me.node, Role::Monitor).then_some(self.due)
     }
 
     /// Makes a call, if one is due.

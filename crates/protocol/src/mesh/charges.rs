@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{Format, Mesh, NodeId, Role, StreamId};
+use rankcast_topology::{Mesh, NodeId, Role, StreamId};
 use rankcast_wire::Time;
 
 use super::board::{Board, Direction};
@@ -90,16 +90,7 @@ impl Charges {
             }
         }
         self.since = since;
-        // Below format 4 a relay may run a release that says that it is starved, and names no cause.
-        let pleas = BTreeSet::from_iter(board.starved().filter(|_| mesh.format < Format::Four));
-        let wait = |(direction, stream)| {
-            if sender(direction).is_some_and(|far| pleas.contains(&(far.node, stream))) {
-                AFTERMATH
-            } else {
-                SETTLE
-            }
-        };
-        let settled = self.since.iter().filter(|&(&charge, &since)| now.since(since) >= wait(charge));
+        let settled = self.since.iter().filter(|&(_, &since)| now.since(since) >= SETTLE);
         settled.map(|(&charge, _)| charge).collect()
     }
 

@@ -32,8 +32,8 @@ pub struct Docket {
     cases: BTreeMap<PublicKey, Case>,
 }
 
-/// Whether a node under `mesh` takes proofs whose topology has this signer. Before format 3, a topology does not
-/// say who its earlier operators were.
+/// Whether a node under `mesh` takes proofs whose topology has this signer. A topology lists its earlier operators, but for
+/// those who left under format 1 or 2, on whom a saved proof may still rest.
 ///
 /// A stolen key frames nobody. A proof convicts only the key that signed the lie, and that signature binds the
 /// topology which it is judged under.

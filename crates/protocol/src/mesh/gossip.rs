@@ -1,13 +1,14 @@
 //! How the mesh lane talks to its neighbours.
 
-use std::{cmp::Ordering, time::Duration};
+use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
-use rankcast_topology::{Format, Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified, take_decoded};
+use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified, take_decoded};
 use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode, encode};
+use serde::de::DeserializeOwned;
 
 use super::{
-    MeshLane, forward::Verdict, message::Message, progress::Progress, report::Report, routes::Routes,
-    versions::Offer,
+    MeshLane, docket::holder, forward::Verdict, message::Message, progress::Progress, report::Report,
+    routes::Routes, versions::Offer,
 };
 use crate::Output;
 
@@ -32,6 +33,11 @@ pub enum Account {
 /// What it costs to check a message, in signature checks.
 pub fn work(bytes: usize) -> u64 {
     1 + bytes as u64 / 4096
+}
+
+/// Reads what follows a message, if anything does. Bytes that are no such value make the message malformed.
+fn following<T: DeserializeOwned>(rest: &[u8]) -> Option<Option<T>> {
+    if rest.is_empty() { Some(None) } else { decode(rest).map(Some) }
 }
 
 impl MeshLane {
@@ -72,8 +78,9 @@ impl MeshLane {
     fn take(&mut self, link: LinkId, message: Message, rest: &[u8], out: &mut Output) -> Option<()> {
         match message {
             Message::Hello { version, topology, named } => {
+                let digest = following(rest)?;
                 self.compare(link, (version, topology), &named, &mut out.io);
-                if let Some(digest) = decode(rest).filter(|_| topology == self.me.mesh.hash())
+                if let Some(digest) = digest.filter(|_| topology == self.me.mesh.hash())
                     && self.afford(link, HEAVY, &out.io)
                 {
                     let sent = self.board.mend(&self.me, link, &digest, &mut out.io);
@@ -97,6 +104,7 @@ impl MeshLane {
             Message::Proof { proof, plan, topology } if self.afford(link, HEAVY, &out.io) => {
                 let key = self.docket.offer(&self.me.mesh, (&proof, plan, topology), &mut out.io).ok()?;
                 self.convicted(key, out);
+                self.push_proof(key, Some(link), &mut out.io);
             }
             Message::WantProof { .. } | Message::Proof { .. } => out.io.count(Counter::Throttled, 1),
             Message::Progress { monitor, progress } => match self.role? {
@@ -176,7 +184,10 @@ impl MeshLane {
         rest: &[u8],
         out: &mut Outbox,
     ) -> Option<()> {
-        let detour = decode::<Vec<LinkId>>(rest).filter(|links| links.len() <= self.me.mesh.nodes.len());
+        let detour = following::<Vec<LinkId>>(rest)?;
+        if detour.as_ref().is_some_and(|links| links.len() > self.me.mesh.nodes.len()) {
+            return None;
+        }
         let way = (monitor, detour.is_some());
         match (self.forwarder.judge(&self.me.mesh, way, progress.clone(), out.now).ok()?, detour) {
             (Verdict::Pass { .. }, Some(links)) => self.pass_along(monitor, &links, progress, out),
@@ -224,6 +235,23 @@ impl MeshLane {
         }
     }
 
+    /// Sends a new proof toward each monitor unasked, which saves a round trip on every link. Others ask for it.
+    pub(super) fn push_proof(&mut self, key: Option<PublicKey>, from: Option<LinkId>, out: &mut Outbox) {
+        let settled = key.filter(|&key| self.docket.is_settled(key));
+        let Some(relay) = settled.and_then(|key| holder(&self.me.mesh, key)) else { return };
+        let up = self.links_up();
+        let routes = self.routes();
+        let next = |monitor| routes.next(monitor, 0, |link| up.contains(&link) && Some(link) != from);
+        for link in BTreeSet::from_iter(routes.monitors().into_iter().filter_map(next)) {
+            self.docket.send(relay, self.me.mesh.hash(), link, out);
+        }
+    }
+
+    fn links_up(&self) -> Vec<LinkId> {
+        let links = self.me.mesh.neighbours(self.me.node).iter().map(|far| far.link);
+        links.filter(|&link| self.watch.is_up(link)).collect()
+    }
+
     pub(super) fn tell_monitors(&mut self, progress: &Verified<Progress>, out: &mut Outbox) {
         self.routes.take_if(|(revision, _)| *revision != self.board.revision);
         let (monitors, before) = (self.routes().monitors(), out.actions.len());
@@ -232,17 +260,14 @@ impl MeshLane {
             self.send_by_detour([self.me.node, monitor], self.teller.told, progress.signed().clone(), out);
         }
         if monitors.is_empty() || out.actions.len() > before {
-            // Below format 4 nobody calls, so a node cannot tell whether a monitor runs.
-            let calls = self.me.mesh.format >= Format::Four && !monitors.is_empty();
-            let called = if calls { self.calls.renewed } else { out.now };
+            let called = if monitors.is_empty() { out.now } else { self.calls.renewed };
             self.teller.sent(out.now, called);
-            self.alarms.sent((calls || monitors.is_empty()).then_some(called), out);
+            self.alarms.sent(called, out);
         }
     }
 
     fn pass_on(&mut self, monitor: NodeId, turn: u64, progress: Signed<Progress>, out: &mut Outbox) {
-        let links = self.me.mesh.neighbours(self.me.node).iter().map(|far| far.link);
-        let up: Vec<_> = links.filter(|&link| self.watch.is_up(link)).collect();
+        let up = self.links_up();
         if let Some(link) = self.routes().next(monitor, turn, |link| up.contains(&link)) {
             out.send(link, Topic::Gossip, &Message::Progress { monitor, progress });
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankcast_topology::{Mesh, NodeId, Role, Verified};
-use rankcast_wire::{Counter, Event, Standing, State, Time};
+use rankcast_wire::{Event, Standing, State, Time};
 
 use super::{
     missed,
@@ -97,8 +97,7 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
         unheard: !heard.is_some_and(|heard| heard.is_current(now)),
         version: heard.map(|heard| heard.progress.version),
         streams: streams.map(|(id, standing)| (mesh.stream_name(id), standing)).collect(),
-        // A receiver on 0.3.0 has only this run's count.
-        missed: missed.or(counters.get(Counter::Expired.name()).copied()).unwrap_or(0),
+        missed: missed.unwrap_or(0),
         missed_seconds_ago: missed_ago.map(|ago| ago.as_secs()),
         gap: missed_ago.is_some_and(|ago| ago < GAP_SHOWN),
         alarms: alarms.filter(|&(_, &until)| now < until).map(|(kind, _)| kind.clone()).collect(),

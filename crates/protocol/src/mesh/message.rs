@@ -10,7 +10,7 @@ use super::{calls::Call, progress::Progress, report::Report};
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     /// What the sender holds. Large things cross a link only when the far end lacks them. A digest of link
-    /// reports may follow it, which releases before 0.4.0 do not read.
+    /// reports may follow it.
     Hello {
         version: u64,
         topology: Hash,
@@ -33,8 +33,8 @@ pub enum Message {
         monitor: NodeId,
         progress: Signed<Progress>,
     },
-    /// It needs topology format 4.
+    /// A monitor's call, which floods.
     Call(Signed<Call>),
-    /// A starved relay's report, for a receiver to take to its other uplinks. It needs topology format 4.
+    /// A starved relay's report, for a receiver to take to its other uplinks.
     Excuse(Signed<Report>),
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rankcast_carry::MissingPlan;
 use rankcast_evidence::{Tainted, Terms, TrailAuditor};
 use rankcast_order::{Corrected, SpoiledPart};
-use rankcast_topology::{Format, Role};
+use rankcast_topology::Role;
 use rankcast_wire::{Batch, Budget, Identity, Lane};
 
 use super::plans::Plans;
@@ -63,7 +63,6 @@ impl Culprits {
                     out,
                 );
             }
-            Some(tainted) if tainted.terms.format() < Format::Four => {}
             Some(tainted) if tainted.is_signed_for(*root) => self.audit(&tainted, me, plans, out),
             Some(_) => out.notes.push((Lane::Mesh, Note::Distrust(*link, *sender))),
         }

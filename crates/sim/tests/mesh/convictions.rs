@@ -62,10 +62,9 @@ fn is_named_in_time(hops: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: its proof comes late")]
 fn a_liar_at_the_end_of_many_long_links_is_named_in_time() {
     assert!(is_named_in_time(4));
-    assert!(is_named_in_time(12), "known bug: its proof comes late");
+    assert!(is_named_in_time(12), "its proof comes late");
 }
 
 /// One in which it has been named.
@@ -131,7 +130,7 @@ fn after_a_handover(format: Format, revoked: &[&str]) -> Rig {
 
 #[test]
 fn a_proof_reaches_new_nodes_after_its_operator_has_gone() {
-    for (format, revoked) in [(Format::Three, &[][..]), (Format::Four, &[]), (Format::Four, &["operator"])] {
+    for (format, revoked) in [(Format::Four, &[][..]), (Format::Five, &[]), (Format::Four, &["operator"])] {
         let mut rig = after_a_handover(format, revoked);
         assert_eq!((named(&mut rig), spoiled(&mut rig, 2000)), (vec!["liar".into()], 0), "{format:?}");
     }

@@ -10,7 +10,7 @@ use std::{
 
 use rankcast_protocol::{Input, MeshMessage};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Format, LinkId, Role, Sample, draft::Capacity};
+use rankcast_topology::{LinkId, Role, Sample, draft::Capacity};
 use rankcast_wire::{Action, Event, Identity, LinkFault, Time, Topic, decode};
 
 use crate::{
@@ -252,17 +252,6 @@ fn three_relays_that_drop_progress_hide_nobody_who_has_a_fourth_path() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: running nodes are unheard")]
-fn nor_do_they_below_format_four() {
-    let relays = Sample::new().stream("s", &["a"]).link("a", "b").link("b", "c");
-    let relays = relays.link("a", "h1").link("a", "h2").link("a", "h3");
-    let mut sample = relays.receiver("x", &["a"]).attach("m", Role::Monitor, &["c", "h1", "h2", "h3"]);
-    sample.draft.format = Some(Format::Three);
-    assert_eq!(hidden_by(&sample, &["h1", "h2"]), [""; 0]);
-    assert_eq!(hidden_by(&sample, &["h1", "h2", "h3"]), [""; 0], "known bug: running nodes are unheard");
-}
-
-#[test]
 #[should_panic(expected = "known bug: its copy shuts out the true one")]
 fn a_relay_on_the_shortest_way_hides_nobody_by_getting_to_the_detour_first() {
     // The detour from `a` reaches `c` in three hops, and `h` reaches it in two.
@@ -326,22 +315,6 @@ fn restart(rig: &mut Rig, name: &str) {
 }
 
 #[test]
-fn below_format_four_an_alarm_outlasts_its_nodes_restart_for_ten_minutes() {
-    let mut sample = one_relay();
-    sample.draft.format = Some(Format::Three);
-    let mut rig = Rig::new(&sample);
-    ["m", "a"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
-    rig.wait(30_000);
-    rig.world.start(rig.id("a"));
-    for (wait, shown) in [(30_000, &["not_connected"][..]), (610_000, &[])] {
-        rig.wait(wait);
-        ["x", "m"].into_iter().for_each(|name| restart(&mut rig, name));
-        rig.wait(15_000);
-        assert_eq!(alarms(&mut rig, "x"), shown);
-    }
-}
-
-#[test]
 fn an_alarm_outlasts_restarts_behind_a_cut_trunk_and_is_logged_once() {
     let mut rig = a_trunk();
     let cut = |rig: &mut Rig, blocked| {
@@ -387,39 +360,19 @@ fn an_alarm_reaches_a_monitor_that_was_away_for_a_quarter_of_an_hour() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the alarm is lost")]
-fn so_it_does_below_format_four() {
-    let shown = |format| {
-        let mut sample = one_relay();
-        sample.draft.format = Some(format);
-        let mut rig = Rig::new(&sample);
-        rig.load(1000);
-        ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
-        *rig.world.disk(rig.id("s-k1")) = Default::default();
-        rig.world.start(rig.id("s-k1"));
-        rig.wait(660_000);
-        assert!(raised(&rig, "s-k1", "disk_refilled"));
-        restart(&mut rig, "s-k1");
-        rig.world.start(rig.id("m"));
-        rig.wait(30_000);
-        assert_eq!(unheard(&mut rig), [""; 0]);
-        alarms(&mut rig, "s-k1")
-    };
-    assert_eq!(shown(Format::Four), ["disk_refilled"]);
-    assert_eq!(shown(Format::Three), ["disk_refilled"], "known bug: the alarm is lost");
-}
-
-#[test]
-fn an_alarm_that_is_raised_behind_a_cut_trunk_reaches_the_monitor_afterwards() {
-    let mut rig = a_trunk();
-    for blocked in [true, false] {
-        for (from, to) in [("a", "b"), ("b", "a")] {
-            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
-        }
-        rig.wait(30_000);
-    }
-    assert!(raised(&rig, "x", "not_connected"));
-    assert_eq!(alarms(&mut rig, "x"), ["not_connected"], "the alarm never arrives");
+fn an_alarm_that_no_monitor_has_heard_outlasts_ten_minutes_and_its_nodes_restart() {
+    let mut rig = Rig::new(&one_relay());
+    rig.load(1000);
+    ["m", "s-k1"].into_iter().for_each(|name| rig.world.kill(rig.id(name)));
+    *rig.world.disk(rig.id("s-k1")) = Default::default();
+    rig.world.start(rig.id("s-k1"));
+    rig.wait(660_000);
+    assert!(raised(&rig, "s-k1", "disk_refilled"));
+    restart(&mut rig, "s-k1");
+    rig.world.start(rig.id("m"));
+    rig.wait(30_000);
+    assert_eq!(unheard(&mut rig), [""; 0]);
+    assert_eq!(alarms(&mut rig, "s-k1"), ["disk_refilled"]);
 }
 
 #[test]

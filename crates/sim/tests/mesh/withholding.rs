@@ -15,7 +15,7 @@ use rankcast_lab::{
 };
 use rankcast_protocol::{Finding, Findings, Input, MeshMessage, Note, Output, Report};
 use rankcast_sim::Conditions;
-use rankcast_topology::{Format, Role, Sample, StreamId, Verified};
+use rankcast_topology::{Role, Sample, StreamId, Verified};
 use rankcast_wire::{Action, Counter, Event, Identity, LinkFault, Topic};
 
 use crate::{
@@ -75,17 +75,6 @@ fn with_excuse(sample: &Sample, cause: Option<(&'static str, Finding)>) -> Rig {
 fn a_relay_that_sends_nothing_and_says_it_is_starved_is_planned_around() {
     let mut rig = with_excuse(&two_paths(), None);
     assert_planned_around(&mut rig);
-    assert_eq!(charged(&rig), ["a>c"]);
-}
-
-#[test]
-fn where_older_releases_may_run_that_word_alone_is_believed_for_a_while() {
-    let mut sample = two_paths();
-    sample.draft.format = Some(Format::Three);
-    let mut rig = with_excuse(&sample, None);
-    rig.load(12_000);
-    assert_eq!(charged(&rig), [""; 0]);
-    rig.load(8000);
     assert_eq!(charged(&rig), ["a>c"]);
 }
 
@@ -264,16 +253,6 @@ fn relays_in_a_row_that_hear_only_a_delayer_are_not_reported() {
         shown.push(charged(&rig));
     }
     assert_eq!(shown, [["h>r1"]; 4]);
-}
-
-#[test]
-#[should_panic(expected = "known bug: an honest relay's link is reported")]
-fn a_relay_that_hears_only_a_delayer_is_not_reported_under_format_three() {
-    let mut sample = with_one_way_to_a_relay();
-    sample.draft.format = Some(Format::Three);
-    let (mut rig, _) = with_liar(&sample, delaying(0.8));
-    assert_planned_around(&mut rig);
-    assert_eq!(charged(&rig), ["h>r"], "known bug: an honest relay's link is reported");
 }
 
 fn slow_down(rig: &mut Rig, [a, b]: [&str; 2], delay_ms: u64) {
