@@ -75,7 +75,6 @@ def test_a_stop_is_counted_in_the_age_of_what_was_unread(mesh: Mesh) -> None:
     assert_wait_is_counted(mesh, stop)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known bug: a slow line hides the stop")
 @skewed
 def test_a_stop_is_counted_in_the_age_of_what_was_on_a_slow_line(mesh: Mesh) -> None:
     with slow_line(mesh, pytest.MonkeyPatch()) as line:
@@ -83,7 +82,7 @@ def test_a_stop_is_counted_in_the_age_of_what_was_on_a_slow_line(mesh: Mesh) -> 
         time.sleep(3.5)
         age = line.tenth().age
         # Allows for the moment since the age was worked out.
-        assert age is None or age + 0.1 >= time.monotonic() - line.committed
+        assert age is not None and age + 0.1 >= time.monotonic() - line.committed
 
 
 @skewed
@@ -104,14 +103,13 @@ def assert_wait_in_a_publisher_is_counted(mesh: Mesh, disturb: Callable[[], None
     least = time.monotonic() - sent
     with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
         [batch] = batches(subscriber, 1)
-    assert batch.age is None or batch.age >= least
+    assert batch.age is not None and batch.age >= least
 
 
 def test_a_wait_in_a_publisher_is_counted(mesh: Mesh) -> None:
     assert_wait_in_a_publisher_is_counted(mesh, lambda: None)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known bug: the batch looks younger by the stop")
 @skewed
 def test_a_wait_in_a_publisher_is_counted_though_its_machine_stops(mesh: Mesh) -> None:
     assert_wait_in_a_publisher_is_counted(mesh, lambda: SKEW.stop_clocks(2000))

@@ -88,16 +88,19 @@ def test_replies_that_are_held_up_keep_nothing_live(mesh: Mesh, hold: threading.
 
 
 @pytest.mark.parametrize("hold", ["source-1"], indirect=True)
-def test_a_publisher_dates_no_batch_by_an_old_reading(mesh: Mesh, hold: threading.Event) -> None:
-    """A short stop of the source's clock since that reading would be missing from the batch's age."""
+def test_a_publisher_whose_replies_are_held_up_stamps_a_batch_by_its_last_reading(
+    mesh: Mesh, hold: threading.Event
+) -> None:
     with subscribe(mesh / "receiver-1") as subscriber, Publisher("test", [mesh / "held.sock"]) as publisher:
         hold.set()
         time.sleep(2.5)
         receipt = publisher.send(b"command")
-        threading.Timer(1, subscriber.close).start()
-        early = [event for event in subscriber if isinstance(event, Batch)]
+        sent = time.monotonic()
+        time.sleep(0.5)
+        age = next(event for event in subscriber if isinstance(event, Batch)).age
+        assert age is not None and 0.5 <= age < time.monotonic() - sent + 2
         hold.clear()
-        assert (early, receipt.result()) == ([], 1)
+        assert receipt.result() == 1
 
 
 def test_a_reader_that_is_away_for_longer_than_a_lease_stays_live(mesh: Mesh) -> None:
@@ -129,9 +132,15 @@ def slow_line(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> Iterator[SlowLine]
     with Subscriber([mesh / "receiver-1"], [Oldest("north")]) as subscriber:
         next(event for event in subscriber if isinstance(event, Batch) and event.seq == len(job))
 
-    def replies(listener: socket.socket, node: socket.socket) -> None:
+    def accept(listener: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while carried < line_bytes:
+                threading.Thread(target=replies, args=[listener.accept()[0]], daemon=True).start()
+
+    def replies(client: socket.socket) -> None:
         nonlocal carried
-        with contextlib.suppress(OSError), listener.accept()[0] as client:
+        with contextlib.suppress(OSError), client, socket.socket(socket.AF_UNIX) as node:
+            node.connect("receiver-1/api.sock")
             threading.Thread(target=requests, args=[client, node], daemon=True).start()
             while carried < line_bytes and (data := node.recv(10_000)):
                 carried += len(data)
@@ -141,12 +150,8 @@ def slow_line(mesh: Mesh, monkeypatch: pytest.MonkeyPatch) -> Iterator[SlowLine]
 
     # A socket's path must be short.
     monkeypatch.chdir(mesh.root)
-    with (
-        socket.create_server("slow.sock", family=socket.AF_UNIX) as listener,
-        socket.socket(socket.AF_UNIX) as node,
-    ):
-        node.connect("receiver-1/api.sock")
-        threading.Thread(target=replies, args=[listener, node], daemon=True).start()
+    with socket.create_server("slow.sock", family=socket.AF_UNIX) as listener:
+        threading.Thread(target=accept, args=[listener], daemon=True).start()
         with subscribe(mesh / "slow.sock", SILENT) as subscriber:
             yield SlowLine(subscriber, committed, lambda: carried >= line_bytes)
 

@@ -1,6 +1,27 @@
 //! Works the ages of one stream's batches out again as they leave the queue.
 
+use std::sync::Arc;
+
 use rankcast_wire::{Ties, Time, api::Delivery};
+
+use crate::queue::Queue;
+
+/// A view of a [`Feed`](crate::Feed)'s ties, for any thread.
+pub struct FeedTies {
+    queue: Queue,
+    streams: Vec<Arc<str>>,
+}
+
+impl FeedTies {
+    pub(crate) fn new(queue: Queue, streams: Vec<Arc<str>>) -> Self {
+        Self { queue, streams }
+    }
+
+    /// Each stream, in the order of the starts, with its ties as they are now.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, Ties)> {
+        self.streams.iter().enumerate().map(|(index, name)| (&**name, self.queue.ties(index)))
+    }
+}
 
 #[derive(Default)]
 pub struct Ages {

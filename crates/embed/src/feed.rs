@@ -13,13 +13,13 @@ use futures_timer::Delay;
 use rankcast_node::{Handle, Subscription, now};
 use rankcast_topology::{DeploymentId, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{
-    Seq, Ties, Time,
+    Seq, Time,
     api::{self, Delivery},
     earliest,
 };
 
 use crate::{
-    Error,
+    Error, FeedTies,
     queue::{Entry, Inlet, Queue, Take},
 };
 
@@ -305,10 +305,13 @@ impl Feed {
         self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.lease(index)))
     }
 
-    /// Each stream, in the same order, and its ties. One who holds batches back works their ages out again by these. While
-    /// any are lent, a new tie wakes a reader that waits.
-    pub fn ties(&self) -> impl Iterator<Item = (&str, Ties)> {
-        self.streams.iter().enumerate().map(|(index, stream)| (&*stream.name, self.queue.ties(index)))
+    /// Its streams' ties, by which one who holds batches back works their ages out again. While any are lent, a new tie
+    /// wakes a reader that waits.
+    pub fn ties(&self) -> FeedTies {
+        FeedTies::new(
+            self.queue.clone(),
+            self.streams.iter().map(|stream| Arc::clone(&stream.name)).collect(),
+        )
     }
 
     /// Ready when a lease may have ended, the reader have fallen behind, or a missing stream be back.

@@ -24,6 +24,7 @@ mod queue;
 
 use std::path::Path;
 
+pub use ages::FeedTies;
 pub use feed::{Event, Feed, FeedOptions, Start};
 use rankcast_node::{Folder, Handle, Hooks, Node};
 pub use rankcast_topology::DeploymentId;

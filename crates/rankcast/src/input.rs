@@ -6,10 +6,11 @@
 use std::{
     collections::VecDeque,
     fs::File,
-    io::{self, Read},
+    io::{self, IsTerminal, Read},
+    os::unix::fs::{FileTypeExt, MetadataExt},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use rankcast_client::clock;
@@ -40,10 +41,10 @@ struct Progress {
 }
 
 impl Input {
-    /// What `file` already holds counts as written at `began`, or earlier if it is a pipe that shows its age.
+    /// What `file` already holds counts as written at `began`, or earlier if the file's times show that.
     pub fn new(file: File, began: Duration) -> io::Result<Self> {
         let is_watched = !file.metadata()?.is_file();
-        let since = last_used(&file)?.map_or(began, |used| used.min(began));
+        let since = held_since(&file)?.map_or(began, |used| used.min(began));
         let progress = Mutex::new(Progress { read: 0, looks: [(0, since)].into() });
         let shared = Arc::new(Shared { file, progress });
         if is_watched {
@@ -69,16 +70,25 @@ impl Input {
     }
 }
 
-/// When an unnamed pipe was made, or last read if the kernel notes that. A named one's times say nothing: it may have
-/// been opened just now, after days.
-fn last_used(file: &File) -> io::Result<Option<Duration>> {
-    if rustix::fs::fstatfs(file)?.f_type != PIPEFS_MAGIC {
-        return Ok(None);
-    }
+/// Since when a file may have held what it holds. Its times are all that the kernel keeps, and a socket has none.
+fn held_since(file: &File) -> io::Result<Option<Duration>> {
     let metadata = file.metadata()?;
-    let (now, used) = (clock::now(), metadata.accessed()?.min(metadata.modified()?));
-    // If that is still to come, the wall clock has gone back, and the pipe may be of any age.
-    Ok(Some(now.saturating_sub(used.elapsed().unwrap_or(Duration::MAX))))
+    let (read, written) = (metadata.accessed()?, metadata.modified()?);
+    let since = if file.is_terminal() {
+        // When it was opened. Its other times move with every line that it shows.
+        UNIX_EPOCH + Duration::new(metadata.ctime().try_into().unwrap_or(0), metadata.ctime_nsec() as u32)
+    } else if rustix::fs::fstatfs(file)?.f_type == PIPEFS_MAGIC {
+        // When it was made, or last read if the kernel notes that.
+        read.min(written)
+    } else if metadata.file_type().is_fifo() && metadata.created().is_ok_and(|made| made < written) {
+        // A named pipe may have been opened just now, after days, so only its last write says anything. Some file
+        // systems never note one.
+        written
+    } else {
+        return Ok(None);
+    };
+    // If that is still to come, the wall clock has gone back, and the bytes may be of any age.
+    Ok(Some(clock::now().saturating_sub(since.elapsed().unwrap_or(Duration::MAX))))
 }
 
 impl Shared {
@@ -139,34 +149,34 @@ mod tests {
     }
 
     #[test]
-    fn so_do_those_that_lay_there_at_the_start() {
+    fn bytes_that_lay_in_a_pipe_at_the_start_have_aged() {
         let (reader, writer) = io::pipe().unwrap();
         assert!(ages_before_the_start(OwnedFd::from(reader).into(), writer));
     }
 
     #[test]
-    #[should_panic(expected = "known bug: it looks fresh")]
-    fn and_those_that_lay_in_a_named_pipe() {
-        let folder = tempfile::tempdir().unwrap();
+    fn the_last_bytes_that_lay_in_a_named_pipe_have_aged() {
+        // An overlay file system notes no write.
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let path = folder.path().join("held");
         rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
         let held = File::options().read(true).write(true).open(path).unwrap();
-        assert!(ages_before_the_start(held.try_clone().unwrap(), held), "known bug: it looks fresh");
+        thread::sleep(2 * LOOK);
+        assert!(ages_before_the_start(held.try_clone().unwrap(), held));
     }
 
     #[test]
-    #[should_panic(expected = "known bug: it looks fresh")]
-    fn and_those_that_lay_in_a_socket() {
-        let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
-        assert!(ages_before_the_start(OwnedFd::from(reader).into(), writer), "known bug: it looks fresh");
-    }
-
-    #[test]
-    #[should_panic(expected = "known bug: it looks fresh")]
-    fn and_those_that_lay_in_a_terminal() {
+    fn bytes_that_lay_in_a_terminal_have_aged() {
         // It echoes what it is given.
         let screen = File::options().read(true).write(true).open("/dev/ptmx").unwrap();
-        assert!(ages_before_the_start(screen.try_clone().unwrap(), screen), "known bug: it looks fresh");
+        assert!(ages_before_the_start(screen.try_clone().unwrap(), screen));
+    }
+
+    /// Nothing tells them from those that a parent has written just after it started this command.
+    #[test]
+    fn bytes_that_lay_in_a_socket_count_from_the_start() {
+        let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        assert!(!ages_before_the_start(OwnedFd::from(reader).into(), writer));
     }
 
     /// Longer than a busy machine holds a test up, and shorter than it has run.
@@ -190,10 +200,10 @@ mod tests {
         assert!(age_after_a_step_back(LAIN * 10) > LAIN * 9 / 10);
     }
 
+    /// The pipe's times are then those of a younger one.
     #[test]
-    #[should_panic(expected = "known bug: it looks younger")]
-    fn a_smaller_step_back_makes_none_younger() {
-        assert!(age_after_a_step_back(LAIN * 19 / 20) > LAIN * 9 / 10, "known bug: it looks younger");
+    fn a_smaller_step_back_is_left_out_of_the_time_before_the_start() {
+        assert!((LAIN * 4 / 10..LAIN * 9 / 10).contains(&age_after_a_step_back(LAIN / 2)));
     }
 
     #[test]

@@ -78,7 +78,7 @@ impl Access {
         let grant = match method {
             "Describe" => return Ok(()),
             "Publish" | "GetOutcome" | "GetLastRequest" | "CheckSent" => Grant::Publish,
-            "Subscribe" | "Consume" | "Acknowledge" | "GetConsumer" => Grant::Subscribe,
+            "Subscribe" | "Consume" | "Acknowledge" | "GetTies" | "GetConsumer" => Grant::Subscribe,
             _ => Grant::Operate,
         };
         if identities(call).into_iter().any(|identity| self.0.contains(&(identity, grant))) {

@@ -20,6 +20,7 @@ use crate::{
     publish::{self, Publisher, check_sent},
     sessions::Sessions,
     subscribe,
+    ties::TiedCalls,
 };
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -27,11 +28,12 @@ type Reply<T> = Result<Response<T>, Status>;
 pub struct Calls {
     node: Handle,
     sessions: Arc<Sessions>,
+    tied: TiedCalls,
 }
 
 impl Calls {
     pub fn new(node: Handle, connections: Connections) -> Self {
-        Self { node, sessions: Arc::new(Sessions::new(connections)) }
+        Self { node, sessions: Arc::new(Sessions::new(connections)), tied: TiedCalls::default() }
     }
 }
 
@@ -97,7 +99,7 @@ impl Rankcast for Calls {
         &self,
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::SubscribeStream> {
-        subscribe::open(&self.node, None, request.into_inner()).await.map(Response::new)
+        subscribe::open(&self.node, &self.tied, None, request.into_inner()).await.map(Response::new)
     }
 
     async fn consume(
@@ -105,7 +107,11 @@ impl Rankcast for Calls {
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::ConsumeStream> {
         let owner = caller(&request)?.clone();
-        subscribe::open(&self.node, Some(&owner), request.into_inner()).await.map(Response::new)
+        subscribe::open(&self.node, &self.tied, Some(&owner), request.into_inner()).await.map(Response::new)
+    }
+
+    async fn get_ties(&self, request: Request<proto::TiesRequest>) -> Reply<proto::TiesReply> {
+        self.tied.get(request.into_inner()).map(Response::new)
     }
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<proto::Consumer> {

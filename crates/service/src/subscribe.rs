@@ -21,13 +21,19 @@ use rankcast_node::{Handle, now};
 use rankcast_wire::{api::NO_ROOM, encode};
 use tonic::{Status, Streaming};
 
-use crate::{access::Identity, bundle::BUNDLE_BYTES, consumers::Consuming, ties::ClientTies};
+use crate::{
+    access::Identity,
+    bundle::BUNDLE_BYTES,
+    consumers::Consuming,
+    ties::{ClientTies, TiedCalls},
+};
 
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
 /// A call of `Consume` has an `owner`.
 pub async fn open(
     node: &Handle,
+    tied: &TiedCalls,
     owner: Option<&Identity>,
     mut requests: Streaming<proto::SubscribeRequest>,
 ) -> Result<BoxStream<'static, Result<proto::SubscribeReply, Status>>, Status> {
@@ -44,7 +50,7 @@ pub async fn open(
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
     let owed = window.is_some();
     let leases = vec![None; if first.leases { starts.len() } else { 0 }];
-    let ties = (first.ties && owed).then(|| ClientTies::new(first.clock_us, starts.len(), now()));
+    let ties = first.call_id.filter(|_| owed).map(|id| tied.open(id, feed.ties(), (first.clock_us, now())));
     let mut call = Call {
         feed,
         consuming,
@@ -115,8 +121,7 @@ impl Call {
             std::mem::take(&mut self.owed) || !(events.is_empty() && leases.is_empty() && missing.is_empty());
         // A client with nothing unread has no use for a tie.
         let has_unread = self.window.as_ref().is_some_and(|window| window.used > 0);
-        let ties =
-            self.ties.as_mut().filter(|_| has_unread).map_or(Vec::new(), |it| it.changed(&self.feed, now()));
+        let ties = self.ties.as_mut().filter(|_| has_unread).map_or(Vec::new(), |it| it.changed(now()));
         if !is_due && ties.is_empty() {
             return Poll::Pending;
         }

@@ -118,6 +118,9 @@ impl Ties {
             }
             Age::Unknown => Ok(None),
             Age::Awaited => {
+                waiting.take_if(|since| {
+                    self.list.last().is_some_and(|tie| *since < tie.lapses && tie.lapses <= now)
+                });
                 let since = *waiting.get_or_insert(now);
                 let end = (since + batch.valid_for().unwrap_or_default())
                     .min(self.patience)

@@ -33,23 +33,33 @@ fn most_at(tie: &proto::Tie, now_us: u64) -> u64 {
     tie.most_us.saturating_add(elapsed + elapsed / DRIFT)
 }
 
+/// Ties last longer by the `trip` that they take to come.
+fn is_current(tie: &proto::Tie, now: Duration, trip: Duration) -> bool {
+    now < Duration::from_micros(tie.until_us) + trip
+}
+
 impl Ages {
     /// Takes what a reply says of a stream.
-    pub fn tie(&mut self, proto::StreamTies { stream, ties, withheld }: proto::StreamTies) {
+    pub fn tie(
+        &mut self,
+        proto::StreamTies { stream, ties, withheld }: proto::StreamTies,
+        now: Duration,
+        trip: Duration,
+    ) {
         let stream = self.0.entry(stream).or_default();
         (stream.withheld, stream.held_until) = (withheld, None);
-        for new in ties {
+        for new in ties.into_iter().filter(|tie| is_current(tie, now, trip)) {
+            stream.waiting = None;
             // A tie is of use only while it is tighter than a later one, or outlasts it.
             let is_of_use =
                 |old: &proto::Tie| most_at(old, new.as_of_us) < new.most_us || old.until_us > new.until_us;
-            stream.ties.retain(|old| old.epoch == new.epoch && old.until_us > new.as_of_us && is_of_use(old));
+            stream.ties.retain(|old| old.epoch >= new.epoch && is_current(old, now, trip) && is_of_use(old));
             stream.ties.truncate(MAX_TIES - 1);
             stream.ties.push(new);
         }
     }
 
-    /// Whether an event may be handed over now. If so, a batch has its age as of now. Ties last longer by the `trip`
-    /// that they take to come.
+    /// Whether an event may be handed over now. If so, a batch has its age as of now.
     pub fn release(&mut self, event: &mut proto::Event, now: Duration, trip: Duration) -> bool {
         if !self.0.contains_key(&event.stream) {
             self.0.insert(event.stream.clone(), Stream::default());
@@ -62,8 +72,7 @@ impl Ages {
         let Some(Kind::Batch(batch)) = &mut event.kind else { return true };
         let Some(stamp) = batch.stamp else { return true };
         let now_us = now.as_micros() as u64;
-        let holds =
-            |tie: &&proto::Tie| stamp.epoch <= tie.epoch && now < Duration::from_micros(tie.until_us) + trip;
+        let holds = |tie: &&proto::Tie| stamp.epoch <= tie.epoch && is_current(tie, now, trip);
         let age = stream
             .ties
             .iter()
@@ -85,6 +94,11 @@ impl Ages {
     /// Whether a stream's batches wait for a tie.
     pub fn holds_back(&self, stream: &str, now: Duration) -> bool {
         self.0.get(stream).is_some_and(|stream| stream.held_until > Some(now))
+    }
+
+    /// Whether a batch has found no tie since the last came.
+    pub fn lacks_tie(&self) -> bool {
+        self.0.values().any(|stream| stream.waiting.is_some())
     }
 
     /// When a batch stops waiting.

@@ -3,6 +3,7 @@
 mod ages;
 mod consumer;
 mod cursor;
+mod detour;
 mod intake;
 mod reading;
 mod standings;

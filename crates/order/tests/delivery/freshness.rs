@@ -200,6 +200,26 @@ fn a_batch_that_outlasts_the_tie_waits_for_the_next() {
 }
 
 #[test]
+fn a_command_waits_for_a_tie_while_the_log_is_halted_and_not_while_it_goes_on() {
+    let mut world = World::new(&chain(), 1);
+    world.log.valid_for_ms = 60_000;
+    world.load(50, 100, secs(3));
+    ["s-k1", "s-k2"].iter().for_each(|keeper| world.kill(keeper));
+    world.start("x");
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(20));
+    assert_eq!(world.clients[x].batches.len(), 0);
+    world.start("s-k1");
+    world.run(secs(2));
+    assert_tight(&world, x, 150);
+
+    world.liars.insert(world.id("b"), Liar::Withholds);
+    world.load(50, 100, secs(20));
+    world.assert_complete(x);
+    assert!(world.clients[x].slowest(150) < secs(7) && world.clients[x].batches.last().unwrap().stale);
+}
+
+#[test]
 fn nothing_goes_stale_when_the_uplink_that_takes_the_nonces_fails() {
     for (name, phase) in ["r4", "r5"].into_iter().flat_map(|name| (0..5).map(move |phase| (name, phase))) {
         let mut world = World::new(&ring(), 1);

@@ -16,6 +16,7 @@ pub struct Log {
     pub writer: NodeId,
     pub epoch: Epoch,
     pub extent: Extent,
+    pub valid_for_ms: u32,
     /// How long batches are kept, and the mark that the retention time has reached.
     pub keep: Duration,
     pub due: Seq,
@@ -33,6 +34,7 @@ impl Log {
         Self {
             writer,
             epoch: 1,
+            valid_for_ms: 1000,
             extent,
             keep: RETENTION,
             due: 1,
@@ -41,7 +43,7 @@ impl Log {
         }
     }
 
-    /// Commits `count` batches of `len` bytes, each valid for a second.
+    /// Commits `count` batches of `len` bytes.
     pub fn commit(&mut self, count: u64, len: usize, mesh: &Mesh, accepted: Time, now: Duration) -> Flight {
         let first = self.extent.next;
         self.extent.next += count;
@@ -53,7 +55,7 @@ impl Log {
             request: 1,
             len: len as u32,
             hash: batch_hash(payload),
-            valid_for_ms: Some(1000),
+            valid_for_ms: Some(self.valid_for_ms),
         };
         let header = FlightHeader {
             deployment: mesh.deployment,

@@ -282,16 +282,20 @@ fn slow_line(grid: &Grid, bytes_a_tenth: usize) -> Arc<AtomicUsize> {
     let (listener, carried) = (UnixListener::bind(&near).unwrap(), Arc::new(AtomicUsize::new(0)));
     let count = carried.clone();
     tokio::spawn(async move {
-        let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
-        let (mut replies, mut to_node) = UnixStream::connect(&far).await.unwrap().into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
-        let mut buffer = vec![0; bytes_a_tenth];
-        while count.load(SeqCst) < LINE_BYTES
-            && let Ok(len @ 1..) = replies.read(&mut buffer).await
-        {
-            count.fetch_add(len, SeqCst);
-            _ = to_client.write_all(&buffer[..len]).await;
-            sleep(Duration::from_millis(100)).await;
+        while count.load(SeqCst) < LINE_BYTES {
+            let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
+            let (mut replies, mut to_node) = UnixStream::connect(&far).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
+            let (count, mut buffer) = (count.clone(), vec![0; bytes_a_tenth]);
+            tokio::spawn(async move {
+                while count.load(SeqCst) < LINE_BYTES
+                    && let Ok(len @ 1..) = replies.read(&mut buffer).await
+                {
+                    count.fetch_add(len, SeqCst);
+                    _ = to_client.write_all(&buffer[..len]).await;
+                    sleep(Duration::from_millis(100)).await;
+                }
+            });
         }
     });
     carried
@@ -305,7 +309,14 @@ async fn a_batch_that_has_crossed_a_slow_line_does_not_wait_for_those_behind_it(
     let carried = slow_line(&grid, 10_000);
     let receivers = [Endpoint::local(grid.path("slow.sock"))];
     let mut subscriber = Subscriber::new(receivers, [Start::Oldest("north".into())]);
-    while !matches!(next(&mut subscriber).await, Kind::Batch(batch) if batch.seq == 10) {}
+    loop {
+        if let Kind::Batch(batch) = next(&mut subscriber).await {
+            assert!(batch.age.is_some(), "a slow line must cost no batch its age");
+            if batch.seq == 10 {
+                break;
+            }
+        }
+    }
     assert!(carried.load(SeqCst) < LINE_BYTES, "it waited for those behind it");
 }
 
