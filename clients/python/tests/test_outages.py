@@ -341,16 +341,14 @@ def is_denied(mesh: Mesh) -> bool:
 
 
 @two_streams
-@pytest.mark.xfail(raises=AssertionError, reason="known bug: it answers for the stream that it sends now")
-def test_nor_does_its_last_request(mesh: Mesh) -> None:
+def test_a_moved_source_gives_no_last_request_for_a_stream_that_is_not_named(mesh: Mesh) -> None:
     send_and_move(mesh)
     with Client(mesh / "source-1") as moved, contextlib.suppress(Unknown, Refused):
         assert moved.last_request("dispatch") == 1
 
 
 @two_streams
-@pytest.mark.xfail(raises=AssertionError, reason="known bug: it answers for the stream that it sends now")
-def test_nor_does_it_once_its_old_key_is_revoked(mesh: Mesh) -> None:
+def test_a_moved_source_denies_nothing_once_its_old_key_is_revoked(mesh: Mesh) -> None:
     draft = send_and_move(mesh)
     old = next(node["key"] for node in tomllib.loads(draft)["node"] if node["name"] == "source-1")
     rotated = subprocess.check_output([RANKCAST, "keygen", "rotate", mesh / "source-1"], text=True)
@@ -361,8 +359,7 @@ def test_nor_does_it_once_its_old_key_is_revoked(mesh: Mesh) -> None:
 
 
 @two_streams
-@pytest.mark.xfail(raises=AssertionError, reason="known bug: it answers for the stream that it sends now")
-def test_nor_does_it_once_its_former_stream_is_deleted(mesh: Mesh) -> None:
+def test_a_moved_source_denies_nothing_once_its_former_stream_is_deleted(mesh: Mesh) -> None:
     tables = send_and_move(mesh).split("\n\n")
     apply_draft(
         mesh, "\n\n".join(it for it in tables if not re.search('"(north|standby-1|keeper-[123])"', it))

@@ -50,7 +50,7 @@ impl From<proto::Outcome> for Outcome {
             Some(outcome::Kind::NotSent(outcome::NotSent { reason, retry })) => {
                 Self::NotSent { reason, retry }
             }
-            Some(outcome::Kind::Unknown(outcome::Unknown { reason })) => Self::Unknown { reason },
+            Some(outcome::Kind::Unknown(outcome::Unknown { reason, .. })) => Self::Unknown { reason },
             None => {
                 Self::Unknown { reason: "the node gave an outcome that this client does not know".into() }
             }

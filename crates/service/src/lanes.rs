@@ -53,10 +53,3 @@ pub fn own_stream(node: &Handle, name: &str) -> Result<StreamId, Status> {
         None => Err(Status::failed_precondition(format!("{source} is not a source; use one that is"))),
     }
 }
-
-/// Whether the topology records that the node was a source of a stream other than its `own`.
-pub fn has_left_another(node: &Handle, own: StreamId) -> bool {
-    let mesh = node.mesh();
-    let others = mesh.streams.iter().filter(|&(&stream, _)| stream != own);
-    others.flat_map(|(_, stream)| &stream.former_keys).any(|&(source, _)| source == node.node())
-}

@@ -18,7 +18,7 @@ use futures_util::{
 };
 use rankcast_client::{
     proto::rankcast_server::RankcastServer,
-    transport::{CALL_WINDOW, CONNECTION_WINDOW, FRAME_BYTES, ShortPath},
+    transport::{CALL_WINDOW, FRAME_BYTES, ShortPath},
 };
 use rankcast_node::{ApiConfig, Handle, Porch, TlsConfig, folder::API_SOCKET, is_unwritable};
 use rustix::net::sockopt::set_tcp_user_timeout;
@@ -47,6 +47,9 @@ const MAX_TOPOLOGY_BYTES: usize = 16 << 20;
 /// Any grant will do for it, and its request is empty. This leaves room for later fields.
 const MAX_DESCRIBE_BYTES: usize = 1 << 10;
 const MAX_CALLS_ON_A_CONNECTION: u32 = 64;
+/// The HTTP/2 library ends a connection whose unread frames, at 256 B each, come to half of its window. A call that is
+/// pushed back can fill its own window with frames of 8 B, so this leaves room for two such, or more with real offers.
+const REQUESTS_WINDOW: u32 = 2 * 2 * 256 * (CALL_WINDOW / 8);
 /// Users with no grant get this many connections between them, for long enough to be told so.
 const MAX_STRANGERS: usize = 8;
 const STRANGER_TIME: Duration = Duration::from_secs(2);
@@ -146,7 +149,7 @@ fn admit(request: &mut http::Request<Body>, access: &Access, porch: &Porch) -> R
 fn server() -> Server {
     Server::builder()
         .initial_stream_window_size(CALL_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
+        .initial_connection_window_size(REQUESTS_WINDOW)
         .max_frame_size(FRAME_BYTES)
         .max_concurrent_streams(MAX_CALLS_ON_A_CONNECTION)
 }

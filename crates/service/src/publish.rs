@@ -15,9 +15,9 @@ use tonic::{Status, Streaming};
 use crate::{
     bundle::bundled,
     connection::Connection,
-    lanes::{ask, failure, has_left_another, own_stream, submit},
+    lanes::{ask, failure, own_stream, submit},
     progress::{Owed, Replies, with_progress},
-    sessions::{Session, Sessions, shared_id},
+    sessions::{Session, Sessions},
 };
 
 // The client stands alone, so it has copies of these.
@@ -30,6 +30,8 @@ const _: () =
 const MAX_OUTSTANDING: usize = 256;
 /// How many times a publisher should send its offers while a flight gathers.
 const BUNDLES_A_FLIGHT: u32 = 4;
+const AMBIGUOUS: &str =
+    "this source has sent another stream before, or this one under another name; name the stream";
 
 pub async fn open(
     node: &Handle,
@@ -53,15 +55,9 @@ pub async fn open(
     let offers = offers.inspect_ok(move |offers| asked.asked(offers.len()));
     let (offers, reading) =
         stream::abortable(offers.map_ok(|offers| stream::iter(offers).map(Ok)).try_flatten());
-    let session = sessions.enter(&publisher.id, &open, connection, reading);
+    let session = sessions.enter(&publisher.id, &open, connection, reading)?;
     let sessions = Arc::clone(sessions);
-    let replies = async move {
-        match session {
-            Ok(session) => answer(publisher, &sessions, session, offers, check_first).await,
-            Err(rival) if rival.is_no_older() => Err(shared_id(&publisher.id)),
-            Err(rival) => Err(rival.refusal(&publisher.id, publisher.numbering().await?.epoch)),
-        }
-    };
+    let replies = async move { answer(publisher, &sessions, session, offers, check_first).await };
     let replies = if open.progress { stream::once(replies).try_flatten().boxed() } else { replies.await? };
     let [patience, pause] =
         [open.patience_ms, open.pause_ms].map(|ms| Some(Duration::from_millis(ms?.into())));
@@ -81,13 +77,13 @@ async fn answer(
     check_first: impl FnOnce(&proto::Offer) -> Result<(), Status> + Send + 'static,
 ) -> Result<Replies, Status> {
     let (node, entered) = (publisher.node.clone(), Arc::clone(&session));
-    let (mut check_first, source) = (Some(check_first), node.clone());
+    let mut check_first = Some(check_first);
     let offers = offers.map(move |offer: Result<_, Status>| {
         let offer = offer?;
         if let Some(check) = check_first.take() {
             check(&offer).inspect_err(|why| entered.end(why.clone()))?;
         }
-        entered.admit(offer, &source)
+        Ok(offer)
     });
     let numbering = publisher.numbering().await?;
     if session.ended.get().is_none() {
@@ -100,6 +96,7 @@ async fn answer(
     let _ = session.opened.set(numbering);
     let opened = proto::PublishReply {
         opened: Some(last_request(numbering)),
+        ticket: session.new_ticket().map(|(epoch, count)| proto::Ticket { epoch, count }),
         bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
         ..Default::default()
     };
@@ -132,8 +129,12 @@ pub async fn check_sent(
         digest = payloads.iter().map(|payload| fingerprint(&batch_hash(payload))).fold(digest, Digest::then);
         request = requests.message().await?;
     }
-    // An older client names no instance. If its call were ended, it might open another and check again, for ever.
-    let own = own.or_else(|| sessions.spare_starting(&publisher.id, asker));
+    // Behind a proxy the call may be another program's, and must end. If it is the asker's, it would check again for ever.
+    if own.is_none() && sessions.is_open_on(&publisher.id, asker) {
+        return Err(Status::failed_precondition(
+            "this publisher has a call open on this connection; name `instance`, or check before you open it",
+        ));
+    }
     sessions.end_for_question(&publisher.id, own, asker).await;
     let Numbering { last, digest: committed, .. } = publisher.numbering().await?;
     let problem = match committed {
@@ -165,11 +166,15 @@ impl Publisher {
             return Err(Status::invalid_argument(problem));
         }
         let own = own_stream(node, &stream)?;
-        let is_ambiguous = stream.is_empty() && has_left_another(node, own);
+        let is_ambiguous =
+            stream.is_empty() && node.mesh().streams_left_by(node.node()).any(|left| left != own);
         Ok(Self { node: node.clone(), lane: Lane::Stream(own), id, is_ambiguous })
     }
 
     pub async fn last_request(&self) -> Result<proto::LastRequest, Status> {
+        if self.is_ambiguous {
+            return Err(Status::failed_precondition(AMBIGUOUS));
+        }
         self.numbering().await.map(last_request)
     }
 
@@ -183,13 +188,11 @@ impl Publisher {
     }
 
     pub async fn outcome(&self, request: u64) -> Result<proto::Outcome, Status> {
+        if self.is_ambiguous {
+            return Ok(to_proto(request, Outcome::Unknown { reason: AMBIGUOUS.into() }));
+        }
         let publisher = self.id.clone();
         match ask(&self.node, self.lane, |ticket| Request::Outcome { ticket, publisher, request }).await? {
-            Answer::Outcome(Outcome::NotSent { retry: true, .. }) if self.is_ambiguous => {
-                let reason =
-                    "it is not in this log, but the source has sent another stream before; name the stream";
-                Ok(to_proto(request, Outcome::Unknown { reason: reason.into() }))
-            }
             Answer::Outcome(outcome) => Ok(to_proto(request, outcome)),
             other => Err(failure(other)),
         }
@@ -251,7 +254,13 @@ fn to_proto(request: u64, outcome: Outcome) -> proto::Outcome {
     let kind = match outcome {
         Outcome::Committed(seq) => outcome::Kind::Committed(outcome::Committed { seq }),
         Outcome::NotSent { reason, retry } => outcome::Kind::NotSent(outcome::NotSent { reason, retry }),
-        Outcome::Unknown { reason } => outcome::Kind::Unknown(outcome::Unknown { reason }),
+        Outcome::Unknown { reason } => outcome::Kind::Unknown(outcome::Unknown { reason, unchecked: false }),
+        Outcome::Unchecked => outcome::Kind::Unknown(outcome::Unknown {
+            reason: format!(
+                "a request {request} is committed, from too long ago to tell whether it had these bytes"
+            ),
+            unchecked: true,
+        }),
     };
     proto::Outcome { request, kind: Some(kind) }
 }

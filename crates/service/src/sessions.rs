@@ -5,13 +5,15 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, OnceLock, Weak},
+    sync::{
+        Arc, Mutex, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use futures_util::stream::AbortHandle;
 use rankcast_client::proto;
-use rankcast_node::{Handle, now};
-use rankcast_wire::{Epoch, Time, api::Numbering};
+use rankcast_wire::{Epoch, api::Numbering};
 use tokio::time::sleep_until;
 use tonic::Status;
 
@@ -22,6 +24,7 @@ use crate::{
 
 pub struct Sessions {
     open: Mutex<BTreeMap<String, Weak<Session>>>,
+    first_calls: AtomicU64,
     connections: Connections,
     /// Who ordered a takeover, until this source has been seen to be the writer.
     taking_over: Mutex<Option<Connection>>,
@@ -30,73 +33,52 @@ pub struct Sessions {
 
 pub struct Session {
     instance: u64,
-    /// Of two programs with one id, the one that began later has seen more committed. A first call beats any.
-    rank: u64,
+    program: Program,
     reading: AbortHandle,
     connection: Connection,
-    stage: Mutex<Stage>,
     /// Where its publisher stood when it opened.
     pub opened: OnceLock<Numbering>,
     /// Why the source ended it.
     pub ended: OnceLock<Status>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    Opened,
-    /// It was left open by a check at this time, which may or may not have been its own program's.
-    Spared(Time),
-    Offering,
+/// When the program behind a call began. Of two with one id, the later has it.
+#[derive(Clone, Copy)]
+enum Program {
+    /// This is its first call, and the source's so-manieth.
+    New { count: u64 },
+    /// It has had its ticket, if it keeps one, and has seen this request committed.
+    Returning { ticket: Option<Ticket>, seen: u64 },
 }
 
-/// Another program's call, which has kept out a publisher that returns.
-pub struct Rival {
-    session: Weak<Session>,
-    returns_after: u64,
-}
+/// The epoch in which a program first opened, and its place in that.
+type Ticket = (Epoch, u64);
 
-impl Rival {
-    /// Whether that publisher has seen nothing committed since the rival opened. Then it must yield even at a former
-    /// writer, as it may be the one that was replaced.
-    pub fn is_no_older(&self) -> bool {
-        let opened = self.session.upgrade().and_then(|rival| rival.opened.get().copied());
-        opened.is_some_and(|opened| opened.last >= self.returns_after)
-    }
-
-    /// What to tell that publisher, once this source has shown that it is the writer in `epoch`. Idle calls stay
-    /// open at a former writer, so there the rival may be the program that was replaced.
-    pub fn refusal(self, id: &str, epoch: Epoch) -> Status {
-        if let Some(rival) = self.session.upgrade()
-            && let Some(opened) = rival.opened.get()
-        {
-            if opened.epoch >= epoch || opened.last >= self.returns_after {
-                return shared_id(id);
-            }
-            // The publisher has seen more committed since, so both must show that anew.
-            rival.end(Status::unavailable("the source has become the writer anew"));
-        }
-        Status::unavailable("another call of this publisher was in the way")
-    }
-}
-
-pub fn shared_id(id: &str) -> Status {
+fn shared_id(id: &str) -> Status {
     Status::aborted(format!("another program began to publish as {id:?}; give each its own id"))
 }
 
 impl Session {
-    /// Lets an offer through, unless it may have been on its way when a check left this call open.
-    pub fn admit(&self, offer: proto::Offer, node: &Handle) -> Result<proto::Offer, Status> {
-        if let Stage::Spared(checked) = std::mem::replace(&mut *lock(&self.stage), Stage::Offering)
-            && offer.made_us.is_none_or(|made| Time(made) <= node.stream_clock().at(checked))
-        {
-            let why = Status::unavailable(
-                "the offer may be older than a CheckSent that named no instance; offer it in a new call, and \
-                 name `instance` if you check again",
-            );
-            self.end(why.clone());
-            return Err(why);
-        }
-        Ok(offer)
+    /// The ticket that a program's first call earns by opening.
+    pub fn new_ticket(&self) -> Option<Ticket> {
+        let Program::New { count } = self.program else { return None };
+        Some((self.opened.get()?.epoch, count))
+    }
+
+    /// Checks that `other` began after this call's program.
+    fn yields_to(&self, other: Program, id: &str) -> Result<(), Status> {
+        let Program::Returning { ticket, seen } = other else { return Ok(()) };
+        let opened = self.opened.get().map(|opened| opened.last);
+        let (own_ticket, own_seen) = match self.program {
+            // It may be at a former writer, and never open.
+            Program::New { .. } if opened.is_none() => {
+                return Err(Status::unavailable("another call of this publisher is opening"));
+            }
+            Program::New { .. } => (self.new_ticket(), opened),
+            Program::Returning { ticket, seen } => (ticket, opened.max(Some(seen))),
+        };
+        let is_later = ticket.zip(own_ticket).map_or(Some(seen) > own_seen, |(other, own)| other > own);
+        if is_later { Ok(()) } else { Err(shared_id(id)) }
     }
 
     pub fn end(&self, why: Status) {
@@ -109,6 +91,7 @@ impl Sessions {
     pub fn new(connections: Connections) -> Self {
         Self {
             open: Mutex::default(),
+            first_calls: AtomicU64::default(),
             connections,
             taking_over: Mutex::default(),
             respites: Respites::default(),
@@ -122,25 +105,26 @@ impl Sessions {
         open: &proto::Open,
         connection: Connection,
         reading: AbortHandle,
-    ) -> Result<Arc<Session>, Rival> {
+    ) -> Result<Arc<Session>, Status> {
+        let program = match (open.ticket.map(|ticket| (ticket.epoch, ticket.count)), open.returns_after) {
+            (None, None) => Program::New { count: self.first_calls.fetch_add(1, Relaxed) },
+            (ticket, seen) => Program::Returning { ticket, seen: seen.unwrap_or(0) },
+        };
         let mut sessions = lock(&self.open);
         sessions.retain(|_, session| session.strong_count() > 0);
         if let Some(earlier) = sessions.get(id).and_then(Weak::upgrade) {
             if earlier.instance == open.instance {
                 earlier.end(Status::unavailable("the publisher opened another call"));
-            } else if let Some(returns_after) = open.returns_after.filter(|&seen| seen <= earlier.rank) {
-                return Err(Rival { session: Arc::downgrade(&earlier), returns_after });
             } else {
+                earlier.yields_to(program, id)?;
                 earlier.end(shared_id(id));
             }
         }
-        let (instance, rank) = (open.instance, open.returns_after.unwrap_or(u64::MAX));
         let session = Arc::new(Session {
-            instance,
-            rank,
+            instance: open.instance,
+            program,
             reading,
             connection,
-            stage: Mutex::new(Stage::Opened),
             opened: OnceLock::new(),
             ended: OnceLock::new(),
         });
@@ -149,15 +133,10 @@ impl Sessions {
         Ok(session)
     }
 
-    /// The instance whose call is open on this connection, and has yet to make an offer. Behind a proxy that may be
-    /// another program's, so its first offer must now show that it was made later.
-    pub fn spare_starting(&self, id: &str, connection: &Connection) -> Option<u64> {
-        let session = lock(&self.open).get(id)?.upgrade()?;
-        let mut stage = lock(&session.stage);
-        (session.connection.is(connection) && *stage != Stage::Offering).then(|| {
-            *stage = Stage::Spared(now());
-            session.instance
-        })
+    /// Whether this publisher has a call open on this connection.
+    pub fn is_open_on(&self, id: &str, connection: &Connection) -> bool {
+        let session = lock(&self.open).get(id).and_then(Weak::upgrade);
+        session.is_some_and(|session| session.connection.is(connection) && session.ended.get().is_none())
     }
 
     /// Lets no offer of this publisher's that is on its way be read, but for those of the `own` instance.

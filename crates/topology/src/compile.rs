@@ -110,6 +110,7 @@ impl Draft {
         if let Some(previous) = previous {
             keep_former_keys(&mut topology, previous, &revoked);
             dismissal::inherit(&mut topology, previous);
+            topology.record_moves(previous);
             era::inherit(&mut topology, previous).map_err(Mistake::at("stream", None))?;
             if topology.format >= Format::Three {
                 topology.additions.handovers.clone_from(&previous.additions.handovers);

@@ -52,6 +52,8 @@ pub struct Extensions {
     pub spares: BTreeMap<StreamId, Vec<NodeId>>,
     /// The latest sources that were removed or given new keys, oldest first.
     pub dismissed: Vec<crate::Dismissed>,
+    /// The sources that have left a stream, each with that stream.
+    pub left: BTreeSet<(NodeId, StreamId)>,
 }
 
 /// The fields that format 3 adds. They end a signed topology, and take no byte while all have their defaults,

@@ -13,6 +13,7 @@ mod keeping;
 mod keys;
 mod lineage;
 mod model;
+mod moves;
 mod rewiring;
 #[cfg(feature = "sample")]
 mod sample;

@@ -151,6 +151,7 @@ impl Topology {
             .dismissed
             .extend(dismissed.chain([self, other].into_iter().flat_map(Self::dismissible)));
         base.format = self.format.max(other.format);
+        [self, other].into_iter().for_each(|side| base.record_moves(side));
         let (past, theirs) = (&mut base.additions.past, &other.additions.past);
         past.revoked.extend(&theirs.revoked);
         let highest = |&id| (id, self.highest_rate(id).max(other.highest_rate(id)));

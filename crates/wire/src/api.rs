@@ -164,6 +164,8 @@ pub enum Outcome {
     NotSent { reason: String, retry: bool },
     /// It may yet be committed. Retrying it is safe.
     Unknown { reason: String },
+    /// A request of this number is in the log, from too long ago to tell whether it had these bytes.
+    Unchecked,
 }
 
 /// One event of a subscription.

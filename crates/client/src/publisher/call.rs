@@ -24,6 +24,7 @@ const MOST_GAP: Duration = Duration::from_millis(2);
 
 pub(super) struct Call {
     pub(super) opened: proto::LastRequest,
+    pub(super) ticket: Option<proto::Ticket>,
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
     replies: Streaming<proto::PublishReply>,
     outcomes: std::vec::IntoIter<proto::Outcome>,
@@ -59,6 +60,7 @@ impl Call {
         let call = client.0.publish(UnboundedReceiverStream::new(outgoing)).await?;
         Ok(Self {
             opened: Default::default(),
+            ticket: None,
             requests,
             replies: call.into_inner(),
             outcomes: Vec::new().into_iter(),
@@ -108,6 +110,7 @@ impl Call {
                 let gap = Duration::from_micros(reply.bundle_us.into());
                 (self.opened, self.gap) =
                     (opened, if gap < LEAST_GAP { Duration::ZERO } else { gap.min(MOST_GAP) });
+                self.ticket = reply.ticket;
                 return Ok(Heard::Opened);
             } else if reply.busy {
                 return Ok(Heard::Busy);

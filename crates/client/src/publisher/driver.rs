@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Client, Error, Outcome, clock,
     endpoint::{Rotation, TO_NOTICE},
-    proto,
+    proto::{self, outcome},
 };
 
 /// A sound source, or its keepers, may be quiet for nearly this long on a busy machine.
@@ -36,6 +36,8 @@ pub(super) struct Driver {
     /// Unless the stream was given, it is that of the first source that answers.
     pub(super) publisher: proto::Publisher,
     pub(super) instance: u64,
+    /// That of its first opening, which ranks it among programs with the same id.
+    ticket: Option<proto::Ticket>,
     give_up_after: Duration,
     queue: mpsc::UnboundedReceiver<Pending>,
     offered: VecDeque<Pending>,
@@ -65,6 +67,7 @@ impl Driver {
             sources,
             publisher,
             instance,
+            ticket: None,
             give_up_after,
             queue,
             offered,
@@ -98,6 +101,7 @@ impl Driver {
             return Err(self.shared_id());
         }
         self.committed.get_or_insert(request);
+        self.ticket = self.ticket.or(call.ticket);
         if self.offered.is_empty() {
             (self.cause, self.warned) = (None, false);
             self.countdown.restart();
@@ -136,6 +140,7 @@ impl Driver {
             instance: self.instance,
             clock: true,
             returns_after: self.committed,
+            ticket: self.ticket,
             progress: true,
             patience_ms: (to_notice < SOURCES_PATIENCE).then_some(to_notice.as_millis() as u32),
             pause_ms: (!pause.is_zero() && pause < clock::INTERVAL).then_some(pause.as_millis() as u32),
@@ -316,7 +321,7 @@ impl Driver {
         Ok(())
     }
 
-    /// The log always checks a repeat of a publisher's last request, and may take earlier ones on trust. So
+    /// The log can always check a repeat of a publisher's last request, and may have forgotten earlier ones. So
     /// that one goes first, or another program's batches under this id could pass for these.
     async fn probe(&mut self, call: &mut Call) -> Result<(), Error> {
         let last =
@@ -355,23 +360,26 @@ impl Driver {
     fn settle(&mut self, outcome: proto::Outcome) -> Result<(), Error> {
         let oldest = self.offered.front_mut().filter(|oldest| oldest.offer.request == outcome.request);
         let oldest = oldest.ok_or_else(|| Error::unexpected("an outcome out of order"))?;
-        match outcome.into() {
+        let is_final = matches!(&outcome.kind, Some(outcome::Kind::Unknown(unknown)) if unknown.unchecked);
+        let result = match outcome.into() {
             Outcome::Committed(seq) => {
-                self.committed = Some(oldest.offer.request);
-                if let Some(pending) = self.offered.pop_front() {
-                    pending.settle(Ok(Committed { seq }));
-                }
                 self.least_seq = seq.map_or(self.least_seq, |seq| seq + 1);
-                (self.cause, self.warned) = (None, false);
-                self.countdown.restart();
-                self.sources.served();
-                Ok(())
+                Ok(Committed { seq })
             }
+            Outcome::Unknown { reason } if is_final => Err(Error::Unknown(reason)),
             Outcome::NotSent { reason, retry } => {
                 oldest.in_doubt -= 1;
-                Err(if retry { Error::Unavailable(reason) } else { Error::Refused(reason) })
+                return Err(if retry { Error::Unavailable(reason) } else { Error::Refused(reason) });
             }
-            Outcome::Unknown { reason } => Err(Error::Unavailable(reason)),
+            Outcome::Unknown { reason } => return Err(Error::Unavailable(reason)),
+        };
+        self.committed = Some(oldest.offer.request);
+        if let Some(pending) = self.offered.pop_front() {
+            pending.settle(result);
         }
+        (self.cause, self.warned) = (None, false);
+        self.countdown.restart();
+        self.sources.served();
+        Ok(())
     }
 }

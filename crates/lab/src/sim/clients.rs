@@ -281,6 +281,10 @@ impl Clients {
             (Errand::Publish { stream, request }, Answer::Outcome(Outcome::Committed(seq))) => {
                 self.acknowledged(stage, stream, request, seq);
             }
+            // Nobody else uses the publisher's id, so the number is enough.
+            (Errand::Publish { stream, request }, Answer::Outcome(Outcome::Unchecked)) => {
+                self.acknowledged(stage, stream, request, None);
+            }
             (Errand::Publish { stream, .. }, _) => self.fail_over(stage.now(), stream),
             (errand @ (Errand::Subscribe { .. } | Errand::Takeover { .. }), Answer::Failed(_)) => {
                 if let Errand::Subscribe { stream, reader } = errand {

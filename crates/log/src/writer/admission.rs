@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankcast_topology::Stream;
-use rankcast_wire::{Budget, Time};
+use rankcast_wire::{Budget, MAX_BATCH_BYTES, Time};
 
 /// How far above its declared rate a stream may run, so that it can work off a backlog.
 const SLACK: f64 = 1.2;
@@ -65,6 +65,8 @@ pub struct Admission {
     idle_at: Time,
     /// The share of the fullest link that the declared rate takes.
     fill: f64,
+    /// What lone batches have taken ahead of their time, in bytes on a link, since a batch last went on time.
+    lent: f64,
 }
 
 impl Admission {
@@ -80,6 +82,7 @@ impl Admission {
             last_len: 0,
             idle_at: Time(0),
             fill: 0.0,
+            lent: 0.0,
         };
         admission.adjust(stream, None);
         admission
@@ -111,6 +114,16 @@ impl Admission {
     pub fn opens_evenly(&self, bytes_a_second: u64) -> Time {
         let crossing = f64::from(self.last_len) / (LOG_FILL * bytes_a_second.max(1) as f64);
         self.opens().max(self.paid_at.min(self.charged_at + Duration::from_secs_f64(crossing)))
+    }
+
+    /// Whether a lone batch may go ahead of its time, which jobs then make up. No more is lent than one full batch costs.
+    pub fn can_lend(&self, len: u32) -> bool {
+        self.lent + f64::from(len) <= MAX_BATCH_BYTES as f64
+    }
+
+    /// Takes the length of a batch that went early, or `None` for one that went on time.
+    pub fn note_loan(&mut self, early: Option<u32>) {
+        self.lent = early.map_or(0.0, |len| self.lent + f64::from(len) + OVERHEAD_BYTES);
     }
 
     fn excess(&self, len: u32) -> u64 {

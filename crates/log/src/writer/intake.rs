@@ -1,7 +1,7 @@
-//! Clients' requests, from their arrival to their answer. Questions queue behind publishes, so that
-//! an answer covers everything that was offered before it.
+//! Clients' requests, from their arrival to their answer. Questions queue behind their publisher's batches, so that
+//! an answer covers everything that it offered before.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use rankcast_wire::{
     Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, StreamClock, Time,
@@ -12,6 +12,7 @@ use super::{
     admission::Admission,
     boarding::Numbered,
     register::{Register, Standing},
+    turns::{Turns, Waiting},
 };
 use crate::ledger::{MAX_PUBLISHERS, Receipt, is_temporary};
 
@@ -51,6 +52,13 @@ impl Ask {
         }
     }
 
+    fn publisher(&self) -> &str {
+        match self {
+            Self::Publish { batch, .. } => &batch.info().publisher,
+            Self::Outcome { publisher, .. } | Self::LastRequest(publisher) => publisher,
+        }
+    }
+
     /// The answer when it cannot be taken up now.
     fn refusal(&self, reason: &str) -> Answer {
         match self {
@@ -80,6 +88,16 @@ struct Queued {
     arrived: Time,
 }
 
+impl Waiting for Queued {
+    fn weight(&self) -> usize {
+        self.ask.bytes().max(MAX_HELD_BYTES / MAX_HELD)
+    }
+
+    fn is_batch(&self) -> bool {
+        matches!(self.ask, Ask::Publish { .. })
+    }
+}
+
 /// An answer that holds once the log catches up with the register.
 struct Pending {
     reply: Reply,
@@ -107,22 +125,30 @@ pub enum Taken {
 /// Every request that has not been answered.
 #[derive(Default)]
 pub struct Intake {
-    queue: VecDeque<Queued>,
+    queue: Turns<Queued>,
     queued_bytes: usize,
     pending: Vec<Pending>,
 }
 
 impl Intake {
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.len() == 0
+    }
+
+    /// Whether the next request need not wait for `admission`: a question, or a lone batch among others' jobs.
+    pub fn may_go_early(&mut self, admission: &Admission) -> bool {
+        self.queue.next().is_some_and(|(next, is_lone)| {
+            !next.is_batch() || (is_lone && admission.can_lend(next.ask.bytes() as u32))
+        })
     }
 
     pub fn offer(&mut self, ticket: Ticket, ask: Ask, out: &mut Outbox) {
-        let queued = Queued { ticket, ask, arrived: out.now };
-        self.queued_bytes += queued.ask.bytes();
-        if self.queue.len() + self.pending.len() < MAX_HELD && self.queued_bytes <= MAX_HELD_BYTES {
-            self.queue.push_back(queued);
-        } else {
+        self.queued_bytes += ask.bytes();
+        let publisher = ask.publisher().to_owned();
+        self.queue.push(&publisher, Queued { ticket, ask, arrived: out.now });
+        while (self.queue.len() + self.pending.len() > MAX_HELD || self.queued_bytes > MAX_HELD_BYTES)
+            && let Some(queued) = self.queue.shed()
+        {
             self.refuse(queued, "the source's queue is full; offer less, or declare a higher rate", out);
         }
     }
@@ -142,7 +168,7 @@ impl Intake {
         oldest: Seq,
         now: Time,
     ) -> Option<Taken> {
-        let Queued { ticket, ask, arrived } = self.queue.pop_front()?;
+        let Queued { ticket, ask, arrived } = self.queue.pop()?;
         self.queued_bytes -= ask.bytes();
         let (all, epoch) = (register.ledger.next, clock.epoch);
         let (answer, next, taken) = match ask {
@@ -209,7 +235,7 @@ impl Intake {
 
     /// Turns away the requests that arrived `span` ago or more, and have not been taken up.
     pub fn turn_away(&mut self, span: Duration, reason: &str, out: &mut Outbox) {
-        while let Some(queued) = self.queue.pop_front_if(|queued| out.now.since(queued.arrived) >= span) {
+        for queued in self.queue.take_while(|queued| out.now.since(queued.arrived) >= span) {
             self.refuse(queued, reason, out);
         }
     }
@@ -227,7 +253,7 @@ fn objection(register: &Register, receipt: &Receipt, resumes: bool, oldest: Seq)
             false,
         ),
         Standing::Logged(Some((seq, _))) => return Some((committed(Some(seq)), seq + 1)),
-        Standing::Logged(None) => return Some((committed(None), ledger.next)),
+        Standing::Logged(None) => return Some((Answer::Outcome(Outcome::Unchecked), ledger.next)),
         Standing::Forgotten => (forgotten(request), false),
         _ if ledger.has_displaced(publisher) => (displaced(publisher), false),
         Standing::Early(first) if !(resumes && goes_on) => {

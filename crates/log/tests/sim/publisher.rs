@@ -76,6 +76,12 @@ impl Publisher {
                     self.acknowledged.insert(request, seq);
                     self.progress = world.now;
                 }
+                // Nobody else uses its id, so the number is enough.
+                Some(Answer::Outcome(Outcome::Unchecked)) => {
+                    self.open.remove(&request);
+                    self.acknowledged.insert(request, None);
+                    self.progress = world.now;
+                }
                 // Only a restart of the log makes a request impossible to place.
                 Some(Answer::Outcome(Outcome::NotSent { retry: false, reason })) => {
                     assert!(reason.contains("forgotten"), "{reason}");

@@ -217,7 +217,6 @@ fn expire_and_restart_all(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "known bug: other bytes pass for a repeat")]
 fn an_earlier_request_with_other_bytes_is_refused_after_its_expiry_and_a_restart() {
     let world = &mut World::new(1, 3);
     (1..=2).for_each(|request| _ = offer(world, SOURCE, publish("p", request)));
@@ -225,7 +224,7 @@ fn an_earlier_request_with_other_bytes_is_refused_after_its_expiry_and_a_restart
     assert_not_sent(offer(world, SOURCE, other()), "other bytes", false);
     expire_and_restart_all(world);
     let outcome = offer(world, SOURCE, other());
-    assert!(!matches!(outcome, Outcome::Committed(_)), "known bug: other bytes pass for a repeat");
+    assert_eq!(outcome, Outcome::Unchecked);
 }
 
 #[test]
@@ -374,4 +373,30 @@ fn a_batch_far_above_the_declared_size_holds_up_only_others_like_it() {
     assert!(world.now.since(began) < ms(1100));
     world.run(ms(65_000));
     assert_eq!(offer(world, SOURCE, sized("large", 2, 48_000)), Outcome::Committed(Some(3)));
+}
+
+/// Forty jobs of full batches are more than the source can hold.
+#[test]
+fn a_lone_command_commits_within_50_ms_beside_any_number_of_jobs() {
+    for (rate, jobs) in [(2000, 1), (100, 1), (100, 40), (5, 40), (1, 3)] {
+        let world = &mut World::new(1, 3);
+        world.order(|stream| (stream.rate, stream.batch_bytes) = (rate, 48_000));
+        offer(world, SOURCE, publish("first", 1));
+        let payload = Bytes::from(vec![7; 48_000]);
+        for (job, request) in
+            (0..jobs).flat_map(|job| (1..=600 / jobs.min(20)).map(move |request| (job, request)))
+        {
+            let publish = Publish { payload: payload.clone(), ..publish(&format!("job-{job}"), request) };
+            world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+        }
+        // Each job's first batch is a lone one too.
+        world.run(ms(20 + 1000 * jobs / u64::from(rate)));
+        for command in ["a", "b", "c"] {
+            let began = world.now;
+            numbering(world, command);
+            assert!(matches!(offer(world, SOURCE, publish(command, 1)), Outcome::Committed(_)));
+            assert!(world.now.since(began) <= ms(50), "{:?} at {rate} beside {jobs}", world.now.since(began));
+        }
+        assert!(world.extent(SOURCE).unwrap().next < 600, "the jobs ended too soon");
+    }
 }

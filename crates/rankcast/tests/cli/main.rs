@@ -25,4 +25,5 @@ mod silence;
 mod slips;
 mod stops;
 mod stored;
+mod turns;
 mod upgrade;

@@ -160,43 +160,32 @@ async fn a_stalled_offer_is_not_committed_after_an_answer_that_left_it_out() {
     }
 }
 
+/// Behind a proxy, the call that is open on the asker's connection may be another program's.
 #[tokio::test]
-async fn nor_after_a_check_that_names_no_instance_and_shares_its_connection() {
+async fn a_check_that_names_no_instance_gives_no_answer_that_a_stalled_offer_could_undo() {
     let grid = Grid::running();
     grid.publish("first");
     let mut proxy = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
     let publisher = Some(proto::Publisher { id: "shared".into(), ..Default::default() });
     let nothing = tokio_stream::once(proto::CheckSentRequest { publisher, ..Default::default() });
-    _ = stalled(proxy.clone(), "shared", Come::Open, async { proxy.check_sent(nothing).await.unwrap() })
-        .await;
-    assert_eq!(client(&grid).await.last_request("", "shared").await.unwrap(), 0, "it is committed");
+    let own = proxy.clone();
+    let check = async {
+        let refusal = proxy.check_sent(nothing).await.unwrap_err();
+        assert!(refusal.code() == Code::FailedPrecondition && refusal.message().contains("name `instance`"));
+    };
+    stalled(own, "shared", Come::Open, check).await.unwrap();
+    assert_eq!(client(&grid).await.last_request("", "shared").await.unwrap(), 1);
 }
 
-/// To the source these are the same bytes as from one program that checks at every opening, which it therefore cannot serve.
-#[tokio::test]
-async fn nor_after_a_second_such_check() {
-    let grid = Grid::running();
-    grid.publish("first");
-    let mut proxy = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
-    for _ in 0..2 {
-        let publisher = Some(proto::Publisher { id: "shared".into(), ..Default::default() });
-        let nothing = tokio_stream::once(proto::CheckSentRequest { publisher, ..Default::default() });
-        _ = stalled(proxy.clone(), "shared", Come::Open, async { proxy.check_sent(nothing).await.unwrap() })
-            .await;
-    }
-    assert_eq!(client(&grid).await.last_request("", "shared").await.unwrap(), 0, "it is committed");
-}
-
-/// A call of a client that names no instance in its checks, and makes them on the same connection.
-struct OlderCall {
-    stub: RankcastClient<Channel>,
+/// A call of a plain gRPC client.
+struct PlainCall {
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
     replies: Streaming<proto::PublishReply>,
     /// The source's clock, and ours when that came.
     clocks: (u64, Instant),
 }
 
-impl OlderCall {
+impl PlainCall {
     fn publisher() -> Option<proto::Publisher> {
         Some(proto::Publisher { id: "older".into(), ..Default::default() })
     }
@@ -208,13 +197,7 @@ impl OlderCall {
         requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() }).unwrap();
         let mut replies = stub.publish(UnboundedReceiverStream::new(outgoing)).await.unwrap().into_inner();
         let clocks = (replies.message().await.unwrap().unwrap().clock_us.unwrap(), Instant::now());
-        Self { stub, requests, replies, clocks }
-    }
-
-    async fn check(&mut self, payloads: &[&'static str]) {
-        let payloads = payloads.iter().map(|&payload| payload.into()).collect();
-        let check = proto::CheckSentRequest { publisher: Self::publisher(), payloads, instance: None };
-        self.stub.check_sent(tokio_stream::once(check)).await.unwrap();
+        Self { requests, replies, clocks }
     }
 
     fn made_now(&self) -> Option<u64> {
@@ -239,52 +222,13 @@ impl OlderCall {
 }
 
 #[tokio::test]
-async fn a_client_that_names_no_instance_may_check_what_it_sent_before_its_first_offer() {
+async fn a_client_that_names_no_instance_may_check_before_each_opening() {
     let grid = Grid::running();
     grid.publish("first");
-    let began = Instant::now();
-    let mut call = OlderCall::open(RankcastClient::new(channel(&grid, "source-1/api.sock").await)).await;
-    call.check(&[]).await;
-    // Its reckoning of the source's clock lags by no more than the opening took.
-    sleep(call.clocks.1 - began).await;
-    assert_eq!(call.offer(&[call.made_now()]).await.unwrap(), Outcome::Committed(Some(2)));
-    // From now on, more of its offers may be on their way.
-    call.check(&["command"]).await;
-    assert_eq!(call.outcome().await.unwrap_err().code(), Code::Unavailable);
-}
-
-#[tokio::test]
-async fn an_offer_that_may_be_older_than_such_a_check_takes_a_new_call() {
-    let grid = Grid::running();
-    grid.publish("first");
-    let stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
-    for is_dated in [true, false] {
-        let mut call = OlderCall::open(stub.clone()).await;
-        let made = call.made_now().filter(|_| is_dated);
-        call.check(&[]).await;
-        assert_eq!(call.offer(&[made, call.made_now()]).await.unwrap_err().code(), Code::Unavailable);
-    }
-    let mut call = OlderCall::open(stub).await;
-    call.check(&[]).await;
-    let mut call = OlderCall::open(call.stub.clone()).await;
-    assert_eq!(call.offer(&[None]).await.unwrap(), Outcome::Committed(Some(2)));
-}
-
-#[tokio::test]
-#[should_panic(expected = "known bug: it never publishes")]
-async fn a_client_that_names_no_instance_and_dates_no_offer_may_check_at_every_opening() {
-    let grid = Grid::running();
-    grid.publish("first");
-    let stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
-    for _ in 0..5 {
-        let mut call = OlderCall::open(stub.clone()).await;
-        call.check(&[]).await;
-        match call.offer(&[None]).await {
-            Ok(outcome) => return assert_eq!(outcome, Outcome::Committed(Some(2))),
-            Err(end) => assert!(end.message().contains("name `instance`"), "{end}"),
-        }
-    }
-    panic!("known bug: it never publishes");
+    let mut stub = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    let check = proto::CheckSentRequest { publisher: PlainCall::publisher(), ..Default::default() };
+    stub.check_sent(tokio_stream::once(check)).await.unwrap();
+    assert_eq!(PlainCall::open(stub).await.offer(&[None]).await.unwrap(), Outcome::Committed(Some(2)));
 }
 
 #[tokio::test]
@@ -495,16 +439,14 @@ async fn so_does_one_that_lies_idle_at_the_former_writer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known bug: the replaced program ends its replacement")]
-async fn even_if_neither_has_sent_anything() {
+async fn an_idle_program_at_a_former_writer_yields_though_neither_has_sent_anything() {
     let mut grid = Grid::running();
-    let [_old, mut new] = replaced(&grid).await;
+    let [mut old, mut new] = replaced(&grid).await;
     grid.kill("standby-1");
     grid.start("standby-1");
-    if let Err(error) = async { new.send("command".into(), None).await?.await }.await {
-        assert!(error.to_string().contains("another program"), "{error}");
-        panic!("known bug: the replaced program ends its replacement");
-    }
+    commit(&mut new).await;
+    async { old.send("stale".into(), None).await?.await }.await.unwrap_err();
+    commit(&mut new).await;
 }
 
 #[tokio::test]
@@ -618,26 +560,36 @@ async fn an_offer_that_stalls_while_a_takeover_is_under_way_stays_not_sent() {
     }
 }
 
+/// A mesh whose standby has taken over, and connections that were made to it while it did.
+async fn connect_during_a_takeover() -> (Grid, Vec<RankcastClient<Channel>>) {
+    let (keepers, began) = ("keeper-1 keeper-2 keeper-3", Instant::now());
+    loop {
+        let mut grid = Grid::running();
+        grid.publish("first");
+        grid.kill(&format!("standby-1 {keepers}"));
+        grid.start("standby-1");
+        let mut order = grid.spawn("takeover standby-1");
+        eventually("the order", || grid.read("nodes.log").contains("takeover ordered"));
+        let mut stubs = Vec::new();
+        for _ in 0..2 {
+            let mut stub = RankcastClient::new(channel(&grid, "standby-1/api.sock").await);
+            stub.describe(proto::DescribeRequest {}).await.unwrap();
+            stubs.push(stub);
+        }
+        grid.start(keepers);
+        // On a slow machine the order runs out before the keepers are up.
+        if order.wait().success() {
+            return (grid, stubs);
+        }
+        assert!(began.elapsed() < PATIENCE, "no takeover succeeds");
+    }
+}
+
 #[tokio::test]
 async fn a_connection_made_during_a_takeover_serves_an_offer_that_shows_that_it_is_later() {
-    let keepers = "keeper-1 keeper-2 keeper-3";
-    let mut grid = Grid::running();
-    grid.publish("first");
-    grid.kill(&format!("standby-1 {keepers}"));
-    grid.start("standby-1");
-    let mut order = grid.spawn("takeover standby-1");
-    eventually("the order", || grid.read("nodes.log").contains("takeover ordered"));
-    let mut stubs = Vec::new();
-    for _ in 0..2 {
-        let mut stub = RankcastClient::new(channel(&grid, "standby-1/api.sock").await);
-        stub.describe(proto::DescribeRequest {}).await.unwrap();
-        stubs.push(stub);
-    }
-    grid.start(keepers);
-    // On a slow machine the order runs out, and succeeds all the same.
-    order.wait();
-    let mut call = OlderCall::open(stubs.remove(0)).await;
+    let (_grid, mut stubs) = connect_during_a_takeover().await;
+    let mut call = PlainCall::open(stubs.remove(0)).await;
     call.offer(&[None, call.made_now()]).await.unwrap_err();
-    let mut call = OlderCall::open(stubs.remove(0)).await;
+    let mut call = PlainCall::open(stubs.remove(0)).await;
     assert_eq!(call.offer(&[call.made_now()]).await.unwrap(), Outcome::Committed(Some(2)));
 }

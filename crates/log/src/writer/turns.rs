@@ -1,0 +1,154 @@
+//! Fair queueing among publishers, as FQ-CoDel (RFC 8290) has it among flows.
+//!
+//! Each publisher's requests keep their order. Publishers take turns, a batch each, and one that has had no turn in this
+//! round goes first. So a lone command waits for no job, however many there are.
+
+use std::collections::{BTreeMap, VecDeque};
+
+/// A request that waits.
+pub trait Waiting {
+    /// What it takes of the queue's room.
+    fn weight(&self) -> usize;
+    /// Whether it uses up its publisher's turn.
+    fn is_batch(&self) -> bool;
+}
+
+struct Flow<T> {
+    requests: VecDeque<T>,
+    weight: usize,
+}
+
+/// Every publisher in `flows` is in just one of the two lists. An empty flow keeps its place in `old` until its turn,
+/// or a publisher that waits for each outcome would always be new.
+pub struct Turns<T> {
+    flows: BTreeMap<String, Flow<T>>,
+    new: VecDeque<String>,
+    old: VecDeque<String>,
+    len: usize,
+}
+
+impl<T> Default for Turns<T> {
+    fn default() -> Self {
+        Self { flows: BTreeMap::new(), new: VecDeque::new(), old: VecDeque::new(), len: 0 }
+    }
+}
+
+impl<T: Waiting> Turns<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn push(&mut self, publisher: &str, request: T) {
+        if !self.flows.contains_key(publisher) {
+            self.flows.insert(publisher.into(), Flow { requests: VecDeque::new(), weight: 0 });
+            self.new.push_back(publisher.into());
+        }
+        let flow = self.flows.get_mut(publisher).expect("it was just added");
+        flow.weight += request.weight();
+        flow.requests.push_back(request);
+        self.len += 1;
+    }
+
+    /// The request whose turn it is, and whether it goes ahead of other publishers' that came before it.
+    pub fn next(&mut self) -> Option<(&T, bool)> {
+        for list in [&mut self.new, &mut self.old] {
+            while let Some(idle) = list.pop_front_if(|publisher| self.flows[publisher].requests.is_empty()) {
+                self.flows.remove(&idle);
+            }
+            if !list.is_empty() {
+                break;
+            }
+        }
+        let flow = &self.flows[self.new.front().or(self.old.front())?];
+        Some((&flow.requests[0], !self.new.is_empty() && flow.requests.len() < self.len))
+    }
+
+    /// Takes that request.
+    pub fn pop(&mut self) -> Option<T> {
+        self.next()?;
+        let list = if self.new.is_empty() { &mut self.old } else { &mut self.new };
+        let flow = self.flows.get_mut(list.front()?)?;
+        let request = flow.requests.pop_front()?;
+        (flow.weight, self.len) = (flow.weight - request.weight(), self.len - 1);
+        if request.is_batch() {
+            let publisher = list.pop_front()?;
+            self.old.push_back(publisher);
+        }
+        Some(request)
+    }
+
+    /// Takes the last request of the publisher that holds the most room.
+    pub fn shed(&mut self) -> Option<T> {
+        let flow = self.flows.values_mut().max_by_key(|flow| flow.weight)?;
+        let request = flow.requests.pop_back()?;
+        (flow.weight, self.len) = (flow.weight - request.weight(), self.len - 1);
+        Some(request)
+    }
+
+    /// Takes from the start of each publisher's requests those that are `overdue`.
+    pub fn take_while(&mut self, overdue: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut taken = Vec::new();
+        for flow in self.flows.values_mut() {
+            while let Some(request) = flow.requests.pop_front_if(|request| overdue(request)) {
+                flow.weight -= request.weight();
+                taken.push(request);
+            }
+        }
+        self.len -= taken.len();
+        // A source that stands by takes no turns, and must not gather idle publishers.
+        self.flows.retain(|_, flow| !flow.requests.is_empty());
+        [&mut self.new, &mut self.old]
+            .into_iter()
+            .for_each(|list| list.retain(|it| self.flows.contains_key(it)));
+        taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A question, if it ends in a question mark.
+    impl Waiting for &str {
+        fn weight(&self) -> usize {
+            1
+        }
+
+        fn is_batch(&self) -> bool {
+            !self.ends_with('?')
+        }
+    }
+
+    fn push(turns: &mut Turns<&'static str>, requests: &'static str) {
+        requests.split(' ').for_each(|request| turns.push(&request[..1], request));
+    }
+
+    fn pop(turns: &mut Turns<&'static str>, count: usize) -> String {
+        Vec::from_iter((0..count).map_while(|_| turns.pop())).join(" ")
+    }
+
+    #[test]
+    fn jobs_alternate_and_a_newcomers_question_and_batch_go_first() {
+        let turns = &mut Turns::default();
+        push(turns, "a1 a2 a3 a4 b1 b2 b3");
+        assert_eq!(pop(turns, 3), "a1 b1 a2");
+        push(turns, "c?");
+        assert_eq!(pop(turns, 2), "c? b2");
+        push(turns, "c1");
+        assert_eq!(turns.next(), Some((&"c1", true)));
+        assert_eq!(pop(turns, 1), "c1");
+        // It has had its turn in this round.
+        push(turns, "c2");
+        assert_eq!(pop(turns, 9), "a3 b3 c2 a4");
+        assert!(turns.len() == 0 && turns.flows.is_empty());
+    }
+
+    #[test]
+    fn room_is_taken_from_the_end_of_the_longest_queue() {
+        let turns = &mut Turns::default();
+        push(turns, "a1 a2 a3 b1");
+        assert_eq!(turns.shed(), Some("a3"));
+        assert_eq!(turns.take_while(|request| request.ends_with('1')), ["a1", "b1"]);
+        assert_eq!((turns.flows.len(), pop(turns, 9)), (1, "a2".into()));
+    }
+}
