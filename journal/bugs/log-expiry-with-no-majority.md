@@ -33,7 +33,7 @@ Both clocks now run only while a majority that can serve is heard, and one of it
 
 **Cost.** Batches are kept longer by such an outage. Nothing is committed while keepers are away or hang. While most only fail to read, all logs grow, and publishing halts if they fill their disks.
 
-**Tests.** `nor_does_the_time_in_which_a_running_source_hears_no_majority`, and those after it, up to `but_damage_that_no_keeper_can_mend_puts_nothing_off`.
+**Tests.** `no_batch_ages_while_a_running_source_hears_no_majority`, and those after it, up to `damage_that_no_keeper_can_mend_puts_off_no_expiry`.
 
 A tester found that `oldest` could then begin on a fenced source's last heartbeat, if its receiver's link had been down for those 3 s, with a false notice of all that had expired since.
 The wait now runs from the first heartbeat (`nor_does_it_begin_on_an_old_heartbeat_as_its_link_comes_up`).

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{entry::FRAME_HEAD, ledger::unless_ended, message::Bequest};
+use crate::{entry::FRAME_HEAD, message::Bequest};
 
 /// Follows the state that ends a group, as an `Option`, so that the zeros or nothing that releases
 /// up to 0.2.0 stored read as none.
@@ -15,7 +15,7 @@ pub struct Seal {
     pub chain: u32,
     pub bequest: Option<Bequest>,
     /// Where its group begins. All before that had been synced. Releases before 0.4.0 stored zeros or nothing.
-    #[serde(deserialize_with = "unless_ended")]
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     pub start: u64,
 }
 
