@@ -93,3 +93,9 @@ needs a hundredth of that for a byte, lets the last datagram overdraw, and chang
 ## Reordering
 
 See [messages on disorderly paths](disorder.md).
+
+## Falling back to small datagrams
+
+QUIC takes repeated loss of full datagrams for a black hole, and falls back to 1,200 B. With discovery off, it stayed there for the life of the connection: 6 s of 40% loss did it in the link's tests.
+Setting `min_mtu` to the declared size looked like the fix, and is wrong. On a path that really is narrower, the fallback is how the topology that corrects the MTU gets across.
+So discovery is on, up to the declared size. It sends nothing while it is there, and searches once a minute while it is not. The first try changed nothing, as the endpoint had its own switch for it.

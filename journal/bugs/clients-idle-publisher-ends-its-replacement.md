@@ -19,3 +19,5 @@ The two cases then look the same to a source, as `Open` does not say in which ep
 `even_if_neither_has_sent_anything` is expected to fail.
 
 **Tests.** `a_replaced_program_does_not_get_back_in_after_a_failback`, `so_does_one_that_lies_idle_at_the_former_writer` and `even_if_a_restart_of_the_log_makes_that_the_writer_again`.
+
+**Mended by tickets.** See [publishers](../publishers.md).

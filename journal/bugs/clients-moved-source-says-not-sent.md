@@ -11,3 +11,5 @@
 **Cost.** At a source that was moved, only a question that names the stream gets "not sent". The record of the move ends when the source's key of that time is revoked, or its former stream is deleted. Only the name helps then.
 
 **Test.** `test_a_source_that_was_moved_does_not_deny_what_it_sent_on_its_former_stream`.
+
+**Mended for good, as format 5 records the move.** See [publishers](../publishers.md).
