@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use rankcast_topology::NodeId;
+use rankcast_topology::{NodeId, Stream};
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
@@ -80,6 +80,14 @@ pub struct Vote {
 }
 
 impl Vote {
+    /// The vote of any keeper of a stream whose listed keepers all have seats, for whatever stands in for a log.
+    pub fn stand_in(stream: &Stream) -> Self {
+        let seats =
+            Seats::by_majority(stream.keepers.iter().map(|&keeper| (keeper, Run::default())).collect());
+        let charter = stream.sources.first().map(|&writer| Charter { writer, seats, leaving: None }.into());
+        Self { run: Run::default(), tip: (Epoch::MAX, 1), charter }
+    }
+
     /// The charter of the best log. A keeper that is copying a log from before charters has none to show.
     pub fn best_charter<'a>(votes: impl IntoIterator<Item = &'a Self>) -> Option<&'a Arc<Charter>> {
         votes.into_iter().filter(|vote| vote.charter.is_some()).max_by_key(|vote| vote.tip)?.charter.as_ref()

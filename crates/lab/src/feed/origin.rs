@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use rankcast_order::{Keeper, Read, Source, Writing, frames::join};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{Action, Extent, Flight, Lane, Outbox, Time, Topic};
+use rankcast_wire::{Action, Extent, Flight, Lane, Outbox, Time, Topic, charter::Vote};
 
 use super::{Cast, author::EPOCH, prepare::Tape};
 
 pub struct Origin {
     source: Source,
     keepers: BTreeMap<LinkId, Keeper>,
+    vote: Vote,
     /// The link to the relay.
     link: LinkId,
     extent: Extent,
@@ -23,6 +24,7 @@ impl Origin {
     pub fn new(cast: &Cast, tape: &Tape) -> Self {
         let (mesh, stream) = (cast.deployment.mesh(), tape.stream);
         let identity = |node| cast.identity(&mesh.node_name(node), "feed");
+        let vote = Vote::stand_in(&mesh.streams[&stream]);
         let me = identity(mesh.streams[&stream].sources[0]);
         let (mut source, mut keepers) = (Source::new(&me, stream), BTreeMap::new());
         let (extent, mut out) =
@@ -31,10 +33,10 @@ impl Origin {
         for far in mesh.neighbours(me.node).iter().filter(|far| far.role == Role::Keeper) {
             source.link(far.link, true, &mut out);
             let keeper = keepers.entry(far.link).or_insert(Keeper::new(&identity(far.node), stream));
-            keeper.set_extent(&extent, 0, true, &mut out);
+            keeper.set_extent(&extent, 0, Some(vote.clone()), &mut out);
             keeper.link(far.link, true, &mut out);
         }
-        Self { source, keepers, link: tape.link, extent, committed: Vec::new(), out }
+        Self { source, keepers, vote, link: tape.link, extent, committed: Vec::new(), out }
     }
 
     /// Moves the source's clock.
@@ -75,7 +77,7 @@ impl Origin {
                 };
                 let Input::Message { topic, bytes, .. } = input else { continue };
                 let mut answers = Outbox { now: self.out.now, ..Outbox::new(self.out.lane) };
-                keeper.set_extent(&self.extent, 0, true, &mut answers);
+                keeper.set_extent(&self.extent, 0, Some(self.vote.clone()), &mut answers);
                 keeper.message(link, topic, &bytes, &mut answers);
                 while let Some(Read { ticket, seqs }) = keeper.next_read() {
                     let before = |seq| self.committed.partition_point(|flight| flight.header().first < seq);

@@ -11,6 +11,7 @@ use rankcast_topology::{LinkId, Sample, StreamId, Tagged, Verified};
 use rankcast_wire::{
     Action, Entropy, Extent, Identity, Lane, Outbox, Time, Topic,
     api::{Answer, Delivery, Request, Start},
+    charter::{Charter, Run, Vote},
     decode, encode,
 };
 
@@ -101,7 +102,8 @@ fn a_recorded_answer_to_a_poll_does_not_make_a_fresh_head() {
     // Each run is asked for a fresh head, and gives its peer's answer to its poll.
     let run = |run| {
         let (mut keeper, mut out) = (Keeper::new(&me, STREAM), outbox(run));
-        keeper.set_extent(&EXTENT, 0, true, &mut out);
+        let vote = Some(Vote::stand_in(&me.mesh.streams[&STREAM]));
+        keeper.set_extent(&EXTENT, 0, vote.clone(), &mut out);
         [relay, peer].into_iter().for_each(|link| keeper.link(link, true, &mut out));
         let ask = Ask { keys: vec![([run; 16], 3000)], reminder: false, coded: false };
         keeper.message(relay, Topic::Head, &encode(&HeadMessage::Ask(ask)), &mut out);
@@ -110,7 +112,12 @@ fn a_recorded_answer_to_a_poll_does_not_make_a_fresh_head() {
         let answer = sent(&out)
             .filter_map(|message| match message {
                 HeadMessage::Poll(poll) => {
-                    let answer = Polled { number: poll.number, log: Some((EXTENT, 0)), ..Default::default() };
+                    let answer = Polled {
+                        number: poll.number,
+                        log: Some((EXTENT, 0)),
+                        vote: vote.clone(),
+                        ..Default::default()
+                    };
                     Some(encode(&HeadMessage::Polled(Tagged(answer))))
                 }
                 _ => None,
@@ -125,4 +132,34 @@ fn a_recorded_answer_to_a_poll_does_not_make_a_fresh_head() {
     };
     assert!(!signs(recorded));
     assert!(signs(own));
+}
+
+#[test]
+fn most_of_the_listed_keepers_make_no_fresh_head_unless_they_are_a_quorum_of_the_best_charter() {
+    let me = identity("s-k1");
+    let [relay, peer] = ["a", "s-k2"].map(|far| link(&me, far));
+    let seated = Vote::stand_in(&me.mesh.streams[&STREAM]);
+    let signs = |vote: Vote| {
+        let (mut keeper, mut out) = (Keeper::new(&me, STREAM), outbox(1));
+        keeper.set_extent(&EXTENT, 0, Some(seated.clone()), &mut out);
+        [relay, peer].into_iter().for_each(|link| keeper.link(link, true, &mut out));
+        let ask = Ask { keys: vec![([1; 16], 3000)], reminder: false, coded: false };
+        keeper.message(relay, Topic::Head, &encode(&HeadMessage::Ask(ask)), &mut out);
+        out.now = Time(10_000);
+        keeper.tick(&mut out);
+        let Some(HeadMessage::Poll(poll)) = sent(&out).filter(|it| matches!(it, HeadMessage::Poll(_))).last()
+        else {
+            panic!("it polls")
+        };
+        let answer =
+            Polled { number: poll.number, log: Some((EXTENT, 0)), vote: Some(vote), ..Default::default() };
+        keeper.message(peer, Topic::Head, &encode(&HeadMessage::Polled(Tagged(answer))), &mut out);
+        sent(&out).any(|message| matches!(message, HeadMessage::Fresh(_)))
+    };
+    assert!(signs(seated.clone()));
+    let restarted = Vote { run: Run { id: 2, ..seated.run }, ..seated.clone() };
+    assert!(!signs(restarted));
+    let mut without_me = Charter::clone(seated.charter.as_ref().unwrap());
+    without_me.seats.runs.remove(&me.node);
+    assert!(!signs(Vote { tip: (seated.tip.0, 2), charter: Some(without_me.into()), ..seated }));
 }

@@ -15,6 +15,7 @@ use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
     Action, Age, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Seq, Time, Topic,
     api::{Answer, Delivery, Request, Start},
+    charter::Vote,
 };
 
 use crate::{
@@ -404,7 +405,8 @@ impl World {
                     .get(&id)
                     .map_or((&self.log.extent, true), |(extent, counts)| (extent, *counts));
                 keeper.set_due(self.log.due);
-                keeper.set_extent(extent, 0, counts, out);
+                let vote = Vote::stand_in(self.mesh.streams.values().next().unwrap());
+                keeper.set_extent(extent, 0, counts.then_some(vote), out);
                 while let Some(read) = keeper.next_read().filter(|_| !self.hung_disks.contains(&id)) {
                     self.after(DISK_READ, id, Input::Read(read.ticket, self.log.read(read.seqs, self.now)));
                 }

@@ -148,6 +148,7 @@ impl Machine for Source {
             _ => {}
         }
         self.sign_plan(io);
+        self.order.set_roll(self.writer.roll());
         self.order.set_writing(self.writing(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());
         if let Some(clock) = self.order.clock() {
