@@ -44,6 +44,9 @@ The second form of a quorum needs every seat. With four of five back it would st
 
 - **Deleted seats.** A deleted keeper's process stops at once. Three seeds of the random faults halted for good where 0.4.0 went on: a keeper was swapped while no source could commit, and then another restarted.
   A deleted seat now counts as a lost disk, which is what an empty machine under its name would be. `need` seats must still answer: else each of two seats could delete the other.
+  Our first rule took any seat that the asker's topology lacked for a deleted one. The model's author saw that an old topology lacks new keepers too, so charters say under which version they were chosen.
+- **A joint charter can strand the log.** The nemesis killed a keeper just before the writer, on reports up to 1 s old, chose seats that needed it. The old seats still had a quorum, and could not go back. Now the next seats answer a mark first, which leaves a window of one round trip.
+- **A refilled disk is still a lost one until it is seated.** At first such a keeper showed as live once it had copied the log, with no writer. The random faults then emptied a second disk, as an operator might, and the log halted. It could take the old disk's id back, but an acknowledgement of its earlier run may still be on its way. So it shows as catching up.
 - **A source whose memory is put back can write two charters in one place.** Histories did not cover charters, and cannot, as subscribers compare them from flight to flight. An entry's history is now the flights' mixed with the charter's run ids.
 - **Runs have no order.** Sightings compared incarnations. Keeping a count beside the id would have had a source tell emptied keepers to take new runs just as it claimed on the order that names them. So sightings are kept for each run, and a run ends when a member meets the next.
 - **A run that a source had written off was never told**, when that left no quorum and so no mark. The source now tells it at each report.

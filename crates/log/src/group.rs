@@ -125,9 +125,12 @@ impl Group {
     /// What a claim or a poll may rest on, given the keepers that are heard now.
     pub fn roll(&self, heard: &BTreeMap<NodeId, Vote>) -> Roll {
         let charter = Vote::best_charter(heard.values());
-        let seated = charter.iter().flat_map(|charter| charter.lists()).flat_map(|seats| seats.runs.keys());
+        // Only a topology that has known a keeper can have deleted it.
+        let is_deleted = |keeper: &NodeId| !self.members.contains(keeper) && *keeper < self.mesh.unused.0;
+        let known = charter.filter(|charter| charter.version <= self.mesh.version);
+        let seated = known.iter().flat_map(|charter| charter.lists()).flat_map(|seats| seats.runs.keys());
         Roll {
-            dropped: seated.copied().filter(|keeper| !self.members.contains(keeper)).collect(),
+            dropped: seated.copied().filter(is_deleted).collect(),
             era: self.stream.era,
             founders: self.mesh.founding(self.id).map(|founding| founding.seats).unwrap_or_default(),
             charter: charter.cloned(),

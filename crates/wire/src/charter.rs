@@ -54,6 +54,8 @@ pub struct Charter {
     pub seats: Seats,
     /// In a joint charter, the seats before a change. A quorum of those is needed too (rule 7).
     pub leaving: Option<Seats>,
+    /// The newest version of the topology that its seats were chosen under. An older one that lacks a keeper has not deleted it.
+    pub version: u64,
 }
 
 impl Charter {
@@ -84,7 +86,8 @@ impl Vote {
     pub fn stand_in(stream: &Stream) -> Self {
         let seats =
             Seats::by_majority(stream.keepers.iter().map(|&keeper| (keeper, Run::default())).collect());
-        let charter = stream.sources.first().map(|&writer| Charter { writer, seats, leaving: None }.into());
+        let charter =
+            stream.sources.first().map(|&writer| Charter { writer, seats, leaving: None, version: 0 }.into());
         Self { run: Run::default(), tip: (Epoch::MAX, 1), charter }
     }
 
@@ -183,7 +186,12 @@ mod tests {
     }
 
     fn charter() -> Charter {
-        Charter { writer: NodeId(9), seats: Seats::by_majority(runs(&[SEATED; 3])), leaving: None }
+        Charter {
+            writer: NodeId(9),
+            seats: Seats::by_majority(runs(&[SEATED; 3])),
+            leaving: None,
+            version: 0,
+        }
     }
 
     fn heard(before: &[Run]) -> Roll {

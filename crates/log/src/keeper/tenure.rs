@@ -127,7 +127,11 @@ impl Replica {
         let votes = self.votes(group, out.now);
         self.tenure.roll = group.roll(&votes).into();
         let is_needed = match self.tenure.roll.decide(&votes) {
-            Some(Mandate::Continue(charter)) => charter.names(group.me),
+            // A new disk counts as lost until it is seated, however much it has copied.
+            Some(Mandate::Continue(charter)) => {
+                let mut seats = charter.lists().filter_map(|seats| seats.runs.get(&group.me));
+                charter.names(group.me) && seats.all(|seat| seat.disk == self.tenure.run.disk)
+            }
             Some(Mandate::Found(seats)) => seats.runs.contains_key(&group.me),
             None => false,
         };

@@ -38,8 +38,9 @@ impl FirstState {
     /// The state, and the charter that stands in for the first: the holders have seats, and no run has.
     /// `rest` follows it in its frame, and holds the holders and the owner's tag only since 0.4.0.
     pub fn upgrade(&self, rest: &[u8]) -> (State, Option<Charter>) {
-        let stored = decode::<(Option<Seal>, Holders)>(rest).map(|(_, (_, _, keepers, _))| keepers);
-        let holders = stored.filter(|keepers| !keepers.is_empty());
+        let stored = decode::<(Option<Seal>, Holders)>(rest).map(|(_, holders)| holders);
+        let version = stored.as_ref().map_or(0, |&(version, ..)| version);
+        let holders = stored.map(|(_, _, keepers, _)| keepers).filter(|keepers| !keepers.is_empty());
         let holders = holders.or_else(|| self.whole.then(|| self.incarnations.keys().copied().collect()));
         let owner = decode::<(Option<Seal>, Holders, u32)>(rest).map_or(0, |(.., owner)| owner);
         // Disks had no ids, so all of one release share one. A backup from before tags then shows among disks that have them.
@@ -48,6 +49,7 @@ impl FirstState {
             writer,
             seats: Seats::by_majority(holders.into_iter().map(|holder| (holder, run)).collect()),
             leaving: None,
+            version,
         });
         let Self { fence, whole: sound, tip, commit, oldest, .. } = *self;
         let state = State { run, owner, sound, fence, tip, commit, oldest, ..State::default() };

@@ -315,7 +315,10 @@ impl Writer {
                     Roll::default().is_quorum(&charter, |keeper| votes.get(&keeper).map(|vote| vote.run));
                 (Charter { writer: self.group.me, ..(*charter).clone() }, !is_seated)
             }
-            Some(Mandate::Found(seats)) => (Charter { writer: self.group.me, seats, leaving: None }, true),
+            Some(Mandate::Found(seats)) => (
+                Charter { writer: self.group.me, seats, leaving: None, version: self.group.mesh.version },
+                true,
+            ),
             None => return,
         };
         let electorate = Electorate { charter: charter.into(), roll: roll.clone() };
@@ -360,7 +363,7 @@ impl Writer {
             boarding: None,
             may_be_put_back,
         }));
-        self.reseat(out.now);
+        self.reseat(out);
         // A keeper is counted for the opening only once it has echoed a mark.
         self.confirm(out);
     }

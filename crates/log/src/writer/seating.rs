@@ -25,23 +25,32 @@ enum Progress {
     Ready,
 }
 
+/// What the writer is to do about the seats.
+pub enum Step {
+    /// Send a mark, to learn whether the keepers of the next seats still run.
+    Ask,
+    Enact(Charter),
+}
+
 /// What the writer knows of who should come and go.
 #[derive(Default)]
 pub struct Seating {
     /// Since when each member, or the run in its seat, has been away while a quorum was not.
     away: BTreeMap<NodeId, Time>,
     candidates: BTreeMap<NodeId, (Run, Progress)>,
+    /// The seats that it wants next, and since when.
+    proposal: Option<(Seats, Time)>,
 }
 
 impl Seating {
-    /// Takes stock, and sets whom the log is sent to. Returns the charter to append, if one is due.
+    /// Takes stock, and sets whom the log is sent to.
     pub fn review(
         &mut self,
         pipeline: &mut Pipeline,
         reports: &Reports,
         group: &Group,
         now: Time,
-    ) -> Option<Charter> {
+    ) -> Option<Step> {
         let charter = pipeline.electorate.charter.clone();
         let present = |keeper| reports.sound(keeper, now).map(|report| report.state.run);
         let has_quorum = reports.is_quorum(&pipeline.electorate, now, |_, _| true);
@@ -56,19 +65,40 @@ impl Seating {
         pipeline.audience = self.audience(&charter, reports, group, now);
         self.follow_candidates(pipeline, reports, now);
 
+        let proposal = self.proposal.take();
         // Rule 7: one change at a time, in two steps.
         if !pipeline.is_settled() || !has_quorum {
             return None;
         } else if charter.leaving.is_some() {
-            return Some(Charter { leaving: None, ..(*charter).clone() });
+            return Some(Step::Enact(Charter { leaving: None, ..(*charter).clone() }));
         }
         let seats = self.wanted(&charter.seats, group, now);
-        let live = seats.runs.iter().filter(|&(&keeper, &run)| present(keeper) == Some(run)).count();
-        (seats != charter.seats && live >= seats.need).then(|| Charter {
-            writer: charter.writer,
-            seats,
-            leaving: Some(charter.seats.clone()),
-        })
+        if seats == charter.seats || seats.runs.len() < seats.need {
+            return None;
+        }
+        // A joint charter that counts on one which has just died would halt seats that could go on. So they answer first.
+        let Some((_, since)) = proposal.filter(|(proposed, _)| *proposed == seats) else {
+            self.proposal = Some((seats, now));
+            return Some(Step::Ask);
+        };
+        let has_answered = |&(&keeper, &run): &(&NodeId, &Run)| {
+            let echo =
+                reports.sound(keeper, now).filter(|report| report.state.run == run).and_then(|it| it.echo);
+            echo.is_some_and(|echo| echo.epoch == pipeline.epoch && echo.beat >= since)
+        };
+        if seats.runs.iter().filter(has_answered).count() < seats.need {
+            // Answers that are far apart would not show that they all run.
+            self.proposal =
+                Some((seats, since)).filter(|_| now.since(since) < SILENCE + group.longest_round_trip());
+            return None;
+        }
+        let (leaving, version) = (Some(charter.seats.clone()), charter.version.max(group.mesh.version));
+        Some(Step::Enact(Charter { writer: charter.writer, seats, leaving, version }))
+    }
+
+    /// Whether a change is under way, so that any report may be what it waits for.
+    pub fn is_changing(&self, pipeline: &Pipeline) -> bool {
+        self.proposal.is_some() || pipeline.electorate.charter.leaving.is_some()
     }
 
     fn has_lapsed(&self, keeper: NodeId, now: Time) -> bool {

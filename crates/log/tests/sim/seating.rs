@@ -144,6 +144,37 @@ fn all_keepers_are_replaced_in_one_step_while_the_old_ones_stay_as_spares() {
 }
 
 #[test]
+fn a_source_whose_topology_is_old_does_not_take_a_new_keeper_for_a_deleted_one() {
+    let ([a, b, c, d], (world, load)) = (keepers(), &mut busy(3));
+    world.kill(STANDBY);
+    crate::regrouping::regroup_on(world, &[SOURCE, a, b, c, d], &[a, b, d]);
+    load.finish(world);
+    let old = world.hosts[b].disk.clone();
+    split(world, &[SOURCE, b, d]);
+    assert!(offer(world, SOURCE, "p", 1).is_some());
+    [SOURCE, b, d].into_iter().for_each(|host| world.kill(host));
+    world.run(ms(10));
+    world.hosts[b].disk = old;
+    world.cut.clear();
+    // No newer version reaches the standby.
+    world.mesh = world.hosts[STANDBY].mesh.clone();
+    [STANDBY, b].into_iter().for_each(|host| world.start(host));
+    take_over(world);
+    assert_eq!(offer(world, STANDBY, "q", 1), None);
+}
+
+#[test]
+fn a_keeper_keeps_its_seat_if_another_dies_just_before_that_would_lapse() {
+    let ([a, b], (world, load)) = (keepers(), &mut busy(3));
+    split(world, &[a]);
+    load.run(2600, world);
+    world.kill(b);
+    load.run(1500, world);
+    world.cut.clear();
+    assert!(flows(world, load));
+}
+
+#[test]
 fn an_order_is_void_once_a_keeper_that_it_names_has_restarted() {
     let ([a], (world, load)) = (keepers(), &mut busy(3));
     world.sign(|topology| topology.streams.get_mut(&STREAM).unwrap().era += 1);
