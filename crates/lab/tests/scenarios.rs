@@ -18,8 +18,6 @@ type Judge = fn(&File) -> Result<(), Failed>;
 struct File {
     path: PathBuf,
     text: String,
-    /// In place of the file's own `keep`.
-    keep: Option<u32>,
 }
 
 impl File {
@@ -28,10 +26,7 @@ impl File {
         let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
         paths.sort();
-        paths
-            .into_iter()
-            .map(|path| Self { text: fs::read_to_string(&path).unwrap(), path, keep: None })
-            .collect()
+        paths.into_iter().map(|path| Self { text: fs::read_to_string(&path).unwrap(), path }).collect()
     }
 
     fn trial(self, group: &str, judge: Judge) -> Trial {
@@ -55,8 +50,7 @@ impl File {
     }
 
     fn run(&self, seed: u64) -> Summary {
-        let scenario = self.recipe().scenario(seed).unwrap();
-        check(&simulate(&Scenario { keep: self.keep.unwrap_or(scenario.keep), ..scenario }).unwrap())
+        check(&simulate(&self.recipe().scenario(seed).unwrap()).unwrap())
     }
 
     /// The first of its seeds to break a rule.
@@ -67,14 +61,8 @@ impl File {
     }
 }
 
-/// The failing scenarios that are marked `# Holds with keep: SECONDS`, with that setting.
-fn kept() -> impl Iterator<Item = File> {
-    let kept = |file: File| Some(File { keep: Some(file.number("# Holds with keep: ")? as u32), ..file });
-    File::all_in("scenarios/failing").into_iter().filter_map(kept)
-}
-
 fn holds(file: &File) -> Result<(), Failed> {
-    let summary = file.run(file.number("# Fails at: ").unwrap_or(file.recipe().seed()));
+    let summary = file.run(file.recipe().seed());
     if summary.ok && summary.delivered > 0 { Ok(()) } else { Err(summary.into()) }
 }
 
@@ -90,14 +78,26 @@ fn shows_its_known_bug_and_no_other(file: &File) -> Result<(), Failed> {
     let breaches = Vec::from_iter(summary.broken.values().flat_map(|breaches| &breaches.examples));
     println!("{}: seed {}: {}", file.path.file_name().unwrap().display(), summary.seed, breaches[0]);
     if breaches.iter().all(|breach| file.marked("# Known bug: ").any(|words| breach.contains(words))) {
-        return Ok(());
+        return file
+            .number("# Holds with keep: ")
+            .map_or(Ok(()), |keep| holds_when_kept(file, summary.seed, keep));
     }
     Err(format!("it fails in another way\n{summary}").into())
 }
 
+/// The seed that loses batches at the retention time must break no rule in a log that keeps them for longer.
+fn holds_when_kept(file: &File, seed: u64, keep: u64) -> Result<(), Failed> {
+    let scenario = Scenario { keep: keep as u32, ..file.recipe().scenario(seed).unwrap() };
+    let summary = check(&simulate(&scenario).unwrap());
+    if summary.ok && summary.expired == 0 {
+        Ok(())
+    } else {
+        Err(format!("with keep = {keep}:\n{summary}").into())
+    }
+}
+
 fn main() {
     let quick = File::all_in("scenarios").into_iter().map(|file| file.trial("holds", holds));
-    let quick = quick.chain(kept().map(|file| file.trial("holds_when_kept", holds)));
     let swept = File::all_in("scenarios").into_iter().filter(|file| file.number("# Seeds: ").is_some());
     let sweeps = swept.map(|file| file.trial("sweep", holds_on_every_seed));
     let failing = File::all_in("scenarios/failing").into_iter();

@@ -2,6 +2,7 @@
 
 mod fetcher;
 mod quota;
+mod ranks;
 mod stretch;
 mod upstream;
 mod want;
@@ -12,6 +13,7 @@ pub(crate) use fetcher::{Fetcher, Known};
 pub(crate) use quota::{Asked, Form, Quotas};
 use rankcast_topology::{LinkId, Role};
 use rankcast_wire::{MAX_FLIGHT_BATCHES, Outbox, Seq, Time, Topic};
+pub(crate) use ranks::Ranks;
 pub(crate) use stretch::Stretch;
 pub(crate) use want::Owner;
 

@@ -45,6 +45,8 @@ pub(super) struct Cursor {
     pub timely: bool,
     /// It takes no batch below this number, even one that is held or on its way. That is 0 unless it is timely.
     pub floor: Seq,
+    /// Whether it began at `oldest` or at a bare number, and has yet to be live.
+    pub replays: bool,
     pub credit: u32,
     /// Everything from `position` up to this number is held or wanted.
     pub fetched_to: Seq,
@@ -84,6 +86,7 @@ impl Cursor {
             owed: Owed::default(),
             forked: false,
             timely: false,
+            replays: false,
             floor: 0,
             credit,
             fetched_to: position,
@@ -251,6 +254,7 @@ impl Cursor {
     }
 
     fn tell(&mut self, state: StreamState, out: &mut Outbox) {
+        self.replays &= state != StreamState::Live;
         if self.state.replace(state) != Some(state) {
             self.send(Delivery::State(state), out);
         }

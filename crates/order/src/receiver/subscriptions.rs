@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Head,
-    fetch::{ASK_LIFE, Fetcher, Owner},
+    fetch::{ASK_LIFE, Fetcher, Owner, Ranks},
     routes::{CATCH_UP, Routes},
     store::Store,
 };
@@ -58,6 +58,7 @@ impl Pending {
 
     fn cursor(&self, position: (Seq, History)) -> Cursor {
         let mut cursor = Cursor::new(self.ticket, self.owner, position, self.credit);
+        cursor.replays = self.from == Start::Oldest || (position.1 == 0 && position.0 > 1);
         cursor.timely = self.timely;
         cursor.owed = Owed { from: self.oldest, resumed: position.1 != 0 };
         cursor
@@ -248,13 +249,15 @@ impl Subscriptions {
         self.cursors.iter().max_by_key(|cursor| (cursor.position, cursor.credit))
     }
 
-    /// The foremost subscription. Then the hindmost, once so many positions fetch that equal shares of the quota would let
+    /// It favours the foremost subscription. Then the hindmost, once so many positions fetch that equal shares of the quota would let
     /// none gain on the stream. It catches up with the others one by one, and takes them along.
-    pub fn favoured(&self, fetcher: &Fetcher<Seq>) -> Vec<Owner> {
+    pub fn ranks(&self, fetcher: &Fetcher<Seq>) -> Ranks {
         let fetching = self.cursors.iter().filter(|cursor| fetcher.wanted(cursor.owner) > 0);
         let positions = BTreeMap::from_iter(fetching.map(|cursor| (cursor.position, cursor.owner)));
         let hindmost = positions.values().next().filter(|_| positions.len() as u64 >= CATCH_UP);
-        self.front().map(|front| front.owner).into_iter().chain(hindmost.copied()).collect()
+        let favoured = self.front().map(|front| front.owner).into_iter().chain(hindmost.copied()).collect();
+        let replays = self.cursors.iter().filter(|cursor| cursor.replays);
+        Ranks { favoured, replays: replays.map(|cursor| cursor.owner).collect() }
     }
 
     /// Delivers what can be delivered, and lets go of what is not needed or does not fit.

@@ -184,8 +184,7 @@ fn a_live_reader_that_has_paused_is_current_again_beside_one_that_keeps_replayin
 }
 
 #[test]
-#[should_panic(expected = "known bug: it stays behind")]
 fn a_live_reader_that_was_cut_off_is_current_again_beside_one_that_keeps_replaying() {
     assert_eq!(lag_after(true, false), 0);
-    assert_eq!(lag_after(true, true), 0, "known bug: it stays behind");
+    assert_eq!(lag_after(true, true), 0);
 }

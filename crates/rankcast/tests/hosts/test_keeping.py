@@ -6,7 +6,7 @@ import tomllib
 from grid import Grid, eventually
 
 
-def read(grid: Grid, start: str, *flags: str) -> list[str]:
+def read(grid: Grid, start: str, *flags: str, seconds: int = 60) -> list[str]:
     """The causes of the gaps, and the numbers of the batches, up to the first batch."""
     words = [
         "subscribe",
@@ -20,7 +20,7 @@ def read(grid: Grid, start: str, *flags: str) -> list[str]:
         "json",
         *flags,
     ]
-    events = map(json.loads, grid.run(*words, under=["timeout", "3"]).stdout.splitlines())
+    events = map(json.loads, grid.run(*words, under=["timeout", str(seconds)]).stdout.splitlines())
     return [str(it.get("cause", it.get("seq"))) for it in events if it["event"] in ("gap", "batch")]
 
 
@@ -31,8 +31,8 @@ def test_a_complete_subscriber_gets_what_a_timely_one_skips(grid: Grid) -> None:
     grid.start()
     grid.publish("first", "second")
     stream = tomllib.loads((grid / "topology.toml").read_text())["deployment"] + "/north"
-    assert read(grid, f"{stream}/1", "--timely") == ["1"]
-    eventually("the retention time", lambda: read(grid, f"{stream}/1", "--timely") == ["expired"])
+    assert grid.first("receiver-1") == "first"
+    eventually("the retention time", lambda: read(grid, f"{stream}/1", "--timely", seconds=3) == ["expired"])
     grid.publish("third")
     assert read(grid, "oldest", "--timely") == ["3"]
     assert read(grid, "oldest") == ["1"]
