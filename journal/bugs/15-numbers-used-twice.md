@@ -81,3 +81,5 @@ The cost is that wait at a cold start: 0.84 s with receivers 140 ms beyond the s
 
 Two late witnesses still stop no source, though subscribers are told. One comes after the source has opened yet another epoch (`even_if_the_source_has_restarted_since`): its log then covers the heartbeat's epoch and number,
 and keepers hand on only their last history. The other has the source's own epoch and a later serial (`or_has_the_lost_writers_epoch_and_an_earlier_wall_clock`), just as the source's own heartbeats have once its memory is restored, and that must not halt it.
+
+**Since 0.5.0.** A history no longer holds a time or a branch, and a subscriber is told where nothing can be compared. See [histories are only hashes](../histories-are-hashes.md).

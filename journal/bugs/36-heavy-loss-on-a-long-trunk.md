@@ -60,3 +60,5 @@ tries. In each case the receiver is cut off for longer than the retention time w
 
 **Tests.** `a_long_link_that_loses_much_delivers_nearly_all_messages_at_the_first_try`,
 `requests_get_through_bursts_of_loss_on_a_long_link_at_the_first_try` and `runs_of_losses_do_not_stop_a_short_and_quiet_link_for_seconds` in `crates/link`.
+
+**Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).

@@ -71,3 +71,5 @@ At 120 kbit/s a few seeds still lose some: `scenarios/failing/fade-to-a-trickle.
 On a slow path that has been found full, a message may wait for one packet's gap.
 
 **Tests.** `crates/link/tests/link/fades.rs`, `stale_answers_make_room_as_they_come_and_junk_makes_none`, `scenarios/deep-fade-on-a-far-trunk.toml` and `scenarios/long-fade-on-a-trunk.toml`.
+
+**Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).

@@ -67,3 +67,5 @@ only at 8 packets. A link that never carried the feed starts at 40 packets, howe
 
 **Tests.** `scenarios/shared-queue-of-seconds.toml`, the two `a_queue_of_seconds_…` in `crates/link`, and `crates/order/tests/delivery/expiry_edge.rs`.
 `scenarios/failing/starved-receivers-name-a-liar.toml` and `starved-relays-and-lossy-links.toml` show what is open.
+
+**Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).

@@ -69,3 +69,5 @@ A few earlier times in every fresh head were weighed, and not built. Eight would
 In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_commits_leave_a_position_to_the_writer` and the one after it, `a_position_that_only_later_batches_reach_is_refused` and the seven after it.
 `or_if_the_writer_has_changed_since` is the expected failure. In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts. `cli/upgrade_bugs.rs` has the one for an older source, which today's source passes under format 3.
 Also `crates/sim/tests/mesh/positions.rs`.
+
+**Since 0.5.0.** The timing and the milestones are gone. A position with no history now begins with a notice. See [histories are only hashes](../histories-are-hashes.md).

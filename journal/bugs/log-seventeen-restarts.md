@@ -13,3 +13,5 @@ Found by a tester, on real processes. **It is open, and no fix was built.**
 | a notice for each run, on request | It is a new message, which earlier releases cannot read. |
 
 **Test.** `test_a_reader_gets_past_seventeen_restarts_of_the_log`, in `rankcast/tests/hosts/test_operating.py`, is an expected failure.
+
+**Since 0.5.0.** Heads now list every void that has not expired, up to 2,048. See [histories are only hashes](../histories-are-hashes.md#voids).

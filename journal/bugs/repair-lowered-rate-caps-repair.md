@@ -26,3 +26,5 @@ At first the tests still failed. A receiver that had been cut off greeted the re
 **What is left.** Below format 4 nothing has room for the rate, and a heartbeat does not say how fast its batches came. Both cases are expected failures there.
 
 **Tests.** `a_lower_rate_does_not_slow_the_repair_of_what_came_before_it` and the four after it, in `order/tests/delivery/catch_up.rs`.
+
+**Since 0.5.0.** What was left concerned formats below 4, which no longer run.

@@ -20,3 +20,5 @@ and lost 156 batches at a `retention_s` of 35, and 9 at 45. In the test it loses
 Other testers found what the first two broke, on real processes. A cure needs shares that follow each reader's time to expiry, and no fixed part of the window.
 
 **Tests.** The last four in `order/tests/delivery/crowds.rs`. Three are expected failures, and the other fails with the first attempt.
+
+**Since 0.5.0.** The second is mended, and the first loses nothing within the log's bound. See [complete or timely](../complete-or-timely.md).

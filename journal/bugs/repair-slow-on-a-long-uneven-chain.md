@@ -36,3 +36,5 @@ But the stream sends more than it declares, and with its spares the feed fills t
 receiver leave the feed again, but each merge leaves a new seam of the same size. A cure needs the room that the feed really leaves, which the receiver does not know.
 
 **Tests.** `an_outage_does_not_pass_for_the_seam_of_a_merge_that_came_before_the_first_heartbeat` in `crates/order`. `scenarios/failing/slow-repair-on-a-long-uneven-chain.toml` shows what is left.
+
+**Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).

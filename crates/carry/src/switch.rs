@@ -36,7 +36,7 @@ pub enum Reason {
     Behind,
     /// It cannot take the feed at all.
     Overloaded,
-    /// It is a relay, and all of its own children are away.
+    /// It is a relay, and all of its own children are away. Or it is an idle receiver that has only just started.
     Away,
 }
 

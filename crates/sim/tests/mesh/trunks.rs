@@ -27,17 +27,12 @@ struct Trunk {
 }
 
 impl Trunk {
-    /// Its log keeps batches for the retention time alone.
     fn new(streams: &[&str]) -> Self {
-        Self::keeping(streams, Some(0))
-    }
-
-    fn keeping(streams: &[&str], keep_s: Option<u32>) -> Self {
         let sources = streams.iter().fold(Sample::new(), |sample, name| sample.stream(name, &["a"]));
         let relays = sources.link("a", "b").link("b", "c").attach("m", Role::Monitor, &["b"]);
         let mut sample = relays.receiver("x", &["b"]).receiver("y", &["b"]).receiver("z", &["c"]);
         for stream in &mut sample.draft.streams {
-            (stream.rate, stream.batch_bytes, stream.keep_s) = (50, SIZE as u32, keep_s);
+            (stream.rate, stream.batch_bytes) = (50, SIZE as u32);
         }
         sample.draft.links.iter_mut().find(|link| link.name == "a--b").unwrap().delay_ms = 20.0;
         let (mut world, mesh) = (World::new(1, Box::new(machine)), sample.mesh());
@@ -179,23 +174,9 @@ fn a_receiver_that_is_only_polled_leaves_the_trunk_to_its_neighbour() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: each restart brings the feed back")]
 fn a_receiver_that_keeps_restarting_leaves_the_trunk_to_its_neighbour() {
     let mut trunk = Trunk::new(&["s"]);
     trunk.cut();
     trunk.keep_restarting("y");
-    assert!(
-        trunk.expired == 0,
-        "known bug: each restart brings the feed back, and {} expired",
-        trunk.expired
-    );
-}
-
-#[test]
-fn a_receiver_that_keeps_restarting_costs_its_neighbour_no_batch_that_the_log_keeps() {
-    let mut trunk = Trunk::keeping(&["s"], None);
-    trunk.cut();
-    trunk.keep_restarting("y");
-    trunk.wait(Duration::from_secs(90));
-    assert_eq!((trunk.delivered, trunk.expired), (trunk.offered, 0));
+    trunk.assert_kept_up();
 }
