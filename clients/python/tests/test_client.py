@@ -1,9 +1,11 @@
+import asyncio
 import math
 import os
 import pickle
 import signal
 import threading
 import time
+from concurrent.futures import Future, as_completed
 from dataclasses import replace
 from itertools import islice
 
@@ -183,6 +185,22 @@ def test_events_are_whole_dataclasses(mesh: Mesh) -> None:
         for kind in Begin, Batch:
             event = next(event for event in subscriber if isinstance(event, kind))
             assert pickle.loads(pickle.dumps(event)) == replace(event)
+
+
+def test_a_receipt_is_a_future_that_cannot_be_cancelled(mesh: Mesh) -> None:
+    async def awaited(receipt: Future[int | None]) -> int | None:
+        return await asyncio.wrap_future(receipt)
+
+    with Publisher("test", [mesh / "source-1"]) as publisher:
+        mesh.nodes["source-1"].send_signal(signal.SIGSTOP)
+        first, second = publisher.send(b"first"), publisher.send(b"second")
+        assert first.running() and not first.cancel()
+        assert vars(Future()).keys() <= vars(first).keys()
+        with pytest.raises(TimeoutError):
+            first.result(0.01)
+        threading.Timer(0.1, mesh.nodes["source-1"].send_signal, [signal.SIGCONT]).start()
+        assert {receipt.result() for receipt in as_completed([first, second])} == {1, 2}
+        assert asyncio.run(awaited(publisher.send(b"third"))) == 3
 
 
 def test_a_client_outlasts_its_node(mesh: Mesh) -> None:

@@ -67,11 +67,13 @@ class Receipt(Future[int | None]):
     """The publisher's number for the batch."""
 
     def __init__(self, owner: Owner, settler: Settler) -> None:
-        super().__init__()
-        # With its own, an interrupted `result` could keep the publisher from ever settling it.
+        # What `Future` would set up, at a third of the cost, and already running, so it cannot be cancelled.
+        self._state, self._result, self._exception = "RUNNING", None, None
+        self._waiters = []
+        self._done_callbacks: list[object] = []
+        # With `threading`'s, an interrupted `result` could keep the publisher from ever settling it.
         self._condition = Condition()  # type: ignore[assignment]
         self._owner, self._settler = owner, settler
-        self.set_running_or_notify_cancel()
 
     def add_done_callback(self, fn: Callable[[Future[int | None]], object]) -> None:
         super().add_done_callback(lambda receipt: self._settler.run(partial(fn, receipt)))
