@@ -49,3 +49,5 @@ One more thread for each publisher. A callback may run a moment after `result` h
 
 `clients/python/tests/test_hangs.py`, and `test_interrupts.py`, which raises at each call in turn, in the libraries too.
 In a trial, 8,933 real signals at random times left no thread behind and no batch unsettled.
+
+The client is now a binding, whose waits are in Python, and most of this is gone: see `../python-binding.md`.

@@ -46,3 +46,21 @@ The cost is three new fields in the API, and a counter, `confirmations`. With a 
 
 `a_publisher_gives_up_on_time_when_its_source_has_no_keepers` and the three after it, in Rust and in Python.
 The expected failures are `test_and_one_whose_timeout_is_far_under_a_second`, in Python, and `a_publisher_gives_up_on_time_when_an_older_source_has_no_keepers`, which `.ci/upgrade` runs.
+
+## Mended: the limit has its own clock
+
+All of the above looked at the limit only once a try had failed. So 0.3 s took 0.9 s at a paused source. A twin was worse: at a source that sent its clock and no outcome, 2 s took 30 s.
+Faster detection would have mended only the first, and would cut off sound sources on busy machines.
+
+`publisher/countdown.rs` now runs from the last sign of service, beside every wait. Noticing a lost source only decides when to try the next. A bare deadline would have broken three things:
+
+| what would give up wrongly | so |
+| --- | --- |
+| a short limit behind a queue, as `busy` came twice a second | `pause_ms` asks for four signs within the limit |
+| a slow uplink, where a bundle of 200 KB outlasts the command's 10 s, or a far one, where opening takes five round trips | the source says `idle` when it owes nothing. That, and each step of opening, excuse the try for up to 30 s. They count after all if it fails, or a line that resets would be tried for ever |
+| a program that was stopped, and has yet to read its answers | a gap of 400 ms between looks at the clock does not count |
+
+A line that carries small packets and loses large ones looks like a slow one, so it still takes 30 s. A source's first pause after it fails may say `busy` for commits from before, which adds up to a quarter of the limit, or 0.5 s.
+A limit that is shorter than a commit takes now fails, as unknown, where it used to wait. A source of 0.4.0 says neither new thing, so a slow uplink to one needs a longer limit.
+
+`clients/python/tests/test_deadlines.py` holds the cases: four failed before, and the three above passed before and after. The expected failure is now its first test.

@@ -228,7 +228,7 @@ def test_a_publisher_that_is_opening_leaves_no_call_behind(mesh: Mesh) -> None:
         assert place > 0
 
 
-@pytest.mark.parametrize("step", ["send", "result", "done", "close", "skip_sent"])
+@pytest.mark.parametrize("step", ["send", "result", "done", "callback", "close", "skip_sent"])
 def test_a_wait_that_is_interrupted_holds_up_no_batch(mesh: Mesh, step: str) -> None:
     before = in_use()
     for place in count():
@@ -240,6 +240,7 @@ def test_a_wait_that_is_interrupted_holds_up_no_batch(mesh: Mesh, step: str) -> 
                 "send": partial(publisher.send, b"behind a full window"),
                 "result": receipt.result,
                 "done": receipt.done,
+                "callback": partial(receipt.add_done_callback, id),
                 "close": publisher.close,
                 "skip_sent": partial(publisher.skip_sent, [b"command"]),
             }
@@ -269,6 +270,24 @@ def test_a_handler_may_use_the_publisher_within_send(mesh: Mesh, step: str) -> N
                 sys.setprofile(None)
         committed = sorted(receipt.request for receipt in receipts if receipt.result(0))
         assert committed == [*range(1, publisher.last_request + 1)]
+        return next(places) > place
+
+    assert next(place for place in count() if not is_struck(place)) > 0
+
+
+def test_a_handler_may_close_the_publisher_within_result(mesh: Mesh) -> None:
+    def is_struck(place: int) -> bool:
+        def handler(frame: FrameType, event: str, _: object) -> None:
+            if event in ("call", "c_return") and next(places) == place:
+                publisher.close()
+
+        with Publisher("test", [mesh / "source-1"]) as publisher:
+            receipt, places = publisher.send(b"command"), count()
+            sys.setprofile(handler)
+            try:
+                assert receipt.result()
+            finally:
+                sys.setprofile(None)
         return next(places) > place
 
     assert next(place for place in count() if not is_struck(place)) > 0

@@ -70,7 +70,7 @@ class Publisher:
         Its age runs from now, and past `valid_for` subscribers see it as stale.
         """
         self._owner.check_threads(NotSent)
-        receipt = Receipt(self._owner, self._settler)
+        receipt = Receipt(self._owner)
         receipt.request = wait(self._publisher.send, payload, valid_for, receipt)
         return receipt
 

@@ -1,5 +1,6 @@
 """What a publisher gives for each batch."""
 
+import contextlib
 import queue
 import threading
 from collections.abc import Callable
@@ -9,7 +10,7 @@ from functools import partial
 from . import _native
 from ._errors import Error, Unknown
 from ._owner import Owner
-from ._threads import Condition, shielded
+from ._threads import Cue, shielded
 from ._waiting import log, log_warnings, wait
 
 
@@ -24,36 +25,22 @@ class Settler:
         self._settling.start()
         self._calling.start()
 
-    def run(self, callback: Callable[[], object]) -> None:
-        if threading.current_thread() is self._settling:
-            self._callbacks.put(callback)
-        else:
-            callback()
-
     def wait(self) -> None:
         """Returns once a closed publisher's receipts are settled, and all other callbacks have run."""
         shielded((self._settling if threading.current_thread() is self._calling else self._calling).join)
 
     def _settle(self) -> None:
         while settled := wait(self._outcomes.next):
-            failures = []
             for receipt, outcome in settled:
-                if isinstance(outcome, Error):
-                    failures.append(outcome)
-                    receipt.set_exception(outcome)
-                else:
-                    receipt.set_result(outcome)
-            if failures:
+                receipt._settle(outcome, self._callbacks.put)
+            if failures := [outcome for _, outcome in settled if isinstance(outcome, Error)]:
                 log.error("%d batches were not sent, or are in doubt: %s", len(failures), failures[0])
         log_warnings()
         self._callbacks.put(None)
 
     def _call_back(self) -> None:
         for callback in iter(self._callbacks.get, None):
-            try:
-                callback()
-            except Exception:
-                log.exception("a receipt's callback failed")
+            _call(callback)
 
 
 class Receipt(Future[int | None]):
@@ -66,26 +53,62 @@ class Receipt(Future[int | None]):
     request: int
     """The publisher's number for the batch."""
 
-    def __init__(self, owner: Owner, settler: Settler) -> None:
+    # `Future` takes its lock in Python, where a signal's handler may leave it held, or wait while it is. The
+    # receipt could then never be settled. So these methods take none: each leaves a note, then looks again.
+
+    def __init__(self, owner: Owner) -> None:
         # What `Future` would set up, at a third of the cost, and already running, so it cannot be cancelled.
         self._state, self._result, self._exception = "RUNNING", None, None
         self._waiters = []
-        self._done_callbacks: list[object] = []
-        # With `threading`'s, an interrupted `result` could keep the publisher from ever settling it.
-        self._condition = Condition()  # type: ignore[assignment]
-        self._owner, self._settler = owner, settler
+        self._done_callbacks: list[Callable[[], object]] = []
+        self._condition = threading.RLock()  # type: ignore[assignment]
+        self._cues: list[Cue] = []
+        self._owner = owner
+
+    def done(self) -> bool:
+        return self._state == "FINISHED"
 
     def add_done_callback(self, fn: Callable[[Future[int | None]], object]) -> None:
-        super().add_done_callback(lambda receipt: self._settler.run(partial(fn, receipt)))
+        self._done_callbacks.append(callback := partial(fn, self))
+        if self.done():
+            try:
+                self._done_callbacks.remove(callback)
+            except ValueError:
+                return  # The settler has taken it.
+            _call(callback)
 
     def result(self, timeout: float | None = None) -> int | None:
-        self._check_owner()
-        return super().result(timeout)
+        if failure := self.exception(timeout):
+            raise failure
+        return self._result
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        self._check_owner()
-        return super().exception(timeout)
-
-    def _check_owner(self) -> None:
         if not self.done():
             self._owner.check_threads(Unknown)
+            self._cues.append(cue := Cue())
+            try:
+                if not self.done() and not cue.take(timeout):
+                    raise TimeoutError
+            finally:
+                self._cues.remove(cue)
+        return self._exception
+
+    def _settle(self, outcome: int | Error | None, later: Callable[[Callable[[], object]], None]) -> None:
+        self._result, self._exception = (None, outcome) if isinstance(outcome, Error) else (outcome, None)
+        # This lock is for `concurrent.futures.wait` and `as_completed`.
+        with self._condition:
+            self._state = "FINISHED"
+            for waiter in self._waiters:
+                (waiter.add_exception if self._exception else waiter.add_result)(self)
+        for cue in tuple(self._cues):
+            cue.give()
+        while self._done_callbacks:
+            with contextlib.suppress(IndexError):
+                later(self._done_callbacks.pop(0))
+
+
+def _call(callback: Callable[[], object]) -> None:
+    try:
+        callback()
+    except Exception:
+        log.exception("a receipt's callback failed")

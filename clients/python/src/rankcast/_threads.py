@@ -5,8 +5,6 @@ takes its locks in Python, where the handler's exception can leave one held.
 """
 
 import _thread
-import contextlib
-import operator
 import threading
 from collections.abc import Callable
 from typing import TypeVar
@@ -15,43 +13,20 @@ _Result = TypeVar("_Result")
 
 
 class Cue:
-    """Wakes one thread."""
+    """Wakes one thread, once."""
 
     def __init__(self) -> None:
         self._withheld = threading.Lock()
         self._withheld.acquire()
 
     def give(self) -> None:
-        # It may have been given already.
-        with contextlib.suppress(RuntimeError):
-            self._withheld.release()
+        self._withheld.release()
 
     def take(self, seconds: float | None = None) -> bool:
         """Waits until it has been given, or for so long, and says whether it was."""
-        return self._withheld.acquire(timeout=-1 if seconds is None else max(0, seconds))
-
-
-class Condition(_thread.RLock):  # type: ignore[misc]
-    """Stands in for `threading`'s. It is its own lock, so a `with` on it runs no Python code."""
-
-    def __init__(self) -> None:
-        self._waiting: set[Cue] = set()
-
-    def wait(self, timeout: float | None = None) -> bool:
-        cue, held = Cue(), list[object]()
-        try:
-            self._waiting.add(cue)
-            # One built-in call, so that nothing comes between letting go and noting that.
-            held.extend(map(operator.call, [self._release_save]))  # type: ignore[attr-defined]
-            return cue.take(timeout)
-        finally:
-            if held:
-                self._acquire_restore(held[0])  # type: ignore[attr-defined]
-            self._waiting.discard(cue)
-
-    def notify_all(self) -> None:
-        for cue in tuple(self._waiting):
-            cue.give()
+        return self._withheld.acquire(
+            timeout=-1 if seconds is None else min(max(0, seconds), threading.TIMEOUT_MAX)
+        )
 
 
 def _on_main_thread() -> bool:
