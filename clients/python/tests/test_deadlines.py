@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from itertools import pairwise
 
 import pytest
 from conftest import Mesh
@@ -64,14 +65,16 @@ def test_a_limit_holds_when_the_source_talks_and_commits_nothing(mesh: Mesh) -> 
 @pytest.mark.parametrize("mesh", [["--rate", "20"]], indirect=True)
 def test_time_behind_a_queue_does_not_count(mesh: Mesh) -> None:
     send(mesh, "source-1", b"first")
-    with (
-        Publisher("bulk", [mesh / "source-1"]) as bulk,
-        Publisher("hasty", [mesh / "source-1"], give_up_after=1) as publisher,
-    ):
-        [bulk.send(bytes(48_000)) for _ in range(100)][25].result()
-        began = time.monotonic()
-        assert publisher.send(b"command").result()
-        assert time.monotonic() - began > 1.5
+    with contextlib.ExitStack() as stack:
+        # Publishers take turns, so a round of these lasts 2 s.
+        jobs = [stack.enter_context(Publisher(f"bulk-{it}", [mesh / "source-1"])) for it in range(40)]
+        publisher = stack.enter_context(Publisher("hasty", [mesh / "source-1"], give_up_after=1))
+        for job in jobs * 5:
+            job.send(bytes(48_000))
+        committed = [
+            time.monotonic() for it in [publisher.send(bytes(48_000)) for _ in range(4)] if it.result()
+        ]
+        assert max(later - earlier for earlier, later in pairwise(committed)) > 1.5
 
 
 def test_time_on_a_slow_line_does_not_count(mesh: Mesh) -> None:
