@@ -18,7 +18,7 @@ The roster, the merge, incarnations, the takeover count in epochs and the rules 
 | an order names runs | it cannot run twice or be missed. Six expected failures became plain tests |
 | the charter names the writer | an order can say who writes, and a fence that no opening follows no longer changes the active source |
 | a takeover names its opening | a held-up takeover undoes no later one |
-| no wait for a lease | a takeover with a keeper just dead takes under 30 ms in the simulation, where it took 1.2 s |
+| no wait for a lease | a takeover with a keeper just dead takes under 30 ms in the simulation, where it took 1.2 s. When a source dies with a keeper at 1,000 batches a second, the slowest simulated batch takes 222 ms |
 
 ## When to take a seat away
 

@@ -12,7 +12,7 @@ use rankcast_wire::{
 use crate::{
     checker::{Survivor, check_converged},
     publisher::{Load, publish},
-    world::{KEEPER, SOURCE, World, ms},
+    world::{KEEPER, SOURCE, STREAM, World, ms},
 };
 
 /// A deployment that declares 96 MB a second.
@@ -78,6 +78,25 @@ fn an_empty_keeper_overtakes_the_stream_and_can_then_stand_in() {
     world.start(KEEPER + 1);
     world.run(ms(1000));
     check_converged(world, SOURCE);
+}
+
+#[test]
+fn a_spare_replaces_a_dead_keeper_at_the_full_rate_and_holds_no_batch_up() {
+    let (world, spare) = (&mut heavy(), KEEPER + 3);
+    let node = world.hosts[spare].node;
+    world.amend(|topology| _ = topology.extensions.spares.insert(STREAM, vec![node]));
+    world.hosts[spare].mesh = world.mesh.clone();
+    world.start(spare);
+    world.run(ms(300));
+    world.kill(KEEPER);
+    // The load begins just before the seat lapses, which spares the test's memory.
+    world.run(ms(2500));
+    for round in 0..40 {
+        assert!(offer(world, 1 + 60 * round..61 + 60 * round) < ms(25), "the change held the stream up");
+    }
+    assert_eq!(world.seated(SOURCE), [KEEPER + 1, KEEPER + 2, spare]);
+    world.kill(KEEPER + 1);
+    assert!(offer(world, 2401..2461) < ms(25));
 }
 
 #[test]
