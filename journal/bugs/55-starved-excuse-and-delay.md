@@ -53,3 +53,6 @@ A relay now sends, with its own excuse, those that it rests on.
 
 The same shift showed another. At one batch a second a sample takes 4 s, and an excuse lapsed with the first good one. A child whose samples ended a batch later then charged a sound link for a second.
 An excuse now lasts for two samples, or 3 s if that is longer.
+
+A third showed on 2 of 12 other seeds. A relay knew that it was starved a sample before it could name the cause, 0.64 s later at five batches a second, and its receiver's charge settled in 0.4 s. Such a charge now waits 1.5 s.
+A withholder that only says that it is starved keeps its place a second longer. On a sparser stream a sample takes longer than that wait, so a sound link can still be shown for a moment.

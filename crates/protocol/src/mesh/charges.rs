@@ -14,6 +14,8 @@ use super::board::{Board, Direction};
 
 /// How long a charge waits for the sender's word that it was starved itself.
 const SETTLE: Duration = Duration::from_millis(400);
+/// How long it waits for a sender that says so to name the cause, which may take it another sample of its feeds.
+const PLEA: Duration = Duration::from_millis(1500);
 /// How long an input still explains a shortage once it is mended, or out of the plan. Verdicts on a feed outlast
 /// their cause by 10 s if the stream pauses.
 pub const AFTERMATH: Duration = Duration::from_secs(15);
@@ -90,7 +92,12 @@ impl Charges {
             }
         }
         self.since = since;
-        let settled = self.since.iter().filter(|&(_, &since)| now.since(since) >= SETTLE);
+        let unexplained = BTreeSet::from_iter(board.starved().filter(|plea| !excuses.contains_key(plea)));
+        let pleads = |(direction, stream)| {
+            sender(direction).is_some_and(|far| unexplained.contains(&(far.node, stream)))
+        };
+        let wait = |charge| if pleads(charge) { PLEA } else { SETTLE };
+        let settled = self.since.iter().filter(|&(&charge, &since)| now.since(since) >= wait(charge));
         settled.map(|(&charge, _)| charge).collect()
     }
 
