@@ -81,7 +81,7 @@ The Debian package holds the built library and a small `pyproject.toml`, so `pip
 - Warnings wait in a queue for Python to log. At first a call would not poll while any waited. A reader that was always interrupted before it logged them never connected,
   which a ported test found. Now each warning costs one step.
 - The first satellite test added TCP's handshake to TLS's, as a proxy that answers the handshake itself would. At 1.5 s a trip, that is 3 s without a byte, and the Rust client
-  gave up too. Behind such a proxy the limit is a round trip of 1.5 s, and otherwise about 2 s. The test's line does not delay TCP's handshake.
+  gave up too. Behind such a proxy the limit is a round trip of 1.5 s, and otherwise, by the timers, about 2 s. The test's line does not delay TCP's handshake.
 - Receipts first kept the old client's lock, whose `with` runs no Python code. On Python 3.14 the test that interrupts `result` at each point hung. Most likely the lock was left held, as 3.14 makes `__enter__` an ordinary call.
   `result`, `exception`, `done` and `add_done_callback` now take no lock, which also lets a handler call `close`. `concurrent.futures.wait` still takes it.
 - rustix reads clocks straight from the vDSO, where no test can fake them. The client now reads them through libc, and `tests/skew.c` stops or slews them.
