@@ -5,10 +5,13 @@
 
 use std::time::Duration;
 
-use rankcast_wire::Time;
+use rankcast_wire::{DRIFT, Epoch, Outbox, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Bounds, Head};
+use super::{Bounds, Head, LEAST_STOP, Reading};
+
+/// Every receiver that hears heartbeats has a nonce answered within this long.
+const ROUND: Duration = Duration::from_millis(1500);
 
 /// A reading of a clock that outlasts writers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,4 +50,46 @@ pub(super) fn read(head: &Head) -> Option<Bounds> {
         least,
         most,
     })
+}
+
+/// Carries the clock of a writer of release 0.4.0 over to the stream clock, when its source is upgraded.
+///
+/// That writer went by its machine's own clock, which runs on. So for one round of nonces this source answers in that
+/// writer's epoch, and receivers go on from there by the stamps. Otherwise its last commands would arrive with no age.
+/// In a second round they tie the new epoch, and only then are batches taken.
+#[derive(Clone, Copy)]
+pub(crate) struct Handover {
+    epoch: Epoch,
+    /// When this source first had a stream clock.
+    began: Option<Time>,
+}
+
+impl Handover {
+    /// Takes this source's last heartbeat from before it started. Its serial is the wall clock of that time, which shows
+    /// whether its reading is of the clock that this run has.
+    pub fn after(own: &Head, out: &Outbox) -> Option<Self> {
+        let Reading { epoch, time } = own.clock.filter(|reading| reading.time <= out.now)?;
+        let (elapsed, by_wall) =
+            (out.now.since(time), Duration::from_micros(out.wall.checked_sub(own.serial)?));
+        (elapsed.abs_diff(by_wall) < LEAST_STOP + elapsed / DRIFT).then_some(Self { epoch, began: None })
+    }
+
+    /// This source has a stream clock.
+    pub fn begin(&mut self, now: Time) {
+        self.began.get_or_insert(now);
+    }
+
+    pub fn ends(&self) -> Option<Time> {
+        self.began.map(|began| began + 2 * ROUND)
+    }
+
+    /// Turns a fresh head, whose poll began at `polled`, into one of the earlier writer's.
+    pub(super) fn rewrite(&self, head: &mut Head, polled: Time) {
+        if self.began.is_some_and(|began| polled < began + ROUND) {
+            head.clock = Some(Reading { epoch: self.epoch, time: polled });
+            // That writer's stops are forgotten here, so a receiver that it never told must give no age. One that it
+            // did tell keeps what it knows only if the list is full.
+            head.stops = vec![Stop { before: polled, lost: Duration::MAX }; 4];
+        }
+    }
 }

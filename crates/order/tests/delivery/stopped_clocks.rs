@@ -262,6 +262,47 @@ fn no_age_is_too_low_after_random_stops_and_restarts() {
     }
 }
 
+/// Does random things to the log under load, with up to 60 ms of jitter on its links, while a reader checks each age.
+fn upset_the_log(seed: u64, upset: impl Fn(&mut World, &str)) -> World {
+    let mut world = with_far(&KEEPERS[..seed as usize % 4], [1.0, 40.0, 150.0][seed as usize % 3]);
+    world.load(10, 100, secs(2));
+    for _ in 0..20 {
+        let node = [&KEEPERS[..], &["s"]].concat()[world.rng.random_range(0..4)];
+        upset(&mut world, node);
+        for _ in 0..world.rng.random_range(15..30) {
+            for node in KEEPERS.into_iter().chain(["s"]) {
+                let delay = ms(world.rng.random_range(0..60));
+                world.liars.insert(world.id(node), Liar::Delays(delay));
+            }
+            world.load(50, 100, ms(100));
+        }
+    }
+    world.liars.clear();
+    world.run(secs(3));
+    world.start("x");
+    let x = world.subscribe("x", Start::Oldest);
+    world.run(secs(6));
+    assert!(world.clients[x].batches.iter().all(|got| got.age.is_some()), "seed {seed}");
+    world
+}
+
+#[test]
+fn no_age_is_too_low_or_unknown_however_often_the_logs_machines_boot_in_turn() {
+    (0..12).for_each(|seed| _ = upset_the_log(seed, World::start));
+}
+
+#[test]
+fn no_age_is_too_low_or_unknown_after_short_and_long_stops_among_restarts() {
+    let upset = |world: &mut World, node: &str| {
+        let span = ms([20, 70, 250, 2000][world.rng.random_range(0..4)]);
+        world.stop(node, span);
+        world.run(span);
+        let restarted = [&KEEPERS[..], &["s"]].concat()[world.rng.random_range(0..4)];
+        world.restart(restarted);
+    };
+    (0..12).for_each(|seed| _ = upset_the_log(seed, upset));
+}
+
 /// To the source, such a stop is the same as a poll that was slow on its way out and quick on its way back.
 #[test]
 fn a_stop_that_is_shorter_than_the_round_trip_to_the_keepers_counts() {

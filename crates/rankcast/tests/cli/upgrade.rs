@@ -224,6 +224,21 @@ fn nothing_is_lost_if_the_log_is_upgraded_one_node_at_a_time() {
     });
 }
 
+#[test]
+#[ignore = "needs a release's binary"]
+fn commands_from_before_the_logs_upgrade_keep_their_ages_at_the_releases_receivers() {
+    let (mut grid, today) = released_mesh();
+    let publish = "publish source-1 --format lines --valid-for 1h --timeout 50s";
+    grid.pipe(publish, b"before");
+    grid.delivers("receiver-1", "before");
+    grid.binary = today;
+    grid.kill(LOG);
+    grid.start(LOG);
+    grid.pipe(publish, b"after");
+    let events = grid.ok("subscribe receiver-1 --from oldest --format json --count 2");
+    assert_eq!(events.matches(r#""stale":false"#).count(), 2, "{events}");
+}
+
 #[tokio::test]
 #[ignore = "needs a release's binary"]
 async fn a_publisher_gives_up_on_time_when_an_older_source_has_no_keepers() {
