@@ -74,7 +74,9 @@ impl Draft {
                 |s| compile_stream(s, &nodes),
             )?,
             unused: (NodeId(nodes.unused), LinkId(links.unused), StreamId(streams.unused as u8)),
-            format: self.format.or(previous.map(|previous| previous.format)).unwrap_or(Format::NEWEST),
+            format: self
+                .format
+                .unwrap_or(previous.map_or(Format::NEWEST, |it| it.format.max(Format::OLDEST_LIVE))),
             additions: Additions {
                 bursts: bursts.into_iter().filter(|&(_, burst)| burst > 1).collect(),
                 stores: stores.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect(),
@@ -112,9 +114,7 @@ impl Draft {
             dismissal::inherit(&mut topology, previous);
             topology.record_moves(previous);
             era::inherit(&mut topology, previous).map_err(Mistake::at("stream", None))?;
-            if topology.format >= Format::Three {
-                topology.additions.handovers.clone_from(&previous.additions.handovers);
-            }
+            topology.additions.handovers.clone_from(&previous.additions.handovers);
         }
         lineage::record(&mut topology, previous, &revoked);
         previous.inspect(|previous| topology.record_turnover(previous));

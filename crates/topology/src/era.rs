@@ -18,7 +18,7 @@ pub struct Turnover {
 }
 
 impl Topology {
-    /// Carries each stream's [`Turnover`] on from `previous`, if the format has room.
+    /// Carries each stream's [`Turnover`] on from `previous`.
     pub fn record_turnover(&mut self, previous: &Self) {
         let of = |(&id, stream): (&StreamId, &crate::Stream)| {
             let before = previous.streams.get(&id).filter(|before| before.era == stream.era)?;
@@ -32,12 +32,12 @@ impl Topology {
             let held = before.sources.iter().filter_map(|&node| Some((node, previous.key(node)?)));
             let signers = before.former_keys.iter().copied().chain(held);
             turnover.revoked_signers.extend(signers.filter(|&(_, key)| self.is_revoked(key)));
-            (turnover != unchanged && self.format >= Format::Four).then_some((id, turnover))
+            (turnover != unchanged).then_some((id, turnover))
         };
         self.additions.past.streams.turnover = self.streams.iter().filter_map(of).collect();
     }
 
-    /// Whether a keeper has joined a stream, or taken a new key, in its present era. Only format 4 records that.
+    /// Whether a keeper has joined a stream, or taken a new key, in its present era.
     pub fn has_new_keepers(&self, id: StreamId) -> bool {
         self.turnover(id).is_some_and(|turnover| !turnover.new_keepers.is_empty())
     }
@@ -64,12 +64,6 @@ impl Topology {
             self.additions.past.streams.turnover.insert(id, turnover);
         }
         self.streams.entry(id).and_modify(|stream| stream.era = era);
-    }
-
-    /// Whether none of the keepers that a stream's era was given to is left, under the key that it had then.
-    pub fn has_only_new_keepers(&self, id: StreamId) -> bool {
-        self.turnover(id)
-            .is_some_and(|turnover| turnover.new_keepers.len() == self.streams[&id].keepers.len())
     }
 
     /// The keys of a stream's sources that have been revoked in its present era, each with the id that it signed as.
@@ -104,15 +98,12 @@ pub fn inherit(topology: &mut Topology, previous: &Topology) -> Result<(), Strin
         if previous.streams.get(id).is_some_and(|before| before.era == stream.era) {
             topology.extensions.orders.extend(previous.order(*id).map(|order| (*id, order.clone())));
         }
-        if first > 0 && topology.format >= Format::Three {
+        if first > 0 {
             topology.additions.first_eras.insert(*id, first);
         }
     }
-    if topology.format >= Format::Three {
-        let deleted = previous.streams.iter().filter(|(id, _)| !topology.streams.contains_key(id));
-        topology.additions.fresh_era =
-            deleted.map(|(_, stream)| u64::from(stream.era) + 1).fold(fresh, u64::max);
-    }
+    let deleted = previous.streams.iter().filter(|(id, _)| !topology.streams.contains_key(id));
+    topology.additions.fresh_era = deleted.map(|(_, stream)| u64::from(stream.era) + 1).fold(fresh, u64::max);
     Ok(())
 }
 
@@ -120,7 +111,7 @@ pub fn inherit(topology: &mut Topology, previous: &Topology) -> Result<(), Strin
 pub fn fresh(topology: &Topology) -> u64 {
     let has_deleted = topology.deleted_streams().next().is_some();
     match topology.format {
-        // These keep no record, but each restart of a log and each deletion took a version. Only a merge's
+        // Stored versions of these keep no record, but each restart of a log and each deletion took a version. Only a merge's
         // stand-in knows better.
         Format::One | Format::Two if has_deleted => topology.version.max(topology.additions.fresh_era),
         _ => topology.additions.fresh_era,

@@ -37,6 +37,8 @@ pub enum Format {
 impl Format {
     /// What a new deployment gets.
     pub const NEWEST: Self = Self::Five;
+    /// The oldest that nodes run. Earlier ones are still read, for the proofs and headers that name them.
+    pub const OLDEST_LIVE: Self = Self::Four;
 }
 
 /// What only format 5 can say. Its fields are tagged, so a new one needs only a default.

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentId, Format, PublicKey, SecretKey, Signable, Signed, Topology, Verified};
+use crate::{DeploymentId, PublicKey, SecretKey, Signable, Signed, Topology, Verified};
 
 /// An operator's word on who may sign after a version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,9 +18,9 @@ impl Signable for Handover {
     const CONTEXT: &'static str = "rankcast handover 1";
 }
 
-/// Adds a handover to `topology`, if it changes the operators and its format has room.
+/// Adds a handover to `topology`, if it changes the operators.
 pub fn record(topology: &mut Topology, previous: &Topology, operator: &SecretKey) {
-    if topology.operators != previous.operators && topology.format >= Format::Three {
+    if topology.operators != previous.operators {
         let Topology { deployment, version, signer, .. } = *topology;
         let handover = Handover { deployment, version, signer, operators: topology.operators.clone() };
         topology.additions.handovers.push(Verified::sign(handover, operator).signed().clone());

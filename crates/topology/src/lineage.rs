@@ -3,38 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Format, Hash, NodeId, Past, PublicKey, StreamId, Topology, era, handover};
+use crate::{Hash, NodeId, Past, PublicKey, StreamId, Topology, era, handover};
 
 /// Far more versions than anybody signs without applying one, in about a kilobyte.
 const MAX_ANCESTORS: usize = 32;
-/// The links' ids that revoking a source's key uses up below format 4: far more than one side of a fork uses otherwise.
-const REVOCATION_IDS: u32 = 4096;
 
-/// Fills in what `topology` remembers of `previous`, if its format has room.
+/// Fills in what `topology` remembers of `previous`.
 pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[PublicKey]) {
-    if topology.format < Format::Four {
-        // With no room for revocations, giving up a key uses up a link's id. A version that is made from an earlier one
-        // then does not descend from this, though one that is made from this may still take the key back.
-        let gives_up_a_key = previous.is_some_and(|previous| !keys(previous).is_subset(&keys(topology)));
-        // So does a source's new key, which that version would not know.
-        let adds_a_signer = previous.is_some_and(|previous| {
-            let is_new =
-                |id, signer| previous.streams.contains_key(&id) && !previous.signers(id).contains(&signer);
-            let mut streams = topology.streams.keys();
-            streams.any(|&id| {
-                topology
-                    .signers(id)
-                    .into_iter()
-                    .any(|signer| signer.0 < previous.unused.0 && is_new(id, signer))
-            })
-        });
-        let revokes_a_signer = previous.is_some_and(|previous| {
-            topology.streams.keys().any(|&id| !previous.signers(id).is_subset(&topology.signers(id)))
-        });
-        topology.unused.1.0 +=
-            if revokes_a_signer { REVOCATION_IDS } else { u32::from(gives_up_a_key || adds_a_signer) };
-        return;
-    }
     let mut past = Past { revoked: revoked.iter().copied().collect(), ..Past::default() };
     if let Some(previous) = previous {
         let is_former = |key: &PublicKey| !topology.operators.contains(key) && !revoked.contains(key);
@@ -45,18 +20,6 @@ pub fn record(topology: &mut Topology, previous: Option<&Topology>, revoked: &[P
         past.streams.rates = highest.filter(|(id, rate)| *rate > topology.streams[id].rate).collect();
     }
     topology.additions.past = past;
-}
-
-/// Every key that counts for something.
-fn keys(topology: &Topology) -> BTreeSet<PublicKey> {
-    let former = topology.streams.values().flat_map(|stream| &stream.former_keys).map(|&(_, key)| key);
-    topology
-        .nodes
-        .values()
-        .map(|node| node.key)
-        .chain(topology.operators.iter().copied())
-        .chain(former)
-        .collect()
 }
 
 impl Topology {
@@ -81,8 +44,7 @@ impl Topology {
                 return Err(format!("stream {} could use its numbers again if it came back", stream.name));
             }
         }
-        for (&id, stream) in self.streams.iter().filter(|&(&id, _)| !self.may_hide_a_revocation(id, earlier))
-        {
+        for (&id, stream) in &self.streams {
             let (now, before) = (self.signers(id), earlier.signers(id));
             if let Some((_, key)) = before.difference(&now).find(|&&(_, key)| !self.is_revoked(key)) {
                 return Err(format!("stream {} would lose the batches that key {key} signed", stream.name));
@@ -95,17 +57,7 @@ impl Topology {
         Ok(())
     }
 
-    /// Whether a key that this version lacks for a stream may have been revoked since `earlier`, in a format that keeps
-    /// no record of that.
-    fn may_hide_a_revocation(&self, id: StreamId, earlier: &Self) -> bool {
-        // Releases before 0.4.0 use up no ids. But a source that is back at a former key has hardly revoked the later one.
-        let mut former = earlier.streams.get(&id).into_iter().flat_map(|stream| &stream.former_keys);
-        let goes_back = former.any(|&(node, key)| self.source_key(id, node) == Some(key));
-        let used_up = self.unused.1.0.saturating_sub(earlier.unused.1.0);
-        earlier.format < Format::Four && (!goes_back || used_up >= REVOCATION_IDS)
-    }
-
-    /// The highest rate that a stream has declared. Below format 4, only its present one is known.
+    /// The highest rate that a stream has declared.
     pub fn highest_rate(&self, id: StreamId) -> u32 {
         let former = self.additions.past.streams.rates.get(&id).copied();
         former.max(self.streams.get(&id).map(|stream| stream.rate)).unwrap_or(0)

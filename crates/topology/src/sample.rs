@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use crate::{DeploymentId, Draft, Mesh, Role, SecretKey, draft};
+use crate::{DeploymentId, Draft, Format, Mesh, Role, SecretKey, Topology, Verified, draft};
 
 /// Builds a mesh from names.
 ///
@@ -96,11 +96,22 @@ impl Sample {
 
     /// Signs it as version 1.
     pub fn mesh(&self) -> Mesh {
-        self.draft.sign(None, &Self::key("operator")).expect("the sample is valid")
+        self.sign(None)
     }
 
     /// Signs it as the version after `previous`.
     pub fn after(&self, previous: &Mesh) -> Mesh {
-        self.draft.sign(Some(previous), &Self::key("operator")).expect("the sample is valid")
+        self.sign(Some(previous))
+    }
+
+    /// The draft may ask for a format that is only read today, to stand for what an earlier release stored.
+    fn sign(&self, previous: Option<&Topology>) -> Mesh {
+        let (operator, stored) = (Self::key("operator"), self.draft.format.filter(|&it| it < Format::OLDEST_LIVE));
+        let live = Draft { format: self.draft.format.map(|it| it.max(Format::OLDEST_LIVE)), ..self.draft.clone() };
+        let mesh = live.sign(previous, &operator).expect("the sample is valid");
+        match stored {
+            Some(format) => Mesh::new(Verified::sign(Topology { format, ..Topology::clone(&mesh) }, &operator)),
+            None => mesh,
+        }
     }
 }

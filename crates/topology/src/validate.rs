@@ -66,6 +66,11 @@ pub fn fits(code: Code, link: &Link) -> bool {
 
 pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[PublicKey]) -> Checked {
     require!(
+        topology.format >= Format::OLDEST_LIVE,
+        Place::Key("format"),
+        "format must be 4 or 5, as no node runs an earlier one"
+    );
+    require!(
         topology.format >= Format::Five || topology.extensions == Extensions::default(),
         Place::Key("format"),
         "this version says what only `format = 5` can: raise that once every node runs release 0.5.0"
@@ -124,11 +129,6 @@ fn nodes(topology: &Topology, revoked: &[PublicKey]) -> Checked {
         require!(!revoked.contains(&node.key), at, "its key is revoked; give it a new one");
         require!(node.takes.is_none() || node.role == Role::Receiver, at, "only a receiver has `takes`");
         require!(
-            !topology.additions.stores.contains_key(&id) || topology.format >= Format::Three,
-            at,
-            "`store_mb` needs `format = 3`: raise that once every node runs a release after 0.3.0"
-        );
-        require!(
             node.position.iter().flatten().all(|x| x.is_finite()),
             at,
             "its position must be two numbers"
@@ -151,11 +151,6 @@ fn links(topology: &Topology) -> Result<Adjacent, (Place, String)> {
         require!(a.address.is_ipv4() == b.address.is_ipv4(), at, "its ends must both be IPv4, or both IPv6");
         let needed = usize::from(link.mtu) + topology.code.packet_len(MAX_BATCH_BYTES) + FRAME_HEAD_BYTES
             - link.max_frame();
-        require!(
-            topology.burst(id) == 1 || topology.format >= Format::Three,
-            at,
-            "`burst` needs `format = 3`: raise that once every node runs a release after 0.3.0"
-        );
         require!(link.mtu >= 1280, at, "its MTU is {}, and must be at least 1280", link.mtu);
         require!(
             fits(topology.code, link),
@@ -310,11 +305,6 @@ fn change(topology: &Topology, previous: &Topology) -> Checked {
         Place::Key("deployment"),
         "the version in force belongs to deployment {}",
         previous.deployment
-    );
-    require!(
-        topology.format >= Format::Four || previous.additions.past.revoked.is_empty(),
-        Place::Key("format"),
-        "format cannot go below 4 once a key has been revoked, as earlier ones would forget that"
     );
     for (id, node) in &topology.nodes {
         require!(

@@ -36,7 +36,7 @@ fn a_key_stays_revoked_whatever_later_files_say() {
     assert!(third.is_revoked(key("r1")) && third.says_the_same_as(&second));
     assert!(refusal(&sample(), &third).contains("its key is revoked"));
     edited.draft.format = Some(Format::Three);
-    assert!(refusal(&edited, &third).contains("cannot go below 4"));
+    assert!(refusal(&edited, &third).contains("must be 4 or 5"));
 
     let stale = sample().after(&sample().after(&first));
     assert!(stale.descends_from(&second).unwrap_err().contains("no longer be revoked"));
@@ -47,6 +47,7 @@ fn former_operators_are_remembered_until_they_are_revoked() {
     let mut edited = sample();
     edited.draft.format = Some(Format::Three);
     let first = edited.mesh();
+    edited.draft.format = None;
     edited.draft.operators = vec![key("second").to_string()];
     let second = edited.after(&first);
     (edited.draft.operators, edited.draft.format) = (vec![key("third").to_string()], Some(Format::Four));
@@ -58,15 +59,6 @@ fn former_operators_are_remembered_until_they_are_revoked() {
             .map(|it| read(mesh).additions.past.former_operators.contains(&key(it)))
     };
     assert_eq!([&third, &fourth].map(known), [[true, true, false, false], [false, true, false, false]]);
-}
-
-#[test]
-fn format_3_is_signed_as_earlier_releases_read_it() {
-    let mut edited = revoking();
-    edited.draft.format = Some(Format::Three);
-    let first = edited.mesh();
-    assert_eq!(edited.after(&first).signed().size(), first.signed().size());
-    assert_eq!(first.additions, Default::default());
 }
 
 #[test]
@@ -82,7 +74,7 @@ fn a_merge_descends_from_both_sides_of_any_fork() {
         start().receiver("y", &["r1"]).stream("east", &["r1"]),
         start().stream("west", &["r1"]).stream("east", &["r1"]).receiver("y", &["r2"]),
     ];
-    for format in [Format::Two, Format::Three, Format::Four] {
+    for format in [Format::Four, Format::Five] {
         let mut first = start();
         first.draft.format = Some(format);
         let first = first.mesh();
@@ -92,14 +84,8 @@ fn a_merge_descends_from_both_sides_of_any_fork() {
             file.draft.nodes.iter_mut().find(|node| node.name == "r1").unwrap().key = key("new").to_string();
             let merged = file.draft.sign(Some(&ours.merged_with(&theirs)), &Sample::key("operator")).unwrap();
             for side in [&ours, &theirs] {
-                // Format 2 cannot record that a deleted stream reached era 7, so `sign` refuses such a merge too.
-                let forgets = format == Format::Two
-                    && merged.stream_named("south").is_none()
-                    && side.streams.values().any(|stream| stream.era == 7);
-                let refusal = "stream south could use its numbers again if it came back";
-                let expected = if forgets { Err(refusal.into()) } else { Ok(()) };
-                assert_eq!((merged.version, merged.descends_from(side)), (4, expected));
-                assert_eq!(merged.was_made_from(side), (format == Format::Four).then_some(true));
+                assert_eq!((merged.version, merged.descends_from(side)), (4, Ok(())));
+                assert_eq!(merged.was_made_from(side), Some(true));
             }
             assert_eq!(merged.node_named("sub"), first.node_named("sub"));
         }
@@ -115,7 +101,7 @@ fn rotating() -> Sample {
 
 #[test]
 fn a_version_that_does_not_know_a_sources_new_key_is_a_fork() {
-    for format in [Format::Two, Format::Three, Format::Four] {
+    for format in [Format::Four, Format::Five] {
         let mut first = sample();
         first.draft.format = Some(format);
         let first = first.mesh();
@@ -143,28 +129,22 @@ fn a_busy_stale_side_wins(first: &Mesh, rotated: &Mesh) -> bool {
     wins
 }
 
-fn at_format_three() -> Mesh {
-    let mut first = sample();
-    first.draft.format = Some(Format::Three);
-    first.mesh()
-}
-
 #[test]
 fn a_sources_new_key_outlasts_a_stale_side_that_replaces_another_key() {
-    let first = at_format_three();
+    let first = sample().mesh();
     assert!(!a_busy_stale_side_wins(&first, &rotating().after(&first)));
 }
 
 #[test]
-fn a_sources_new_key_outlasts_a_stale_side_of_an_earlier_format() {
-    let (first, mut raised) = (at_format_three(), rotating());
-    raised.draft.format = Some(Format::Four);
-    assert!(!a_busy_stale_side_wins(&first, &raised.after(&first)));
+fn a_sources_new_key_outlasts_a_stale_side_that_gives_it_another() {
+    let (first, mut stale) = (sample().mesh(), sample());
+    stale.draft.nodes.iter_mut().find(|node| node.name == "north").unwrap().key = key("other").to_string();
+    assert!(stale.after(&stale.after(&first)).descends_from(&rotating().after(&first)).is_err());
 }
 
 #[test]
 fn a_node_may_miss_the_versions_that_undo_a_rotation_and_revoke_its_key() {
-    let rotated = rotating().after(&at_format_three());
+    let rotated = rotating().after(&sample().mesh());
     let mut undoing = sample();
     let undone = undoing.after(&rotated);
     undoing.draft.revoked.push(key("new").to_string());
@@ -173,16 +153,6 @@ fn a_node_may_miss_the_versions_that_undo_a_rotation_and_revoke_its_key() {
     for later in [&undone, &revoked, &raising.after(&revoked)] {
         assert_eq!(read(later).descends_from(&rotated), Ok(()));
     }
-}
-
-/// It looks like an older release's version that replaces the new key and revokes it.
-#[test]
-#[should_panic(expected = "known bug: a source's key is forgotten")]
-fn below_format_four_a_sources_new_key_outlasts_a_stale_side_that_gives_it_another() {
-    let (first, mut stale) = (at_format_three(), sample());
-    stale.draft.nodes.iter_mut().find(|node| node.name == "north").unwrap().key = key("other").to_string();
-    let descends = stale.after(&stale.after(&first)).descends_from(&rotating().after(&first));
-    assert!(descends.is_err(), "known bug: a source's key is forgotten");
 }
 
 #[test]
@@ -216,63 +186,24 @@ fn no_change_to_what_format_4_adds_passes_or_panics() {
 }
 
 #[test]
-fn below_format_four_only_a_version_that_knew_of_a_keys_end_takes_it_back() {
-    let mut without_operator = sample();
-    without_operator.draft.operators = vec![key("next").to_string()];
-    let mut new_source_key = sample();
-    new_source_key.draft.nodes.iter_mut().find(|node| node.name == "north").unwrap().key =
-        key("new").to_string();
-    for format in [Format::One, Format::Two, Format::Three] {
-        for mut edited in [revoking(), without_operator.clone(), new_source_key.clone()] {
-            let mut unchanged = sample();
-            (unchanged.draft.format, edited.draft.format) = (Some(format), None);
-            let first = unchanged.mesh();
-            let second = read(&edited.after(&first));
-            assert_eq!(second.descends_from(&first), Ok(()));
-            for mut stale in [unchanged.clone(), unchanged.clone().link("r1", "sub")] {
-                for format in [format, Format::Four] {
-                    stale.draft.format = Some(format);
-                    assert!(stale.after(&stale.after(&first)).descends_from(&second).is_err());
-                }
-            }
-            let next = |sample: &Sample| sample.draft.compile(Some(&second), second.signer).unwrap();
-            assert!(next(&edited).says_the_same_as(&second));
-            assert_eq!(next(&unchanged).descends_from(&second), Ok(()));
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug: a revoked key came back")]
-fn nor_does_a_stale_one_that_replaces_another_key() {
-    let mut stale = sample();
-    stale.draft.format = Some(Format::Three);
-    let first = stale.mesh();
-    let mut edited = revoking();
-    edited.draft.format = None;
-    stale.draft.nodes.iter_mut().find(|node| node.name == "r2").unwrap().key = key("other").to_string();
-    let descends = stale.after(&stale.after(&first)).descends_from(&edited.after(&first));
-    assert!(descends.is_err(), "known bug: a revoked key came back");
-}
-
-#[test]
 fn new_keepers_and_revoked_sources_are_remembered_until_the_next_era() {
     let (mut edited, stream) = (sample(), rankcast_topology::StreamId(0));
     let mut mesh = edited.mesh();
-    for name in ["north", "north-k1", "north-k2", "north-k3"] {
-        assert!(!mesh.has_only_new_keepers(stream));
+    for (name, new_keepers) in [("north", 0), ("north-k1", 0), ("north-k2", 1), ("north-k3", 2)] {
+        assert_eq!(mesh.has_new_keepers(stream), new_keepers > 0);
+        assert_eq!(mesh.founding(stream).is_some(), new_keepers < 2);
         let node = edited.draft.nodes.iter_mut().find(|node| node.name == name).unwrap();
         edited.draft.revoked.push(std::mem::replace(&mut node.key, key(&format!("new {name}")).to_string()));
         mesh = read(&edited.after(&mesh));
     }
-    assert!(mesh.has_only_new_keepers(stream) && edited.after(&mesh).says_the_same_as(&mesh));
+    assert!(mesh.has_new_keepers(stream) && edited.after(&mesh).says_the_same_as(&mesh));
     assert_eq!(
         Vec::from_iter(mesh.revoked_signers(stream)),
         [(mesh.node_named("north").unwrap(), key("north"))]
     );
     edited.draft.streams[0].era = 1;
     let mesh = edited.after(&mesh);
-    assert!(!mesh.has_only_new_keepers(stream) && mesh.revoked_signers(stream).next().is_none());
+    assert!(!mesh.has_new_keepers(stream) && mesh.revoked_signers(stream).next().is_none());
 }
 
 #[test]
@@ -295,14 +226,14 @@ fn a_streams_highest_rate_is_remembered_through_later_versions_and_merges() {
 
 #[test]
 fn a_version_that_deletes_a_stream_and_does_not_know_its_era_is_a_fork() {
-    for format in [Format::Two, Format::Three, Format::Four] {
+    for format in [Format::Four, Format::Five] {
         let (mut both, mut one) = (sample().stream("south", &["r1"]), sample());
         (both.draft.format, one.draft.format) = (Some(format), Some(format));
         let first = both.mesh();
         let deleted = one.after(&one.after(&first));
         assert_eq!(deleted.descends_from(&first), Ok(()));
         // The very era that the stream would come back in.
-        both.draft.streams[1].era = if format == Format::Two { 3 } else { 1 };
+        both.draft.streams[1].era = 1;
         let restarted = both.after(&first);
         let refusal = deleted.descends_from(&restarted).unwrap_err();
         assert!(refusal.contains("stream south could use its numbers again"), "{format:?}: {refusal}");

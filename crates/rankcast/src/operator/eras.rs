@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use rankcast_topology::{Format, Mesh, NodeId, PublicKey, StreamId, Topology};
+use rankcast_topology::{Mesh, NodeId, PublicKey, StreamId, Topology};
 
 use super::Desk;
 
@@ -74,19 +74,4 @@ impl Desk {
         }
         Ok(())
     }
-}
-
-/// Refuses to drop a stream whose numbers could then be given again. Below format 3, a name comes back in the era of
-/// the version's number.
-pub fn check_dropped(before: &Topology, next: &Topology) -> Result<()> {
-    for stream in before.streams.values().filter(|stream| next.stream_named(&stream.name).is_none()) {
-        ensure!(
-            next.format >= Format::Three || u64::from(stream.era) < next.version,
-            "stream {}: only `format = 3` or later can record that it reached era {}. Raise the format before you \
-             delete or rename it",
-            stream.name,
-            stream.era
-        );
-    }
-    Ok(())
 }

@@ -137,7 +137,7 @@ impl Desk {
     /// The last signed version, if the file still says the same, and no later number has been given up here.
     pub fn unchanged(&self) -> Result<Option<&Mesh>> {
         let Some(signed) = self.signed_as_written()? else { return Ok(None) };
-        // Otherwise the next order to restart a log would have to skip those numbers, which keepers may ignore.
+        // Signing again puts a version that was moved out of the history back, and passes the numbers given up.
         let last = self.last_in_history().ok().flatten().map_or(0, |last| last.version);
         Ok((last <= signed.version || self.history.agrees_with(signed)? == Some(true)).then_some(signed))
     }
@@ -155,7 +155,6 @@ impl Desk {
         }
         let signed = self.draft()?.sign(previous.as_ref(), &folder::read_key(&key)?);
         let signed = signed.map_err(|mistake| mistake.locate(&self.text))?;
-        self.signed.iter().chain(other).try_for_each(|before| eras::check_dropped(before, &signed))?;
         if let Some(other) = other {
             self.compile(Some(other))?;
             other

@@ -64,7 +64,7 @@ fn a_corrected_slip_costs_no_batch_and_no_node() {
 
 #[test]
 fn no_format_lets_a_corrected_slip_through() {
-    for format in 1..=4 {
+    for format in [4, 5] {
         let grid = monitor_at(format);
         let (old, new) = (grid.ok("keygen show source-1"), grid.ok("keygen rotate source-1"));
         grid.edit("topology.toml", old.trim(), new.trim());
@@ -87,8 +87,8 @@ fn no_format_lets_a_corrected_slip_through() {
 }
 
 #[test]
-fn nor_does_a_machine_that_has_never_seen_the_slip() {
-    let grid = monitor_at(3);
+fn a_machine_that_has_never_seen_a_slip_does_not_let_it_through() {
+    let grid = monitor_at(5);
     second_desk(&grid);
     sign_and_correct(&grid, misspell);
     grid.ok("topology sign");
@@ -98,7 +98,7 @@ fn nor_does_a_machine_that_has_never_seen_the_slip() {
 
 #[test]
 fn a_merge_with_the_slip_says_that_it_was_meant_and_excuses_no_other() {
-    for format in 1..=4 {
+    for format in [4, 5] {
         let grid = monitor_at(format);
         sign_and_correct(&grid, misspell);
         grid.ok("topology sign --merge history/topology-2.signed");

@@ -48,7 +48,11 @@ fn keys_topologies_events_proofs_and_headers_open() {
             assert!(topology.contains(grid.ok(&format!("keygen show {key}")).trim()), "{key}");
         }
         let check = grid.ok("topology check");
-        assert!(check.contains("It is signed, as version 3"), "{check}");
+        // A format that no node runs is raised to 4, and nothing else changes.
+        let changes =
+            Vec::from_iter(check.lines().filter(|line| line.trim_start().starts_with(['+', '-', '~'])));
+        let is_raised = matches!(changes[..], [only] if only.contains("format") && only.ends_with("-> 4"));
+        assert!(is_raised || check.contains("It is signed, as version 3"), "{check}");
         assert_eq!(grid.ok("events monitor --without progress"), grid.read("monitor/events.jsonl"));
 
         let mut data = fs::read_dir(grid.path("monitor/data")).unwrap().map(|file| file.unwrap().file_name());

@@ -1,7 +1,7 @@
 //! Two operators sign on either side of a cut.
 
 use rankcast_sim::Conditions;
-use rankcast_topology::{Format, Mesh, Role, Sample};
+use rankcast_topology::{Mesh, Role, Sample};
 use rankcast_wire::{Counter, Event, api::Answer};
 
 use crate::rig::{Rig, two_paths};
@@ -76,34 +76,6 @@ fn a_stale_version_of_a_former_operator_is_reported_as_a_fork_and_heals_after_a_
     assert!(matches!(rig.apply("m", &healed), Answer::Applied(5)));
     rig.wait(3000);
     assert_eq!(holders(&rig, &healed).len(), healed.nodes.len());
-}
-
-/// Whether a version of format 3, signed from files that lack `order`, is refused at a node and by a neighbour.
-fn format_three_keeps(mut order: Sample) -> bool {
-    let mut first = two_paths();
-    (first.draft.format, order.draft.format) = (Some(Format::Three), None);
-    let mut rig = Rig::new(&first);
-    rig.world.prepare_key(rig.id("a"), Sample::key("new"));
-    let stale = first.after(&first.after(&rig.mesh));
-    rig.world.kill(rig.id("d"));
-    rig.change(&order, "operator");
-    rig.wait(1000);
-    assert_eq!((rig.mesh.format, holders(&rig, &rig.mesh).len()), (Format::Three, stale.nodes.len() - 1));
-    let refused = matches!(rig.apply("b", &stale), Answer::Failed(_));
-    rig.world.install(rig.id("d"), Sample::key("d"), stale.clone());
-    rig.world.start(rig.id("d"));
-    rig.wait(3000);
-    refused && holders(&rig, &stale) == ["d"]
-}
-
-#[test]
-fn a_stale_version_of_format_three_lowers_no_era() {
-    assert!(format_three_keeps(restarted()));
-}
-
-#[test]
-fn a_stale_version_of_format_three_undoes_no_revocation() {
-    assert!(format_three_keeps(revoking()), "a revoked key came back");
 }
 
 /// The source gets a new key on its side of a cut, while the receiver's side signs a version of its own. Returns how many
