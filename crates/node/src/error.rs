@@ -35,6 +35,13 @@ pub enum Error {
          Restore the listed key, or sign a version that lists {key} and copy it here"
     )]
     KeyNotInTopology { name: String, version: u64, key: PublicKey },
+    /// The topology has a format that only earlier releases run.
+    #[error(
+        "topology version {version} has format {format}, and this release runs formats 4 and 5. \
+         To keep the mesh running, put release 0.4.0 on every node and apply `format = 4` first. \
+         Or stop every node, set `format = 5` in topology.toml, run `rankcast topology sign`, and copy topology.signed to each"
+    )]
+    OldFormat { version: u64, format: u8 },
     /// Another process runs this folder.
     #[error("{0} is already in use by a running node. Stop that one first")]
     InUse(PathBuf),

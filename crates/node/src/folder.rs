@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rankcast_topology::{Mesh, NodeId, SecretKey, Signed, Topology, text};
+use rankcast_topology::{Format, Mesh, NodeId, SecretKey, Signed, Topology, text};
 use rankcast_wire::{decode, encode};
 use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
 use zeroize::Zeroizing;
@@ -83,6 +83,14 @@ impl Folder {
         let node = node_in(&mesh, &config)?;
         let key = listed_key(path, &mesh, node)?;
         Ok(Self { path: path.into(), config, node, key, mesh })
+    }
+
+    /// Checks that this release can run the folder's topology.
+    pub(crate) fn check_format(&self) -> Result<(), Error> {
+        if self.mesh.format < Format::OLDEST_LIVE {
+            return Err(Error::OldFormat { version: self.mesh.version, format: self.mesh.format.into() });
+        }
+        Ok(())
     }
 
     /// Claims the folder for as long as the returned file is open.

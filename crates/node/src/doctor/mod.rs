@@ -46,7 +46,7 @@ fn finding(verdict: Verdict, subject: impl ToString, detail: impl ToString) -> F
 /// Checks the node in `path`. It takes up to four seconds, in which the node cannot start and its
 /// neighbours see its links come up. A running node's ports and disk speed are left alone.
 pub fn examine(path: &Path) -> Vec<Finding> {
-    let folder = match Folder::open(path) {
+    let folder = match Folder::open(path).and_then(|folder| folder.check_format().map(|()| folder)) {
         Ok(folder) => folder,
         Err(error) => return vec![finding(Verdict::Fault, "configuration", error)],
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{LinkId, Mesh, Rejected, Signed, Topology, all_operators};
+use rankcast_topology::{Format, LinkId, Mesh, Rejected, Signed, Topology, all_operators};
 use rankcast_wire::{Outbox, Topic, decode, encode};
 
 use super::{message::Message, store};
@@ -48,6 +48,10 @@ impl Versions {
             Ok(next) if next.version <= current.version => Offer::Refused(format!(
                 "version {} is refused, as version {} is in force; sign the change on top of that one",
                 next.version, current.version
+            )),
+            Ok(next) if next.format < Format::OLDEST_LIVE => Offer::Refused(format!(
+                "version {} is refused, as this release runs no format below 4; sign it with `format = 4`",
+                next.version
             )),
             Ok(next) if let Err(cause) = next.descends_from(current) => fork(next.version, &cause),
             Ok(next) => {

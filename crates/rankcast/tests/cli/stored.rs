@@ -41,6 +41,19 @@ fn on_each_from(first: usize, test: impl Fn(&mut Grid)) {
 }
 
 #[test]
+fn a_node_and_the_doctor_say_how_to_leave_an_older_format_and_change_nothing() {
+    for grid in RELEASES[..OLDEST_LIVE].iter().copied().map(left_by) {
+        let events = grid.read("keeper-1/events.jsonl");
+        grid.fails("node keeper-1", "apply `format = 4` first");
+        let doctor = grid.run("doctor keeper-1", b"");
+        assert!(
+            !doctor.status.success() && String::from_utf8(doctor.out).unwrap().contains("set `format = 5`")
+        );
+        assert_eq!(grid.read("keeper-1/events.jsonl"), events);
+    }
+}
+
+#[test]
 fn keys_topologies_events_proofs_and_headers_open() {
     for grid in RELEASES.map(left_by) {
         let topology = grid.read("topology.toml");
