@@ -136,7 +136,7 @@ pub fn second_desk(grid: &Grid) {
 
 #[test]
 fn stale_files_undo_nothing_however_often_they_are_signed() {
-    for format in ["3", "4"] {
+    for format in ["4", "5"] {
         let mut grid = Grid::new();
         grid.edit("topology.toml", "\nt = 4", &format!("\nt = 4\nformat = {format}"));
         grid.ok("topology sign");

@@ -137,13 +137,6 @@ fn a_proof_reaches_new_nodes_after_its_operator_has_gone() {
 }
 
 #[test]
-fn a_format_that_lists_no_former_operators_gets_a_new_proof() {
-    let mut rig = after_a_handover(Format::Two, &[]);
-    rig.load(1000);
-    assert_eq!((named(&mut rig), spoiled(&mut rig, 2000)), (vec!["liar".into()], 0));
-}
-
-#[test]
 fn a_revoked_operators_key_frames_nobody() {
     // The thief signs a topology in which its own key has the relay's name and id, and lies under it.
     let stolen = Arc::new(Mutex::new(None));
