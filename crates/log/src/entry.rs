@@ -56,7 +56,7 @@ pub fn open_frame<T: DeserializeOwned>(frame: &Bytes) -> Option<(T, Bytes)> {
     if frame_len(head) != Some(frame.len()) || head[4..] != crc32fast::hash(body).to_le_bytes() {
         return None;
     }
-    let (value, rest) = postcard::take_from_bytes(body).ok()?;
+    let (value, rest) = rankcast_topology::take_decoded(body)?;
     Some((value, frame.slice_ref(rest)))
 }
 

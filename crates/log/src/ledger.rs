@@ -8,7 +8,7 @@ use rankcast_wire::{
     BatchInfo, Epoch, History, Seq, TEMPORARY_PUBLISHER,
     api::{Digest, Fingerprint, fingerprint},
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{bloom::Bloom, epoch::Position};
 
@@ -98,13 +98,8 @@ pub struct Annex {
     digests: Vec<Option<Digest>>,
     displaced: Bloom,
     /// Before release 0.4.0 the annex ends without it.
-    #[serde(deserialize_with = "unless_ended")]
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
     history: History,
-}
-
-/// Reads a last field that earlier releases did not write.
-pub fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(rest).unwrap_or_default())
 }
 
 pub fn is_temporary(publisher: &str) -> bool {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rankcast_topology::{
     Code, DeploymentId, Hash, NodeId, Rejected, SecretKey, Signable, Signed, StreamId, Topology, Verified,
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{History, Lineage, MAX_BATCH_BYTES, Time, api::Publish};
 
@@ -87,13 +87,12 @@ pub struct FlightHeader {
     pub first: Seq,
     /// The batches, in order.
     pub batches: Vec<BatchInfo>,
-    /// Before topology format 4 the header ends without it.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
+    /// A header that was signed before topology format 4 ends without it.
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "rankcast_topology::or_default_at_end"
+    )]
     pub lineage: Option<Lineage>,
-}
-
-fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<Option<Lineage>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 impl Signable for FlightHeader {

@@ -104,6 +104,15 @@ impl Label {
     }
 }
 
+/// What follows a checkpoint's slots. Releases before 0.4.0 stored only the first of these, or neither.
+#[derive(Deserialize)]
+struct Ending {
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    annex: Annex,
+    #[serde(deserialize_with = "rankcast_topology::or_default_at_end")]
+    histories: Vec<History>,
+}
+
 impl Checkpoint {
     fn decode(format: u32, bytes: &[u8]) -> Option<Self> {
         let (charters, rest) = match format {
@@ -112,9 +121,8 @@ impl Checkpoint {
         };
         let ((base, previous, listed, slots), rest) = postcard::take_from_bytes(rest).ok()?;
         let mut checkpoint = Self { base, previous, listed, slots, charters };
-        checkpoint.base.attach(decode(rest));
-        // Releases before 0.4.0 stored no histories.
-        let histories = decode::<(Annex, Vec<History>)>(rest).unwrap_or_default().1;
+        let Ending { annex, histories } = decode(rest)?;
+        checkpoint.base.attach(Some(annex));
         checkpoint.slots.iter_mut().zip(histories).for_each(|(slot, history)| slot.step.history = history);
         Some(checkpoint)
     }
