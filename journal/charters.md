@@ -48,6 +48,8 @@ The second form of a quorum needs every seat. With four of five back it would st
 - **A joint charter can strand the log.** The nemesis killed a keeper just before the writer, on reports up to 1 s old, chose seats that needed it. The old seats still had a quorum, and could not go back. Now the next seats answer a mark first, which leaves a window of one round trip.
 - **A refilled disk is still a lost one until it is seated.** At first such a keeper showed as live once it had copied the log, with no writer. The random faults then emptied a second disk, as an operator might, and the log halted. It could take the old disk's id back, but an acknowledgement of its earlier run may still be on its way. So it shows as catching up.
 - **A source whose memory is put back can write two charters in one place.** Histories did not cover charters, and cannot, as subscribers compare them from flight to flight. An entry's history is now the flights' mixed with the charter's run ids.
+- **Two uncommitted histories could halt every claim.** After such a restore one keeper held the longer history, and two the other. 0.4.0 then did without the first, which a claim that needs every seat cannot (one seed in 200).
+  Passing over the best log would be unsafe beside an old disk. So a keeper drops its uncommitted entries once too many seats hold others for a quorum to have stored its own.
 - **Runs have no order.** Sightings compared incarnations. Keeping a count beside the id would have had a source tell emptied keepers to take new runs just as it claimed on the order that names them. So sightings are kept for each run, and a run ends when a member meets the next.
 - **A run that a source had written off was never told**, when that left no quorum and so no mark. The source now tells it at each report.
 

@@ -106,11 +106,15 @@ impl Sample {
 
     /// The draft may ask for a format that is only read today, to stand for what an earlier release stored.
     fn sign(&self, previous: Option<&Topology>) -> Mesh {
-        let (operator, stored) = (Self::key("operator"), self.draft.format.filter(|&it| it < Format::OLDEST_LIVE));
-        let live = Draft { format: self.draft.format.map(|it| it.max(Format::OLDEST_LIVE)), ..self.draft.clone() };
+        let (operator, stored) =
+            (Self::key("operator"), self.draft.format.filter(|&it| it < Format::OLDEST_LIVE));
+        let live =
+            Draft { format: self.draft.format.map(|it| it.max(Format::OLDEST_LIVE)), ..self.draft.clone() };
         let mesh = live.sign(previous, &operator).expect("the sample is valid");
         match stored {
-            Some(format) => Mesh::new(Verified::sign(Topology { format, ..Topology::clone(&mesh) }, &operator)),
+            Some(format) => {
+                Mesh::new(Verified::sign(Topology { format, ..Topology::clone(&mesh) }, &operator))
+            }
             None => mesh,
         }
     }

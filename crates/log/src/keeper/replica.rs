@@ -15,7 +15,7 @@ use super::{
 use crate::{
     entry::Entry,
     epoch::{Position, era},
-    group::{BEAT, Group},
+    group::{BEAT, Group, SILENCE},
     message::{Bequest, Gossip, Mark, Message, State},
     pieces::Arrivals,
     store::{Label, Loaded, Sizing, Store, token},
@@ -222,7 +222,28 @@ impl Replica {
         self.oldest = self.oldest.max(state.oldest);
         self.learn_commit((state.commit, state.commit_history));
         self.peers.insert(from, Peer { state, vote: news.vote, heard: out.now });
+        self.forked |= self.is_outvoted(out.now);
         self.review(group, out);
+    }
+
+    /// Whether so many seats hold another history, within its uncommitted entries, that its own was never stored.
+    /// Being longer, it would win each claim that needs this keeper, and nobody could copy it (rule 11).
+    fn is_outvoted(&self, now: Time) -> bool {
+        let index = self.store.index();
+        let differs = |seat: &&NodeId| {
+            self.peers.get(seat).filter(|peer| now.since(peer.heard) < SILENCE).is_some_and(
+                |Peer { state, .. }| {
+                    (self.commit + 1..index.tip().index).contains(&state.tip.index)
+                        && index.holds(state.tip)
+                        && !index.holds_in(state.tip, state.tip_history)
+                },
+            )
+        };
+        index.charter(self.commit).is_some_and(|charter| {
+            charter
+                .lists()
+                .all(|seats| seats.runs.keys().filter(differs).count() + seats.need > seats.runs.len())
+        })
     }
 
     /// Takes word that an entry is committed, if that very entry is in the log.

@@ -158,6 +158,28 @@ fn what_a_restored_source_gave_a_keeper_that_lagged_replaces_nothing() {
     }
 }
 
+#[test]
+fn what_a_restored_source_gave_one_keeper_halts_no_claim_that_needs_them_all() {
+    let (mut world, mut load, snapshot) = with_snapshot(3);
+    let (world, [a, b, c]) = (&mut world, [0, 1, 2].map(|keeper| KEEPER + keeper));
+    // Two keepers store a batch, and never hear that it is committed.
+    split(world, &[c]);
+    world.cut.extend([(a, SOURCE), (b, SOURCE)]);
+    world.ask(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("p", 1) });
+    world.run(ms(20));
+    split(world, &[SOURCE, c]);
+    world.restore(SOURCE, snapshot, true);
+    for request in 1..=3 {
+        world.ask(SOURCE, |ticket| Ask::Publish { ticket, publish: publish("q", request) });
+        world.run(ms(40));
+    }
+    [SOURCE, a].into_iter().for_each(|host| world.kill(host));
+    [SOURCE, a].into_iter().for_each(|host| world.start(host));
+    world.cut.clear();
+    assert!(flows(world, &mut load));
+    finish(world, &mut load);
+}
+
 /// Puts back a keeper's memory and its disk.
 pub fn restore_keeper(world: &mut World, host: usize, snapshot: World, clock_goes_back: bool) {
     world.hosts[host].disk = snapshot.hosts[host].disk.clone();
