@@ -46,3 +46,5 @@ The relay would have to tell such a receiver, which takes a new message.
 3 s by repair. A relay whose children are all away sends two small messages a second, and does not judge its own feed. Earlier releases take that word for "current", so both relays need the new build, as the idle receiver does.
 
 **Tests.** `crates/sim/tests/mesh/trunks.rs`, `a_receiver_with_no_subscriber_rests_from_a_feed_that_it_missed_and_takes_it_again`, and on real processes `crates/rankcast/tests/hosts/test_trunks.py`, which lost 46 to 213 batches in 4 runs of 4.
+
+**Since 0.5.0.** A neighbour that keeps restarting keeps no feed on either. See [complete or timely](../complete-or-timely.md).

@@ -21,4 +21,4 @@ Other testers found what the first two broke, on real processes. A cure needs sh
 
 **Tests.** The last four in `order/tests/delivery/crowds.rs`. Three are expected failures, and the other fails with the first attempt.
 
-**Since 0.5.0.** The second is mended, and the first loses nothing within the log's bound. See [complete or timely](../complete-or-timely.md).
+**Since 0.5.0.** The second is mended, and the first is left only after minutes away, where the current reader must not be late. See [complete or timely](../complete-or-timely.md).

@@ -109,12 +109,14 @@ fn what_does_not_fit_is_not_fetched_again_and_again_for_a_reader_that_slows_down
 const TRAFFIC: (u32, usize) = (50, 14_400);
 
 /// The live feed takes most of the link to `x`.
-fn nearly_full(mbit: f64) -> World {
+fn nearly_full(mbit: f64, keep: Duration) -> World {
     let mut sample = chain();
     (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (TRAFFIC.0, TRAFFIC.1 as u32);
     let link = sample.draft.links.iter_mut().find(|link| link.name == "b--x").unwrap();
     link.capacity_mbit = Some(Capacity::Both(mbit));
+    sample.draft.streams[0].keep_s = Some(keep.as_secs() as u32);
     let mut world = World::new(&sample, 1);
+    world.log.keep = keep;
     world.live.share = 0.8;
     world
 }
@@ -122,8 +124,7 @@ fn nearly_full(mbit: f64) -> World {
 /// How many batches a reader loses that returns after 26 s, on a link that the live feed nearly fills. Another, which
 /// is ahead of it, takes `pace` of the stream's 5 batches in each 0.1 s.
 fn lost_behind(pace: u32, keep: Duration) -> u64 {
-    let world = &mut nearly_full(12.0);
-    world.log.keep = keep;
+    let world = &mut nearly_full(12.0, keep);
     load(world, TRAFFIC, 160, &[], 0);
     let ahead = [slow_client(world)];
     load(world, TRAFFIC, 100, &ahead, pace);
@@ -158,7 +159,7 @@ fn a_returning_subscriber_loses_nothing_beside_one_that_is_ahead_while_the_log_k
 /// By how many seconds a live reader lags a minute after 10 s of a `cut`, or else of its own pause. Meanwhile another
 /// client may keep reading the oldest hundred batches.
 fn lag_after(cut: bool, polled: bool) -> u64 {
-    let world = &mut nearly_full(10.0);
+    let world = &mut nearly_full(10.0, RETENTION);
     let live = world.subscribe("x", Start::At(1));
     load(world, TRAFFIC, 400, &[], 0);
     let mut poller = polled.then(|| world.subscribe("x", Start::Oldest));
@@ -187,4 +188,53 @@ fn a_live_reader_that_has_paused_is_current_again_beside_one_that_keeps_replayin
 fn a_live_reader_that_was_cut_off_is_current_again_beside_one_that_keeps_replaying() {
     assert_eq!(lag_after(true, false), 0);
     assert_eq!(lag_after(true, true), 0);
+}
+
+/// A reader returns after `away` seconds, beside a current one. Returns the batches that it has lost after `seconds` more, and the
+/// longest that the current reader's took in all and in the last minute.
+fn return_after_minutes(
+    mbit: f64,
+    valid_for_ms: Option<u32>,
+    timely: bool,
+    [away, seconds]: [u32; 2],
+) -> (u64, [Duration; 2]) {
+    let world = &mut nearly_full(mbit, KEEP);
+    world.log.valid_for_ms = valid_for_ms;
+    let current = world.subscribe_as("x", Start::At(1), timely);
+    load(world, TRAFFIC, 10 * away, &[], 0);
+    let returning = world.subscribe("x", Start::At(1));
+    load(world, TRAFFIC, 10 * seconds, &[], 0);
+    let (current, gaps) = (&world.clients[current], world.clients[returning].gaps.iter());
+    assert!(current.gaps.is_empty());
+    let slowest = [0, current.batches.len() - 60 * TRAFFIC.0 as usize].map(|skip| current.slowest(skip));
+    (gaps.map(|(seqs, _)| seqs.end - seqs.start).sum(), slowest)
+}
+
+#[test]
+fn a_subscriber_that_returns_after_minutes_beside_a_current_one_loses_nothing_on_a_nearly_full_link() {
+    let (lost, [slowest, lately]) = return_after_minutes(12.0, None, false, [300, 650]);
+    assert!(lost == 0 && slowest < ms(3500) && lately == ms(5), "{lost} lost, {slowest:?}, {lately:?}");
+}
+
+#[test]
+fn a_returning_subscriber_delays_no_batch_that_can_go_stale_and_no_timely_subscriber() {
+    for (valid_for_ms, timely) in [(Some(1000), false), (None, true)] {
+        assert_eq!(return_after_minutes(12.0, valid_for_ms, timely, [300, 60]).1, [ms(5); 2]);
+    }
+}
+
+#[test]
+fn the_live_feed_comes_back_if_a_link_cannot_carry_a_returning_subscriber_too() {
+    let (lost, [slowest, lately]) = return_after_minutes(10.0, None, false, [540, 330]);
+    assert!(lost > 0 && slowest > ms(5) && lately == ms(5), "{lost} lost, {slowest:?}, {lately:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the returning one loses batches")]
+fn a_subscriber_that_returns_after_minutes_loses_no_stale_batch_on_a_nearly_full_link() {
+    assert_eq!(
+        return_after_minutes(12.0, Some(1000), false, [300, 650]).0,
+        0,
+        "known bug: the returning one loses batches"
+    );
 }

@@ -202,7 +202,7 @@ fn a_batch_that_outlasts_the_tie_waits_for_the_next() {
 #[test]
 fn a_command_waits_for_a_tie_while_the_log_is_halted_and_not_while_it_goes_on() {
     let mut world = World::new(&chain(), 1);
-    world.log.valid_for_ms = 60_000;
+    world.log.valid_for_ms = Some(60_000);
     world.load(50, 100, secs(3));
     ["s-k1", "s-k2"].iter().for_each(|keeper| world.kill(keeper));
     world.start("x");

@@ -16,7 +16,7 @@ pub struct Log {
     pub writer: NodeId,
     pub epoch: Epoch,
     pub extent: Extent,
-    pub valid_for_ms: u32,
+    pub valid_for_ms: Option<u32>,
     /// How long batches are kept, and the mark that the retention time has reached.
     pub keep: Duration,
     pub due: Seq,
@@ -34,7 +34,7 @@ impl Log {
         Self {
             writer,
             epoch: 1,
-            valid_for_ms: 1000,
+            valid_for_ms: Some(1000),
             extent,
             keep: RETENTION,
             due: 1,
@@ -55,7 +55,7 @@ impl Log {
             request: 1,
             len: len as u32,
             hash: batch_hash(payload),
-            valid_for_ms: Some(self.valid_for_ms),
+            valid_for_ms: self.valid_for_ms,
         };
         let header = FlightHeader {
             deployment: mesh.deployment,

@@ -1,0 +1,68 @@
+# Complete or timely
+
+**The problem.** Ten known losses had one form: repair was slower than the links allowed, and a batch expired after 45 s. Each had had its own attempts at a cure, and most moved the harm to another reader.
+[Keepers now hold batches](keeping.md) up to a bound on their disk. This entry is about what subscribers make of that.
+
+## The sweep
+
+Failing seeds in the simulator, by `rankcast lab sim FILE --seeds N`, with `--keep 600` for the last column. The first column is from the study that led to this design, on 0.4.0.
+I ran only `kill-in-a-stall` again on that release, and 8 of its 96 failed.
+
+| scenario | seeds | 0.4.0 | staying on repair alone | and batches kept |
+| --- | --- | --- | --- | --- |
+| `fade-to-a-trickle` | 96 | 10 | 10 | 0 |
+| `heavier-loss-on-a-long-trunk`, `long-bursts-on-a-long-trunk` | 176, 32 | 3 | 2, 2 | 0 |
+| `kill-in-a-stall-on-a-faded-link`, `kill-while-requests-wait-on-a-second-uplink` | 96, 64 | 12 | 0, 5 | 0 |
+| `shared-queue-under-a-heavy-stream` | 8 | 6 | 6 | 0 |
+| `slow-repair-on-a-long-uneven-chain` | 32 | 2 | 3 | 0 |
+| `starved-relays-and-lossy-links` | 4 | 4 | 4 | 0 |
+| all | 508 | 37 | 32 | 0 |
+
+So keeping does nearly all of it, and **repair is no quicker than it was.** Staying on repair for 30 s after a relapse cures the one scenario in which a receiver kept rejoining a feed that stalled it.
+The other differences of one or two are chance: any change to the bytes on a link moves which seeds fail. For that reason a test finds a seed that loses at the retention time, and runs that one again with keeping.
+`shared-queue-of-seconds`, which counts as passing, fails 1 or 2 seeds of 6 at the retention time, on 0.4.0 as now.
+
+Both checkers stretch a batch's life to the bound, so a notice before it is a breach. The second passed a run of 90 s with one stream at the default.
+
+**Memory.** On real processes a receiver with `store_mb = 32` fetched 576 MB, all past the retention time, in 6 s. It peaked at 46 MB, and its relay at 80.
+
+## What `timely` means
+
+| option | why not |
+| --- | --- |
+| skip only what is not held or on its way, as at expiry | Keepers now answer old requests. After a long cut, the requests from before it would bring a window of batches that are minutes old. So would a complete reader beside it. |
+| skip everything below the mark at once | On a link that is too narrow, each batch passes the mark while it is on its way, and the reader gets none. That was [a bug before](bugs/20-stuck-at-the-edge-of-expiry.md). |
+| **ask for nothing below the mark, and take nothing more than 6 s below it** | Chosen. On a link with room for 20 of 50 batches a second, it gets over 17. |
+
+These were reasoned, and only the last was built. Complete is the default, because a gap cannot be undone and a late batch carries its age.
+
+## Three causes that keeping only put off
+
+A lag that never shrinks reaches any bound. A short test at the default passed for each of these, and would have hidden that.
+
+**Replays.** Clients that kept reading from `oldest` took half of the window, which left a live reader 0.85 of the stream on a link of 1.7. It was 21 s behind after a minute.
+Three quarters for the foremost [had been tried](bugs/repair-reader-ahead-keeps-the-feed-on.md), and cost a second returning reader its batches. The difference between the two is now known from the start:
+a returning reader has a history, and a replay has none. Replays share an eighth, and the live reader is current again within the minute.
+
+**A receiver that keeps restarting** took the feed anew each time, and drowned its neighbour's trunk.
+
+| attempt | result |
+| --- | --- |
+| an idle receiver begins with a rest of 12 s | It cured that. But a subscriber that came a moment after the start found no feed, and seven other tests failed. Not kept. |
+| it says "away" for 12 s, as a relay with no children does | Cured. It is still fed unless a neighbour is behind, and it knows not to blame its uplink, which was the flaw of the earlier attempt at the relay. It judges no feed in that time. |
+
+At first a subscription ended that only once it had begun. So every receiver said "away" for a moment, which was enough to move `shared-queue-of-seconds` onto a failing draw.
+
+**A reader that returns after five minutes, beside a current one,** gets the fifth of the link that the feed leaves. At the default bound it still lost batches, in 136 gaps. This is a real trade-off, and both sides are in the code:
+
+| on a link of 12 Mbit/s, for a stream of 5.8 | the returning reader | the current reader's slowest batch |
+| --- | --- | --- |
+| the feed stays on | loses batches, after 300 s away | 5 ms |
+| the receiver leaves the feed once the reader is halfway to expiry and not gaining | loses none, after 200, 300 or 500 s away | 2.5 to 2.9 s, until the other has caught up |
+
+The second would make a fresh command with a `valid_for` of 1 s stale, to save one that has been stale for minutes. So it applies only where no batch has a `valid_for` and no subscription is timely.
+Elsewhere the loss stays, with an expected failure. It also ends if the reader reaches the edge of expiry anyway, since a link that cannot carry both would keep the feed off for good.
+
+## What is left
+
+Catching up still ends seconds late after heavy loss, and below a liar on nearly full links. Those need repair that the sender paces.
