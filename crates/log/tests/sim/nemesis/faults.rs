@@ -15,6 +15,12 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     Split,
+    /// Divides the keepers between the two sources, each of which is told to take over.
+    Rift,
+    /// After a rift, a keeper loses what it has learnt since, and changes sides.
+    Defection,
+    /// A rift opens while the seats change.
+    RiftInAChange,
     /// Cuts a source off with the keepers that have the latest charter, or with those that lack it.
     SplitByCharter,
     OneWayCut,
@@ -44,10 +50,10 @@ pub enum Fault {
 use Fault::*;
 
 /// Those that make nobody forget anything.
-pub const GENTLE: &[Fault] = &[Split, Split, OneWayCut, Stall, Pause, Takeover, Takeover, Kill];
+pub const GENTLE: &[Fault] = &[Rift, Rift, Split, OneWayCut, Stall, Pause, Takeover, Takeover, Kill];
 #[rustfmt::skip]
 pub const FAULTS: &[Fault] = &[
-    Split, SplitByCharter, OneWayCut, Stall, Fault::Loss, Pause, Freeze, Kill, Restart, PowerCut, Backup, OldDisk, OldDisk,
+    Split, Rift, Defection, Defection, RiftInAChange, RiftInAChange, SplitByCharter, OneWayCut, Stall, Fault::Loss, Pause, Freeze, Kill, Restart, PowerCut, Backup, OldDisk, OldDisk,
     EmptyDisk, Takeover, Takeover, Twin, Relist, Relist, DeleteSpares, Order,
 ];
 
@@ -65,6 +71,17 @@ impl Nemesis {
         let world = &mut self.world;
         match fault {
             Split => split(world, &side),
+            Rift => self.rift(),
+            Defection => self.defection(),
+            RiftInAChange => {
+                self.reconnect();
+                self.wait(200);
+                self.relist();
+                // Changes begin at a beat, and a writer goes by reports that are up to a second old.
+                let delay = self.world.rng.random_range(0..400);
+                self.wait(delay);
+                self.rift();
+            }
             SplitByCharter => {
                 let charter = |host| vote(world, host).map(|vote| (vote.tip.0, vote.charter));
                 let alike = keepers.iter().copied().filter(|&host| charter(host) == charter(keeper));
@@ -101,6 +118,53 @@ impl Nemesis {
             Start => world.start(host),
             StartAll => self.start_all(),
         }
+    }
+
+    fn rift(&mut self) {
+        let mut keepers = Vec::from_iter(KEEPER..self.world.hosts.len());
+        keepers.shuffle(&mut self.world.rng);
+        self.side = [&keepers[..keepers.len() / 2], &[self.any(&[SOURCE, STANDBY])]].concat();
+        self.hold_rift();
+    }
+
+    fn hold_rift(&mut self) {
+        self.trace(format_args!("rift around {:?}", self.side));
+        split(&mut self.world, &self.side);
+        for source in [SOURCE, STANDBY] {
+            self.world.start(source);
+            if self.world.writer(source).is_some_and(|writer| writer.epoch().is_none()) {
+                self.world.ask(source, |ticket| Request::Takeover { ticket });
+            }
+        }
+        let span = self.any(&[0, 30, 300, 1500]);
+        self.judge.look(&mut self.world);
+        self.wait(span);
+        self.judge.look(&mut self.world);
+    }
+
+    fn defection(&mut self) {
+        let (keepers, before) =
+            (members(&self.world), Vec::from_iter(self.world.hosts.iter().map(|it| it.disk.clone())));
+        self.rift();
+        self.wait(50);
+        let Some(keeper) = keepers
+            .into_iter()
+            .max_by_key(|&host| (vote(&self.world, host).map(|it| it.tip), self.world.rng.random::<u8>()))
+        else {
+            return;
+        };
+        match self.side.iter().position(|&host| host == keeper) {
+            Some(at) => drop(self.side.remove(at)),
+            None => self.side.push(keeper),
+        }
+        if self.world.rng.random_bool(0.7) {
+            self.backups.retain(|&(host, _)| host != keeper);
+            self.backups.push((keeper, before[keeper].clone()));
+            self.put_disk_back(keeper);
+        } else {
+            self.empty_disk(keeper);
+        }
+        self.hold_rift();
     }
 
     /// A disk that goes back unseen must be the only loss that is yet to be made up for.

@@ -43,6 +43,8 @@ struct Nemesis {
     faults: Vec<Fault>,
     backups: Vec<(usize, MemoryDisk)>,
     losses: BTreeMap<usize, Loss>,
+    /// One side of the last rift.
+    side: Vec<usize>,
 }
 
 fn vote(world: &World, host: usize) -> Option<Vote> {
@@ -61,11 +63,19 @@ impl Nemesis {
         let mut world = World::new(seed, if seed % 4 == 3 { 5 } else { 3 });
         let share = world.rng.random_range(0.2..0.9);
         let faults =
-            FAULTS.iter().filter(|_| world.rng.random_bool(share)).chain(&[Fault::Split, Fault::Restart]);
+            FAULTS.iter().filter(|_| world.rng.random_bool(share)).chain(&[Fault::Rift, Fault::Restart]);
         let faults = faults.copied().collect();
         let mut load = Load::new();
         load.run(400, &mut world);
-        Self { world, load, judge: Judge::default(), faults, backups: Vec::new(), losses: BTreeMap::new() }
+        Self {
+            world,
+            load,
+            judge: Judge::default(),
+            faults,
+            backups: Vec::new(),
+            losses: BTreeMap::new(),
+            side: Vec::new(),
+        }
     }
 
     fn any<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -159,6 +169,10 @@ impl Nemesis {
 
     fn steps(&mut self, count: u64) {
         for _ in 0..count {
+            // Most faults find little to break in a log that has halted.
+            if self.world.rng.random_bool(0.1) {
+                self.recover();
+            }
             let mends = self.world.rng.random_bool(0.3);
             self.step(&if mends {
                 vec![Fault::Reconnect, Fault::Start, Fault::StartAll]
@@ -228,7 +242,7 @@ impl Nemesis {
             self.outlast_stalls();
         }
         self.expect_a_writer("everybody");
-        self.wait(1500);
+        self.wait(500);
         self.note_reseating();
     }
 
@@ -276,7 +290,7 @@ impl Nemesis {
     /// Demands one lasting writer, an end to every request, and identical keepers.
     fn converge(&mut self) {
         self.recover();
-        self.wait(3000);
+        self.wait(4000);
         let epochs = |world: &World| {
             Vec::from_iter((0..KEEPER).filter_map(|host| Some((host, world.writer(host)?.epoch()?))))
         };
@@ -302,7 +316,7 @@ fn run(seed: u64) {
         nemesis.recover();
         nemesis.restore(snapshot.world);
     }
-    nemesis.steps(30);
+    nemesis.steps(20);
     nemesis.recover_with_a_bare_quorum();
     nemesis.converge();
 }
