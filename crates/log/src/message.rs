@@ -41,7 +41,7 @@ pub struct State {
 /// Orders a keeper's reports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Serial {
-    /// Drawn when the keeper starts.
+    /// The id of the keeper's run.
     pub run: u64,
     /// Counts that run's reports, which may pass each other.
     pub count: u64,

@@ -67,7 +67,7 @@ impl Replica {
             store: Store::new(label, loaded),
             tenure: Tenure::new(sound.then_some(run.disk), &mut rng, out),
             fencing: Fencing::new(fence, now),
-            telling: Telling::new(rng.random()),
+            telling: Telling::default(),
             rng,
             commit,
             oldest: oldest.max(1),

@@ -10,8 +10,10 @@ use crate::{
 };
 
 /// How a keeper's reports go out.
+#[derive(Default)]
 pub struct Telling {
-    serial: Serial,
+    /// How many reports it has made.
+    count: u64,
     /// The fence's holder is owed a report.
     pub is_due: bool,
     /// The writer last spoke in frames, so it takes them.
@@ -21,10 +23,6 @@ pub struct Telling {
 }
 
 impl Telling {
-    pub fn new(run: u64) -> Self {
-        Self { serial: Serial { run, count: 0 }, is_due: false, hurried: false, probed: false }
-    }
-
     /// A mark has passed the fence.
     pub fn marked(&mut self, hurried: bool) {
         (self.is_due, self.hurried, self.probed) = (true, hurried, self.probed || !hurried);
@@ -54,12 +52,13 @@ impl Replica {
     fn next_report(&mut self, group: &Group, out: &mut Outbox) -> Option<Report> {
         // A report of the grant with no promise before it tells the source that the promise was lost.
         self.promise(group, out);
-        self.telling.serial.count += 1;
+        self.telling.count += 1;
         Some(Report {
             state: self.told()?,
             echo: self.fencing.echo,
             quiet: self.fencing.is_quiet(out.now),
-            serial: self.telling.serial,
+            // Restored memory takes the count back, and gets a new run.
+            serial: Serial { run: self.tenure.run.id, count: self.telling.count },
             sync_time: self.store.sync_time,
             cannot_serve: !self.serves(group, out.now),
         })

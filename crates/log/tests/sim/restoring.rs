@@ -618,3 +618,15 @@ fn a_takeover_outlasts_an_order_on_backups_from_before_it() {
     assert!(world.extent(SOURCE).is_none());
     assert_eq!(offer(world, STANDBY, "r", 1), Some(rankcast_wire::era_start(1)));
 }
+
+#[test]
+fn a_keeper_that_is_restored_from_an_old_snapshot_is_seated_again_at_once() {
+    let (mut world, mut load, snapshot) = with_snapshot(3);
+    let world = &mut world;
+    load.run(20_000, world);
+    world.kill(KEEPER);
+    world.run(ms(20));
+    restore_keeper(world, KEEPER, snapshot, true);
+    load.run(2000, world);
+    assert!(counts(world, KEEPER));
+}
