@@ -170,6 +170,23 @@ fn a_spare_from_the_shelf_gets_the_versions_that_it_missed() {
 }
 
 #[test]
+fn a_source_gets_a_new_key_during_a_split_only_on_purpose_or_with_a_revocation() {
+    let mut mesh = Watched::new();
+    mesh.grid.ok(APPLY);
+    mesh.grid.kill("relay-2 receiver-2");
+    let keys = [key(&mesh.grid, "source-1"), mesh.grid.ok("keygen rotate source-1")];
+    mesh.grid.edit("topology.toml", &keys[0], keys[1].trim());
+    let says = |grid: &Grid, command: &str, words: &str| grid.run(command, b"").err.contains(words);
+    eventually("the refusal", || {
+        says(&mesh.grid, "topology apply", "relay-2 and receiver-2 are out of reach")
+    });
+    assert!(says(&mesh.grid, "topology apply --despite-split", "add --yes"));
+    mesh.grid
+        .write("topology.toml", format!("revoked = ['{}']\n{}", keys[0], mesh.grid.read("topology.toml")));
+    mesh.apply("topology apply --yes --wait 0s");
+}
+
+#[test]
 fn a_handover_that_only_a_wiped_monitor_got_holds_nothing_up() {
     let mut grid = Grid::new();
     grid.start("monitor");

@@ -80,9 +80,10 @@ fn a_stale_version_of_a_former_operator_is_reported_as_a_fork_and_heals_after_a_
 
 /// The source gets a new key on its side of a cut, while the receiver's side signs a version of its own. Returns how many
 /// batches expire, of those that are offered once the cut has healed, if the merge comes so much later.
-fn expired_before_a_merge(after_ms: u64) -> u64 {
+fn expired_before_a_merge(after_ms: u64, keep_s: Option<u32>) -> u64 {
     let first = Sample::new().stream("s", &["a"]).link("a", "b").receiver("x", &["b"]);
-    let first = first.attach("m", Role::Monitor, &["a"]);
+    let mut first = first.attach("m", Role::Monitor, &["a"]);
+    first.draft.streams[0].keep_s = keep_s;
     let mut rotated = first.clone();
     let source = rotated.draft.nodes.iter_mut().find(|node| node.name == "s").unwrap();
     source.key = Sample::key("new").public().to_string();
@@ -116,8 +117,13 @@ fn expired_before_a_merge(after_ms: u64) -> u64 {
 }
 
 #[test]
+fn a_fork_across_a_sources_new_key_costs_no_batch_that_the_log_still_keeps_at_its_merge() {
+    assert_eq!([expired_before_a_merge(30_000, Some(0)), expired_before_a_merge(60_000, None)], [0, 0]);
+}
+
+/// `apply` refuses the new key during a split, unless it comes with a revocation or goes through another node than a monitor.
+#[test]
 #[should_panic(expected = "known bug: the far side's batches expire")]
-fn a_fork_across_a_sources_new_key_costs_no_batch_while_it_waits_for_its_merge() {
-    assert_eq!(expired_before_a_merge(30_000), 0);
-    assert_eq!(expired_before_a_merge(60_000), 0, "known bug: the far side's batches expire");
+fn a_fork_across_a_sources_new_key_costs_no_batch_however_late_its_merge() {
+    assert_eq!(expired_before_a_merge(60_000, Some(0)), 0, "known bug: the far side's batches expire");
 }
