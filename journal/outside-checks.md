@@ -415,3 +415,10 @@ So J now gives it those cores (5dd8112). A model that had not written the change
 Once a receiver left its feed sooner under overload, `decoded_within_t` broke in C 12 and 302, F 2, and G 2, 4, 5 and 302. It compared all repairs with corrections, though only 1 to 9 receptions had failed where we read the counters.
 Our first replacement trusted the receiver's word that it was behind, and a model that checked it showed that a product which dropped spoiled generations would pass. It now takes the kernel's figures too.
 That broke C 12 once more, as the idle half second before the load outweighed three with none. Only samples within the load count now (f7b2517), which another model checked, and that record was judged again.
+
+## Release 0.4.0 in short
+
+Its last code, 69e566e, was checked on 6 cores, in one run of this checker and 17 of a third judge, which also rotates keys, edits topologies, restarts logs, stops clocks and hangs disks.
+Every rule held in all 18, over 57,167 acknowledged batches. Those runs avoid the known issues, and testers were still finding new ones at the end. [The journal](#from-4bdd7c1-on) has every run.
+
+Not checked on it: the full load, runs C, F, G, I and J, real power cuts, snapshots of memory, an embedded receiver, a replaced gateway, access grants and refusals of bad input.

@@ -38,7 +38,7 @@ Figures are shares of the pair's mean from the third second on, which is more th
 | stay overloaded for 1 s after the queue has drained, as a relay came back after 0.4 s | 10 | 80, 92, 115 and 81, 82, 94 | 78 and 80 | no |
 | windows from the declared rate, as the seen one lags a new load by a second or two | 8 | 71, 86, 91 and 76, 91, 117 | 70 and 76 | no: it overflows slow links |
 
-The losers were changes of a few lines, and were not committed. [The manual](../docs/delivery.md#past-the-limit) has the result: a worst second of 90 to 119% of the limit.
+The losers were changes of a few lines, and were not committed. [The manual](delivery-figures.md#past-the-limit) has the result: a worst second of 90 to 119% of the limit.
 Twelve earlier runs at af26a32 gave 99 to 133%, against 21 to 106% for 0.3.0.
 
 **What the limit means matters.** It is taken as the most that arrives promptly, and a noisy host makes that read low. An overloaded mesh delivers 1.3 to 1.9 times as much, so against
@@ -48,7 +48,7 @@ I first tried to find the limit from the cores' busy share at a low rate. That g
 
 ## Past the limit, beside 0.3.0
 
-As recorded in 56ce464, by [the manual's method](../docs/delivery.md#past-the-limit). The builds took turns.
+As recorded in 56ce464, by [the manual's method](delivery-figures.md#past-the-limit). The builds took turns.
 
 | offered | what | each run | 0.3.0 |
 | --- | --- | --- | --- |

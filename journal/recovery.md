@@ -6,7 +6,7 @@ This is the design up to 0.3.0. [Catching up](catching-up.md) has what replaced 
 QUIC cost it more than the live feed, and a relay ran every link's QUIC on one thread. So whoever had fallen behind could not gain until the load fell.
 
 Runs are on 8 virtual Zen 5 cores that hold the whole mesh, with keepers in memory. Their speed varied by a third from minute to minute.
-Current figures are in [Delivery](../docs/delivery.md#figures).
+Current figures are in [Delivery](delivery-figures.md).
 
 ## Options
 
