@@ -206,11 +206,12 @@ fn a_dropped_keeper_does_not_stand_in_for_one_that_may_have_replaced_it() {
     world.run(ms(500));
     split(world, &[STANDBY, a, b, e]);
     world.run(ms(500));
-    let here = offer(world, SOURCE, "p", 1);
+    // This side halts too, unless the new keeper had its seat in time.
+    offer(world, SOURCE, "p", 1);
     regroup_on(world, &[STANDBY, a, b, e], &[a, b, c, d, e]);
     regroup_on(world, &[STANDBY, a, b, e], &[a, b, e]);
     take_over(world);
-    assert!(here.is_none() || offer(world, STANDBY, "q", 1).is_none());
+    assert_eq!(offer(world, STANDBY, "q", 1), None);
 }
 
 /// Goes to five while the third keeper is dead.

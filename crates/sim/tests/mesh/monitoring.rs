@@ -315,6 +315,19 @@ fn restart(rig: &mut Rig, name: &str) {
 }
 
 #[test]
+fn an_alarm_that_is_raised_behind_a_cut_trunk_reaches_the_monitor_afterwards() {
+    let mut rig = a_trunk();
+    for blocked in [true, false] {
+        for (from, to) in [("a", "b"), ("b", "a")] {
+            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+        }
+        rig.wait(30_000);
+    }
+    assert!(raised(&rig, "x", "not_connected"));
+    assert_eq!(alarms(&mut rig, "x"), ["not_connected"], "the alarm never arrives");
+}
+
+#[test]
 fn an_alarm_outlasts_restarts_behind_a_cut_trunk_and_is_logged_once() {
     let mut rig = a_trunk();
     let cut = |rig: &mut Rig, blocked| {
