@@ -135,8 +135,8 @@ impl Load {
 fn applies(grid: &Grid, step: usize) {
     grid.edit("topology.toml", &format!("rate = {}", 2000 - step), &format!("rate = {}", 1999 - step));
     grid.ok("topology apply --yes --all --wait 50s");
-    let Status { named, bad_links, .. } = status(grid, "monitor");
-    assert_eq!(named, []);
+    let Status { named, suspected, bad_links, .. } = status(grid, "monitor");
+    assert_eq!((named, suspected), (vec![], vec![]));
     assert!(bad_links.iter().all(|bad| bad.kind != LinkFault::FalsePackets), "{bad_links:?}");
 }
 
@@ -183,6 +183,7 @@ fn upgrade<'a>(upgrade_log: impl FnOnce(&mut Grid), others: impl Iterator<Item =
         let events = grid.ok(&format!("events {node}"));
         for fault in [
             "named",
+            "suspected",
             "refused",
             "false_packets",
             "handshake",
@@ -237,6 +238,32 @@ fn commands_from_before_the_logs_upgrade_keep_their_ages_at_the_releases_receive
     grid.pipe(publish, b"after");
     let events = grid.ok("subscribe receiver-1 --from oldest --format json --count 2");
     assert_eq!(events.matches(r#""stale":false"#).count(), 2, "{events}");
+}
+
+#[test]
+#[ignore = "needs a release's binary"]
+fn either_builds_commands_resume_from_the_others_position_at_every_stage_of_an_upgrade() {
+    let (mut grid, today) = released_mesh();
+    for (stage, nodes) in [None, Some(LOG), Some(OTHERS), None].into_iter().enumerate() {
+        grid.binary = today.clone();
+        if let Some(nodes) = nodes {
+            grid.kill(nodes);
+            grid.start(nodes);
+        } else if stage > 0 {
+            grid.write("topology.toml", format!("{NEWEST}{}", grid.read("topology.toml")));
+            eventually("the format", || {
+                grid.run("topology apply --yes --all --wait 50s", b"").status.success()
+            });
+        }
+        for (turn, binary) in [released(), today.clone()].into_iter().enumerate() {
+            grid.binary = binary;
+            let batch = format!("{stage}.{turn}");
+            grid.pipe("publish source-1 --timeout 50s", batch.as_bytes());
+            let run =
+                grid.run("subscribe receiver-1 --format raw --from oldest --position at --count 1", b"");
+            assert!(run.status.success() && run.out == batch.as_bytes(), "{batch}: {}", run.err);
+        }
+    }
 }
 
 #[tokio::test]
