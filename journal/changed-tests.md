@@ -130,3 +130,52 @@ Which seeds fail moves from build to build, so those two expected failures try u
 
 Tests that name no format now run under format 4, while an upgraded mesh stays at 3 until it is raised. Run once under format 3,
 df1fb0e's scenarios all hold but `coded-repairs-of-small-batches.toml`, which df1fb0e failed too: its fix needs format 4.
+
+# Tests that changed after aac82bb (0.4.0)
+
+A second reader listed every test by name and body in both trees, and read the diff of each one that changed or went, with the harnesses,
+scenarios and both checkers. Where a test's steps had changed, its earlier steps were run again on the new code. That found what reading
+alone had not: `start` had become `restart` in tests of ages, which looks like a rename, and is a boot turned into a restart of a process.
+
+## Weaker, and restored
+
+| test | what changed | now |
+| --- | --- | --- |
+| eight tests in `stopped_clocks.rs` | Their boots became restarts, or their stops got a gap. With the earlier steps all eight gave an age that was too low, by 22 ms to the whole pause. 0.4.0 gave a true age or none | `unwatched.rs` has the earlier steps |
+| `and_if_the_other_keeper_is_dead…`, `nor_one_that_stopped_together_with_the_source` | Expected failures that were deleted, and still failed | In `unwatched.rs` |
+| `a_dropped_keeper_does_not_stand_in…` | It asked that one side halts. The first side now does, so the offer at the other, which is its subject, was never made | That offer must fail, as before |
+| `an_alarm_that_is_raised_behind_a_cut_trunk…` | Deleted with the tests of older formats, of which it was not one | As it was |
+| `cli/upgrade.rs` | The new tests have a steady load, takeovers and exact bytes, but only 0.4.0's clients. The earlier ones resumed today's `subscribe --position` at each step. They forbade a naming without proof, which is now a suspicion | Both builds resume from each other's position at each stage, and nobody may be suspected |
+
+## Weaker, as the product gave something up
+
+| test | what changed |
+| --- | --- |
+| `cli/upgrade.rs` | Nothing has to flow while a stream's sources and keepers are mixed. Nothing may be lost or repeated then, in either order |
+| `with_a_minority_dead_a_keeper_whose_clock_stood_still…`, `a_standby_that_left_before_a_freeze…`, `once_it_is_vouched_for…` | Expected failures. A short freeze just after another keeper's death halts the log ([charters](charters.md)) |
+| `going_back_to_three…` (three tests), `random_faults_on_the_way_to_five_keepers_and_back…`, `an_order_that_five_keepers…` | Keepers that leave stay as spares first, or the log waits for the third. No test has the earlier steps with one dead |
+| `a_keeper_that_reaches_no_peer…`, `keepers_complete_each_other…`, `a_power_cut_may_leave_any_blocks…` | A keeper needs a writer to get its seat back, and a request may need one retry. Their demands on data are the same |
+| `a_takeover_outlasts_an_order_on_backups…` | It passes because the test names the writer in the order |
+| nine tests of positions beyond the head | A position with no history was refused if the log passed it later. It now begins with a notice, and skips. `positions.rs` demands the notice or the refusal |
+| `a_restart_of_the_log_hides_no_number…`, `a_position_between_expired_batches…` | They demanded an error, and now a gap with a cause of its own |
+| `keepers_that_are_nearly_a_second_from_their_source…` | Commands had to be fresh. Their ages may now be too high by the keepers' round trip |
+| `bytes_that_lay_in_a_socket…`, `a_smaller_step_back…` | Expected failures became tests of the limit itself. The named pipe's passes for its last write, and only on a file system that notes writes |
+| five tests in `cli/retiring.rs` | A replaced source had to refuse its first offer. It must now come to refuse, with the reason |
+| two tests of a signal on a full output, and those of terminals and TCP | What lies unread at exit comes again, and a position is refused where reading cannot be seen |
+| three tests of `CheckSent` with no `instance` | It is refused beside the caller's own call |
+| two expected failures on false bytes | They demanded a naming at the monitor, and now one at the victim and a suspicion at the monitor. The second checker allows that only for lies that leave no proof |
+| `keepers_change_one_at_a_time` | `sign` no longer refuses. `apply` refuses what a quorum cannot bear |
+| the planner's `judge.rs` | Links from a stage that copies lose no spares. A scenario has such loss |
+
+## As strict
+
+- Every scenario has its load, limits and seeds. The lab keeps batches for `retention_s` alone unless told otherwise, so the losing ones still fail as they did.
+  The check with `keep` covers only the first failing seed of each. The three that left `failing/` changed only in comments.
+- The second checker's `north` keeps the earlier bound, and `south` owes more. Both checkers gained rules on naming. Neither judges an `unvouched` gap.
+- `revoking.rs` demands that nothing is lost, where it listed the losses. `stored.rs` opens 0.4.0's folders as they were left.
+- The Python tests that patched private classes use a proxy or a preloaded clock, and two now demand a known age. The interrupted read stops at its twentieth place.
+- The log's checker is the same. Its world signs an order with each rise of the era, and checks invariants after each input. It runs only format 5.
+  Run once at format 4, 188 of 207 tests passed. The other 19 rest on an order that names its keepers, and none showed a number with two contents.
+- Tests of formats below 4, and of releases before 0.4.0, went with that code.
+
+0.4.0's own Python client passed its own tests against the new nodes: 67, and three of its six expected failures.
