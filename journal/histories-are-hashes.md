@@ -39,6 +39,8 @@ In return, no good position waits. Behind a cut, one waited up to 5.4 s for its 
   behind a gap. A test holds a copy of their rule.
 - **Their saved positions** hold a time with no hash after a gap. Its low 22 bits are 0, so it is read as no history. No new history has those bits 0.
 - **Their clients** end on a gap whose cause they do not know. So on the wire the two new causes are an empty `EXPIRED` gap, and a flag beside `LOG_RESTARTED`.
+  A review found that this hid a fork from them, where 0.4.0 had given an error. A client now says that it reads the flag, and any other gets an error in place of that gap. So one of 0.4.0 also ends
+  where the log only went back. It goes on where the restarted log had nothing left, since no other batch can then hold a number that it took.
 
 ## Voids
 

@@ -55,6 +55,11 @@ def in_order(run: Run) -> Iterator[str]:
             if expected.get(stream, first if line["what"] == "begin" else None) != first:
                 yield f"{name} expected {expected.get(stream)} of {stream}, and got {line}"
             expected[stream] = line.get("next", first + 1)
+        last: dict[str, str] = {}
+        for line in only(lines, "batch", "gap", "unvouched"):
+            if line["what"] == "unvouched" and last.get(line["stream"]) == "batch":
+                yield f"{name} resumed with a batch's history, and got {line}"
+            last[line["stream"]] = line["what"]
 
 
 def not_sent(run: Run) -> Iterator[str]:

@@ -281,6 +281,7 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("one_number", lambda run: delivery(run, 6).update(request=5, hash="north5")),
     ("send_order", swap_requests),
     ("in_order", lambda run: run.subscribers["sub-5"].remove(delivery(run, 5))),
+    ("in_order", lambda run: run.subscribers["sub-5"].append(line(59, "unvouched", stream="north"))),
     ("in_order", lambda run: run.subscribers["sub-5"].append(delivery(run, 99))),
     ("not_sent", deliver_unsent),
     ("remembered", lambda run: tell_publisher(run, "opened", last_request=98)),

@@ -18,7 +18,9 @@ use rankcast_client::{
 };
 use rankcast_embed::{Delivery, Event, Feed, FeedOptions, GapCause, Start, StreamState};
 use rankcast_node::{Handle, now};
-use rankcast_wire::{api::NO_ROOM, encode};
+use rankcast_order::Head;
+use rankcast_topology::Signed;
+use rankcast_wire::{api::NO_ROOM, decode, encode};
 use tonic::{Status, Streaming};
 
 use crate::{
@@ -60,6 +62,8 @@ pub async fn open(
         leases,
         ties,
         headers: first.headers,
+        reads_diverged: first.reads_diverged,
+        forked: None,
         owed,
     };
     Ok(stream::poll_fn(move |context| call.poll_reply(context).map(Some)).boxed())
@@ -75,6 +79,9 @@ struct Call {
     leases: Vec<Option<u64>>,
     ties: Option<ClientTies>,
     headers: bool,
+    reads_diverged: bool,
+    /// What ends the call, once the events before it have been sent.
+    forked: Option<Status>,
     /// Whether a request waits for a reply.
     owed: bool,
 }
@@ -83,6 +90,7 @@ impl Call {
     /// The events that are ready. It never waits for more.
     fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<proto::SubscribeReply, Status>> {
         self.consuming.iter_mut().try_for_each(|consuming| consuming.check_held(context))?;
+        self.forked.clone().map_or(Ok(()), Err)?;
         while let Poll::Ready(Some(request)) = self.requests.poll_next_unpin(context) {
             let request = request?;
             self.clock.hear(request.clock_us, now().into());
@@ -101,6 +109,15 @@ impl Call {
         let (mut events, mut bytes) = (Vec::new(), 0);
         while bytes < BUNDLE_BYTES {
             let event = match self.poll_event(context) {
+                Poll::Ready(Ok(event)) if !self.reads_diverged && may_hide_a_fork(&event.delivery) => {
+                    self.forked = Some(Status::failed_precondition(format!(
+                        "stream {}: its log was restarted, and lacks batches that this subscriber took. Their numbers may have \
+                         been used again for others. Subscribe from `now` or `oldest`",
+                        event.stream
+                    )));
+                    context.waker().wake_by_ref();
+                    break;
+                }
                 Poll::Ready(Ok(event)) => {
                     to_proto(event, &self.feed, as_of_us, self.headers, self.ties.is_some())
                 }
@@ -188,6 +205,15 @@ impl Window {
         self.read += more;
         more as usize
     }
+}
+
+/// Whether it is a diverged gap in a log that still has batches from before its restart. Those may not be the subscriber's.
+fn may_hide_a_fork(delivery: &Delivery) -> bool {
+    let Delivery::Gap { cause: GapCause::Diverged, seqs, notice } = delivery else { return false };
+    let head = decode::<Signed<Head>>(notice).and_then(|signed| signed.peek().ok());
+    !head.is_some_and(|head| {
+        head.extent.voids.iter().any(|void| void.start == 1 && void.contains(&seqs.start))
+    })
 }
 
 fn read_start(start: proto::Start) -> Result<(String, Start), Status> {

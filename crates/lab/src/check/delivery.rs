@@ -79,7 +79,7 @@ impl Subscription<'_> {
     pub fn judge(&mut self, judge: &mut Judge, tally: &mut Tally) {
         let who = self.label(judge);
         let mut accounted = Accounted::default();
-        let mut expected = 1;
+        let (mut expected, mut has_history) = (1, false);
         for line in &self.lines {
             let (first, next) = match line.what.got {
                 Got::Begin { seq } => (seq, seq),
@@ -117,11 +117,18 @@ impl Subscription<'_> {
                     judge.fail(Rule::OutOfOrder, || format!("{who}: the subscription ended: {cause}"));
                     continue;
                 }
+                Got::Unvouched if has_history => {
+                    judge.fail(Rule::UnjustifiedGap, || {
+                        format!("{who}: its position at {expected} was called unvouched")
+                    });
+                    continue;
+                }
                 Got::Unvouched | Got::Live | Got::Behind | Got::Silent => continue,
             };
             if first != expected {
                 judge.fail(Rule::OutOfOrder, || format!("{who}: got {first} when {expected} was next"));
             }
+            has_history = matches!(line.what.got, Got::Batch { .. }) || (has_history && first == next);
             expected = next;
         }
         self.batches = self.outcomes(&accounted, &self.busy(judge.records.manifest.zero));

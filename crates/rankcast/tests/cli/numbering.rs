@@ -2,10 +2,17 @@
 
 use std::fs;
 
+use rankcast_client::{
+    Position, Start,
+    proto::{self, event, rankcast_client::RankcastClient},
+};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::grid::{Grid, NODES, copy, eventually};
+use crate::{
+    grid::{Grid, NODES, copy, eventually},
+    outcomes::channel,
+};
 
 const APPLY: &str = "topology apply --yes --all --wait 50s";
 const KEEPERS: &str = "keeper-1 keeper-2 keeper-3";
@@ -155,4 +162,36 @@ fn a_deployment_that_is_signed_anew_over_empty_keepers_uses_no_number_twice() {
     grid.start_all();
     assert_halts_until_ordered(&grid);
     assert_told_and_nothing_skipped(&grid, "gap from 3");
+}
+
+#[tokio::test]
+async fn a_client_that_cannot_read_a_diverged_gap_gets_an_error_in_its_place() {
+    let grid = read_twice();
+    grid.ok("log restart north --yes --all --wait 50s");
+    publish_anew(&grid);
+    let saved: Position = grid.read("position").parse().unwrap();
+    let mut stub = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
+    // The log ended at 3, so a subscriber at 9 took batches that it lacks.
+    for (next, reads_diverged, expected) in
+        [(3, false, Ok(false)), (9, true, Ok(true)), (9, false, Err(true))]
+    {
+        let last = saved.last.map(|last| proto::LastBatch { seq: next - 1, ..last });
+        let starts = vec![Start::At(Position { next, last, ..saved.clone() }).into()];
+        let first = proto::SubscribeRequest { starts, reads_diverged, ..Default::default() };
+        let mut call = stub.subscribe(tokio_stream::iter([first])).await.unwrap().into_inner();
+        let told = loop {
+            let events = match call.message().await {
+                Ok(reply) => reply.unwrap().events,
+                Err(status) => break Err(status.message().contains("used again")),
+            };
+            let diverged = |event: proto::Event| match event.kind {
+                Some(event::Kind::Gap(gap)) => Some(gap.diverged),
+                _ => None,
+            };
+            if let Some(diverged) = events.into_iter().find_map(diverged) {
+                break Ok(diverged);
+            }
+        };
+        assert_eq!(told, expected);
+    }
 }

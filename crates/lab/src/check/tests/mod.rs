@@ -226,6 +226,15 @@ fn an_early_expiry_is_unjustified() {
 }
 
 #[test]
+fn a_position_after_a_batch_is_never_unvouched() {
+    let mut records = clean("");
+    let mut notice = near(&mut records)[5].clone();
+    notice.what.got = Got::Unvouched;
+    near(&mut records).insert(5, notice);
+    breaks(&records, &[Rule::UnjustifiedGap]);
+}
+
+#[test]
 fn only_an_operators_order_justifies_a_void() {
     let mut records = clean("");
     near(&mut records)[5].what.got = Got::Voided { first: 5, next: 6 };
