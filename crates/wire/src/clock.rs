@@ -38,7 +38,7 @@ impl StreamClock {
 pub struct Tie {
     /// It dates the batches of these epochs, both included. A later writer may put the clock forward.
     pub epochs: (Epoch, Epoch),
-    /// It dates no stamp below this, since the clock has lost time after those.
+    /// It dates no stamp below this, since the clock has lost time after those, or may have.
     pub floor: Time,
     /// The most that the stream clock showed when the nonce was drawn.
     pub most: Time,

@@ -7,6 +7,7 @@
 //! 2. The writer is raised only to a lower bound, so slow answers never put the clock forward.
 //! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
 //! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
+//! 5. A source cannot see its own stops, so the clock counts as watched only while one keeper hands it to the next.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -34,11 +35,14 @@ pub struct Bounds {
     pub least: Time,
     /// The most that it shows.
     pub most: Time,
+    /// Keepers have held the clock without a break since it showed this.
+    pub watched: Time,
 }
 
 impl Bounds {
     fn exactly(clock: StreamClock, local: Time) -> Self {
-        Self { since: clock.since, epoch: clock.epoch, least: clock.at(local), most: clock.at(local) }
+        let shown = clock.at(local);
+        Self { since: clock.since, epoch: clock.epoch, least: shown, most: shown, watched: Time::NEVER }
     }
 
     fn width(&self) -> Duration {
@@ -73,7 +77,12 @@ impl Bounds {
         } else {
             latest.width()
         };
-        Self { least: ahead.least, most: ahead.least + width, ..latest }
+        Self {
+            least: ahead.least,
+            most: ahead.least + width,
+            watched: self.watched.min(told.watched),
+            ..latest
+        }
     }
 }
 
@@ -87,6 +96,8 @@ pub(crate) struct Clock {
     duty: Duty,
     /// By each keeper's link since it came up: the quickest round trip of a poll, and when that began.
     trips: BTreeMap<LinkId, (Duration, Time)>,
+    /// By the same: a clock, and since when it had been watched by those who answered one poll with that keeper.
+    watched: BTreeMap<LinkId, (Epoch, Time)>,
 }
 
 #[derive(Default)]
@@ -151,8 +162,24 @@ impl Clock {
     }
 
     /// What a poll tells a keeper. It takes an earlier poll to know how late that may come.
-    pub fn tell(&self, link: LinkId, now: Time) -> Option<Bounds> {
-        Some(self.bounds(now)?.delayed(self.round_trip(link, now)?))
+    pub fn tell(&self, link: LinkId, is_keeper: bool, now: Time) -> Option<Bounds> {
+        let own = self.bounds(now)?.delayed(self.round_trip(link, now)?);
+        let by_others =
+            self.watched.get(&link).filter(|(since, _)| *since == own.since).map(|&(_, watched)| watched);
+        let watched = by_others.into_iter().chain(is_keeper.then_some(own.watched)).fold(own.most, Time::min);
+        Some(Bounds { watched, ..own })
+    }
+
+    /// Takes the answers to one poll, whose keepers all held the clock at once. Returns whether that is news to any.
+    pub fn overlap(&mut self, answers: &BTreeMap<LinkId, Bounds>, now: Time) -> bool {
+        let Some(Bounds { since, .. }) = self.bounds(now) else { return false };
+        let alike =
+            answers.iter().filter(|(link, told)| told.since == since && self.trips.contains_key(link));
+        let earliest = alike.clone().map(|(_, told)| told.watched).fold(Time::NEVER, Time::min);
+        let later = Vec::from_iter(alike.filter(|(_, told)| told.watched > earliest).map(|(&link, _)| link));
+        later.into_iter().fold(false, |is_news, link| {
+            self.watched.insert(link, (since, earliest)) != Some((since, earliest)) || is_news
+        })
     }
 
     /// A keeper's bound is as good as its best poll made it, less what the clocks may have drifted since.
@@ -168,6 +195,7 @@ impl Clock {
     /// A link came up or went down.
     pub fn link(&mut self, link: LinkId) {
         self.trips.remove(&link);
+        self.watched.remove(&link);
     }
 
     /// Takes the bounds in a poll. A source that `leads` says which clock is the stream's, even in a lower epoch than was
@@ -231,7 +259,10 @@ impl Clock {
                 clock.since = known.since;
                 clock.set(known.most, out.now);
             }
-            None => clock.ahead = (out.entropy.draw() % ORIGINS) as i64,
+            None => {
+                clock.ahead = (out.entropy.draw() % ORIGINS) as i64;
+                self.watched = self.trips.keys().map(|&link| (link, (clock.since, Time(0)))).collect();
+            }
         }
         self.duty = Duty::Leads(clock);
         true
@@ -241,8 +272,10 @@ impl Clock {
     /// makes them right.
     pub fn testify(&self, polled: Time, answers: impl Iterator<Item = Bounds>) -> Option<Bounds> {
         let own = self.bounds(polled)?;
-        let most =
-            answers.filter(|told| told.since == own.since).map(|told| told.most).fold(own.most, Time::max);
-        Some(Bounds { most, ..own })
+        Some(answers.filter(|told| told.since == own.since).fold(own, |all, told| Bounds {
+            most: all.most.max(told.most),
+            watched: all.watched.min(told.watched),
+            ..all
+        }))
     }
 }

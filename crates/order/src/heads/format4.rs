@@ -28,27 +28,33 @@ pub struct Stamp {
 pub struct Stop {
     /// [`Time::NEVER`] stands for any time so far.
     before: Time,
+    /// [`Duration::MAX`] where no keeper watched.
     lost: Duration,
 }
 
 /// Gives two stamps: of the clock since its first epoch, and since its latest.
-pub(super) fn write(Bounds { since, epoch, least, most }: Bounds, head: &mut Head) {
+pub(super) fn write(Bounds { since, epoch, least, most, watched }: Bounds, head: &mut Head) {
     let width = most.since(least);
     let within_us = u32::try_from(width.as_micros()).unwrap_or(u32::MAX);
     head.stamps = [since, epoch].map(|run| Stamp { run, time: most, within_us }).into();
-    head.stops = Vec::from_iter(head.clock.map(|_| Stop { before: Time::NEVER, lost: width }));
+    let unwatched =
+        Some(Stop { before: watched.min(most), lost: Duration::MAX }).filter(|_| watched > Time(0));
+    head.stops = unwatched.into_iter().chain([Stop { before: Time::NEVER, lost: width }]).collect();
 }
 
 /// Stamps that a source or a keeper of release 0.4.0 took are of several clocks, and give no bounds.
 pub(super) fn read(head: &Head) -> Option<Bounds> {
     let [first, latest] = head.stamps[..] else { return None };
     let width = if first.within_us == u32::MAX { u64::MAX } else { first.within_us.into() };
+    let watched =
+        head.stops.iter().find(|stop| stop.lost == Duration::MAX).map_or(Time(0), |stop| stop.before);
     let (least, most) = (Time(first.time.0.saturating_sub(width)), first.time);
     (first == Stamp { run: first.run, ..latest }).then_some(Bounds {
         since: first.run,
         epoch: latest.run,
         least,
         most,
+        watched,
     })
 }
 

@@ -150,6 +150,14 @@ impl Site {
 }
 
 fn costs_no_command(rounds: &[&[Step]]) {
+    // If all keepers boot at once and the receiver forgets too, nothing shows that the source's clock ran meanwhile. Real
+    // processes remember that through a restart or a new key, which the simulator's do not.
+    let has = |wanted: fn(&Step) -> bool| rounds.concat().iter().any(wanted);
+    if has(|step| matches!(step, Step::Restart(KEEPERS)))
+        && has(|step| matches!(step, Step::Restart(["x"]) | Step::Rotate(["x"])))
+    {
+        return;
+    }
     let mut site = Site::new(format!("{rounds:?}"));
     site.subscribe();
     site.load(3000);
