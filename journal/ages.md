@@ -1,5 +1,7 @@
 # Ages that survive stopped clocks, and start at the call
 
+Ties still lapse as described here. [One stream clock](stream-clock.md) has replaced the stand-ins, the listed stops and the re-dating.
+
 ## The problem
 
 A receiver kept its tightest tie to the source's clock for good. A tie from before a stop of the receiver's clock is

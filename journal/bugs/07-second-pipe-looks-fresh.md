@@ -44,3 +44,7 @@ A named pipe's times were measured too, and not used:
 That loop and a pipe that a supervisor holds open look the same from inside. The expected failure is `and_those_that_lay_in_a_named_pipe`.
 
 A tester found the same for a line that waits in a terminal: 6 s old, and shown as 1 s. No fix was tried, as its times are those of its latest use. The expected failure is `and_those_that_lay_in_a_terminal`.
+
+## Closed
+
+What a terminal holds now counts from its opening, and what a named pipe holds from its last write, where the file system notes one. The rest [cannot be known](../stream-clock.md#what-stays).

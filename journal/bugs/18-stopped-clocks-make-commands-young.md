@@ -142,3 +142,7 @@ Also `rankcast/tests/cli/ages.rs`, `sim/tests/mesh/ages.rs`, and the unit test i
 **Cost.** A source that starts may wait for one more beat and round trip to its keepers.
 
 **Test.** `even_if_it_has_its_epoch_before_any_answer_to_its_polls` in `sim/tests/mesh/ages.rs`.
+
+## Closed
+
+[One stream clock](../stream-clock.md) replaces all of this, and says which stops no design can count.

@@ -1,0 +1,79 @@
+# One stream clock
+
+This replaces the inference of stops in [ages.md](ages.md) and `bugs/18-stopped-clocks-make-commands-young.md`. Its code is last in aac82bb.
+
+## The problem
+
+Each writer had a clock of its own. Receivers kept a history of ties for each, keepers' clocks stood in for dead ones, and the source listed its own stops.
+That took 761 lines in three files, and a tester found a hole in most rounds of it. Three kinds of stop still made commands look young, and restarts under jitter made them
+look seconds old. Then an ordinary step turned out to lose commands: a version that gave the source and a receiver new keys left 4 to 59 of 4,700 without an age, in every run.
+The new receiver lane had never tied the old writer's clock, and nothing else held it.
+
+## The design
+
+A stop only makes a clock late, so the highest of several is right if any one ran. The rules are at the top of `order/src/heads/clock.rs`.
+Each part was added for a case that failed without it. Figures are from the virtual time of `order/tests/delivery`, unless they say otherwise.
+
+| part | without it | with it |
+| --- | --- | --- |
+| One clock across epochs | the rotation above | none of 4,620 left out, on real processes |
+| A new writer starts from the upper bound | by argument: each hand-over loses a one-way delay, so ages fall too low with no stop at all | none too low in 200 runs of 20 boots, with 60 ms of jitter |
+| The writer is raised only to a lower bound | 0.4.0: up to 0.7 s too high after 52 restarts with 300 ms of jitter | under 0.3 s, which is one answer's jitter |
+| Nodes remember it until their next boot | short stops among restarts left ages 22 and 206 ms too low, and a restart of the whole log left none | none too low in 800 random runs |
+| Keepers hand on since when they have watched | 17 of 600 random runs with boots had an age too low, by up to 7.6 s | 4 of the same 600, and 8 of 1,200: see "What stays" |
+| Ages at hand-over, in feeds and the client | a batch that waited kept its age through a stop that a relay, a cut or a slow line hid | those three expected failures pass |
+| A stamp goes by readings from before the call | 0.35 s for a batch of 2.25 s, after its publisher's stop | right |
+| A command waits for a tie | 191d710 gave no age at once, and a cut of 2.5 s cost a slow reader 861 of 1,000 | it is fresh when ties return |
+| Ties by a second connection | on a line too slow for a burst, ties lapsed on their way, and batches had no age | each has its age |
+| One round of heads in 0.4.0's last epoch | 10 of 12 upgrades under load lost 1 to 17 commands, on real processes | 0 of 12 |
+
+## What it costs
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| Age above the truth, with keepers 1, 10 and 40 ms from the source | 8.6, 8.7, 8.7 ms | 10.4, 28.7, 88.7 ms |
+| Idle messages in 600 s, on a ring of 8 relays | 32,904 | 33,032 |
+| Their bytes | 2.95 MB | 3.55 MB |
+| Of those, sent by one receiver, and by one relay that passes only heartbeats | 13,200 and 122,832 | the same |
+
+Polls and heads carry tagged fields, which is where the bytes go. A new epoch takes its first request one round trip to the keepers later. A keeper writes about 100 bytes every 10 s, and never syncs them.
+
+**The round trip in every age** is the real price. A stop of the source that is shorter than that looks just like a poll that was slow one way, so a bound has to allow for it.
+0.4.0 avoided it at receivers that kept running, by their earlier ties. We worked out a small form of that, a running maximum of the writer's own readings, and did not build it:
+it is too low when source and receiver stop together, which was one of the bugs to mend.
+
+## Choices
+
+**Naming the clock.** A flight of format 4 has no room for an id, but it has an epoch. So a clock is named by the epoch that started it, and a head gives the range of epochs that it covers.
+That serves both formats. One keeper that missed a new clock could still lead a later writer to revive the old one, across epochs that were not on it.
+Asking the log for the last flight's epoch would rule that out, and tie the clock to the claim. A random origin makes it harmless in one line: the stray stamps lie years away.
+
+**Receivers of 0.4.0** take the stream clock for a keeper that never restarts. With their clock code put in the place of ours, no test of stops gave an age too low.
+After a stop of 90 s, their ages were up to 0.35 s too high for a while. That was run before keepers handed on their watch, which uses 0.4.0's own mark for an unwatched time.
+
+**Carrying doubt.** A keeper that learns the clock anew cannot vouch for a short stop before that. 0.4.0 passed the doubt on, which is why its ages grew with every restart.
+Any rule has to err on one side here: a run with a short stop before each restart, and one with no stop whose polls grow slower one way, bring the same messages.
+Remembering the clock through a restart avoids the choice, unless the machine boots.
+
+**How long to wait for a tie.** For as long as the command is valid, since handing it over with no age loses it. While the log is halted or out of reach, waiting costs nothing more.
+If the log goes on and nonces get no answer, the batches behind would expire, so the wait then ends. Streams share one queue, and one that waits is passed over.
+
+## Wrong guesses
+
+- *A keeper's bounds can simply be replaced by a new epoch's.* A writer that stops between reading the clock and telling it would then erase the stop from every keeper. Found by reading.
+- *A restart of the source with all keepers may forget the clock.* That is what an upgrade is, and a flight is nearly always on its way.
+- *Stored flights of 0.4.0 may have no age.* For the same reason. The test of the upgrade failed only now and then, which hid that most upgrades under load lost commands.
+- *A source that runs on is witness enough.* It cannot see its own stop, and 0.4.0 knew that. Twenty random runs had passed, and 600 showed it.
+- *A tie can travel with the batches.* Not behind 2 MB on a slow line.
+
+## What stays
+
+Two runs that give every node the same inputs, at the same readings of its own clock, must give the same ages. So no design counts these:
+
+- **A stop of every clock that spans the time.** That is the source with all keepers that remember the clock, unless the receiver ran through it and asked. `hidden_stops.rs` shows it.
+  Of the 8 runs above, six paused a keeper that was cut off or alone while the other machines booted. We read their steps, and did not trace them further. The other two were 13 and 20 ms too low: a receiver lets a loss of under 0.1 s pass.
+- **A stop of the reader, between the check and the act.** Ties bound it to 2 s.
+- **A stop of a publisher before it has heard the stream clock,** or heard the one that replaces it. Only its own clock times that wait.
+- **Input from before `publish` started.** The kernel keeps no time for each byte. A command that has lain in a socket for an hour, and one that a parent wrote just after it started
+  `publish`, leave the same state. Taking both for stale would lose the second, which is how inetd and Node.js start a child. A named pipe notes only its last write, which now dates what it holds.
+  A terminal dates it from its opening. All these times are on the wall clock, and a step back leaves the times of a younger pipe.
