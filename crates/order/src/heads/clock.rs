@@ -7,7 +7,7 @@
 //! 2. The writer is raised only to a lower bound, so slow answers never put the clock forward.
 //! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
 //! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
-//! 5. A source cannot see its own stops, so the clock counts as watched only while one keeper hands it to the next.
+//! 5. No machine sees its own stops, so the clock counts as watched only while two hold it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -35,16 +35,11 @@ pub struct Bounds {
     pub least: Time,
     /// The most that it shows.
     pub most: Time,
-    /// Keepers have held the clock without a break since it showed this.
+    /// Their holder vouches for the time since the clock showed this. In a head, two do.
     pub watched: Time,
 }
 
 impl Bounds {
-    fn exactly(clock: StreamClock, local: Time) -> Self {
-        let shown = clock.at(local);
-        Self { since: clock.since, epoch: clock.epoch, least: shown, most: shown, watched: Time::NEVER }
-    }
-
     fn width(&self) -> Duration {
         self.most.since(self.least)
     }
@@ -96,7 +91,7 @@ pub(crate) struct Clock {
     duty: Duty,
     /// By each keeper's link since it came up: the quickest round trip of a poll, and when that began.
     trips: BTreeMap<LinkId, (Duration, Time)>,
-    /// By the same: a clock, and since when it had been watched by those who answered one poll with that keeper.
+    /// By the same: a clock, and the watch on it that the keeper inherits.
     watched: BTreeMap<LinkId, (Epoch, Time)>,
 }
 
@@ -135,8 +130,12 @@ impl Clock {
 
     /// Its bounds at a local time.
     pub fn bounds(&self, local: Time) -> Option<Bounds> {
-        let known = || self.known.map(|(bounds, then)| bounds.moved(then, local));
-        self.led().map(|clock| Bounds::exactly(clock, local)).or_else(known)
+        let known = self.known.map(|(bounds, then)| bounds.moved(then, local))?;
+        Some(self.led().map_or(known, |clock| Bounds {
+            least: clock.at(local),
+            most: clock.at(local),
+            ..known
+        }))
     }
 
     /// Its bounds for a later run on this machine, if the last memo no longer gives them.
@@ -144,7 +143,7 @@ impl Clock {
         let bounds = self.bounds(now)?;
         let is_near = |one: Time, other: Time| Duration::from(one).abs_diff(other.into()) <= MEMO_ERROR;
         if let Some(noted) = self.noted.map(|(noted, then)| noted.moved(then, now))
-            && (noted.since, noted.epoch) == (bounds.since, bounds.epoch)
+            && (noted.since, noted.epoch, noted.watched) == (bounds.since, bounds.epoch, bounds.watched)
             && is_near(noted.least, bounds.least)
             && is_near(noted.most, bounds.most)
         {
@@ -162,24 +161,23 @@ impl Clock {
     }
 
     /// What a poll tells a keeper. It takes an earlier poll to know how late that may come.
-    pub fn tell(&self, link: LinkId, is_keeper: bool, now: Time) -> Option<Bounds> {
+    pub fn tell(&self, link: LinkId, now: Time) -> Option<Bounds> {
         let own = self.bounds(now)?.delayed(self.round_trip(link, now)?);
-        let by_others =
-            self.watched.get(&link).filter(|(since, _)| *since == own.since).map(|&(_, watched)| watched);
-        let watched = by_others.into_iter().chain(is_keeper.then_some(own.watched)).fold(own.most, Time::min);
-        Some(Bounds { watched, ..own })
+        let inherited = self.watched.get(&link).filter(|(since, _)| *since == own.since);
+        Some(Bounds { watched: inherited.map_or(own.most, |&(_, watched)| watched), ..own })
     }
 
-    /// Takes the answers to one poll, whose keepers all held the clock at once. Returns whether that is news to any.
+    /// Takes the answers to one poll. All who took part inherit what two of them vouch for. Returns whether that is news
+    /// to any keeper.
     pub fn overlap(&mut self, answers: &BTreeMap<LinkId, Bounds>, now: Time) -> bool {
-        let Some(Bounds { since, .. }) = self.bounds(now) else { return false };
-        let alike =
-            answers.iter().filter(|(link, told)| told.since == since && self.trips.contains_key(link));
-        let earliest = alike.clone().map(|(_, told)| told.watched).fold(Time::NEVER, Time::min);
-        let later = Vec::from_iter(alike.filter(|(_, told)| told.watched > earliest).map(|(&link, _)| link));
-        later.into_iter().fold(false, |is_news, link| {
-            self.watched.insert(link, (since, earliest)) != Some((since, earliest)) || is_news
-        })
+        let Some(Bounds { since, watched, .. }) = self.testify(now, answers) else { return false };
+        self.known.iter_mut().for_each(|(known, _)| known.watched = known.watched.min(watched));
+        let mut is_news = false;
+        for (&link, _) in answers.iter().filter(|(_, told)| told.since == since && told.watched > watched) {
+            is_news |=
+                self.has_heard(link) && self.watched.insert(link, (since, watched)) != Some((since, watched));
+        }
+        is_news
     }
 
     /// A keeper's bound is as good as its best poll made it, less what the clocks may have drifted since.
@@ -237,7 +235,8 @@ impl Clock {
         if self.round_trip(link, polled).is_none_or(|quickest| trip < quickest) {
             self.trips.insert(link, (trip, polled));
         }
-        told.into_iter().for_each(|told| self.learn(told.delayed(trip), out));
+        told.into_iter()
+            .for_each(|told| self.learn(Bounds { watched: told.most + trip, ..told.delayed(trip) }, out));
         if let Duty::Seeks { began, remembers, .. } = &mut self.duty
             && polled >= *began
         {
@@ -248,34 +247,30 @@ impl Clock {
     /// Settles on a clock, if it has heard enough of so many `keepers`. A majority that remembers one has the latest
     /// writer's. Failing that any keeper may be the last who does, so it waits for all while it is `patient`.
     pub fn settle(&mut self, keepers: usize, patient: bool, out: &mut Outbox) -> bool {
-        let Duty::Seeks { epoch, remembers, .. } = &self.duty else { return false };
+        let Duty::Seeks { epoch, ref remembers, .. } = self.duty else { return false };
         let (heard, sure) = (remembers.len(), remembers.values().filter(|&&it| it).count());
         if !(2 * sure > keepers || heard >= keepers || (2 * heard > keepers && !patient)) {
             return false;
         }
-        let mut clock = StreamClock { since: *epoch, epoch: *epoch, ahead: 0 };
-        match self.bounds(out.now) {
-            Some(known) => {
-                clock.since = known.since;
-                clock.set(known.most, out.now);
-            }
-            None => {
-                clock.ahead = (out.entropy.draw() % ORIGINS) as i64;
-                self.watched = self.trips.keys().map(|&link| (link, (clock.since, Time(0)))).collect();
-            }
-        }
+        let known = self.bounds(out.now).unwrap_or_else(|| {
+            let shown = out.now + Duration::from_micros((out.entropy.draw() % ORIGINS) as u64);
+            self.watched = self.trips.keys().map(|&link| (link, (epoch, Time(0)))).collect();
+            Bounds { since: epoch, epoch, least: shown, most: shown, watched: Time(0) }
+        });
+        let mut clock = StreamClock { since: known.since, epoch, ahead: 0 };
+        clock.set(known.most, out.now);
+        self.known = Some((Bounds { epoch, ..known }, out.now));
         self.duty = Duty::Leads(clock);
         true
     }
 
     /// The bounds for a fresh head, whose poll began at `polled` and brought these answers. Any one clock that has run on
     /// makes them right.
-    pub fn testify(&self, polled: Time, answers: impl Iterator<Item = Bounds>) -> Option<Bounds> {
+    pub fn testify(&self, polled: Time, answers: &BTreeMap<LinkId, Bounds>) -> Option<Bounds> {
         let own = self.bounds(polled)?;
-        Some(answers.filter(|told| told.since == own.since).fold(own, |all, told| Bounds {
-            most: all.most.max(told.most),
-            watched: all.watched.min(told.watched),
-            ..all
-        }))
+        let mut all = Vec::from_iter(answers.values().chain([&own]).filter(|told| told.since == own.since));
+        let most = all.iter().map(|told| told.most).fold(own.most, Time::max);
+        all.sort_by_key(|told| told.watched);
+        Some(Bounds { most, watched: all.get(1).map_or(most, |second| second.watched), ..own })
     }
 }

@@ -28,7 +28,7 @@ pub struct Stamp {
 pub struct Stop {
     /// [`Time::NEVER`] stands for any time so far.
     before: Time,
-    /// [`Duration::MAX`] where no keeper watched.
+    /// [`Duration::MAX`] for a time that was not watched.
     lost: Duration,
 }
 

@@ -104,6 +104,21 @@ fn a_stop_of_the_source_while_all_keepers_boot_leaves_earlier_ages_unknown() {
 }
 
 #[test]
+fn a_stop_of_the_only_keeper_that_remembers_the_clock_leaves_earlier_ages_unknown() {
+    let mut world = World::new(&chain(), 1);
+    world.load(50, 100, secs(3));
+    let others = ["s-k2", "s-k3", "s"];
+    others.iter().for_each(|node| world.kill(node));
+    world.stop("s-k1", secs(2));
+    world.run(secs(3));
+    others.iter().for_each(|node| world.start(node));
+    world.run(secs(3));
+    world.load(50, 100, secs(1));
+    world.start("x");
+    assert_eq!(tight_ages(&mut world), 50);
+}
+
+#[test]
 fn a_stop_of_the_source_counts_although_no_receiver_was_asking() {
     let mut world = World::new(&chain(), 1);
     ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
