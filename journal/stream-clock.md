@@ -20,7 +20,8 @@ Each part was added for a case that failed without it. Figures are from the virt
 | A new writer starts from the upper bound | by argument: each hand-over loses a one-way delay, so ages fall too low with no stop at all | none too low in 200 runs of 20 boots, with 60 ms of jitter |
 | The writer is raised only to a lower bound | 0.4.0: up to 0.7 s too high after 52 restarts with 300 ms of jitter | under 0.3 s, which is one answer's jitter |
 | Nodes remember it until their next boot | short stops among restarts left ages 22 and 206 ms too low, and a restart of the whole log left none | none too low in 800 random runs |
-| Keepers hand on since when they have watched | 17 of 600 random runs with boots had an age too low, by up to 7.6 s | 4 of the same 600, and 8 of 1,200: see "What stays" |
+| Keepers hand on since when they have watched | 17 of 600 random runs with boots had an age too low, by up to 7.6 s | 4 of the same 600, and 8 of 1,200 |
+| It takes two machines to vouch for a time | those 8 | 5 of 1,200: see "What stays" |
 | Ages at hand-over, in feeds and the client | a batch that waited kept its age through a stop that a relay, a cut or a slow line hid | those three expected failures pass |
 | A stamp goes by readings from before the call | 0.35 s for a batch of 2.25 s, after its publisher's stop | right |
 | A command waits for a tie | 191d710 gave no age at once, and a cut of 2.5 s cost a slow reader 861 of 1,000 | it is fresh when ties return |
@@ -36,7 +37,7 @@ Each part was added for a case that failed without it. Figures are from the virt
 | Their bytes | 2.95 MB | 3.55 MB |
 | Of those, sent by one receiver, and by one relay that passes only heartbeats | 13,200 and 122,832 | the same |
 
-Polls and heads carry tagged fields, which is where the bytes go. A new epoch takes its first request one round trip to the keepers later. A keeper writes about 100 bytes every 10 s, and never syncs them.
+Polls and heads carry tagged fields, which is where the bytes go. The watch has since added one more. A new epoch takes its first request one round trip to the keepers later. A keeper writes about 100 bytes every 10 s, and never syncs them.
 
 **The round trip in every age** is the real price. A stop of the source that is shorter than that looks just like a poll that was slow one way, so a bound has to allow for it.
 0.4.0 avoided it at receivers that kept running, by their earlier ties. We worked out a small form of that, a running maximum of the writer's own readings, and did not build it:
@@ -49,7 +50,7 @@ That serves both formats. One keeper that missed a new clock could still lead a 
 Asking the log for the last flight's epoch would rule that out, and tie the clock to the claim. A random origin makes it harmless in one line: the stray stamps lie years away.
 
 **Receivers of 0.4.0** take the stream clock for a keeper that never restarts. With their clock code put in the place of ours, no test of stops gave an age too low.
-After a stop of 90 s, their ages were up to 0.35 s too high for a while. That was run before keepers handed on their watch, which uses 0.4.0's own mark for an unwatched time.
+After a stop of 90 s, their ages were up to 0.35 s too high for a while. That was run before the watch was added, which uses 0.4.0's own mark for an unwatched time.
 
 **Carrying doubt.** A keeper that learns the clock anew cannot vouch for a short stop before that. 0.4.0 passed the doubt on, which is why its ages grew with every restart.
 Any rule has to err on one side here: a run with a short stop before each restart, and one with no stop whose polls grow slower one way, bring the same messages.
@@ -63,7 +64,7 @@ If the log goes on and nonces get no answer, the batches behind would expire, so
 - *A keeper's bounds can simply be replaced by a new epoch's.* A writer that stops between reading the clock and telling it would then erase the stop from every keeper. Found by reading.
 - *A restart of the source with all keepers may forget the clock.* That is what an upgrade is, and a flight is nearly always on its way.
 - *Stored flights of 0.4.0 may have no age.* For the same reason. The test of the upgrade failed only now and then, which hid that most upgrades under load lost commands.
-- *A source that runs on is witness enough.* It cannot see its own stop, and 0.4.0 knew that. Twenty random runs had passed, and 600 showed it.
+- *A source that runs on is witness enough.* It cannot see its own stop, and 0.4.0 knew that. Twenty random runs had passed, and 600 showed it. The same then held of a lone keeper.
 - *A tie can travel with the batches.* Not behind 2 MB on a slow line.
 
 ## What stays
@@ -71,7 +72,8 @@ If the log goes on and nonces get no answer, the batches behind would expire, so
 Two runs that give every node the same inputs, at the same readings of its own clock, must give the same ages. So no design counts these:
 
 - **A stop of every clock that spans the time.** That is the source with all keepers that remember the clock, unless the receiver ran through it and asked. `hidden_stops.rs` shows it.
-  Of the 8 runs above, six paused a keeper that was cut off or alone while the other machines booted. We read their steps, and did not trace them further. The other two were 13 and 20 ms too low: a receiver lets a loss of under 0.1 s pass.
+  Of the 5 runs above, one paused both keepers that carried the clock on, while they were cut off. In two, the test's perfect log let a writer commit with no keeper in reach, which a real one cannot.
+  Two were 13 and 20 ms too low. One is the allowance for drift used up, and in the other a slow nonce hid a loss down to the 0.1 s that a receiver lets pass.
 - **A stop of the reader, between the check and the act.** Ties bound it to 2 s.
 - **A stop of a publisher before it has heard the stream clock,** or heard the one that replaces it. Only its own clock times that wait.
 - **Input from before `publish` started.** The kernel keeps no time for each byte. A command that has lain in a socket for an hour, and one that a parent wrote just after it started
