@@ -48,7 +48,6 @@ fn a_stop_of_the_source_counts_if_one_keeper_runs_on_and_another_boots() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an age is too low")]
 fn a_stop_of_the_source_counts_although_all_keepers_boot_meanwhile() {
     stop_beside_the_dead(&[(&["s"], secs(2))], &KEEPERS);
 }
