@@ -1,6 +1,7 @@
 """A real mesh for each test. `RANKCAST` names the binary, unless it is on the path."""
 
 import contextlib
+import itertools
 import os
 import socket
 import subprocess
@@ -13,6 +14,7 @@ import pytest
 from rankcast import Client, Unavailable
 
 RANKCAST = os.environ.get("RANKCAST", "rankcast")
+MESHES = itertools.count()
 
 
 class Mesh:
@@ -57,7 +59,9 @@ class Mesh:
 def running_mesh(folder: Path, *flags: str) -> Iterator[Mesh]:
     # Too deep for a socket address, and with characters that a URI would misread.
     mesh = Mesh(folder / ("deep %41 #?" * 10))
-    subprocess.run([RANKCAST, "init", mesh.root, *flags], check=True)
+    # No other test uses this address, so ports stay free while a node is down.
+    address = f"127.{next(MESHES) % 255 + 1}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+    subprocess.run([RANKCAST, "init", mesh.root, "--address", address, *flags], check=True)
     try:
         mesh.start(*(config.parent.name for config in mesh.root.glob("*/node.toml")))
         yield mesh

@@ -236,7 +236,7 @@ fn bad_input_exits_with_2_and_says_why() {
         ("sim absent.toml", "absent.toml"),
         ("run --loss 1.5", "loss is 1.5"),
         ("run --relays 2 --liars 3", "more liars than relays"),
-        ("run --sources 60 --rate 6000 --duration 9000 --retention 3600", "--keeper-dir"),
+        ("run --sources 60 --rate 6000 --duration 9000 --retention 200", "--keeper-dir"),
         ("check .", "holds no run's records"),
     ] {
         let output = lab(folder.path(), words);

@@ -80,7 +80,7 @@ fn a_write_that_a_fatal_signal_cuts_short_is_taken_back_at_the_next_start() {
     let grid = Grid::running();
     let sent = publish(&grid, 100, 999);
     // The limit ends a write within a line, and the next brings SIGXFSZ.
-    let script = format!("(ulimit -c 0 -f 41; exec \"$0\" {SUBSCRIBE}) >> out; cp out cut");
+    let script = format!("(ulimit -c 0 -f 41; exec \"$0\" {SUBSCRIBE}) >> out 2> /dev/null; cp out cut");
     let mut shell = Command::new("bash");
     shell.current_dir(grid.path("")).arg("-c").arg(script).arg(&grid.binary).stderr(Stdio::null());
     assert!(Running(shell.spawn().unwrap()).wait().success());
@@ -97,7 +97,7 @@ fn a_batch_of_many_lines_that_is_cut_short_at_the_end_of_one_is_taken_back_whole
     let grid = Grid::running();
     let batch = format!("{:63}\n", "set").repeat(100);
     grid.pipe("publish source-1 --timeout 50s", batch.as_bytes());
-    let script = format!("(ulimit -c 0 -f 4; exec \"$0\" {SUBSCRIBE}) >> out; cp out cut");
+    let script = format!("(ulimit -c 0 -f 4; exec \"$0\" {SUBSCRIBE}) >> out 2> /dev/null; cp out cut");
     let mut shell = Command::new("bash");
     shell.current_dir(grid.path("")).arg("-c").arg(format!("{script}; \"$0\" {SUBSCRIBE} --count 1 >> out"));
     assert!(Running(shell.arg(&grid.binary).spawn().unwrap()).wait().success());

@@ -63,7 +63,8 @@ def test_a_segment_that_has_lost_its_label_is_not_taken_for_a_later_format(grid)
     # As if it was emptied while the keeper appended to it. A frame starts with its length and checksum.
     segment = segments(grid, "keeper-1")[-1]
     held = segment.read_bytes()
-    while held[8] == 1:
+    label = held[8:25]
+    while held[8:25] == label:
         held = held[8 + int.from_bytes(held[:4], "little") :]
     segment.write_bytes(held)
     grid.start()
