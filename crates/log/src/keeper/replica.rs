@@ -252,8 +252,13 @@ impl Replica {
         if index.holds_in(commit, history) {
             self.commit = self.commit.max(commit.index);
         } else {
-            self.forked |= index.holds(commit) && commit.index > self.commit;
+            self.note_fork(commit);
         }
+    }
+
+    /// Takes word that another history than this log's has won at a place.
+    pub fn note_fork(&mut self, at: Position) {
+        self.forked |= self.store.index().holds(at) && at.index > self.commit;
     }
 
     /// Stores an entry of a log that is better than this one. Returns whether it was new and fitted.

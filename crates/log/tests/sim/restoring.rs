@@ -630,3 +630,30 @@ fn a_keeper_that_is_restored_from_an_old_snapshot_is_seated_again_at_once() {
     load.run(2000, world);
     assert!(counts(world, KEEPER));
 }
+
+#[test]
+fn a_keeper_gives_up_what_only_a_restored_source_sent_it_for_a_later_epochs_log() {
+    let (mut world, mut load, snapshot) = with_snapshot(3);
+    let world = &mut world;
+    let offer_to = |world: &mut World, keeper, publisher, requests| {
+        split(world, &[SOURCE, keeper]);
+        for request in 1..=requests {
+            world.ask(SOURCE, |ticket| Ask::Publish { ticket, publish: publish(publisher, request) });
+            world.run(ms(20));
+        }
+        world.kill(SOURCE);
+        world.run(ms(20));
+    };
+    world.kill(KEEPER + 2);
+    offer_to(world, KEEPER, "p", 3);
+    world.restore(SOURCE, snapshot, true);
+    offer_to(world, KEEPER + 1, "q", 1);
+    world.cut.clear();
+    // The third has restarted, so every keeper is needed. It takes the longer history.
+    world.start(KEEPER + 2);
+    world.cut.extend([(KEEPER + 1, KEEPER + 2)]);
+    world.run(ms(500));
+    world.cut.clear();
+    world.start(SOURCE);
+    assert!(flows(world, &mut load));
+}
