@@ -20,6 +20,8 @@ own epoch, so they can make no new command. Asking a majority of keepers would c
 
 **Copies in memory.** A relay that holds the old header would answer with it until the batch expired, and its children would refuse it each time. So it now fetches such a batch again. A receiver drops those that it holds, since a thief may have sent them
 past the log. Both go by the key that verified the header, which `Verified` now remembers. A relay of 0.4.0 does neither, and must be restarted after such a revocation.
+At first a subscription still counted the dropped batches as fetched, so a reader that was behind at the revocation got nothing more until they expired. The tests had read with a new subscription each time.
+Random pairs of ordinary steps on real processes showed it, at the sixth revocation. A stopped reader shows it every time: 80 batches of 201. Subscriptions now look again from their positions.
 
 **`log expire`** is for a thief's batches, which would otherwise be signed anew too. Its number is in the topology, and so holds for every later writer. A number beyond the log's end would expire each new batch as it was acknowledged.
 Ignoring it until the log gets there only puts that off. So the command refuses it, keepers ignore it, and the writer takes no batch until it is lowered.

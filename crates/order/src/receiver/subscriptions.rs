@@ -224,6 +224,7 @@ impl Subscriptions {
     /// Drops the batches that a thief may have signed. Those that the log holds are fetched again, signed anew.
     pub fn drop_revoked(&mut self, routes: &Routes) {
         self.store.drop_if(|batch| routes.mesh.is_revoked(batch.header().signed_by()));
+        self.cursors.iter_mut().for_each(|cursor| cursor.fetched_to = cursor.position);
     }
 
     pub fn held_bytes(&self) -> usize {

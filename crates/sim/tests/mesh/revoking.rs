@@ -260,6 +260,20 @@ fn what_a_relay_or_a_receiver_holds_under_the_revoked_key_is_fetched_again() {
 }
 
 #[test]
+fn a_reader_that_is_slow_during_a_revocation_gets_what_its_receiver_had_held_for_it() {
+    let mut grid = Grid::new(Format::Five);
+    grid.restart(&["x"]);
+    let subscribe = Request::Subscribe { ticket: 0, from: Start::At(1), credit: 1, timely: false };
+    grid.world.request(grid.id("x"), STREAM, subscribe);
+    grid.publish("s");
+    grid.rotate("s", true);
+    grid.publish("s");
+    grid.world.request(grid.id("x"), STREAM, Request::Credit { ticket: 0, credit: 9 });
+    grid.wait(3000);
+    assert_eq!((grid.lost(), grid.got), (vec![], vec![1, 2, 3, 4]));
+}
+
+#[test]
 fn revoked_batches_wait_for_a_writer_however_long_there_is_none() {
     let mut grid = Grid::new(Format::Five);
     grid.publish("s");
