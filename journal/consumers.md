@@ -37,7 +37,18 @@ holds only if every listed receiver has answered. The receiver stores the beginn
 | file, after a crash | half a batch, joined to the next | cut off at the next start |
 | `--out` | `syncfs` before a save | each group syncs the folder that it was written in |
 
-The pipe's change has a cost: a program that waits for `subscribe` to exit before it reads waits 5 s, and gets those batches again. Its writer sees the same as from one that never reads, so one of the two must lose.
+The pipe's change has a cost: a program that waits for `subscribe` to exit before it reads looks the same as one that never reads, so one of the two must lose.
+At first `subscribe` gave up after 5 s, with status 0. That made ordinary scripts act twice. Two runs of `subscribe --count 2 --position f`:
+
+| reader | 0.4.0 | giving up after 5 s | waiting, as now |
+| --- | --- | --- | --- |
+| `cat`, or `$(...)` | 1 2 3 4 | 1 2 3 4 | 1 2 3 4 |
+| a `while read` loop that takes 6 s for each | 1 2 3 4 | 1 2 2 3 | 1 2 3 4 |
+| one that starts after 7 s, as `ssh` may | 1 2 3 4 | 1 2 1 2 | 1 2 3 4 |
+| one that waits for the exit | 1 2 3 4 | 1 2 1 2 | hangs, with a warning after 5 s |
+
+Waiting costs time and no command. Its one victim hangs at its first try, whereas a slow reader would act twice on a bad day only. A child process that outlived the command and saved the position
+would serve all four, but a service manager ends it, and it holds the lock against the next run.
 Reading the rest back out of the pipe would serve both after a signal, but could take another writer's bytes.
 
 **Half a batch in a file.** [The earlier fix](bugs/clients-crash-leaves-half-a-line.md) cut off another subscriber's write. Now a second subscriber with a position is refused, nothing is cut from a file that grows within 0.2 s, or after a run that ended well, and a note

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
@@ -320,8 +320,24 @@ fn the_last_batches_of_a_count_are_not_skipped_if_their_reader_goes_without_them
     let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 10]);
     pipe.read_exact(&mut read).unwrap();
     eventually("the others", || ioctl_fionread(&pipe).unwrap() == 90);
-    subscribe.wait();
     drop(pipe);
+    subscribe.wait();
+    assert_eq!(String::from_utf8(read).unwrap() + &rest(&grid, &sent), sent);
+}
+
+#[test]
+fn the_end_of_a_count_waits_for_a_slow_reader_and_repeats_nothing_to_it() {
+    let grid = Grid::running();
+    let sent = publish(&grid, 4, 9);
+    let mut command = grid.command(&format!("{SUBSCRIBE} --count 3"));
+    let mut subscribe = Running(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let (mut pipe, mut read) = (subscribe.0.stdout.take().unwrap(), vec![0; 10]);
+    let mut notices = BufReader::new(subscribe.0.stderr.take().unwrap()).lines();
+    notices.find(|line| line.as_ref().unwrap().contains("read"));
+    pipe.read_exact(&mut read).unwrap();
+    eventually("a save", || grid.read("at").trim().ends_with("/2"));
+    pipe.read_to_end(&mut read).unwrap();
+    assert!(subscribe.wait().success());
     assert_eq!(String::from_utf8(read).unwrap() + &rest(&grid, &sent), sent);
 }
 

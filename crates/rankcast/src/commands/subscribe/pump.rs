@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     io::{self, Write},
     sync::{Arc, atomic::Ordering::SeqCst},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -22,6 +22,10 @@ use super::{
 const SAVE_INTERVAL: Duration = Duration::from_millis(200);
 /// The last batches of a `--count` go into a pipe unpaced, as its reader may be waiting for the end.
 const LAST_BATCHES: u64 = 64;
+/// How long a reader has for the rest after a signal, which it may have had too.
+const TO_READ: Duration = Duration::from_secs(2);
+/// A reader that takes this long may be waiting for the exit.
+const TO_HINT: Duration = Duration::from_secs(5);
 
 pub struct Pump<'a> {
     args: &'a Args,
@@ -65,9 +69,25 @@ impl<'a> Pump<'a> {
             return end.and(self.subscriber.flush().await.context("the next start may repeat batches"));
         }
         self.saving.join().await?;
-        self.file.iter().try_for_each(|_| self.sink.linger(&self.flags))?;
+        self.linger().await?;
         self.save()?;
         self.saving.join().await.and(end).and_then(|()| self.sink.close())
+    }
+
+    /// Waits for a reader to take the rest. One that took it after the exit would act on it again at the next start.
+    async fn linger(&mut self) -> Result<()> {
+        let (mut hint, mut stopped) = (Some(Instant::now() + TO_HINT), None);
+        while self.file.is_some() && self.sink.is_awaiting_reader(SAVE_INTERVAL)? {
+            if self.flags.is_stopped() && stopped.get_or_insert_with(Instant::now).elapsed() >= TO_READ {
+                tracing::warn!("the output has not all been read, so the next start repeats the rest");
+                break;
+            } else if hint.take_if(|hint| *hint <= Instant::now()).is_some() {
+                tracing::warn!("with --position, this command ends only once its output has all been read");
+            }
+            self.save()?;
+            self.saving.join().await?;
+        }
+        Ok(())
     }
 
     async fn follow(&mut self) -> Result<()> {

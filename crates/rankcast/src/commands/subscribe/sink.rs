@@ -41,9 +41,9 @@ pub trait Sink: Send + Sync {
         Ok(())
     }
 
-    /// After the last write, waits a little for more to be acknowledged.
-    fn linger(&self, _: &Flags) -> Result<()> {
-        Ok(())
+    /// Whether a reader that is still there has records left to take, after so long a wait.
+    fn is_awaiting_reader(&self, _: Duration) -> Result<bool> {
+        Ok(false)
     }
 
     /// After the last save of a run that has not failed.

@@ -32,8 +32,6 @@ const ROUND: Duration = Duration::from_millis(100);
 const LOOKS: [Duration; 2] = [Duration::from_micros(50), Duration::from_millis(10)];
 /// A pipe that has never been read by then is filled, as its reader may be waiting for the end.
 const FIRST_READ: Duration = Duration::from_secs(1);
-/// At the end, how long a pipe's reader has for the rest: in all after a signal, and otherwise for each record.
-const TO_READ: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
 const MAX_GROUP_BYTES: usize = 1 << 20;
 /// Holds any record, and enough large ones that the two ends need not take turns.
 const PIPE_BYTES: usize = 512 << 10;
@@ -171,18 +169,10 @@ impl Sink for Stdout {
         note.write(&self.file, self.format, whole)
     }
 
-    /// The reader may have had the same signal, and go without the rest.
-    fn linger(&self, flags: &Flags) -> Result<()> {
-        let (mut last, mut since) = (None, Instant::now());
-        self.wait_until(|| {
-            let now = Some(if flags.is_stopped() { u64::MAX } else { self.acknowledged()? });
-            since = if std::mem::replace(&mut last, now) == now { since } else { Instant::now() };
-            Ok(self.unread()? == 0 || since.elapsed() >= TO_READ[usize::from(!flags.is_stopped())])
-        })?;
-        if self.unread()? > 0 && events(&self.file, PollFlags::empty())?.is_empty() {
-            tracing::warn!("the output has not all been read, so the next start repeats the rest");
-        }
-        Ok(())
+    fn is_awaiting_reader(&self, patience: Duration) -> Result<bool> {
+        let began = Instant::now();
+        self.wait_until(|| Ok(self.unread()? == 0 || began.elapsed() >= patience))?;
+        Ok(self.unread()? > 0 && events(&self.file, PollFlags::empty())?.is_empty())
     }
 
     fn close(&self) -> Result<()> {
