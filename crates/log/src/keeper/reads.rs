@@ -194,8 +194,11 @@ impl Replica {
         let is_held = self.store.archived(seqs.start).is_some();
         self.probe.note(frames.is_ok() || !is_held);
         if let (Err(cause), true) = (&frames, is_held) {
+            let Range { start, end } = span.seqs;
             let detail = format!(
-                "stored flights are unreadable ({cause}), and will come from other keepers. Check the disk"
+                "batches {start} to {} are unreadable ({cause}), and will come from other keepers. Check the disk. If no \
+                 keeper has them, subscribers wait there until they expire, or until `rankcast log expire --before {end}`",
+                end - 1
             );
             group.alarm("disk_damaged", detail, out);
         }

@@ -28,7 +28,7 @@ pub struct Span {
     /// The index of the first.
     index: u64,
     entries: u8,
-    seqs: Range<Seq>,
+    pub seqs: Range<Seq>,
     /// From the start of the first to the end of the last.
     pub place: Place,
 }
