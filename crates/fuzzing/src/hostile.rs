@@ -235,7 +235,7 @@ impl Siege {
     }
 }
 
-fn payload(seq: usize, size: usize) -> Bytes {
+pub fn payload(seq: usize, size: usize) -> Bytes {
     (0..size).map(|at| (seq * 31 + at * 7 + at / 256) as u8).collect()
 }
 

@@ -3,6 +3,10 @@
 //! Signatures hide most of the code from a blind fuzzer. So a [`Target`] starts from what real lanes said
 //! in the simulator, and signs again whatever the sender of the bytes holds a key for.
 
+mod aged;
+mod archive;
+mod consumers;
+mod endorsing;
 mod files;
 mod hostile;
 mod lane;
@@ -49,5 +53,12 @@ pub const PROGRESS: Target = Target { name: "progress", run: progress::run, seed
 pub const PULSE: Target = Target { name: "pulse", run: pulse::run, seeds: pulse::seeds };
 /// Bundles of offers, to a running source.
 pub const OFFERS: Target = Target { name: "offers", run: offers::run, seeds: offers::seeds };
+/// A receiver's file of consumers.
+pub const CONSUMERS: Target = Target { name: "consumers", run: consumers::run, seeds: consumers::seeds };
+/// The segments of a keeper's archive.
+pub const ARCHIVE: Target = Target { name: "archive", run: archive::run, seeds: archive::seeds };
+/// What a keeper and a writer say to have flights signed anew.
+pub const ENDORSING: Target = Target { name: "endorsing", run: endorsing::run, seeds: endorsing::seeds };
 /// Every target.
-pub const TARGETS: [Target; 8] = [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS];
+pub const TARGETS: [Target; 11] =
+    [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING];

@@ -74,28 +74,33 @@ impl Machine for Recorder {
     }
 }
 
+/// Wraps each lane, so that it adds to `tapes`.
+pub fn taping(
+    tapes: Arc<Mutex<Vec<Tape>>>,
+    frozen: Option<&'static str>,
+) -> impl FnMut(&Identity, Lane, Box<dyn Machine>) -> Box<dyn Machine> {
+    move |me, lane, machine| {
+        let mut all = tapes.lock().expect("no lane has panicked");
+        all.push(Tape { me: me.clone(), lane, inputs: Vec::new() });
+        Box::new(Recorder {
+            lane: machine,
+            tapes: Arc::clone(&tapes),
+            tape: all.len() - 1,
+            is_frozen: frozen == Some(&me.mesh.node_name(me.node)),
+            started: None,
+            behind: 0,
+        })
+    }
+}
+
 /// A liar brings audits and proofs, a cut brings reports, idle feeds and repairs, a lost disk brings a refill,
 /// and a keeper that is frozen while another is dead brings a new run.
 fn record() -> Recording {
     let tapes = Arc::new(Mutex::new(Vec::new()));
-    let shared = Arc::clone(&tapes);
-    let watch = move |me: &Identity, lane, machine| -> Box<dyn Machine> {
-        let mut tapes = shared.lock().expect("no lane has panicked");
-        tapes.push(Tape { me: me.clone(), lane, inputs: Vec::new() });
-        let is_frozen = me.mesh.node_name(me.node) == FROZEN.0;
-        Box::new(Recorder {
-            lane: machine,
-            tapes: Arc::clone(&shared),
-            tape: tapes.len() - 1,
-            is_frozen,
-            started: None,
-            behind: 0,
-        })
-    };
     let mut siege = Siege::new(
         &sample(),
         Hostility { relay: "a", layers: vec![Layer::Packet], chance: 0.7, seed: 1 },
-        watch,
+        taping(Arc::clone(&tapes), Some(FROZEN.0)),
     );
     siege.wait(1000);
     for size in [300, 1, 3000, 300] {
@@ -155,7 +160,7 @@ fn rare_files(siege: &Siege) -> [(NodeId, String, Bytes); 4] {
     .map(|(node, file, bytes)| (siege.node(node), file.into(), bytes))
 }
 
-fn files(node: NodeId, disk: &mut MemoryDisk) -> Vec<(NodeId, String, Bytes)> {
+pub fn files(node: NodeId, disk: &mut MemoryDisk) -> Vec<(NodeId, String, Bytes)> {
     let mut run = |op| disk.apply(Request { token: 0, op }).result;
     let Ok(Outcome::Listed(names)) = run(Op::List { prefix: String::new() }) else { return Vec::new() };
     let read =

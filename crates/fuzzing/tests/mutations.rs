@@ -5,8 +5,8 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    DISK, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY, Target, hostile_copiers, hostile_cut,
-    hostile_mesh, hostile_rota, mutate,
+    ARCHIVE, CONSUMERS, DISK, ENDORSING, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY, Target,
+    hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -92,4 +92,19 @@ fn a_hostile_relay_gets_no_copier_below_it_named() {
 #[test]
 fn no_changed_line_of_progress_verifies() {
     mutated(PROGRESS, 0, 2000);
+}
+
+#[test]
+fn a_changed_file_of_consumers_yields_only_what_a_client_could_have_stored() {
+    mutated(CONSUMERS, 0, 20_000);
+}
+
+#[test]
+fn a_changed_archive_serves_no_false_batch() {
+    mutated(ARCHIVE, 2, 500);
+}
+
+#[test]
+fn no_changed_request_gets_a_new_number_signed_anew() {
+    mutated(ENDORSING, 2, 500);
 }

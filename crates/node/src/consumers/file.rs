@@ -17,10 +17,12 @@ pub(super) fn encode(consumers: Vec<Consumer>) -> String {
     format!("{}\n{json}", blake3::hash(json.as_bytes()))
 }
 
-pub(super) fn decode(bytes: &[u8]) -> Option<Vec<Consumer>> {
+/// The consumers in a file, unless it is damaged.
+pub fn decode(bytes: &[u8]) -> Option<Vec<Consumer>> {
     let (hash, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
     let is_whole = *blake3::hash(json.as_bytes()).to_hex() == *hash;
-    is_whole.then(|| serde_json::from_str::<Contents>(json).ok())?.map(|contents| contents.consumers)
+    let Contents { consumers } = is_whole.then(|| serde_json::from_str(json).ok())??;
+    consumers.iter().all(Consumer::is_valid).then_some(consumers)
 }
 
 #[cfg(test)]

@@ -13,7 +13,10 @@ use rankcast_wire::Seq;
 use tokio::sync::oneshot;
 
 pub(crate) use self::saver::{Store, load};
-pub use self::table::{Consumer, Holder, Position, Refusal};
+pub use self::{
+    file::decode as decode_file,
+    table::{Consumer, Holder, Position, Refusal},
+};
 use crate::shared::Shared;
 
 /// The consumers of a running node. No method waits for the disk, except [`sync`](Self::sync).

@@ -43,6 +43,12 @@ pub struct Position {
     pub acknowledged: bool,
 }
 
+impl Position {
+    fn is_valid(&self) -> bool {
+        self.next > 0 && (1..=MAX_STREAM_BYTES).contains(&self.stream.len())
+    }
+}
+
 /// A consumer as it stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Consumer {
@@ -55,6 +61,13 @@ pub struct Consumer {
     /// Whether a subscription holds it.
     #[serde(skip)]
     pub connected: bool,
+}
+
+impl Consumer {
+    /// Whether the table could have held it.
+    pub(super) fn is_valid(&self) -> bool {
+        key(&self.name).is_ok_and(|key| key == self.name) && self.positions.iter().all(Position::is_valid)
+    }
 }
 
 /// Why a call about a consumer failed. It has moved no position.
@@ -243,7 +256,7 @@ impl Table {
     /// A holder's first word on a stream stands, even if it is lower: what was kept may be from a history that is gone.
     /// Its later ones may overtake each other, so they only raise the position.
     fn store(&mut self, name: &str, positions: Vec<Position>) -> Result<(), Refusal> {
-        if positions.iter().any(|it| it.next == 0 || !(1..=MAX_STREAM_BYTES).contains(&it.stream.len())) {
+        if !positions.iter().all(Position::is_valid) {
             return Err(Refusal::BadPosition);
         }
         let positions: BTreeMap<_, _> =
