@@ -18,7 +18,7 @@ The roster, the merge, incarnations, the takeover count in epochs and the rules 
 | an order names runs | it cannot run twice or be missed. Six expected failures became plain tests |
 | the charter names the writer | an order can say who writes, and a fence that no opening follows no longer changes the active source |
 | a takeover names its opening | a held-up takeover undoes no later one |
-| no wait for a lease | a takeover with a keeper just dead takes under 30 ms in the simulation, where it took 1.2 s. When a source dies with a keeper at 1,000 batches a second, the slowest simulated batch takes 222 ms |
+| a lease binds only sources that a keeper has not known for as long | a takeover with a keeper just dead takes under 30 ms in the simulation, where it took 1.2 s. When a source dies with a keeper at 1,000 batches a second, the slowest simulated batch takes 222 ms |
 
 ## When to take a seat away
 
@@ -34,6 +34,17 @@ So at any moment the log bears either a restart of B or C's standing in for A.
 
 A dead process's run never votes again, so dropping it costs nothing, and only a pause or a cut pays. 3 s outlasts the stalls that the scenarios meet. Time counts only while the writer hears a quorum, so a pause of the writer costs no seat.
 Either halt ends with an order, and loses nothing.
+
+## A short freeze beside a seat that has just died
+
+A keeper that finds its clock behind may have been put back, and a new run needs the dead seat. Unseating sooner cannot help if both happen together. The first build simply halted, where 0.4.0 bore 0.8 s by a lease and the sources' accounts.
+But that lease cost every takeover 1.2 s once a keeper was dead, which is just when a site is lost.
+
+Both can be had. The lease is only for sources that cannot be asked, and a run that a keeper has known for longer than a lease is in every snapshot that the lease covers. So it is asked, and need not wait.
+The model has the writer list those runs in its marks. The code has each keeper note them from the sources' greetings, which needs nothing in the flights' path.
+
+- **Catching up with the others' bound on its clock** failed: each tighter bound brought a new doubt, until the lease had run out. The keeper now adds an hour.
+- **Dating a source's knowledge of a keeper from when that last spoke to it** let a restored standby vouch, and a test from 0.4.0 gave a number two contents. Word of a new run through others must count too.
 
 ## Five keepers after a power cut
 

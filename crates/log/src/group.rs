@@ -188,6 +188,8 @@ impl Group {
             | Message::Append
             | Message::Mark(..)
             | Message::Sighted(_)
+            | Message::Greeting(_)
+            | Message::Account(_)
             | Message::Endorsed { .. } => is_source,
             _ => is_member || (is_source && message.is_copying()),
         });

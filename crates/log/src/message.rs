@@ -38,6 +38,35 @@ pub struct State {
     pub commit_history: History,
 }
 
+/// What a source knows of the epochs that a keeper may have forgotten.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Account {
+    /// The doubt that it answers, and the source's run.
+    pub doubt: u64,
+    pub run: u64,
+    /// The last epoch that this run has claimed.
+    pub claimed: Epoch,
+    /// The latest that it knows any run of any source to have claimed.
+    pub known: Epoch,
+    /// For how long it has run with no sign of having gone back in time.
+    pub remembered: Duration,
+    /// Present if it is the writer, and has been confirmed within that time.
+    pub writing: Option<Writing>,
+}
+
+/// Where a writer stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Writing {
+    pub tip: Position,
+    pub history: History,
+    /// The index up to which it has told keepers that the log is committed.
+    pub marked: u64,
+    /// How long ago a quorum last confirmed it.
+    pub unconfirmed: Duration,
+    /// When it first heard of the doubt, by the clock of its marks.
+    pub met: Time,
+}
+
 /// Orders a keeper's reports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Serial {
@@ -119,6 +148,10 @@ pub enum Message {
     Endorse { ticket: u64, headers: Vec<Signed<FlightHeader>> },
     /// Source to keeper: the first so many of them, under its own key.
     Endorsed { ticket: u64, headers: Vec<Signed<FlightHeader>> },
+    /// Source to keeper, twice a second: which run it is.
+    Greeting(u64),
+    /// Source to a keeper that doubts its memory.
+    Account(Account),
 }
 
 /// A source's request for an epoch.
@@ -163,6 +196,9 @@ pub struct News {
     pub sightings: Vec<Sighting>,
     /// It has a link to a relay that works.
     pub has_relay: bool,
+    /// The id of its doubt of its own memory, and of those that it has heard from its peers.
+    pub doubt: Option<u64>,
+    pub doubts: Vec<u64>,
 }
 
 /// What a keeper tells its peers.
@@ -204,6 +240,8 @@ pub struct Report {
     /// Whoever holds its fence has been silent for a while.
     pub quiet: bool,
     pub serial: Serial,
+    /// The promise for its fence waits for a lease, and so has not gone before this.
+    pub withholds: bool,
     /// Its disk hangs or fails every read.
     pub cannot_serve: bool,
     /// How long it has lately taken to write and sync a group.

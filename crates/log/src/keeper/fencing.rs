@@ -3,7 +3,10 @@
 use rankcast_topology::{NodeId, Tagged};
 use rankcast_wire::{Epoch, Outbox, Time};
 
-use super::replica::Replica;
+use super::{
+    doubt::{Acquaintances, LEASE},
+    replica::Replica,
+};
 use crate::{
     epoch::{Fence, era},
     group::{Group, SILENCE},
@@ -27,6 +30,7 @@ struct Grant {
 pub struct Fencing {
     pub fence: Fence,
     grant: Option<Grant>,
+    pub acquaintances: Acquaintances,
     /// Its answer to the last mark.
     pub echo: Option<Echo>,
     /// When that came.
@@ -37,7 +41,14 @@ pub struct Fencing {
 
 impl Fencing {
     pub fn new(fence: Fence, now: Time) -> Self {
-        Self { fence, grant: None, echo: None, marked: None, heard: now }
+        Self {
+            fence,
+            grant: None,
+            acquaintances: Acquaintances::default(),
+            echo: None,
+            marked: None,
+            heard: now,
+        }
     }
 
     /// Whether a writer passes the fence. Only an epoch's winner writes in it, so it raises the fence.
@@ -57,6 +68,12 @@ impl Fencing {
             self.echo = Some(Echo { epoch, beat, short: (!index.holds(sent)).then(|| index.tip()) });
         }
         self.marked = Some(now);
+    }
+
+    /// Whether it owes a promise for an epoch that has not opened without it.
+    pub fn withholds(&self) -> bool {
+        self.grant.is_some_and(|grant| !grant.is_promised && grant.fence == self.fence)
+            && self.echo.is_none_or(|echo| echo.epoch < self.fence.epoch)
     }
 
     /// Whether a writer has lately sent it a mark.
@@ -93,12 +110,26 @@ impl Replica {
         }
     }
 
-    /// Sends the promise that is due, if its fence is synced.
+    /// Whether any quorum that this keeper is in holds a peer with this fence (rule 13).
+    fn is_shared(&self, fence: Fence) -> bool {
+        let holds = |seat: &&NodeId| self.peers.get(seat).is_some_and(|peer| peer.state.fence >= fence);
+        let mut lists = self.store.index().charter(u64::MAX).into_iter().flat_map(|charter| charter.lists());
+        lists.all(|seats| seats.runs.keys().filter(holds).count() + seats.need > seats.runs.len())
+    }
+
+    /// Sends the promise that is due, if its fence is synced and no lease stands in the way.
     pub fn promise(&mut self, group: &Group, out: &mut Outbox) {
         let Some(grant) = self.fencing.grant.filter(|grant| !grant.is_promised) else { return };
         let is_synced =
             self.is_sound() && self.store.synced().is_some_and(|state| state.fence == grant.fence);
         let Some(source) = grant.fence.source.filter(|_| is_synced) else { return };
+        let is_leased = self.fencing.marked.is_some_and(|at| out.now < at + LEASE);
+        if is_leased
+            && !self.fencing.acquaintances.is_familiar(source, grant.claimant, out.now)
+            && !self.is_shared(grant.fence)
+        {
+            return;
+        }
         // Rule 9: an order may have set aside the disks that overruled this one's last entries, so a new era keeps only
         // what is known to be committed.
         let (index, epoch) = (self.store.index(), grant.fence.epoch);

@@ -28,6 +28,9 @@ const HEAVY_BYTES: u64 = 32 << 20;
 pub struct Peer {
     pub state: State,
     pub vote: Vote,
+    /// See [`crate::message::News::doubt`].
+    pub doubt: Option<u64>,
+    pub doubts: Vec<u64>,
     pub heard: Time,
 }
 
@@ -94,9 +97,10 @@ impl Replica {
         Extent { oldest: self.oldest, next: next.max(self.oldest), voids: index.voids(next) }
     }
 
-    /// Whether its disk takes writes, and has synced a state of this run.
+    /// Whether its disk takes writes, and has synced a state of this run, which it does not doubt.
     pub fn is_sound(&self) -> bool {
-        !self.store.is_failing()
+        self.tenure.doubt.is_none()
+            && !self.store.is_failing()
             && !self.store.is_hung()
             && self.store.synced().is_some_and(|state| state.run == self.tenure.run)
     }
@@ -123,6 +127,10 @@ impl Replica {
                 self.append(from, rest, group, out);
             }
             Message::Mark(mark, bequest) => self.mark(from, mark, bequest, false, group, out),
+            Message::Greeting(run) => self.fencing.acquaintances.greet(from, run, out.now),
+            Message::Account(account) => {
+                self.tenure.doubt.iter_mut().for_each(|doubt| doubt.hear(from, account, out.now))
+            }
             Message::Sighted(sightings) => self.take_sightings(&sightings, group, out),
             Message::Gossip(gossip) => self.gossip(from, gossip, group, out),
             Message::Fetch { shape, bytes, label } => {
@@ -203,6 +211,9 @@ impl Replica {
         self.store.bequeath(bequest);
         self.fencing.echo(&mark, self.store.index(), out.now);
         self.telling.marked(hurried);
+        if self.tenure.doubt.is_none() {
+            self.fencing.acquaintances.keep_only(&group.stream.sources);
+        }
         self.oldest = self.oldest.max(mark.oldest);
         self.retention.due = self.retention.due.max(mark.due);
         self.marked = self.marked.max((mark.commit.unwrap_or_default(), mark.history));
@@ -221,7 +232,10 @@ impl Replica {
         bequest.into_iter().for_each(|bequest| self.store.bequeath(bequest));
         self.oldest = self.oldest.max(state.oldest);
         self.learn_commit((state.commit, state.commit_history));
-        self.peers.insert(from, Peer { state, vote: news.vote, heard: out.now });
+        let peer = Peer { state, vote: news.vote, doubt: news.doubt, doubts: news.doubts, heard: out.now };
+        if self.peers.insert(from, peer).is_none_or(|last| last.doubt != news.doubt) && news.doubt.is_some() {
+            self.announce(group, out);
+        }
         self.forked |= self.is_outvoted(out.now);
         self.review(group, out);
     }
@@ -316,9 +330,9 @@ impl Replica {
         None
     }
 
-    /// What every member is told of as soon as it is synced: a new run, and a new epoch's opening.
-    fn standing(&self) -> Option<(u64, Epoch)> {
-        self.store.synced().map(|state| (state.run.id, state.tip.epoch))
+    /// What every member is told of as soon as it is synced: a new run, a new fence, and a new epoch's opening.
+    fn standing(&self) -> Option<(u64, Epoch, Epoch)> {
+        self.store.synced().map(|state| (state.run.id, state.fence.epoch, state.tip.epoch))
     }
 
     pub fn beat(&mut self, group: &mut Group, out: &mut Outbox) {
@@ -356,6 +370,7 @@ impl Replica {
             self.store.cut(self.commit);
             self.tenure.renew(&mut self.rng, out);
         }
+        self.weigh_doubt(group, out);
         self.take_seat(group, out);
         let state = State {
             run: self.tenure.run,

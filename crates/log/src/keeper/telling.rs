@@ -46,6 +46,8 @@ impl Replica {
             sightings: group.sightings.tell(of, vote.charter.as_deref(), now),
             vote,
             has_relay: group.has_relay(),
+            doubt: self.tenure.doubt.as_ref().map(|doubt| doubt.id),
+            doubts: self.peers.values().filter_map(|peer| peer.doubt).collect(),
         }
     }
 
@@ -57,8 +59,12 @@ impl Replica {
             state: self.told()?,
             echo: self.fencing.echo,
             quiet: self.fencing.is_quiet(out.now),
-            // Restored memory takes the count back, and gets a new run.
-            serial: Serial { run: self.tenure.run.id, count: self.telling.count },
+            // Restored memory takes the count back, and gets a new run or a new lap.
+            serial: Serial {
+                run: self.tenure.run.id ^ u64::from(group.sightings.laps),
+                count: self.telling.count,
+            },
+            withholds: self.fencing.withholds(),
             sync_time: self.store.sync_time,
             cannot_serve: !self.serves(group, out.now),
         })

@@ -13,7 +13,7 @@ use rankcast_wire::{
     charter::{Mandate, Roll, Run, Vote},
 };
 
-use super::replica::Replica;
+use super::{doubt::Doubt, replica::Replica};
 use crate::{
     group::{Group, SILENCE},
     sighting::Sighting,
@@ -37,6 +37,7 @@ enum Standing {
 /// Who a keeper is to the others.
 pub struct Tenure {
     pub run: Run,
+    pub doubt: Option<Doubt>,
     standing: Standing,
     /// Its disk id is new, and it has yet to count.
     is_refilling: bool,
@@ -45,7 +46,7 @@ pub struct Tenure {
 }
 
 /// Memory that is restored twice gives the same `rng` twice, so the entropy is mixed in.
-fn draw(rng: &mut ChaCha8Rng, out: &mut Outbox) -> u64 {
+pub fn draw(rng: &mut ChaCha8Rng, out: &mut Outbox) -> u64 {
     IDS.start + (rng.random::<u64>() ^ out.entropy.draw() as u64) % (IDS.end - IDS.start)
 }
 
@@ -53,12 +54,19 @@ impl Tenure {
     /// A new run, on the `disk` that has held the log so far, if there is one.
     pub fn new(disk: Option<u64>, rng: &mut ChaCha8Rng, out: &mut Outbox) -> Self {
         let run = Run { disk: disk.unwrap_or_else(|| draw(rng, out)), id: draw(rng, out) };
-        Self { run, standing: Standing::Outside(out.now), is_refilling: disk.is_none(), roll: Arc::default() }
+        Self {
+            run,
+            doubt: None,
+            standing: Standing::Outside(out.now),
+            is_refilling: disk.is_none(),
+            roll: Arc::default(),
+        }
     }
 
     /// Gives up this run, and with it any seat.
     pub fn renew(&mut self, rng: &mut ChaCha8Rng, out: &mut Outbox) {
-        (self.run.id, self.standing) = (draw(rng, out), Standing::Outside(out.now));
+        let since = self.doubt.take().map_or(out.now, |doubt| doubt.began);
+        (self.run.id, self.standing) = (draw(rng, out), Standing::Outside(since));
     }
 
     /// The same, for a keeper that knows that it has lost part of its log.
@@ -104,7 +112,7 @@ impl Replica {
     pub fn take_sightings(&mut self, told: &[Sighting], group: &mut Group, out: &mut Outbox) {
         group.sightings.hear(told, &group.members, out.now);
         if group.sightings.is_behind(group.me, self.tenure.run.id, out.now) {
-            self.tenure.renew(&mut self.rng, out);
+            self.distrust_memory(group, out);
         }
         group.sightings.look(group.me, self.tenure.run.id, out.now);
     }

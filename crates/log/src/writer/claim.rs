@@ -256,7 +256,9 @@ impl Writer {
     fn is_answered(&self, now: Time) -> bool {
         match self.lead() {
             Some(lead) => lead.pipeline.confirmed.is_some_and(|at| now.since(at) < PATIENCE),
-            None => self.reports.present(now, |_, report| report.state.fence.epoch >= self.candidacy.claimed),
+            None => self.reports.present(now, |_, report| {
+                !report.withholds && report.state.fence.epoch >= self.candidacy.claimed
+            }),
         }
     }
 

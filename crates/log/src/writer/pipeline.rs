@@ -160,6 +160,11 @@ impl Pipeline {
         self.dropped + self.held.len() as u64
     }
 
+    /// Its last entry, the history up to that, and the index up to which it has sent marks.
+    pub fn end(&self) -> (Position, History, u64) {
+        (self.position(self.tip()), self.last_histories().entries, self.stored)
+    }
+
     fn position(&self, index: u64) -> Position {
         if index > self.adopted.index { Position { epoch: self.epoch, index } } else { self.adopted }
     }

@@ -8,7 +8,7 @@ use rankcast_wire::{
     api::{Answer, Outcome, Publish, Request, Ticket},
 };
 
-use crate::world::{KEEPER, SOURCE, World, ms};
+use crate::world::{KEEPER, SOURCE, STREAM, World, ms};
 
 const WINDOW: usize = 12;
 
@@ -58,7 +58,9 @@ impl Publisher {
     }
 
     fn offer(&mut self, request: u64, world: &mut World) {
-        let resumes = self.open.range(..request).next().is_none();
+        // The API binds an offer to its epoch. Here one from before the first order could outlive that, and use up the gap
+        // that the publisher is allowed then.
+        let resumes = world.mesh.streams[&STREAM].era > 0 && self.open.range(..request).next().is_none();
         let publish = Publish { resumes, ..publish(&self.name, request) };
         let ticket = world.ask(self.source, |ticket| Request::Publish { ticket, publish });
         self.open.insert(request, ticket);

@@ -388,14 +388,13 @@ fn an_order_restarts_the_log_once_though_a_keepers_topology_was_put_back_too() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it halts")]
 fn with_a_minority_dead_a_keeper_whose_clock_stood_still_counts_again_on_the_word_of_the_sources() {
     for (keepers, frozen_ms) in [(3, 20), (3, 700), (5, 700)] {
         let (world, load) = &mut busy(keepers);
         (1..=keepers / 2).for_each(|dead| world.kill(KEEPER + dead));
         for _ in 0..2 {
             world.freeze(KEEPER, ms(frozen_ms));
-            assert!(flows(world, load), "known bug: it halts, with {keepers} keepers and {frozen_ms} ms");
+            assert!(flows(world, load), "{keepers} keepers, {frozen_ms} ms");
         }
     }
 }
@@ -539,14 +538,13 @@ fn a_restored_keeper_stays_out_though_the_standby_was_put_back_to_before_every_k
 }
 
 #[test]
-#[should_panic(expected = "known bug: it halts")]
 fn a_standby_that_left_before_a_freeze_is_not_waited_for() {
     let (world, load) = &mut busy(3);
     [STANDBY, KEEPER + 1].into_iter().for_each(|host| world.kill(host));
     world.order(|stream| stream.sources.truncate(1));
     load.run(1000, world);
     world.freeze(KEEPER, ms(700));
-    assert!(flows(world, load), "known bug: it halts");
+    assert!(flows(world, load));
 }
 
 #[test]

@@ -133,7 +133,6 @@ fn a_restored_keeper_is_not_counted_for_an_entry_that_was_on_its_way_through_a_t
 }
 
 #[test]
-#[should_panic(expected = "known bug: it stays out")]
 fn once_it_is_vouched_for_it_knows_what_was_committed_though_no_other_keeper_does() {
     let (mut world, _, snapshot) = with_snapshot(3);
     let world = &mut world;
@@ -164,7 +163,7 @@ fn once_it_is_vouched_for_it_knows_what_was_committed_though_no_other_keeper_doe
             break;
         }
     }
-    assert!(counts(world, B), "known bug: it stays out");
+    assert!(counts(world, B));
     assert_eq!(world.extent(B).unwrap().next, seq + 1);
 }
 
