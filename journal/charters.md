@@ -61,6 +61,7 @@ The second form of a quorum needs every seat. With four of five back it would st
 - **A source whose memory is put back can write two charters in one place.** Histories did not cover charters, and cannot, as subscribers compare them from flight to flight. An entry's history is now the flights' mixed with the charter's run ids.
 - **Two uncommitted histories could halt every claim.** After such a restore one keeper held the longer history, and two the other. 0.4.0 then did without the first, which a claim that needs every seat cannot (one seed in 200).
   Passing over the best log would be unsafe beside an old disk. So a keeper drops its uncommitted entries once too many seats hold others for a quorum to have stored its own.
+- **An order could open on a log that nobody can copy.** 0.4.0 gave up a damaged entry while its keepers merged. Now the opening comes first, and that rule no longer applied, at this order or the next. The keeper now drops the opening too, if no other seat has come as far as the damage.
 - **Runs have no order.** Sightings compared incarnations. Keeping a count beside the id would have had a source tell emptied keepers to take new runs just as it claimed on the order that names them. So sightings are kept for each run, and a run ends when a member meets the next.
 - **A run that a source had written off was never told**, when that left no quorum and so no mark. The source now tells it at each report.
 

@@ -8,4 +8,5 @@ The simulation's publisher names no epoch in its offers. The real API names that
 **Tried.** With an epoch in each offer, no seed stuck that way among about 440. Three others (419, 514, 664) ended halted after a disaster, with `keeper_merging` asking for another order. We did not trace
 which of the [cases that need one](log-changes-on-one-side-of-a-split.md) they are. The test was left as it is.
 
-**Mended.** Seed 24 met it after a change of the protocol. The publisher now asks to resume only once an order has been given.
+**Mended.** A trace of seed 64 showed the cause more exactly: the publisher offered again requests whose answers had been lost, though later ones were acknowledged. It now takes those as committed, as the real clients do.
+Naming the epoch in each offer slowed every test's start, and resuming only after an order changed nothing.

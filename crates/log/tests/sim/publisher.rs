@@ -58,9 +58,7 @@ impl Publisher {
     }
 
     fn offer(&mut self, request: u64, world: &mut World) {
-        // The API binds an offer to its epoch. Here one from before the first order could outlive that, and use up the gap
-        // that the publisher is allowed then.
-        let resumes = world.mesh.streams[&STREAM].era > 0 && self.open.range(..request).next().is_none();
+        let resumes = self.open.range(..request).next().is_none();
         let publish = Publish { resumes, ..publish(&self.name, request) };
         let ticket = world.ask(self.source, |ticket| Request::Publish { ticket, publish });
         self.open.insert(request, ticket);
@@ -95,6 +93,12 @@ impl Publisher {
         }
         if world.now.since(self.progress) > ms(if self.failed { 50 } else { 900 }) {
             (self.source, self.progress, self.failed) = ((self.source + 1) % KEEPER, world.now, false);
+            // Requests commit in order. To offer an old one again after an order would use up the gap that is allowed then.
+            let last = self.acknowledged.last_key_value().map_or(0, |(&request, _)| request);
+            if world.mesh.streams[&STREAM].era > 0 {
+                self.acknowledged
+                    .extend(self.open.extract_if(..last, |_, _| true).map(|(request, _)| (request, None)));
+            }
             self.open.clone().into_keys().for_each(|request| self.offer(request, world));
         }
         for _ in 0..fresh.min(WINDOW - self.open.len()) {
