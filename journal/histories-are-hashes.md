@@ -28,9 +28,13 @@ None differs in cost enough to measure. They differ in what they can get wrong.
 So a batch follows the last by hash, or a gap comes between. A gap is `diverged` if the position lies inside a void, and not at its start. At its start, the history carries over, and the next batch must match it.
 A start with no history begins with an empty `unvouched` gap.
 
-**What it costs.** A wrong bare number that the log passes before a fresh head comes is now taken, with that notice, where 0.4.0 mostly refused it. A subscriber that reconnects between an expiry gap and
+I first deleted all judging by time. A review showed that this took wrong numbers which 0.4.0 had refused, and that clients which know no empty gap were then told nothing. So one proof is back, in 50 lines:
+a bare number is refused if the batch before it is younger than the subscription. It can only refuse wrong positions.
+
+**What it costs.** A wrong bare number that is passed by batches which had waited since before it was given is now taken. Only the milestones refused those, and only while one writer lasted.
+Today's clients get the notice, and **0.4.0's get nothing.** A subscriber that reconnects between an expiry gap and
 its next batch gets a notice that it did not need. `diverged` is also said when a second restart forgets a first that had no batches, though nothing was lost.
-In return, no good position waits. Behind a cut, one waited up to 5.4 s for its turn to be asked about.
+A good bare number waits for one fetch and a tie, and no longer up to 5.4 s for its turn to be asked about.
 
 ## Earlier releases
 
@@ -39,7 +43,7 @@ In return, no good position waits. Behind a cut, one waited up to 5.4 s for its 
   behind a gap. A test holds a copy of their rule.
 - **Their saved positions** hold a time with no hash after a gap. Its low 22 bits are 0, so it is read as no history. No new history has those bits 0.
 - **Their clients** end on a gap whose cause they do not know. So on the wire the two new causes are an empty `EXPIRED` gap, and a flag beside `LOG_RESTARTED`.
-  A review found that this hid a fork from them, where 0.4.0 had given an error. A client now says that it reads the flag, and any other gets an error in place of that gap. So one of 0.4.0 also ends
+  A review found that this hid a fork from them, where 0.4.0 had given an error. They also printed the empty gap as "numbers 2 to 1 will never come". A client now says that it knows both. Any other gets no empty gap, and an error in place of a diverged one. So one of 0.4.0 also ends
   where the log only went back. It goes on where the restarted log had nothing left, since no other batch can then hold a number that it took.
 
 ## Voids

@@ -70,4 +70,4 @@ In `crates/order/tests/delivery/subscriptions.rs`: `keepers_that_lack_the_last_c
 `or_if_the_writer_has_changed_since` is the expected failure. In `known_bugs.rs` beside it, `so_it_is_below_format_three` is another, and the test before it covers two halts. `cli/upgrade_bugs.rs` has the one for an older source, which today's source passes under format 3.
 Also `crates/sim/tests/mesh/positions.rs`.
 
-**Since 0.5.0.** The timing and the milestones are gone. A position with no history now begins with a notice. See [histories are only hashes](../histories-are-hashes.md).
+**Since 0.5.0.** The milestones are gone, and the age of the batch before is all that is judged. A position with no history now begins with a notice. See [histories are only hashes](../histories-are-hashes.md).

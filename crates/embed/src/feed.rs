@@ -72,6 +72,8 @@ pub struct FeedOptions {
     // It is current sooner after a long outage. Off by default, as it gives up batches that the log still keeps. Turn it on
     // where only recent commands matter. See journal/complete-or-timely.md.
     pub timely: bool,
+    /// Whether it leaves out gaps that are [`Unvouched`](crate::GapCause::Unvouched), for a reader that would misread them.
+    pub omit_unvouched: bool,
 }
 
 /// One event of one stream.
@@ -100,6 +102,7 @@ pub struct Feed {
     /// Whether it goes on with no stream at all.
     waits: bool,
     timely: bool,
+    omit_unvouched: bool,
     /// When to look for the streams that the receiver does not take.
     look_again: Option<Time>,
     missing: Vec<Arc<str>>,
@@ -129,7 +132,7 @@ impl Feed {
     pub fn open<'a>(
         node: &Handle,
         starts: impl IntoIterator<Item = (&'a str, Start)>,
-        FeedOptions { wait_for_missing: waits, timely }: FeedOptions,
+        FeedOptions { wait_for_missing: waits, timely, omit_unvouched }: FeedOptions,
     ) -> Result<Self, Error> {
         let mesh = node.mesh();
         if mesh.nodes.get(&node.node()).is_none_or(|node| node.role != Role::Receiver) {
@@ -146,6 +149,7 @@ impl Feed {
             alarm: None,
             waits,
             timely,
+            omit_unvouched,
             look_again: None,
             missing: Vec::new(),
             history: 0,
@@ -185,7 +189,15 @@ impl Feed {
 
     fn subscribe(&mut self, index: usize, id: StreamId) -> Result<(), Error> {
         let (stream, inlet) = (&mut self.streams[index], Inlet::new(&self.queue, index));
+        let omits = self.omit_unvouched;
         let on_answer = move |answer, as_of| {
+            let answer = match answer {
+                // The history that came for it goes too.
+                api::Answer::Delivery(Delivery::Gap { cause: api::GapCause::Unvouched, .. }) if omits => {
+                    api::Answer::History(0)
+                }
+                answer => answer,
+            };
             inlet.push(answer, as_of);
             0
         };

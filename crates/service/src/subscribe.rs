@@ -46,7 +46,11 @@ pub async fn open(
     }
     let consuming = owner.map(|owner| Consuming::open(node, owner, &mut first)).transpose()?;
     let starts: Vec<_> = first.starts.into_iter().map(read_start).collect::<Result<_, _>>()?;
-    let options = FeedOptions { wait_for_missing: first.wait_for_missing, timely: first.timely };
+    let options = FeedOptions {
+        wait_for_missing: first.wait_for_missing,
+        timely: first.timely,
+        omit_unvouched: !first.all_gaps,
+    };
     let feed = Feed::open(node, starts.iter().map(|(name, start)| (name.as_str(), *start)), options)
         .map_err(|error| Consuming::advise(consuming.as_ref(), status(error)))?;
     let window = (first.window_bytes > 0).then(|| Window::new(first.window_bytes));
@@ -62,7 +66,7 @@ pub async fn open(
         leases,
         ties,
         headers: first.headers,
-        reads_diverged: first.reads_diverged,
+        all_gaps: first.all_gaps,
         forked: None,
         owed,
     };
@@ -79,7 +83,7 @@ struct Call {
     leases: Vec<Option<u64>>,
     ties: Option<ClientTies>,
     headers: bool,
-    reads_diverged: bool,
+    all_gaps: bool,
     /// What ends the call, once the events before it have been sent.
     forked: Option<Status>,
     /// Whether a request waits for a reply.
@@ -109,7 +113,7 @@ impl Call {
         let (mut events, mut bytes) = (Vec::new(), 0);
         while bytes < BUNDLE_BYTES {
             let event = match self.poll_event(context) {
-                Poll::Ready(Ok(event)) if !self.reads_diverged && may_hide_a_fork(&event.delivery) => {
+                Poll::Ready(Ok(event)) if !self.all_gaps && may_hide_a_fork(&event.delivery) => {
                     self.forked = Some(Status::failed_precondition(format!(
                         "stream {}: its log was restarted, and lacks batches that this subscriber took. Their numbers may have \
                          been used again for others. Subscribe from `now` or `oldest`",

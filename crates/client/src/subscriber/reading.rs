@@ -153,7 +153,7 @@ impl Reading {
             starts: self.cursors.iter_mut().map(|cursor| cursor.ask().into()).collect(),
             headers: self.headers,
             timely: self.timely,
-            reads_diverged: true,
+            all_gaps: true,
             wait_for_missing: self.several && self.accepted,
             ..Default::default()
         };

@@ -15,6 +15,7 @@ use rankcast_wire::{
 use super::{
     clock::Clock,
     cursor::Cursor,
+    doubt::Doubt,
     horizon::Horizon,
     losses::{Losses, Owed},
     seen::Seen,
@@ -40,10 +41,11 @@ struct Pending {
     nonce: u64,
     /// The expiry mark as the receiver knew it then.
     oldest: Seq,
-    /// Whether it lies beyond a keeper's fresh head. The ties that are sought each second bring the writer's.
+    /// Whether a fresh head has come, and settled nothing. The ties that are sought each second bring more.
     awaits_writer: bool,
     /// When the first heartbeat came since. Before that it may have been cut off, and no fresh head was due.
     first_beat: Option<Time>,
+    doubt: Doubt,
 }
 
 impl Pending {
@@ -115,6 +117,7 @@ impl Subscriptions {
                 oldest,
                 awaits_writer,
                 first_beat,
+                doubt: Doubt::new(out.now),
             });
         } else {
             fail(ticket, format!("{NO_ROOM}, as it has {MAX_SUBSCRIPTIONS}: end one first"), out);
@@ -143,11 +146,14 @@ impl Subscriptions {
 
     /// Starts or ends the subscriptions that were made before this nonce, which `head` answers.
     pub fn fresh(&mut self, nonce: u64, head: &Head, horizon: &Horizon, out: &mut Outbox) {
-        self.start_positions(horizon, out);
         for pending in Vec::from_iter(self.pending.extract_if(.., |pending| pending.nonce <= nonce)) {
             match pending.from {
                 Start::Now => self.cursors.push(pending.begin(head.extent.next, head, out)),
                 Start::Oldest => self.cursors.push(pending.begin(horizon.first(pending.timely), head, out)),
+                // `start_positions` starts it.
+                Start::At(seq) | Start::After { next: seq, .. } if seq <= horizon.next => {
+                    self.pending.push_mut(Pending { awaits_writer: true, ..pending }).doubt.answered = true
+                }
                 // A keeper that is cut off may know of more commits than the majority, and have served those batches.
                 _ if head.clock.is_none() => self.pending.push(Pending { awaits_writer: true, ..pending }),
                 Start::At(seq) | Start::After { next: seq, .. } => {
@@ -162,11 +168,36 @@ impl Subscriptions {
         }
     }
 
-    /// Starts those whose positions the log has reached. Anything signed shows that, however old it is.
-    pub fn start_positions(&mut self, horizon: &Horizon, out: &mut Outbox) {
-        self.pending.retain(|pending| {
-            let reached = pending.position().filter(|&(seq, _)| seq <= horizon.next);
-            reached.inspect(|&position| self.cursors.push_mut(pending.cursor(position)).resume(out)).is_none()
+    /// Starts or ends those whose positions the log has reached. Anything signed shows that, however old it is.
+    pub fn start_positions(
+        &mut self,
+        horizon: &Horizon,
+        clock: &Clock,
+        fetcher: &mut Fetcher<Seq>,
+        out: &mut Outbox,
+    ) {
+        self.pending.retain_mut(|pending| {
+            let Some((seq, history)) = pending.position().filter(|&(seq, _)| seq <= horizon.next) else {
+                return true;
+            };
+            // The log's history will refuse a wrong one that came with its own.
+            let was_ahead = if history == 0 {
+                pending.doubt.was_ahead(seq, horizon, clock, fetcher, out.now)
+            } else {
+                Some(false)
+            };
+            match was_ahead {
+                None => return true,
+                Some(false) => self.cursors.push_mut(pending.cursor((seq, history))).resume(out),
+                Some(true) => {
+                    let reason = format!(
+                        "position {seq} was beyond the head when it was given, and would skip batches: \
+                         check that the position is from this stream and this deployment"
+                    );
+                    fail(pending.ticket, reason, out);
+                }
+            }
+            false
         });
     }
 
@@ -217,6 +248,8 @@ impl Subscriptions {
     /// Holds a batch, and returns whether this receiver has it for the first time.
     pub fn insert(&mut self, batch: Batch, now: Time) -> bool {
         let seq = batch.seq();
+        let doubted = self.pending.iter_mut().filter(|pending| pending.position() == Some((seq + 1, 0)));
+        doubted.for_each(|pending| pending.doubt.previous(&batch));
         self.store.insert(batch, now);
         self.seen.insert(seq..seq + 1) > 0
     }

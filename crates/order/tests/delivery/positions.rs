@@ -121,3 +121,36 @@ fn a_subscriber_passes_many_restarts_of_the_log_and_its_receiver_logs_each_once(
         assert_eq!(Vec::from_iter(logged), world.log.extent.voids);
     }
 }
+
+#[test]
+fn a_bare_position_that_only_later_batches_reach_is_refused() {
+    for (writer_dies, loss) in [(true, 0.0), (true, 1.0), (false, 0.0)] {
+        let mut world = World::new(&chain(), 1);
+        world.load(100, 100, secs(1));
+        world.run(secs(1));
+        world.live.loss = loss;
+        if writer_dies {
+            world.kill("s");
+        } else {
+            world.set_cut("b--x", true);
+            world.live.cut.insert(world.id("x"));
+            world.load(100, 100, secs(1));
+        }
+        world.run(secs(5));
+        let clients =
+            [0, 1, 10].map(|beyond| world.subscribe("x", Start::At(world.log.extent.next + beyond)));
+        world.run(secs(6));
+        if writer_dies {
+            world.start("s");
+        }
+        (0..6).for_each(|_| world.publish(5, 100));
+        world.run(secs(5));
+        world.set_cut("b--x", false);
+        world.run(secs(5));
+        world.assert_complete(clients[0]);
+        for wrong in clients[1..].iter().map(|&client| &world.clients[client]) {
+            assert_eq!(wrong.begin, None, "{writer_dies} {loss}");
+            assert!(wrong.failed.as_ref().unwrap().contains("beyond the head"));
+        }
+    }
+}

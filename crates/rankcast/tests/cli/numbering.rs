@@ -172,12 +172,10 @@ async fn a_client_that_cannot_read_a_diverged_gap_gets_an_error_in_its_place() {
     let saved: Position = grid.read("position").parse().unwrap();
     let mut stub = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
     // The log ended at 3, so a subscriber at 9 took batches that it lacks.
-    for (next, reads_diverged, expected) in
-        [(3, false, Ok(false)), (9, true, Ok(true)), (9, false, Err(true))]
-    {
+    for (next, all_gaps, expected) in [(3, false, Ok(false)), (9, true, Ok(true)), (9, false, Err(true))] {
         let last = saved.last.map(|last| proto::LastBatch { seq: next - 1, ..last });
         let starts = vec![Start::At(Position { next, last, ..saved.clone() }).into()];
-        let first = proto::SubscribeRequest { starts, reads_diverged, ..Default::default() };
+        let first = proto::SubscribeRequest { starts, all_gaps, ..Default::default() };
         let mut call = stub.subscribe(tokio_stream::iter([first])).await.unwrap().into_inner();
         let told = loop {
             let events = match call.message().await {
@@ -193,5 +191,22 @@ async fn a_client_that_cannot_read_a_diverged_gap_gets_an_error_in_its_place() {
             }
         };
         assert_eq!(told, expected);
+    }
+}
+
+#[tokio::test]
+async fn only_a_client_that_knows_it_gets_the_empty_gap_after_a_bare_number() {
+    let grid = read_twice();
+    let bare = Position { next: 2, last: None, ..grid.read("position").parse().unwrap() };
+    let mut stub = RankcastClient::new(channel(&grid, "receiver-1/api.sock").await);
+    for all_gaps in [false, true] {
+        let starts = vec![Start::At(bare.clone()).into()];
+        let first = proto::SubscribeRequest { starts, all_gaps, ..Default::default() };
+        let mut call = stub.subscribe(tokio_stream::iter([first])).await.unwrap().into_inner();
+        let mut events = Vec::new();
+        while !events.iter().any(|it| matches!(it, event::Kind::Batch(_))) {
+            events.extend(call.message().await.unwrap().unwrap().events.into_iter().filter_map(|it| it.kind));
+        }
+        assert_eq!(events.iter().any(|it| matches!(it, event::Kind::Gap(_))), all_gaps);
     }
 }
