@@ -53,7 +53,8 @@ Reading the rest back out of the pipe would serve both after a signal, but could
 
 **Half a batch in a file.** [The earlier fix](bugs/clients-crash-leaves-half-a-line.md) cut off another subscriber's write. Now a second subscriber with a position is refused, nothing is cut from a file that grows within 0.2 s, or after a run that ended well, and a note
 bounds the cut. I also weighed finishing the batch from a copy, which deletes nothing, but would write a command that has gone stale. A batch of many lines can be cut at a line's end, so its write is noted first.
-That note is not synced, so after a power cut such a batch's first lines may stay. Of 40 kills at a random length, 8 met a write. 0.4.0 left a line that nobody had sent after all 8, and this after none.
+At first only a run that succeeded cleared its note. So after one that could not reach its receiver, the next start cut off a batch that another job had appended and saved meanwhile. Now every run that ends by itself clears it, unless its disk has failed.
+The note of a write is not synced, so after a power cut such a batch's first lines may stay. Of 40 kills at a random length, 8 met a write. 0.4.0 left a line that nobody had sent after all 8, and this after none.
 
 **The folder.** Both undone attempts synced a folder found by name after the fact. Now drafts are made in an open folder and renamed by path, which fails if the path has moved, so a name that counts is in the folder that is synced.
 `fsync` also reports errors on every supported kernel, which `syncfs` does only from 5.8.

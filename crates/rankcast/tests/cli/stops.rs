@@ -127,6 +127,20 @@ fn nothing_is_cut_off_a_file_after_a_run_that_ended_well_or_off_another_file() {
 }
 
 #[test]
+fn nothing_is_cut_off_a_file_after_a_run_that_has_failed_with_its_output_whole() {
+    let grid = Grid::running();
+    grid.publish("a");
+    let append = |from: &str, position: &str| {
+        let out = File::options().append(true).create(true).open(grid.path("out")).unwrap();
+        let line = format!("subscribe receiver-1 {from} --position {position} --count 1");
+        Running(grid.command(&line).stdout(out).spawn().unwrap()).wait().success()
+    };
+    assert!(!append("--stream north", "one"));
+    assert!(append("--from oldest", "other") && append("--from oldest", "one"));
+    assert_eq!(grid.read("out"), "aa");
+}
+
+#[test]
 fn two_subscribers_with_positions_cannot_share_a_file() {
     let grid = Grid::running();
     let open = || File::options().append(true).create(true).open(grid.path("out")).unwrap();

@@ -71,7 +71,7 @@ impl<'a> Pump<'a> {
         self.saving.join().await?;
         self.linger().await?;
         self.save()?;
-        self.saving.join().await.and(end).and_then(|()| self.sink.close())
+        self.saving.join().await.and(end)
     }
 
     /// Waits for a reader to take the rest. One that took it after the exit would act on it again at the next start.

@@ -45,11 +45,6 @@ pub trait Sink: Send + Sync {
     fn is_awaiting_reader(&self, _: Duration) -> Result<bool> {
         Ok(false)
     }
-
-    /// After the last save of a run that has not failed.
-    fn close(&self) -> Result<()> {
-        Ok(())
-    }
 }
 
 /// What a write that is under way must know.

@@ -10,7 +10,7 @@ use std::{
     os::{fd::AsFd, unix::fs::FileTypeExt},
     sync::{
         Mutex,
-        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::{Duration, Instant},
@@ -50,6 +50,8 @@ pub struct Stdout {
     written: AtomicU64,
     /// A file's length after the last whole record.
     whole: AtomicU64,
+    /// Whether the disk has refused to sync the file, or to take half a record back.
+    may_be_torn: AtomicBool,
     /// How many records are acknowledged, and where each later one ends.
     ends: Mutex<(u64, VecDeque<u64>)>,
 }
@@ -70,8 +72,8 @@ impl Stdout {
             kind.is_file().then(|| note.repair(&file, format)).transpose()?;
         }
         let (note, whole) = (note.filter(|_| kind.is_file()), file.metadata()?.len().into());
-        let (opened, (group_bytes, written, ends)) = (Instant::now(), Default::default());
-        Ok(Self { file, kind, socket, format, note, opened, group_bytes, written, whole, ends })
+        let (opened, (group_bytes, written, may_be_torn, ends)) = (Instant::now(), Default::default());
+        Ok(Self { file, kind, socket, format, note, opened, group_bytes, written, whole, may_be_torn, ends })
     }
 
     /// Writes records that end at `ends`. None is begun until there is room for it, since a kill would cut a wait short.
@@ -89,7 +91,8 @@ impl Stdout {
             let whole = &run[..run.partition_point(|&end| end <= at)];
             let len = whole.last().map_or(0, |end| end - start);
             if self.kind.is_file() && at > start {
-                self.whole.store(append::take_back(&self.file, (at - start - len) as u64)?, SeqCst);
+                let end = append::take_back(&self.file, (at - start - len) as u64);
+                self.whole.store(end.inspect_err(|_| self.may_be_torn.store(true, SeqCst))?, SeqCst);
             }
             let before = self.written.fetch_add(len as u64, SeqCst);
             let unread = &mut self.ends.lock().expect("never poisoned").1;
@@ -165,7 +168,7 @@ impl Sink for Stdout {
 
     fn sync(&self) -> Result<()> {
         let (Some(note), whole) = (&self.note, self.whole.load(SeqCst)) else { return Ok(()) };
-        self.file.sync_data()?;
+        self.file.sync_data().inspect_err(|_| self.may_be_torn.store(true, SeqCst))?;
         note.write(&self.file, self.format, whole)
     }
 
@@ -174,8 +177,15 @@ impl Sink for Stdout {
         self.wait_until(|| Ok(self.unread()? == 0 || began.elapsed() >= patience))?;
         Ok(self.unread()? > 0 && events(&self.file, PollFlags::empty())?.is_empty())
     }
+}
 
-    fn close(&self) -> Result<()> {
-        Ok(self.note.iter().try_for_each(Note::clear)?)
+/// A run that fails has not crashed, so the next must not cut off what others have appended since.
+impl Drop for Stdout {
+    fn drop(&mut self) {
+        if let Some(note) = self.note.as_ref().filter(|_| !self.may_be_torn.load(SeqCst))
+            && let Err(cause) = note.clear()
+        {
+            tracing::warn!("the next start may cut off what others append to the output: {cause}");
+        }
     }
 }
