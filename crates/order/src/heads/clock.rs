@@ -7,7 +7,8 @@
 //! 2. The writer is raised only to a lower bound, so slow answers never put the clock forward.
 //! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
 //! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
-//! 5. No machine sees its own stops, so the clock counts as watched only while two hold it.
+//! 5. No machine sees its own stops, so the clock counts as watched only while two hold it. One that is shown to
+//!    have stood still vouches for nothing before, until it inherits the watch of two others.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -211,15 +212,19 @@ impl Clock {
     /// Takes bounds that hold now.
     fn learn(&mut self, told: Bounds, out: &mut Outbox) {
         let now = out.now;
+        let is_alike = |own: &Bounds| (own.since, own.epoch) == (told.since, told.epoch);
+        let has_stopped =
+            self.bounds(now).filter(is_alike).is_some_and(|own| own.most + LEAST_STOP < told.least);
         match &mut self.duty {
             Duty::Leads(clock) if told.since == clock.since && told.least > clock.at(now) => {
-                out.count(Counter::ClockStops, (told.least > clock.at(now) + LEAST_STOP).into());
+                out.count(Counter::ClockStops, has_stopped.into());
                 clock.set(told.least, now);
             }
             Duty::Leads(_) => {}
             Duty::Seeks { epoch, .. } if told.epoch > *epoch => {}
             _ => self.known = Some((self.bounds(now).map_or(told, |own| own.merge(told)), now)),
         }
+        self.known.iter_mut().filter(|_| has_stopped).for_each(|(known, _)| known.watched = told.most);
     }
 
     /// Takes a keeper's answer to the poll that began at `polled`.
@@ -234,6 +239,13 @@ impl Clock {
         let trip = out.now.since(polled);
         if self.round_trip(link, polled).is_none_or(|quickest| trip < quickest) {
             self.trips.insert(link, (trip, polled));
+        }
+        // An inheritance is given once, or a keeper would regain it after a stop.
+        if told
+            .zip(self.watched.get(&link))
+            .is_some_and(|(told, &(since, watched))| told.since == since && told.watched <= watched)
+        {
+            self.watched.remove(&link);
         }
         told.into_iter()
             .for_each(|told| self.learn(Bounds { watched: told.most + trip, ..told.delayed(trip) }, out));

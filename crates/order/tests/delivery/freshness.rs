@@ -211,7 +211,8 @@ fn a_command_waits_for_a_tie_while_the_log_is_halted_and_not_while_it_goes_on() 
     assert_eq!(world.clients[x].batches.len(), 0);
     world.start("s-k1");
     world.run(secs(2));
-    assert_tight(&world, x, 150);
+    world.assert_complete(x);
+    assert!(world.clients[x].batches.iter().all(|got| !got.stale));
 
     world.liars.insert(world.id("b"), Liar::Withholds);
     world.load(50, 100, secs(20));

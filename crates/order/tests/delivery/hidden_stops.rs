@@ -60,7 +60,10 @@ fn no_age_is_too_low_after_a_stop_of_any_machines_while_one_of_the_log_or_the_re
                 let case = format!("{age:?} for {truth:?}, after {span:?} of {stopped:?}");
                 assert!(age.is_none_or(|age| age >= truth.mul_f64(0.9995)), "{case}");
                 // A head needs only two keepers, so a receiver may see the clock lose time before the third mends it.
-                assert!(age.is_some() || (with_source >= 2 && !late), "{case}");
+                // One that starts later needs the word of two machines that ran on.
+                let is_vouched =
+                    if late { keepers + usize::from(stopped.contains(&"s")) <= 2 } else { with_source < 2 };
+                assert!(age.is_some() || !is_vouched, "{case}");
             }
         }
     }

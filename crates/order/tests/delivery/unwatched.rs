@@ -53,7 +53,6 @@ fn a_stop_of_the_source_counts_although_all_keepers_boot_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an age is too low")]
 fn stops_of_the_source_and_its_only_keeper_count_if_one_follows_the_other_and_the_dead_boot() {
     for (keepers, sources) in [(3, 2), (2, 2), (1, 3)] {
         stop_beside_the_dead(&[(&["s-k1"], secs(keepers)), (&["s"], secs(sources))], &KEEPERS[1..]);
