@@ -174,9 +174,10 @@ mod tests {
 
     /// Nothing tells them from those that a parent has written just after it started this command.
     #[test]
-    fn bytes_that_lay_in_a_socket_count_from_the_start() {
+    #[should_panic(expected = "known bug: it looks fresh")]
+    fn bytes_that_lay_in_a_socket_have_aged() {
         let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
-        assert!(!ages_before_the_start(OwnedFd::from(reader).into(), writer));
+        assert!(ages_before_the_start(OwnedFd::from(reader).into(), writer), "known bug: it looks fresh");
     }
 
     /// Longer than a busy machine holds a test up, and shorter than it has run.
@@ -202,8 +203,9 @@ mod tests {
 
     /// The pipe's times are then those of a younger one.
     #[test]
-    fn a_smaller_step_back_is_left_out_of_the_time_before_the_start() {
-        assert!((LAIN * 4 / 10..LAIN * 9 / 10).contains(&age_after_a_step_back(LAIN / 2)));
+    #[should_panic(expected = "known bug: it looks younger")]
+    fn a_smaller_step_back_makes_no_byte_younger() {
+        assert!(age_after_a_step_back(LAIN * 19 / 20) > LAIN * 9 / 10, "known bug: it looks younger");
     }
 
     #[test]

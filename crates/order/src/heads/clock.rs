@@ -22,6 +22,8 @@ pub(crate) const LEAST_STOP: Duration = Duration::from_millis(100);
 /// A clock starts at random below this, so its readings stay exact in a client's doubles. Should a writer revive a clock
 /// that a later one had replaced, the stamps of that later one then lie years away, and pass for nothing recent.
 const ORIGINS: u128 = 1 << 52;
+/// A stop can hide in a poll's round trip, and each heir would forget it. So only a poll this quick hands the watch on.
+const QUICK: Duration = Duration::from_millis(10);
 /// A memo is renewed when it is this far out, which drift makes it every 10 s.
 const MEMO_ERROR: Duration = Duration::from_millis(10);
 
@@ -170,8 +172,12 @@ impl Clock {
 
     /// Takes the answers to one poll. All who took part inherit what two of them vouch for. Returns whether that is news
     /// to any keeper.
-    pub fn overlap(&mut self, answers: &BTreeMap<LinkId, Bounds>, now: Time) -> bool {
-        let Some(Bounds { since, watched, .. }) = self.testify(now, answers) else { return false };
+    pub fn overlap(&mut self, answers: &BTreeMap<LinkId, Bounds>, polled: Time, now: Time) -> bool {
+        let Some(Bounds { since, watched, .. }) =
+            self.testify(now, answers).filter(|_| now <= polled + QUICK)
+        else {
+            return false;
+        };
         self.known.iter_mut().for_each(|(known, _)| known.watched = known.watched.min(watched));
         let mut is_news = false;
         for (&link, _) in answers.iter().filter(|(_, told)| told.since == since && told.watched > watched) {

@@ -299,7 +299,8 @@ fn no_age_is_too_low_after_random_stops_and_restarts() {
 }
 
 /// Does random things to the log under load, with up to 60 ms of jitter on its links, while a reader checks each age.
-fn upset_the_log(seed: u64, upset: impl Fn(&mut World, &str)) -> World {
+/// Returns whether a receiver that starts afterwards has an age for every batch.
+fn upset_the_log(seed: u64, upset: impl Fn(&mut World, &str)) -> bool {
     let mut world = with_far(&KEEPERS[..seed as usize % 4], [1.0, 40.0, 150.0][seed as usize % 3]);
     world.load(10, 100, secs(2));
     for _ in 0..20 {
@@ -318,17 +319,22 @@ fn upset_the_log(seed: u64, upset: impl Fn(&mut World, &str)) -> World {
     world.start("x");
     let x = world.subscribe("x", Start::Oldest);
     world.run(secs(6));
-    assert!(world.clients[x].batches.iter().all(|got| got.age.is_some()), "seed {seed}");
-    world
+    world.assert_complete(x);
+    world.clients[x].batches.iter().all(|got| got.age.is_some())
 }
 
 #[test]
-fn no_age_is_too_low_or_unknown_however_often_the_logs_machines_boot_in_turn() {
+fn no_age_is_too_low_or_unknown_however_often_the_logs_nodes_restart_in_turn() {
+    assert!((0..12).all(|seed| upset_the_log(seed, World::restart)));
+}
+
+#[test]
+fn no_age_is_too_low_however_often_the_logs_machines_boot_in_turn() {
     (0..12).for_each(|seed| _ = upset_the_log(seed, World::start));
 }
 
 #[test]
-fn no_age_is_too_low_or_unknown_after_short_and_long_stops_among_restarts() {
+fn no_age_is_too_low_after_short_and_long_stops_among_restarts() {
     let upset = |world: &mut World, node: &str| {
         let span = ms([20, 70, 250, 2000][world.rng.random_range(0..4)]);
         world.stop(node, span);
@@ -466,7 +472,7 @@ fn two_keepers_that_keep_restarting_are_no_stop_while_a_far_one_runs_on() {
     let mut world = with_far(&["s-k3"], 200.0);
     world.load(50, 100, secs(3));
     for _ in 0..30 {
-        KEEPERS[..2].iter().for_each(|keeper| world.start(keeper));
+        KEEPERS[..2].iter().for_each(|keeper| world.restart(keeper));
         world.run(ms(40));
     }
     world.run(secs(2));
@@ -744,9 +750,11 @@ fn excess_after_restarts(
 #[test]
 fn restarts_of_keepers_add_no_more_jitter_to_a_late_receivers_ages_than_one_answer_can_have() {
     for seed in 0..3 {
-        for restart in [World::start, World::restart] {
-            assert!(excess_after_restarts(seed, ms(20), ms(0), restart) < ms(100));
-            assert!(excess_after_restarts(seed, ms(300), ms(0), restart) < ms(300));
+        for (jitter, most) in [(ms(20), ms(100)), (ms(300), ms(300))] {
+            assert!(excess_after_restarts(seed, jitter, ms(0), World::restart) < most);
+            // After boots, only quick polls vouch for an age.
+            let excess = excess_after_restarts(seed, jitter, ms(0), World::start);
+            assert!(excess < most || excess == Duration::MAX);
         }
         // No age is too low either.
         excess_after_restarts(seed, ms(20), ms(50), World::restart);

@@ -100,7 +100,6 @@ fn a_stop_of_the_source_counts_although_a_poll_was_on_its_way_after_a_boot() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an age is too low")]
 fn short_stops_count_although_keepers_boot_in_turn_while_the_others_answer_slowly() {
     let mut sample = chain();
     let far = sample.draft.links.iter_mut().filter(|link| link.name.contains("s-k"));
@@ -121,7 +120,6 @@ fn short_stops_count_although_keepers_boot_in_turn_while_the_others_answer_slowl
 }
 
 #[test]
-#[should_panic(expected = "known bug: an age is too low")]
 fn short_stops_count_although_keepers_boot_in_turn_on_links_with_jitter() {
     for (seed, jitter) in (0..3).flat_map(|seed| [(seed, ms(20)), (seed, ms(300))]) {
         let mut world = World::new(&chain(), seed);
