@@ -21,7 +21,9 @@ Each part was added for a case that failed without it. Figures are from the virt
 | The writer is raised only to a lower bound | 0.4.0: up to 0.7 s too high after 52 restarts with 300 ms of jitter | under 0.3 s, which is one answer's jitter |
 | Nodes remember it until their next boot | short stops among restarts left ages 22 and 206 ms too low, and a restart of the whole log left none | none too low in 800 random runs |
 | Keepers hand on since when they have watched | 17 of 600 random runs with boots had an age too low, by up to 7.6 s | 4 of the same 600, and 8 of 1,200 |
-| It takes two machines to vouch for a time | those 8 | 5 of 1,200: see "What stays" |
+| It takes two machines to vouch for a time | those 8 | 5 of 1,200 |
+| A machine that has stood still vouches for nothing before | stops of the source and its only keeper, one after the other, left ages too low | they are unknown |
+| Only a poll of 10 ms or less hands the watch on | short stops among boots on slow links left ages 111 and 287 ms too low | they are unknown. With the row above, 3 of 1,200: see "What stays" |
 | Ages at hand-over, in feeds and the client | a batch that waited kept its age through a stop that a relay, a cut or a slow line hid | those three expected failures pass |
 | A stamp goes by readings from before the call | 0.35 s for a batch of 2.25 s, after its publisher's stop | right |
 | A command waits for a tie | 191d710 gave no age at once, and a cut of 2.5 s cost a slow reader 861 of 1,000 | it is fresh when ties return |
@@ -54,7 +56,7 @@ After a stop of 90 s, their ages were up to 0.35 s too high for a while. That wa
 
 **Carrying doubt.** A keeper that learns the clock anew cannot vouch for a short stop before that. 0.4.0 passed the doubt on, which is why its ages grew with every restart.
 Any rule has to err on one side here: a run with a short stop before each restart, and one with no stop whose polls grow slower one way, bring the same messages.
-Remembering the clock through a restart avoids the choice, unless the machine boots.
+Remembering the clock through a restart avoids the choice. After boots on slow links we give no age, which costs only a receiver that starts later, and only commands from before.
 
 **How long to wait for a tie.** For as long as the command is valid, since handing it over with no age loses it. While the log is halted or out of reach, waiting costs nothing more.
 If the log goes on and nonces get no answer, the batches behind would expire, so the wait then ends. Streams share one queue, and one that waits is passed over.
@@ -69,11 +71,13 @@ If the log goes on and nonces get no answer, the batches behind would expire, so
 
 ## What stays
 
-Two runs that give every node the same inputs, at the same readings of its own clock, must give the same ages. So no design counts these:
+Two runs that give every node the same inputs, at the same readings of its own clock, must give the same ages. So no design counts these, but for the second entry:
 
 - **A stop of every clock that spans the time.** That is the source with all keepers that remember the clock, unless the receiver ran through it and asked. `hidden_stops.rs` shows it.
-  Of the 5 runs above, one paused both keepers that carried the clock on, while they were cut off. In two, the test's perfect log let a writer commit with no keeper in reach, which a real one cannot.
+  In one of the 3 runs above, the test's perfect log let a writer commit with no keeper in reach, which a real one cannot.
   Two were 13 and 20 ms too low. One is the allowance for drift used up, and in the other a slow nonce hid a loss down to the 0.1 s that a receiver lets pass.
+- **Two more, which 0.4.0 counted and which could be,** at the price of a history of ties at each receiver. `unwatched.rs` keeps them as expected failures. One is a stop of a new writer while its
+  first polls are slower than that stop. The other is a stop of all keepers while the source's machine boots, which a relay hides from the receiver.
 - **A stop of the reader, between the check and the act.** Ties bound it to 2 s.
 - **A stop of a publisher before it has heard the stream clock,** or heard the one that replaces it. Only its own clock times that wait.
 - **Input from before `publish` started.** The kernel keeps no time for each byte. A command that has lain in a socket for an hour, and one that a parent wrote just after it started
