@@ -36,10 +36,11 @@ impl Group {
             ));
         }
         let Some(charter) = roll.charter.as_ref().filter(|_| has_begun) else {
-            return Some(
-                "there is no quorum, as no keeper that last held the log is left. Run `rankcast log restart`"
-                    .into(),
-            );
+            let why = match has_begun {
+                true => "no keeper that last held the log is left",
+                false => "most keepers were replaced or given new keys before their era began",
+            };
+            return Some(format!("there is no quorum, as {why}. Run `rankcast log restart`"));
         };
         let is_short = |seats: &&Seats| {
             let seated = heard.iter().filter(|&(&keeper, vote)| seats.holds(keeper, vote.run));
