@@ -41,7 +41,9 @@ fn is_writer(tape: &Tape) -> bool {
 pub fn seeds() -> Vec<Vec<u8>> {
     let forms = |(place, (.., message)): (u8, &(_, _, Message))| {
         let header = message.3[0].peek().expect("it has parsed");
-        [[&[place, 0], &encode(message)[..]].concat(), [&[place, 1], &encode(&header)[..]].concat()]
+        let forged = FlightHeader { first: REVOKED + 1, ..header.clone() };
+        let forms = [(0, encode(message)), (1, encode(&header)), (1, encode(&forged))];
+        forms.map(|(layer, bytes)| [&[place, layer], &bytes[..]].concat())
     };
     (0..).zip(&*PLACES).flat_map(forms).collect()
 }
@@ -86,10 +88,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_seeds_hold_both_messages_and_each_request_is_answered() {
+    fn the_seeds_hold_both_messages_and_only_a_request_for_a_new_number_goes_unanswered() {
         let (requests, answers): (Vec<_>, Vec<_>) =
             seeds().into_iter().partition(|seed| is_writer(PLACES[usize::from(seed[0])].0));
         assert!(!requests.is_empty() && !answers.is_empty());
-        assert!(requests.iter().all(|seed| !play(seed).unwrap().is_empty()));
+        let answered = Vec::from_iter(requests.iter().map(|seed| !play(seed).unwrap().is_empty()));
+        assert_eq!(answered, [true, true, false].repeat(requests.len() / 3));
     }
 }
