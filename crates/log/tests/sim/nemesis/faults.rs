@@ -4,6 +4,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
+use rankcast_topology::Sample;
 use rankcast_wire::api::Request;
 
 use super::{Loss, Nemesis, members, vote};
@@ -42,6 +43,8 @@ pub enum Fault {
     Relist,
     DeleteSpares,
     Order,
+    /// Gives a source a new key, and revokes its old one.
+    Revoke,
     Reconnect,
     Start,
     StartAll,
@@ -54,7 +57,7 @@ pub const GENTLE: &[Fault] = &[Rift, Rift, Split, OneWayCut, Stall, Pause, Takeo
 #[rustfmt::skip]
 pub const FAULTS: &[Fault] = &[
     Split, Rift, Defection, Defection, RiftInAChange, RiftInAChange, SplitByCharter, OneWayCut, Stall, Fault::Loss, Pause, Freeze, Kill, Restart, PowerCut, Backup, OldDisk, OldDisk,
-    EmptyDisk, Takeover, Takeover, Twin, Relist, Relist, DeleteSpares, Order,
+    EmptyDisk, Takeover, Takeover, Twin, Relist, Relist, DeleteSpares, Order, Revoke,
 ];
 
 impl Nemesis {
@@ -114,6 +117,7 @@ impl Nemesis {
             Relist => self.relist(),
             DeleteSpares => self.delete_spares(),
             Order => self.order(&[&side[..], &[keeper, host, other]].concat()),
+            Revoke => self.revoke(source),
             Reconnect => self.reconnect(),
             Start => world.start(host),
             StartAll => self.start_all(),
@@ -237,6 +241,24 @@ impl Nemesis {
                 self.world.spread_mesh(host);
             }
         }
+    }
+
+    fn revoke(&mut self, source: usize) {
+        let (node, name) = (self.world.hosts[source].node, format!("{}+", self.world.hosts[source].name));
+        self.world.sign(|topology| {
+            let old = std::mem::replace(
+                &mut topology.nodes.get_mut(&node).unwrap().key,
+                Sample::key(&name).public(),
+            );
+            topology.additions.past.revoked.insert(old);
+        });
+        for host in (0..KEEPER).filter(|&host| host == source || (host, source) == (TWIN, SOURCE)) {
+            self.world.kill(host);
+            (self.world.hosts[host].name, self.world.hosts[host].mesh) =
+                (name.clone(), self.world.mesh.clone());
+        }
+        self.world.start(source);
+        self.spread();
     }
 
     /// Restarts the log from the keepers that run on one side.

@@ -21,7 +21,7 @@ use crate::{
 #[derive(Default)]
 pub struct Judge {
     /// Each of these publishers makes one request, and never repeats it. It waits for an answer to that or to a question.
-    probes: BTreeMap<String, Ticket>,
+    probes: BTreeMap<String, (usize, Ticket)>,
     made: usize,
     not_sent: BTreeSet<String>,
     /// For each era that has been ordered, the number below which a keeper that it names knew all to be committed.
@@ -85,6 +85,11 @@ impl Judge {
         self.kept.insert(world.mesh.streams[&STREAM].era, held.unwrap_or(0));
     }
 
+    /// A snapshot of a source holds the requests that it has yet to answer, and takes them up again when it is restored.
+    pub fn excuse_held(&mut self, source: usize, world: &World) {
+        self.probes.retain(|_, (at, ticket)| *at != source || world.answers.contains_key(ticket));
+    }
+
     /// Whether some later order named no keeper that had this batch.
     fn may_be_lost(&self, seq: Seq) -> bool {
         self.kept.range(era_of(seq) + 1..).any(|(_, &held)| held <= seq || era_of(held) != era_of(seq))
@@ -92,16 +97,16 @@ impl Judge {
 
     /// Takes the probes' answers, sends another, and checks the numbers that writers say were never used.
     pub fn look(&mut self, world: &mut World) {
-        for (publisher, ticket) in std::mem::take(&mut self.probes) {
+        for (publisher, (at, ticket)) in std::mem::take(&mut self.probes) {
             match world.answers.remove(&ticket) {
                 Some(Answer::Outcome(Outcome::NotSent { .. })) => drop(self.not_sent.insert(publisher)),
                 Some(Answer::Outcome(Outcome::Committed(_))) => {}
                 Some(_) => {
                     let source = world.rng.random_range(0..KEEPER);
                     let ask = |ticket| Request::Outcome { ticket, publisher: publisher.clone(), request: 1 };
-                    self.probes.insert(publisher.clone(), world.ask(source, ask));
+                    self.probes.insert(publisher.clone(), (source, world.ask(source, ask)));
                 }
-                None => drop(self.probes.insert(publisher, ticket)),
+                None => drop(self.probes.insert(publisher, (at, ticket))),
             }
         }
         for source in 0..KEEPER {
@@ -109,7 +114,7 @@ impl Judge {
             let publish = publish(&format!("probe {}", self.made), 1);
             self.probes.insert(
                 publish.publisher.clone(),
-                world.ask(source, |ticket| Request::Publish { ticket, publish }),
+                (source, world.ask(source, |ticket| Request::Publish { ticket, publish })),
             );
             for void in world.extent(source).into_iter().flat_map(|extent| extent.voids) {
                 let lost = world.checker.released.range(void).find(|&(&seq, _)| !self.may_be_lost(seq));

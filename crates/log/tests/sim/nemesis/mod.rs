@@ -226,10 +226,12 @@ impl Nemesis {
         let since = self.world.now;
         let commits =
             |this: &Self| this.world.checker.released.last_key_value().is_some_and(|(_, &at)| at > since);
-        let recovers = self.run_until(RECOVERY, commits);
-        let alarms = Vec::from_iter(self.world.alarms.iter().rev().take(5));
-        self.trace(format_args!("recovery takes {:?}", self.world.now.since(since)));
+        let recovers = self.run_until(6 * RECOVERY, commits);
+        let (took, alarms) =
+            (self.world.now.since(since), Vec::from_iter(self.world.alarms.iter().rev().take(5)));
+        self.trace(format_args!("recovery takes {took:?}"));
         assert!(recovers, "nothing is committed with {whom}: {alarms:#?}");
+        assert!(took < RECOVERY, "recovery takes {took:?} with {whom}");
     }
 
     /// Mends everything. Where the rules say that the log cannot go on, and only there, it gives an order.
@@ -237,7 +239,12 @@ impl Nemesis {
         self.reconnect();
         self.start_all();
         self.outlast_stalls();
-        if !judge::can_go_on(&self.world) {
+        self.wait(200);
+        // A keeper that finds its clock behind only now takes a new run, which voids an order.
+        for _ in 0..2 {
+            if judge::can_go_on(&self.world) {
+                break;
+            }
             self.order(&Vec::from_iter(0..self.world.hosts.len()));
             self.outlast_stalls();
         }
@@ -268,6 +275,9 @@ impl Nemesis {
         if host >= KEEPER && !self.losses.is_empty() {
             return;
         }
+        if host < KEEPER {
+            self.judge.excuse_held(host, &self.world);
+        }
         (0..self.any(&[1, 2, 3])).for_each(|_| self.step(GENTLE));
         self.trace(format_args!("restores {host}"));
         // No machine is restored within a round trip.
@@ -290,7 +300,8 @@ impl Nemesis {
     /// Demands one lasting writer, an end to every request, and identical keepers.
     fn converge(&mut self) {
         self.recover();
-        self.wait(4000);
+        // With no writer, a keeper serves nothing under a revoked key. So such batches get the time to expire.
+        self.wait(if self.world.mesh.additions.past.revoked.is_empty() { 4000 } else { 12_000 });
         let epochs = |world: &World| {
             Vec::from_iter((0..KEEPER).filter_map(|host| Some((host, world.writer(host)?.epoch()?))))
         };
