@@ -194,7 +194,7 @@ pub struct News {
     /// Its log may be ahead of its disk here.
     pub vote: Vote,
     pub sightings: Vec<Sighting>,
-    /// It has a link to a relay that works.
+    /// It has a link to a relay that works. In a report, a peer that it hears will do.
     pub has_relay: bool,
     /// The id of its doubt of its own memory, and of those that it has heard from its peers.
     pub doubt: Option<u64>,

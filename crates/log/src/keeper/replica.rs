@@ -28,6 +28,7 @@ const HEAVY_BYTES: u64 = 32 << 20;
 pub struct Peer {
     pub state: State,
     pub vote: Vote,
+    pub has_relay: bool,
     /// See [`crate::message::News::doubt`].
     pub doubt: Option<u64>,
     pub doubts: Vec<u64>,
@@ -232,7 +233,14 @@ impl Replica {
         bequest.into_iter().for_each(|bequest| self.store.bequeath(bequest));
         self.oldest = self.oldest.max(state.oldest);
         self.learn_commit((state.commit, state.commit_history));
-        let peer = Peer { state, vote: news.vote, doubt: news.doubt, doubts: news.doubts, heard: out.now };
+        let peer = Peer {
+            state,
+            vote: news.vote,
+            has_relay: news.has_relay,
+            doubt: news.doubt,
+            doubts: news.doubts,
+            heard: out.now,
+        };
         if self.peers.insert(from, peer).is_none_or(|last| last.doubt != news.doubt) && news.doubt.is_some() {
             self.announce(group, out);
         }

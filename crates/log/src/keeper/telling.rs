@@ -5,7 +5,7 @@ use rankcast_wire::{Outbox, Time};
 
 use super::replica::Replica;
 use crate::{
-    group::Group,
+    group::{Group, SILENCE},
     message::{Gossip, Message, News, Report, Serial, State},
 };
 
@@ -73,7 +73,10 @@ impl Replica {
     /// Gives a source a report with news.
     pub fn report(&mut self, to: NodeId, group: &Group, out: &mut Outbox) {
         if let Some(report) = self.next_report(group, out) {
-            group.send(to, &Message::Report(report, Some(self.news(&group.members, group, out.now))), out);
+            let mut news = self.news(&group.members, group, out.now);
+            news.has_relay |=
+                self.peers.values().any(|peer| peer.has_relay && out.now.since(peer.heard) < SILENCE);
+            group.send(to, &Message::Report(report, Some(news)), out);
         }
     }
 

@@ -40,14 +40,14 @@ impl Writer {
         })
     }
 
-    /// Why it takes no batch, if no relay has been in reach for so long that no dismissal could have come either.
+    /// Why it takes no batch, if no relay has been in reach for as long as the log keeps one. No dismissal may reach it either.
     pub(super) fn isolation(&self, now: Time) -> Option<String> {
-        let retention = self.group.mesh.retention;
-        self.belonging.linked_at.filter(|&at| now.since(at) > retention).map(|_| {
+        let keep = self.group.mesh.keep(self.group.id);
+        self.belonging.linked_at.filter(|&at| now.since(at) > keep).map(|_| {
             format!(
                 "neither this source nor its keepers have reached a relay for {} s, so nobody would get the batch. Mend \
                  their links, or switch them off if they have been replaced",
-                retention.as_secs()
+                keep.as_secs()
             )
         })
     }

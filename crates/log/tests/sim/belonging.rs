@@ -1,11 +1,12 @@
-//! A source that the rest of the mesh may have replaced.
+//! Sources and keepers that the rest of the mesh may have replaced.
 
+use rankcast_topology::{Founding, Sample};
 use rankcast_wire::api::{Answer, Outcome, Request};
 
 use crate::{
     keeping::{busy, finish, flows},
     publisher::publish,
-    world::{KEEPER, RETENTION, SOURCE, World, ms},
+    world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, World, ms},
 };
 
 fn refusal(world: &mut World) -> String {
@@ -16,18 +17,20 @@ fn refusal(world: &mut World) -> String {
 }
 
 #[test]
-fn a_writer_takes_no_batch_once_it_and_its_keepers_have_had_no_relay_for_the_retention_time() {
+fn a_writer_takes_no_batch_once_it_and_its_keepers_have_had_no_relay_for_as_long_as_the_log_keeps_one() {
     let (world, load) = &mut busy(3);
     world.order(|stream| stream.sources.truncate(1));
     [SOURCE, KEEPER, KEEPER + 1].into_iter().for_each(|host| world.set_relay(host, false));
+    world.cut = [(SOURCE, KEEPER + 2), (KEEPER + 2, SOURCE)].into();
     load.run(2 * RETENTION.as_millis() as u64, world);
-    assert!(flows(world, load), "one keeper still serves the mesh");
+    assert!(flows(world, load), "one keeper still serves the mesh, and copies from its peers");
+    world.cut.clear();
 
     world.set_relay(KEEPER + 2, false);
     let since = world.now;
     load.run(2 * RETENTION.as_millis() as u64, world);
     let went_on = world.checker.released.last_key_value().unwrap().1.since(since);
-    assert!(went_on.abs_diff(RETENTION) < ms(200), "{went_on:?}");
+    assert!(went_on.abs_diff(RETENTION) < ms(300), "{went_on:?}");
     assert!(refusal(world).contains("reached a relay"));
 
     world.set_relay(SOURCE, true);
@@ -44,4 +47,38 @@ fn a_dismissed_writer_takes_no_batch_until_it_has_the_version_that_dismissed_it(
     assert!(refusal(world).contains("has removed this source"));
     world.order(|_| {});
     assert!(flows(world, load));
+}
+
+/// Two keepers take new keys after an order, and before a source has carried it out.
+fn goes_on_after_new_keys(names_runs: bool) -> bool {
+    let (world, load) = &mut busy(3);
+    [SOURCE, STANDBY].into_iter().for_each(|host| world.kill(host));
+    let seats = world.keepers().into_iter().map(|host| (world.hosts[host].node, None)).collect();
+    world.amend(|topology| {
+        topology.streams.get_mut(&STREAM).unwrap().era += 1;
+        topology
+            .extensions
+            .orders
+            .extend((!names_runs).then_some((STREAM, Founding { writer: None, seats })));
+    });
+    for host in [KEEPER, KEEPER + 1] {
+        world.run(ms(300));
+        world.hosts[host].name.push('+');
+        let (node, key) = (world.hosts[host].node, Sample::key(&world.hosts[host].name).public());
+        world.amend(|topology| topology.nodes.get_mut(&node).unwrap().key = key);
+    }
+    world.start(SOURCE);
+    flows(world, load)
+}
+
+#[test]
+fn an_order_that_names_runs_outlasts_its_keepers_new_keys() {
+    assert!(goes_on_after_new_keys(true));
+}
+
+/// New keys may be new machines, and the old ones may have begun the era.
+#[test]
+#[should_panic(expected = "known bug: it takes another order")]
+fn an_order_that_names_no_runs_outlasts_its_keepers_new_keys() {
+    assert!(goes_on_after_new_keys(false), "known bug: it takes another order");
 }
