@@ -1,0 +1,41 @@
+# What no log can know
+
+## The problem
+
+After [charters](charters.md), four ways were left in which a number gets two contents, and one in which a batch is acknowledged for nobody. Each had been narrowed several times. We wanted to know whether another
+attempt could close any of them.
+
+The method is the same for all. We give a *bad* run and a *sound* one that bring the deciding nodes the same disks, memory, clock readings and messages. The nodes then act alike in both.
+If the product has to go on in the sound run, it goes on in the bad one. These are arguments, and nothing here was measured.
+
+| bad run | sound run that looks the same | why it must go on there |
+| --- | --- | --- |
+| Keeper B's memory is put back to a snapshot. Every node in reach either never heard B since, or froze with it. The peer that holds B's later votes is dead | B and those nodes were paused at the snapshot, and the peer died then | One dead keeper and a pause must not halt a stream. No node even sees the pause |
+| A source starts on keepers whose disks have all gone back, with its own. No relay or receiver that heard the lost batches is heard in time | The site lost power at the moment of the backups, and those nodes are dead | A power cut needs no operator, and a dead substation must not hold up the other 899 |
+| Across a split, two of three keepers are restored under their old keys and addresses. The third and the standby never heard what they committed | The two lost power at the moment of the backups, and the source died | The same. Two lost disks are also more than three keepers bear |
+| Each side of a split replaces keepers and gives an order, and both choose one era | Only this side does, and the other is destroyed | An order exists to go on without the other side |
+| A source is cut off with most of its keepers and a relay, and is then removed or overtaken by an order beyond the cut. It acknowledges batches until it hears | It is cut off, and nothing happens beyond the cut | Its own region must still get its commands |
+
+The fourth needs a count as well. A side chooses its era from what it alone knows, and may have replaced every node. So among E + 1 possible sides, two choose the same of E eras, whatever the rule.
+
+## What we weighed
+
+| option | why not |
+| --- | --- |
+| Halt after every power cut until an order | It closes the second and third by giving up the sound run, which is far more common. The first stays |
+| Wait for every receiver as a witness | One dead substation halts the stream after a power cut, and a receiver that restarted has forgotten too |
+| A counter that survives restores, in a TPM or an outside service | A virtual TPM is restored with its machine. An outside service is one more keeper, with the same limit |
+| Choose the era by the order's writer | Both sides often name the same writer, and would then always meet |
+| More than 64 eras to leap to | Numbers pass 2^53 at era 512, where JSON's readers round them. That trades a wrong answer after two operators' orders for one after a few ordinary ones |
+
+## Who is told
+
+A position holds the hash of all batches before it, so a subscriber that has taken either content fails or gets a `diverged` gap when it meets the other ([histories](histories-are-hashes.md)).
+Its receiver raises `log_diverged`. A subscriber that has taken neither has nothing to compare. `sim/tests/mesh/put_back.rs` asserts the notice even in the two runs where the source goes on.
+
+A removed source stops at the first dismissal that any node shows it, or once it has reached no relay for as long as its log keeps a batch. What it acknowledged after an order is among the numbers that the order's signed notice gives up.
+
+## A false alarm
+
+Seed 303 of the random changes of keepers failed with "expired early" at d065e223. We took it for a new loss, and traced it. It is the last row above: the small side gave two orders, the old era went on beyond the split,
+and at the heal its source took the new era's expiry mark, cut to the end of its own log. The checker excuses a mark only if that lies in a later era. Seeds 64 to 1,063 held at 570e9110.
