@@ -69,6 +69,30 @@ If the log goes on and nonces get no answer, the batches behind would expire, so
 - *A source that runs on is witness enough.* It cannot see its own stop, and 0.4.0 knew that. Twenty random runs had passed, and 600 showed it. The same then held of a lone keeper.
 - *A tie can travel with the batches.* Not behind 2 MB on a slow line.
 
+## Upper bounds that fell
+
+Two stops that 0.4.0 counted were lost, and had one cause. A slow exchange leaves a wide bound, a stop hides within it, and a quicker exchange then lowers the upper bound.
+A quicker way with no stop brings the same messages. So what was stamped before must keep the higher bound, and only later stamps may have the lower.
+
+| part | without it |
+| --- | --- |
+| A new writer whose polls grow quicker moves up to the keepers' upper bounds, no further than its heads have allowed | a stop of 400 ms within a first poll of 450 ms was lost |
+| What only made up for a proven stop does not use up that room | an age was 437 ms too low |
+| A keeper whose upper bound falls by 0.1 s gives up its watch, and a keeper's head counts a wide bound twice | by argument: the same after boots of keepers, and ties that the writer outruns |
+| A receiver that sees the clock lose time across a change of signer distrusts all stamps that the old writer can have reached | 884 ms too low: the stamp lay ahead of the clock, and so above the floor |
+| A tie that is tighter than all before is a *slip*, which earlier stamps add to their ages (`wire/src/slips.rs`) | by argument: a relay that is slow from the receiver's start hides any stop of the whole log |
+
+Later batches pay nothing: the new tests find them within 20 ms of the truth. Earlier ones keep the excess that a prompt reader saw. While the source is silent, keepers over 50 ms from it add one more round trip to ages.
+
+What lost:
+
+- *Unknown ages after a fall.* A slow first poll or nonce is ordinary, so that would cost fresh commands.
+- *Slips in heads.* Putting the clock forward records the same, with no new field and no list to merge.
+- *One tie for each slip, with its own floor.* It was built first, but clients take the tightest tie and know no floors. They now get stamps and ties with the slips added, and need no change.
+- *The guess that the relay hid the keepers' stop.* A slip alone did not mend that test. The floor was too low.
+
+800 new random runs had no age too low.
+
 ## What stays
 
 Two runs that give every node the same inputs, at the same readings of its own clock, must give the same ages. So no design counts these, but for the second entry:
@@ -76,8 +100,8 @@ Two runs that give every node the same inputs, at the same readings of its own c
 - **A stop of every clock that spans the time.** That is the source with all keepers that remember the clock, unless the receiver ran through it and asked. `hidden_stops.rs` shows it.
   In one of the 3 runs above, the test's perfect log let a writer commit with no keeper in reach, which a real one cannot.
   Two were 13 and 20 ms too low. One is the allowance for drift used up, and in the other a slow nonce hid a loss down to the 0.1 s that a receiver lets pass.
-- **Two more, which 0.4.0 counted and which could be,** at the price of a history of ties at each receiver. `unwatched.rs` keeps them as expected failures. One is a stop of a new writer while its
-  first polls are slower than that stop. The other is a stop of all keepers while the source's machine boots, which a relay hides from the receiver.
+- **A stop of under 0.1 s that hides in slow polls,** if later polls are quicker, and one of under 10 ms that hides in slow nonces. Several can add up, if the delay falls in steps that small.
+  These are choices, not limits: below them, drift and jitter would keep putting the clock forward. No test shows them.
 - **A stop of the reader, between the check and the act.** Ties bound it to 2 s.
 - **A stop of a publisher before it has heard the stream clock,** or heard the one that replaces it. Only its own clock times that wait.
 - **Input from before `publish` started.** The kernel keeps no time for each byte. A command that has lain in a socket for an hour, and one that a parent wrote just after it started

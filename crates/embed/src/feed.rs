@@ -326,6 +326,12 @@ impl Feed {
         )
     }
 
+    /// The stamp of one of its batches, [corrected](rankcast_wire::Slips::correct) for that stream's slips.
+    pub fn stamp(&self, stream: &str, header: &rankcast_wire::FlightHeader) -> Time {
+        let index = self.streams.iter().position(|it| *it.name == *stream);
+        index.map_or(header.accepted, |index| self.queue.stamp(index, header))
+    }
+
     /// Ready when a lease may have ended, the reader have fallen behind, or a missing stream be back.
     fn poll_alarm(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let Some(due) = earliest([self.queue.deadline(), self.look_again]) else { return Poll::Pending };

@@ -149,6 +149,11 @@ impl Queue {
         standing.reported.map_or(Time(0), |_| standing.lease)
     }
 
+    /// A batch's stamp, corrected for its stream's slips.
+    pub fn stamp(&self, stream: usize, header: &rankcast_wire::FlightHeader) -> Time {
+        self.lock().streams[stream].ages.ties.slips.correct(header.epoch, header.accepted)
+    }
+
     /// A stream's ties to its clock.
     pub fn ties(&self, stream: usize) -> Ties {
         self.lock().streams[stream].ages.ties.clone()

@@ -263,9 +263,10 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: boo
             request: batch.info().request,
             valid_for_ms: batch.info().valid_for_ms,
             age: age.map(|age| proto::Age { at_most_us: age.as_micros() as u64, as_of_us }),
-            stamp: age
-                .filter(|_| stamps)
-                .map(|_| proto::Stamp { epoch: batch.header().epoch, time_us: batch.header().accepted.0 }),
+            stamp: age.filter(|_| stamps).map(|_| proto::Stamp {
+                epoch: batch.header().epoch,
+                time_us: feed.stamp(&stream, batch.header()).0,
+            }),
             stale,
             history,
             header: if headers { encode(batch.header().signed()) } else { Default::default() },

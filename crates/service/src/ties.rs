@@ -72,10 +72,13 @@ impl ClientTies {
 }
 
 /// A client is sent stamps only of what the latest tie dates, and a call ends before that ceases to. So it needs no floor.
+/// Its stamps and ties are corrected for slips, so it needs none of those either.
 fn to_proto(stream: &str, ties: &Ties, asked: Asked, now: Time) -> proto::StreamTies {
     let latest = ties.list.last().map(|tie| tie.epochs);
     let current = ties.list.iter().filter(|tie| Some(tie.epochs) == latest && now < tie.lapses);
-    let current = current.map(|tie| on_clients_clock(tie, asked)).collect();
+    let current = current
+        .map(|tie| on_clients_clock(&Tie { most: tie.most + ties.slips.total(), ..*tie }, asked))
+        .collect();
     proto::StreamTies { stream: stream.into(), ties: current, withheld: now >= ties.patience }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Batch, Epoch, Time};
+use crate::{Batch, Epoch, Slips, Time};
 
 /// Two clocks may differ in rate by one part in this many. Oscillators that nobody slews are within a tenth of that.
 pub const DRIFT: u32 = 1000;
@@ -80,11 +80,13 @@ pub struct Ties {
     pub list: Vec<Tie>,
     /// No command waits for a tie past this local time, since the log goes on without giving one.
     pub patience: Time,
+    /// What ages count on top of them.
+    pub slips: Slips,
 }
 
 impl Default for Ties {
     fn default() -> Self {
-        Self { list: Vec::new(), patience: Time::NEVER }
+        Self { list: Vec::new(), patience: Time::NEVER, slips: Slips::default() }
     }
 }
 
@@ -93,7 +95,10 @@ impl Ties {
     pub fn age(&self, epoch: Epoch, stamp: Time, now: Time) -> Age {
         let current = self.list.iter().filter(|tie| now < tie.lapses && tie.covers(epoch, stamp));
         match current.map(|tie| tie.most_at(now)).filter(|&most| most >= stamp).min() {
-            Some(most) => Age::AtMost(most.since(stamp) + most.since(stamp) / DRIFT),
+            Some(most) => {
+                let age = most.since(stamp) + self.slips.since(epoch, stamp);
+                Age::AtMost(age + age / DRIFT)
+            }
             None => match self.list.last() {
                 Some(tie) if epoch <= tie.epochs.1 && !tie.covers(epoch, stamp) => Age::Unknown,
                 _ => Age::Awaited,

@@ -14,6 +14,7 @@ mod identity;
 mod lineage;
 mod message;
 mod outbox;
+mod slips;
 mod time;
 
 pub use budget::Budget;
@@ -30,4 +31,5 @@ pub use lineage::{History, Lineage, conflict, saved_history};
 pub use message::{Lane, LinkHealth, MAX_MESSAGE_BYTES, REPAIR_FRAME, Topic, decode, encode, is_repair};
 pub use outbox::{Action, Outbox};
 pub use rankcast_topology::{MAX_BATCH_BYTES, SEAL_BYTES};
+pub use slips::Slips;
 pub use time::{Time, earliest};

@@ -4,11 +4,13 @@
 //! raises it to whatever a keeper shows that it must have reached. The others hold bounds on it, which polls keep tight.
 //!
 //! 1. A stamp is at most the writer's reading, and a fresh head gives the highest upper bound of its poll.
-//! 2. The writer is raised only to a lower bound, so slow answers never put the clock forward.
+//! 2. The writer is raised to a lower bound, so slow answers do not put the clock forward.
 //! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
 //! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
 //! 5. No machine sees its own stops, so the clock counts as watched only while two hold it. One that is shown to
 //!    have stood still vouches for nothing before, until it inherits the watch of two others.
+//! 6. A stop can hide within wide bounds, and narrowing them from above would forget it. So a new writer whose polls grow
+//!    quicker moves up to the keepers' upper bounds. Whoever's upper bound falls all the same vouches for nothing before.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -45,6 +47,11 @@ pub struct Bounds {
 impl Bounds {
     fn width(&self) -> Duration {
         self.most.since(self.least)
+    }
+
+    /// Whether a stop that matters could hide within them.
+    fn is_wide(&self) -> bool {
+        self.width() > LEAST_STOP
     }
 
     /// The same bounds once they have been up to this long on their way.
@@ -92,6 +99,10 @@ pub(crate) struct Clock {
     /// The same, as its last memo has them.
     noted: Option<(Bounds, Time)>,
     duty: Duty,
+    /// How far the writer may move up by rule 6: its first polls' round trip, and no further than any of its heads allows.
+    headroom: Duration,
+    /// How far it has, less what only made up for a stop that keepers went on to prove.
+    moved: Duration,
     /// By each keeper's link since it came up: the quickest round trip of a poll, and when that began.
     trips: BTreeMap<LinkId, (Duration, Time)>,
     /// By the same: a clock, and the watch on it that the keeper inherits.
@@ -173,18 +184,34 @@ impl Clock {
     /// Takes the answers to one poll. All who took part inherit what two of them vouch for. Returns whether that is news
     /// to any keeper.
     pub fn overlap(&mut self, answers: &BTreeMap<LinkId, Bounds>, polled: Time, now: Time) -> bool {
-        let Some(Bounds { since, watched, .. }) =
-            self.testify(now, answers).filter(|_| now <= polled + QUICK)
+        let narrow = answers.values().filter(|told| !told.is_wide());
+        let Some(Bounds { since, watched, .. }) = self.combine(now, narrow).filter(|_| now <= polled + QUICK)
         else {
             return false;
         };
         self.known.iter_mut().for_each(|(known, _)| known.watched = known.watched.min(watched));
         let mut is_news = false;
-        for (&link, _) in answers.iter().filter(|(_, told)| told.since == since && told.watched > watched) {
-            is_news |=
-                self.has_heard(link) && self.watched.insert(link, (since, watched)) != Some((since, watched));
+        for (&link, told) in answers.iter().filter(|(_, told)| told.since == since) {
+            // One with wide bounds is about to lose its own watch.
+            if self.has_heard(link) && (told.watched > watched || told.is_wide()) {
+                is_news |= self.watched.insert(link, (since, watched)) != Some((since, watched))
+                    && told.watched > watched;
+            }
         }
         is_news
+    }
+
+    /// Takes the answers to one poll of so many `keepers`. Their upper bounds are still ahead of the writer when they
+    /// arrive only if this poll was quicker than those before, and by as much as a stop could have hidden in those.
+    pub fn move_up(&mut self, answers: &BTreeMap<LinkId, Bounds>, keepers: usize, now: Time) {
+        let Duty::Leads(clock) = &mut self.duty else { return };
+        let told = answers.values().filter(|told| (told.since, told.epoch) == (clock.since, clock.epoch));
+        let ahead = Vec::from_iter(told.map(|told| told.most.since(clock.at(now))));
+        let by = ahead.iter().copied().fold(self.headroom - self.moved, Duration::min);
+        if 2 * ahead.len() > keepers && by > LEAST_STOP {
+            clock.set(clock.at(now) + by, now);
+            self.moved += by;
+        }
     }
 
     /// A keeper's bound is as good as its best poll made it, less what the clocks may have drifted since.
@@ -219,17 +246,21 @@ impl Clock {
     fn learn(&mut self, told: Bounds, out: &mut Outbox) {
         let now = out.now;
         let is_alike = |own: &Bounds| (own.since, own.epoch) == (told.since, told.epoch);
-        let has_stopped =
-            self.bounds(now).filter(is_alike).is_some_and(|own| own.most + LEAST_STOP < told.least);
+        let before = self.bounds(now).filter(is_alike);
+        let has_stopped = before.is_some_and(|own| own.most + LEAST_STOP < told.least);
         match &mut self.duty {
             Duty::Leads(clock) if told.since == clock.since && told.least > clock.at(now) => {
                 out.count(Counter::ClockStops, has_stopped.into());
+                self.moved = self.moved.saturating_sub(told.least.since(clock.at(now)));
                 clock.set(told.least, now);
             }
             Duty::Leads(_) => {}
             Duty::Seeks { epoch, .. } if told.epoch > *epoch => {}
             _ => self.known = Some((self.bounds(now).map_or(told, |own| own.merge(told)), now)),
         }
+        let has_fallen =
+            before.zip(self.bounds(now)).is_some_and(|(old, new)| new.most + LEAST_STOP < old.most);
+        self.known.iter_mut().filter(|_| has_fallen).for_each(|(known, _)| known.watched = told.watched);
         self.known.iter_mut().filter(|_| has_stopped).for_each(|(known, _)| known.watched = told.most);
     }
 
@@ -278,15 +309,31 @@ impl Clock {
         let mut clock = StreamClock { since: known.since, epoch, ahead: 0 };
         clock.set(known.most, out.now);
         self.known = Some((Bounds { epoch, ..known }, out.now));
-        self.duty = Duty::Leads(clock);
+        (self.duty, self.moved) = (Duty::Leads(clock), Duration::ZERO);
+        self.headroom =
+            self.trips.keys().filter_map(|&link| self.round_trip(link, out.now)).max().unwrap_or_default();
         true
     }
 
     /// The bounds for a fresh head, whose poll began at `polled` and brought these answers. Any one clock that has run on
     /// makes them right.
-    pub fn testify(&self, polled: Time, answers: &BTreeMap<LinkId, Bounds>) -> Option<Bounds> {
+    pub fn testify(&mut self, polled: Time, answers: &BTreeMap<LinkId, Bounds>) -> Option<Bounds> {
+        let mut bounds = self.combine(polled, answers.values())?;
+        if self.led().is_some() {
+            self.headroom = self.headroom.min(self.moved + bounds.width());
+        } else {
+            // The writer does not know of this head, and may yet move up.
+            let all = answers.values().copied().chain(self.bounds(polled));
+            let wide = all.filter(|told| told.since == bounds.since && told.is_wide());
+            bounds.most = wide.map(|told| told.most + told.width()).fold(bounds.most, Time::max);
+        }
+        Some(bounds)
+    }
+
+    /// The highest upper bound among its own and these, and the watch of two.
+    fn combine<'a>(&self, polled: Time, answers: impl Iterator<Item = &'a Bounds>) -> Option<Bounds> {
         let own = self.bounds(polled)?;
-        let mut all = Vec::from_iter(answers.values().chain([&own]).filter(|told| told.since == own.since));
+        let mut all = Vec::from_iter(answers.copied().chain([own]).filter(|told| told.since == own.since));
         let most = all.iter().map(|told| told.most).fold(own.most, Time::max);
         all.sort_by_key(|told| told.watched);
         Some(Bounds { most, watched: all.get(1).map_or(most, |second| second.watched), ..own })

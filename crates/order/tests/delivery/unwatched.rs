@@ -67,7 +67,6 @@ fn a_stop_of_the_source_with_all_running_keepers_counts_if_the_dead_boot() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an age is too low")]
 fn a_stop_of_all_keepers_that_a_relay_hides_counts_across_a_boot_of_the_source() {
     let mut world = World::new(&chain(), 1);
     world.liars.insert(world.id("b"), Liar::Delays(ms(900)));
@@ -82,7 +81,6 @@ fn a_stop_of_all_keepers_that_a_relay_hides_counts_across_a_boot_of_the_source()
 }
 
 #[test]
-#[should_panic(expected = "known bug: an age is too low")]
 fn a_stop_of_the_source_counts_although_a_poll_was_on_its_way_after_a_boot() {
     for booted in ["s-k1", "s"] {
         let mut world = World::new(&chain(), 1);
@@ -96,6 +94,45 @@ fn a_stop_of_the_source_counts_although_a_poll_was_on_its_way_after_a_boot() {
         world.run(secs(5));
         world.start("x");
         assert_no_age_is_too_low(&mut world);
+    }
+}
+
+#[test]
+fn stops_of_the_whole_log_count_although_a_relay_hides_each_behind_a_shorter_delay() {
+    let mut world = World::new(&chain(), 1);
+    world.liars.insert(world.id("b"), Liar::Delays(ms(900)));
+    world.start("x");
+    world.run(secs(8));
+    for delay in [750, 600, 450, 300, 150, 0] {
+        world.publish(1, 100);
+        KEEPERS.iter().chain(&["s"]).for_each(|node| world.stop(node, ms(140)));
+        world.liars.insert(world.id("b"), Liar::Delays(ms(delay)));
+        world.run(secs(4));
+    }
+    world.publish(1, 100);
+    assert_no_age_is_too_low(&mut world);
+    let last = &world.clients[0].batches[6];
+    assert!(last.age.is_some_and(|age| age < last.latency + ms(20)));
+}
+
+#[test]
+fn a_new_writers_slow_polls_hide_no_stop_from_a_running_receiver_and_cost_no_age() {
+    for stop in [0, 150, 400, 700, 3000] {
+        for slow in [&["s"][..], &KEEPERS] {
+            let mut world = World::new(&chain(), 1);
+            world.run(secs(3));
+            slow.iter().for_each(|node| _ = world.liars.insert(world.id(node), Liar::Delays(ms(450))));
+            world.start("s");
+            world.publish(1, 100);
+            world.stop("s", ms(stop));
+            world.liars.clear();
+            world.run(secs(6));
+            world.publish(1, 100);
+            assert_no_age_is_too_low(&mut world);
+            let [first, last] = &world.clients[0].batches[..] else { panic!("two were published") };
+            assert!(stop > 0 || first.age.is_some_and(|age| age < first.latency + ms(500)));
+            assert!(last.age.is_some_and(|age| age < last.latency + ms(20)));
+        }
     }
 }
 
