@@ -24,6 +24,7 @@
 
 mod client;
 pub mod clock;
+mod confirmer;
 mod endpoint;
 mod error;
 mod event;
@@ -41,6 +42,7 @@ pub mod proto {
 }
 
 pub use client::{Client, Outcome};
+pub use confirmer::{Confirmer, Unconfirmed, Wait};
 pub use endpoint::Endpoint;
 pub use error::Error;
 pub use event::{Batch, Event, GapCause, Kind, State};

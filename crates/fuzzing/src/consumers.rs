@@ -12,6 +12,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         acknowledged: next > 1,
     };
     let consumer = |name: &str| Consumer {
+        taken: [("north".into(), Default::default())].into(),
         name: name.into(),
         owner: "user:0".into(),
         positions: [("s", 1), ("t", 2), ("Öst", u64::MAX)].map(position).into(),

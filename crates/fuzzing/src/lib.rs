@@ -18,6 +18,7 @@ mod parts;
 mod pieces;
 mod progress;
 mod pulse;
+mod receipts;
 mod recording;
 
 pub use hostile::{
@@ -59,6 +60,8 @@ pub const CONSUMERS: Target = Target { name: "consumers", run: consumers::run, s
 pub const ARCHIVE: Target = Target { name: "archive", run: archive::run, seeds: archive::seeds };
 /// What a keeper and a writer say to have flights signed anew.
 pub const ENDORSING: Target = Target { name: "endorsing", run: endorsing::run, seeds: endorsing::seeds };
+/// Queries, letters and appeals, to each part in receipts.
+pub const RECEIPTS: Target = Target { name: "receipts", run: receipts::run, seeds: receipts::seeds };
 /// Every target.
-pub const TARGETS: [Target; 11] =
-    [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING];
+pub const TARGETS: [Target; 12] =
+    [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING, RECEIPTS];

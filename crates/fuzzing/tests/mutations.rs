@@ -108,3 +108,8 @@ fn a_changed_archive_serves_no_false_batch() {
 fn no_changed_request_gets_a_new_number_signed_anew() {
     mutated(ENDORSING, 2, 500);
 }
+
+#[test]
+fn no_changed_message_of_the_way_back_confirms_for_another_receiver() {
+    mutated(rankcast_fuzzing::RECEIPTS, 1, 1000);
+}

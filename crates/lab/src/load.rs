@@ -15,6 +15,8 @@ use crate::{
 pub const PUBLISHER: &str = "lab";
 /// How many batches a publisher lets await their acknowledgement.
 pub const WINDOW: usize = 1024;
+/// How often a publisher that confirms its batches notes who still lacks one.
+pub const CONFIRM_SLICE: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// One batch to offer.
 #[derive(Clone, Copy, Debug)]

@@ -21,6 +21,8 @@ const SETTLE: Micros = SECOND * 6 / 10;
 struct Publishing {
     offered: u64,
     acknowledged: u64,
+    /// How many batches all receivers have confirmed, if the publisher asks.
+    confirmed: Option<u64>,
     /// The number of the latest acknowledged request, if the source gave it.
     seq: Option<u64>,
 }
@@ -65,7 +67,11 @@ impl Progress {
         let reading: BTreeMap<_, BTreeMap<_, _>> = reading.collect();
         Self {
             unready: reading.values().map(BTreeMap::len).sum(),
-            publishing: vec![Publishing::default(); scenario.streams.len()],
+            publishing: scenario
+                .streams
+                .iter()
+                .map(|it| Publishing { confirmed: it.traffic.confirm.then_some(0), ..Publishing::default() })
+                .collect(),
             reading,
             stopped: BTreeSet::new(),
             lying: BTreeSet::new(),
@@ -92,6 +98,9 @@ impl Progress {
         let publishing = &mut self.publishing[stream];
         match *line {
             Published::Offered { request, .. } => publishing.offered = request,
+            Published::Confirmed { ref lacking, .. } => {
+                *publishing.confirmed.get_or_insert(0) += u64::from(lacking.is_empty())
+            }
             Published::Acknowledged { request, seq } => {
                 (publishing.acknowledged, publishing.seq) = (request, seq)
             }
@@ -165,6 +174,10 @@ impl Progress {
         };
         let running = self.reading.iter().filter(|(receiver, _)| !self.stopped.contains(*receiver));
         self.publishing.iter().map(|publishing| &publishing.acknowledged).eq(&self.planned)
+            && self
+                .publishing
+                .iter()
+                .all(|it| it.confirmed.is_none_or(|confirmed| confirmed >= it.acknowledged))
             && running.flat_map(|(_, streams)| streams).all(current)
     }
 }

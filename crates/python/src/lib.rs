@@ -7,6 +7,7 @@
 //! 3. The runtime's thread touches no Python object.
 
 mod client;
+mod confirmer;
 mod process;
 mod publisher;
 mod subscriber;
@@ -18,6 +19,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::Client,
+        confirmer::Confirmer,
         process::take_warnings,
         publisher::{Outcomes, Publisher},
         subscriber::Subscriber,

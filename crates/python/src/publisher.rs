@@ -15,6 +15,7 @@ use rankcast_client::{Committed, Error, Receipt, clock};
 use tokio::sync::Notify;
 
 use crate::{
+    confirmer::Confirmer,
     process::{Owned, lock},
     values::{Endpoint, exception, failure, seconds},
     wait::Wait,
@@ -23,6 +24,7 @@ use crate::{
 const CLOSED: &str = "the publisher is closed";
 
 struct Shared {
+    confirmer: rankcast_client::Confirmer,
     state: Mutex<State>,
     /// The window may have room, or the publisher has closed.
     room: Notify,
@@ -58,8 +60,10 @@ impl Publisher {
         Wait::new(async {
             let publisher = builder.open().await?;
             let (last_request, unsettled) = (publisher.last_request(), VecDeque::new());
+            let confirmer = publisher.confirmer().clone();
             let state = State { publisher: Some(publisher), last_request, unsettled, settler: None };
-            let shared = Owned::new(Arc::new(Shared { state: Mutex::new(state), room: Notify::new() }));
+            let shared =
+                Owned::new(Arc::new(Shared { confirmer, state: Mutex::new(state), room: Notify::new() }));
             shared.map(Self).map_err(|error| Error::Unavailable(error.to_string()))
         })
     }
@@ -72,6 +76,10 @@ impl Publisher {
     #[getter]
     fn unsettled(&self) -> usize {
         lock(&self.0.state).unsettled.len()
+    }
+
+    fn confirmer(&self) -> PyResult<Confirmer> {
+        Ok(Confirmer(Owned::new(self.0.confirmer.clone())?))
     }
 
     fn outcomes(&self) -> PyResult<Outcomes> {

@@ -40,6 +40,7 @@ impl Calls {
 #[tonic::async_trait]
 impl Rankcast for Calls {
     type PublishStream = BoxStream<'static, Result<proto::PublishReply, Status>>;
+    type WaitStream = BoxStream<'static, Result<proto::WaitReply, Status>>;
     type SubscribeStream = BoxStream<'static, Result<proto::SubscribeReply, Status>>;
     type ConsumeStream = Self::SubscribeStream;
 
@@ -93,6 +94,10 @@ impl Rankcast for Calls {
     ) -> Reply<proto::CheckSentReply> {
         check_sent(&self.node, &self.sessions, &Connection::of(&request)?, request.into_inner()).await?;
         Ok(Response::new(proto::CheckSentReply {}))
+    }
+
+    async fn wait(&self, request: Request<Streaming<proto::WaitRequest>>) -> Reply<Self::WaitStream> {
+        Ok(Response::new(crate::wait::open(self.node.clone(), request.into_inner())))
     }
 
     async fn subscribe(

@@ -8,7 +8,7 @@ use std::{
 use rankcast_client::proto::{self, event, start};
 use rankcast_node::{
     Handle,
-    consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal},
+    consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal, Sent},
 };
 use rankcast_topology::Role;
 use tonic::{Code, Status};
@@ -65,16 +65,21 @@ impl Consuming {
 
     /// Takes note of a reply's events, and adds the notice to each beginning that no acknowledgement led to.
     pub fn note_sent(&self, events: &mut Vec<proto::Event>) -> Result<(), Status> {
-        let (mut sent, mut notices) = (BTreeMap::new(), Vec::new());
+        let (mut sent, mut notices) = (BTreeMap::<_, Sent>::new(), Vec::new());
         for proto::Event { stream, kind } in events.iter().filter(|event| !self.left.contains(&event.stream))
         {
             let next = match kind {
-                Some(event::Kind::Batch(batch)) => batch.seq + 1,
+                Some(event::Kind::Batch(batch)) => {
+                    sent.entry(stream).or_default().add_batch(batch.seq, batch.history);
+                    continue;
+                }
                 Some(event::Kind::Gap(gap)) => gap.next,
                 Some(event::Kind::Begin(begin)) if self.acknowledged.contains(&stream.to_lowercase()) => {
+                    self.hold.rewind(stream, begin.next, begin.history());
                     begin.next
                 }
                 Some(event::Kind::Begin(begin)) => {
+                    self.hold.rewind(stream, begin.next, begin.history());
                     self.hold.begin(read_position(&self.node, begin.clone(), false)?).map_err(status)?;
                     let (name, next) = (&self.name, begin.next);
                     self.node.log(
@@ -87,9 +92,9 @@ impl Consuming {
                 }
                 _ => continue,
             };
-            sent.insert(stream, next);
+            sent.entry(stream).or_default().next = next;
         }
-        sent.into_iter().for_each(|(stream, next)| self.hold.sent(stream, Some(next)));
+        sent.into_iter().for_each(|(stream, sent)| self.hold.sent(stream, Some(sent)));
         events.splice(..0, notices);
         Ok(())
     }
@@ -178,7 +183,7 @@ fn write_position(position: &Position) -> proto::Position {
     }
 }
 
-fn write_consumer(Consumer { name, owner, positions, connected }: Consumer) -> proto::Consumer {
+fn write_consumer(Consumer { name, owner, positions, connected, .. }: Consumer) -> proto::Consumer {
     let [acknowledged, begun] = [true, false]
         .map(|wanted| positions.iter().filter(|it| it.acknowledged == wanted).map(write_position).collect());
     proto::Consumer { name, owner, connected, acknowledged, begun }

@@ -6,6 +6,7 @@ mod bundle;
 mod calls;
 mod connection;
 mod consumers;
+mod directory;
 mod lanes;
 mod listen;
 mod progress;
@@ -14,6 +15,7 @@ mod respites;
 mod sessions;
 mod subscribe;
 mod ties;
+mod wait;
 
 use std::{
     io,

@@ -84,6 +84,14 @@ impl Draft {
             },
             extensions: Extensions::default(),
         };
+        let is_node = |name: &str| nodes.find(name).is_ok();
+        for (id, groups) in
+            nodes.entries(&self.nodes, NodeId, |node| crate::groups::compile(node, is_node))?
+        {
+            groups
+                .into_iter()
+                .for_each(|group| topology.extensions.groups.entry(group).or_default().push(id));
+        }
         let orders = streams.entries(
             &self.streams,
             |id| StreamId(id as u8),

@@ -103,6 +103,9 @@ pub struct Node {
     pub site: Option<String>,
     pub position: Option<[f32; 2]>,
     pub takes: Option<Vec<String>>,
+    /// The groups that a receiver is in, by which publishers name it among others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
     // On, plans avoid the node, so that stopping it stalls nobody. Off by default, as its capacity would go
     // unused. Turn it on before removing a relay, or while one is in doubt. The gain was not measured:
     // journal/planner.md has the stall at a relay's death.
@@ -240,6 +243,7 @@ impl Node {
             site: None,
             position: None,
             takes: None,
+            groups: Vec::new(),
             drained: false,
             store_mb: None,
         }

@@ -97,6 +97,12 @@ impl SecretKey {
         PublicKey(self.0.verifying_key().to_bytes())
     }
 
+    /// The secret that it shares with the holder of another key, by X25519. Derive keys from it, and use it for nothing else.
+    pub fn agree(&self, other: PublicKey) -> Option<[u8; 32]> {
+        let other = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
+        Some(other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    }
+
     /// Signs a digest.
     pub fn sign(&self, digest: &Hash) -> Signature {
         let signature = self.0.sign(&digest.0);

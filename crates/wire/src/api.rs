@@ -25,6 +25,10 @@ pub enum Request {
     LastRequest { ticket: Ticket, publisher: String },
     /// To a source: makes it the stream's writer.
     Takeover { ticket: Ticket },
+    /// To a source: answers once some receivers have a batch.
+    Wait { ticket: Ticket, wait: crate::receipt::Wait },
+    /// To a receiver: says what a consumer has acknowledged, or that it has been deleted.
+    Taken { consumer: String, receipt: Option<crate::receipt::Receipt> },
     /// To a receiver: starts a subscription that may be handed `credit` batches. A `timely` one skips those that have
     /// outlived the retention time, and any other gets all that the log still keeps.
     Subscribe { ticket: Ticket, from: Start, credit: u32, timely: bool },
@@ -135,6 +139,8 @@ pub enum Answer {
     Forgotten(String),
     /// Answers [`Request::Takeover`].
     TookOver(Epoch),
+    /// Answers [`Request::Wait`], or says why no source can.
+    Waited(Result<crate::receipt::Waited, String>),
     /// A subscription's next event.
     Delivery(Delivery),
     /// The history of a subscription's position after the beginning or gap that comes next, if it has one.

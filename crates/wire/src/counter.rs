@@ -86,6 +86,10 @@ counters! {
     ClockStops "clock_stops" "Times that this source's keepers showed that its clock had stood still",
     Expired "expired" "Batches that expired before a subscriber had them",
 
+    // Receipts.
+    Letters "letters" "Letters with receipts that reached this source",
+    Appeals "appeals" "Times that this receiver flooded its receipts, as the usual ways kept losing them",
+
     // Evidence.
     Audits "audits" "Trails replayed",
     AuditsSkipped "audits_skipped" "Audits passed over because others of the same kind used the budget",

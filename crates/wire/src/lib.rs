@@ -14,6 +14,7 @@ mod identity;
 mod lineage;
 mod message;
 mod outbox;
+pub mod receipt;
 mod slips;
 mod time;
 

@@ -47,6 +47,8 @@ pub enum Topic {
     Gossip,
     /// What an auditor fetches.
     Evidence,
+    /// The way back from receivers to a stream's writer.
+    Receipt,
     /// Batches that a node lacks.
     Repair,
 }

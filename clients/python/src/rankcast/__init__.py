@@ -2,7 +2,7 @@
 
 from ._client import Client, Description
 from ._endpoint import Endpoint, Remote
-from ._errors import Error, NotSent, Refused, Unavailable, Unknown
+from ._errors import Error, NotSent, Refused, Unavailable, Unconfirmed, Unknown
 from ._events import (
     Batch,
     Begin,
@@ -47,5 +47,6 @@ __all__ = [
     "StateChange",
     "Subscriber",
     "Unavailable",
+    "Unconfirmed",
     "Unknown",
 ]

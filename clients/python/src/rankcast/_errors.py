@@ -19,3 +19,14 @@ class NotSent(Error):
 
 class Unknown(Error):
     """The batch may yet be committed. `Client.outcome` can tell."""
+
+
+class Unconfirmed(Error):
+    """The time ran out. The batch is committed, so the receivers that are `lacking` may yet get it."""
+
+    def __init__(self, seq: int | None, lacking: list[str]) -> None:
+        super().__init__(seq, lacking)
+        self.seq, self.lacking = seq, lacking
+
+    def __str__(self) -> str:
+        return f"batch {self.seq} is not confirmed by {', '.join(self.lacking)}"

@@ -43,6 +43,7 @@ class Publisher:
             give_up_after=give_up_after,
         )
         try:
+            self._confirmer = self._publisher.confirmer()
             self._settler = shielded(partial(Settler, self._publisher.outcomes()))
         except BaseException:
             self._publisher.close()
@@ -70,7 +71,7 @@ class Publisher:
         Its age runs from now, and past `valid_for` subscribers see it as stale.
         """
         self._owner.check_threads(NotSent)
-        receipt = Receipt(self._owner)
+        receipt = Receipt(self._owner, self._confirmer)
         receipt.request = wait(self._publisher.send, payload, valid_for, receipt)
         return receipt
 

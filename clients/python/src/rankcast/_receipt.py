@@ -3,12 +3,12 @@
 import contextlib
 import queue
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from functools import partial
 
 from . import _native
-from ._errors import Error, Unknown
+from ._errors import Error, Unconfirmed, Unknown
 from ._owner import Owner
 from ._threads import Cue, shielded
 from ._waiting import log, log_warnings, wait
@@ -56,7 +56,7 @@ class Receipt(Future[int | None]):
     # `Future` takes its lock in Python, where a signal's handler may leave it held, or wait while it is. The
     # receipt could then never be settled. So these methods take none: each leaves a note, then looks again.
 
-    def __init__(self, owner: Owner) -> None:
+    def __init__(self, owner: Owner, confirmer: _native.Confirmer) -> None:
         # What `Future` would set up, at a third of the cost, and already running, so it cannot be cancelled.
         self._state, self._result, self._exception = "RUNNING", None, None
         self._waiters = []
@@ -64,6 +64,20 @@ class Receipt(Future[int | None]):
         self._condition = threading.RLock()  # type: ignore[assignment]
         self._cues: list[Cue] = []
         self._owner = owner
+        self._confirmer = confirmer
+
+    def wait(
+        self, who: str | Iterable[str] = "all", *, taken_by: str | None = None, timeout: float = 10
+    ) -> None:
+        """Returns once the batch is committed, and the receivers and groups in `who` have it.
+
+        With `taken_by`, that consumer must have read it at each of them, and acknowledged it. `timeout` after
+        the commit it raises `Unconfirmed`, which lists who lacks it. It may then be called again.
+        """
+        seq = self.result()
+        self._owner.check_threads()
+        if lacking := wait(self._confirmer.wait, seq, names(who), taken_by, timeout):
+            raise Unconfirmed(seq, lacking)
 
     def done(self) -> bool:
         return self._state == "FINISHED"
@@ -105,6 +119,10 @@ class Receipt(Future[int | None]):
         while self._done_callbacks:
             with contextlib.suppress(IndexError):
                 later(self._done_callbacks.pop(0))
+
+
+def names(who: str | Iterable[str]) -> list[str]:
+    return [who] if isinstance(who, str) else list(who)
 
 
 def _call(callback: Callable[[], object]) -> None:

@@ -18,8 +18,8 @@ use tokio_stream::{Stream, StreamExt};
 
 use self::driver::Driver;
 use crate::{
-    Client, Endpoint, Error, client::check_not_forgotten, clock, endpoint::Rotation, proto,
-    transport::TEMPORARY_PUBLISHER,
+    Client, Confirmer, Endpoint, Error, Unconfirmed, Wait, client::check_not_forgotten, clock,
+    endpoint::Rotation, proto, transport::TEMPORARY_PUBLISHER,
 };
 
 /// The largest batch.
@@ -60,6 +60,7 @@ impl PublisherBuilder {
 
     /// Finds the stream's writer, and learns from it where this publisher's numbering stands.
     pub async fn open(self) -> Result<Publisher, Error> {
+        let sources = self.sources.all().to_vec();
         let (queue, offers) = mpsc::unbounded_channel();
         let ended = Arc::new(OnceLock::new());
         let mut driver = Driver::new(self.sources, self.publisher, self.give_up_after, offers);
@@ -69,7 +70,18 @@ impl PublisherBuilder {
         let (name, instance) = (driver.publisher.clone(), driver.instance);
         tokio::spawn(driver.run(call, Arc::clone(&ended)));
         let window = Arc::new(Semaphore::new(self.window));
-        Ok(Publisher { queue, window, last_request, forgotten_below, ended, source, name, instance })
+        let confirmer = Confirmer::new(&name.stream, sources);
+        Ok(Publisher {
+            confirmer,
+            queue,
+            window,
+            last_request,
+            forgotten_below,
+            ended,
+            source,
+            name,
+            instance,
+        })
     }
 }
 
@@ -79,6 +91,7 @@ impl PublisherBuilder {
 /// earlier ones. Open a new publisher to go on. Dropping a publisher lets its batches finish.
 #[derive(Debug)]
 pub struct Publisher {
+    confirmer: Confirmer,
     queue: mpsc::UnboundedSender<Pending>,
     window: Arc<Semaphore>,
     last_request: u64,
@@ -153,6 +166,11 @@ impl Publisher {
         &self.name.id
     }
 
+    /// Waits for batches by their numbers, at the same sources.
+    pub fn confirmer(&self) -> &Confirmer {
+        &self.confirmer
+    }
+
     /// The number of the latest request. Just after opening, it is the highest that this id ever committed.
     pub fn last_request(&self) -> u64 {
         self.last_request
@@ -190,7 +208,7 @@ impl Publisher {
             return Err(Error::NotSent(self.ended.get().map_or(RUNTIME_STOPPED, String::as_str).into()));
         }
         self.last_request = request;
-        Ok(Receipt { request, outcome: receipt })
+        Ok(Receipt { request, outcome: receipt, confirmer: self.confirmer.clone() })
     }
 }
 
@@ -207,12 +225,33 @@ pub struct Committed {
     pub seq: Option<u64>,
 }
 
+impl Committed {
+    /// Its number, which a wait needs.
+    pub fn number(self) -> Result<u64, Error> {
+        self.seq.ok_or_else(|| {
+            Error::Refused(
+                "the batch is committed, but its number is forgotten, so nobody can be asked about it".into(),
+            )
+        })
+    }
+}
+
 /// Resolves when a batch is committed, or to [`Error::NotSent`] or [`Error::Unknown`].
 #[derive(Debug)]
 pub struct Receipt {
     /// The publisher's number for the batch.
     pub request: u64,
     outcome: oneshot::Receiver<Result<Committed, Error>>,
+    confirmer: Confirmer,
+}
+
+impl Receipt {
+    /// Waits until the batch is committed, and then until the receivers have it. Returns its number.
+    pub async fn wait(self, wait: Wait) -> Result<u64, Unconfirmed> {
+        let confirmer = self.confirmer.clone();
+        let seq = self.await?.number()?;
+        confirmer.wait(seq, &wait).await.map(|()| seq)
+    }
 }
 
 impl Future for Receipt {

@@ -17,6 +17,8 @@ pub struct Offer {
     pub len: u32,
     pub hash: u64,
     pub acknowledged: Option<Micros>,
+    /// When all receivers had confirmed it.
+    pub confirmed: Option<Micros>,
     /// Its number, by its acknowledgement or by any delivery.
     pub seq: Option<u64>,
 }
@@ -43,8 +45,14 @@ impl Ledger {
         for line in records.published.get(&stream.name).into_iter().flatten() {
             match line.what {
                 Published::Offered { request, len, hash } => {
-                    let offer = Offer { due: line.at, len, hash, acknowledged: None, seq: None };
+                    let offer =
+                        Offer { due: line.at, len, hash, acknowledged: None, confirmed: None, seq: None };
                     ledger.offers.entry(request).or_insert(offer);
+                }
+                Published::Confirmed { request, ref lacking } => {
+                    if let Some(offer) = ledger.offers.get_mut(&request).filter(|_| lacking.is_empty()) {
+                        offer.confirmed.get_or_insert(line.at);
+                    }
                 }
                 Published::Acknowledged { request, seq } => {
                     if let Some(offer) = ledger.offers.get_mut(&request) {
@@ -117,7 +125,7 @@ impl Ledger {
 }
 
 /// Whether the stream's writer had, for the last stretch of the run, keepers enough to commit.
-fn can_commit(judge: &Judge, stream: &StreamSpec) -> bool {
+pub fn can_commit(judge: &Judge, stream: &StreamSpec) -> bool {
     let (mut writer, mut restarted, mut wiped) = (&stream.sources[0], Vec::new(), Vec::new());
     for fault in &judge.records.faults {
         match &fault.what {

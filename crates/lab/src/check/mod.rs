@@ -8,6 +8,7 @@ mod lag;
 mod ledger;
 mod moment;
 mod naming;
+mod receipts;
 mod recovery;
 mod room;
 mod spans;
@@ -57,6 +58,10 @@ pub enum Rule {
     FalseAge,
     /// An old batch was not stale, or a subscription was live while it was cut off or far behind.
     FalseFreshness,
+    /// A source said that a receiver had a batch before it had.
+    FalseReceipt,
+    /// A batch that every receiver had was never confirmed.
+    Unconfirmed,
     /// A liar was named late, or never.
     LateNaming,
     /// A relay was named before it had lied.
@@ -112,6 +117,7 @@ pub fn check(records: &Records) -> Summary {
         }
     }
     recovery::judge(&mut judge, &subscriptions);
+    ledgers.iter().enumerate().for_each(|(stream, ledger)| receipts::judge(&mut judge, stream, ledger));
     for fault in &records.faults {
         if let Effect::Crash { node, detail } = &fault.what {
             judge.fail(Rule::Crashed, || format!("{node}: {detail}"));

@@ -22,6 +22,7 @@ pub struct Summary {
     pub nodes: usize,
     pub offered: u64,
     pub acknowledged: u64,
+    pub confirmed: u64,
     pub delivered: u64,
     pub wrong: u64,
     pub out_of_order: u64,
@@ -39,6 +40,7 @@ pub struct Summary {
     pub delivered_by_second: BTreeMap<usize, u64>,
     pub final_lag_ms: f64,
     pub acknowledge_ms: Latency,
+    pub confirmed_ms: Latency,
     pub takeover_s: Option<f64>,
     pub wire_bytes_per_delivered_byte: f64,
     pub cpu_us_per_batch: BTreeMap<Role, f64>,
@@ -143,6 +145,13 @@ impl Summary {
             self.offered += ledger.offers.len() as u64;
             self.acknowledged += waits.len() as u64;
             self.acknowledge_ms.widen(&mut waits);
+            // One that is never confirmed counts until the run's end, so that the figure cannot gain by it.
+            let asked =
+                ledger.offers.values().filter(|offer| stream.traffic.confirm && offer.acknowledged.is_some());
+            self.confirmed += asked.clone().filter(|offer| offer.confirmed.is_some()).count() as u64;
+            self.confirmed_ms.widen(&mut Vec::from_iter(
+                asked.map(|it| it.confirmed.unwrap_or(judge.records.end) - it.due),
+            ));
             for fault in &judge.records.faults {
                 if matches!(&fault.what, Effect::Takeover { node } if stream.sources.contains(node)) {
                     let first = acknowledged().find(|&(due, _)| due >= fault.at);

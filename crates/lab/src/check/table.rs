@@ -56,6 +56,13 @@ impl Summary {
             ),
             ("wire", format!("{:.2} bytes for each byte delivered", self.wire_bytes_per_delivered_byte)),
         ];
+        if self.confirmed_ms.max > 0.0 {
+            let (count, ms) = (self.confirmed, self.confirmed_ms);
+            rows.push((
+                "confirmed, ms",
+                format!("{count} by all: p50 {:.1}, p99 {:.1}, max {:.1}", ms.p50, ms.p99, ms.max),
+            ));
+        }
         if !self.simulated {
             rows.push(("CPU, µs/batch", by_role(&self.cpu_us_per_batch)));
             rows.push(("memory, MB", by_role(&self.max_rss_mb)));

@@ -150,6 +150,8 @@ pub enum Published {
     Offered { request: u64, len: u32, hash: u64 },
     /// The source committed it, under this number if it said so.
     Acknowledged { request: u64, seq: Option<u64> },
+    /// The source said that all of the stream's receivers have it, but for these.
+    Confirmed { request: u64, lacking: Vec<String> },
 }
 
 /// One line of a recorder's log.

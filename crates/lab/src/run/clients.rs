@@ -9,7 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use rankcast_client::{
-    Client, Endpoint, Error, GapCause, Kind, Position, Publisher, Receipt, Start, State, Subscriber,
+    Client, Confirmer, Endpoint, Error, GapCause, Kind, Position, Publisher, Receipt, Start, State,
+    Subscriber,
 };
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
@@ -137,9 +138,11 @@ impl Clients {
         stream: usize,
         sources: Vec<Endpoint>,
         valid_for: Option<Duration>,
+        confirms: bool,
     ) -> io::Result<oneshot::Sender<Load>> {
         let (this, (give, load)) = (self.clone(), oneshot::channel());
         alone("publisher", async move {
+            let confirmer = confirms.then(|| Confirmer::new("", sources.clone()));
             let builder = Publisher::builder(PUBLISHER, sources).window(WINDOW).give_up_after(Duration::MAX);
             let (receipts, awaited) = mpsc::unbounded_channel();
             let offer = async {
@@ -148,7 +151,7 @@ impl Clients {
                 let Ok(load) = load.await else { return Ok(()) };
                 this.offer(stream, publisher, load, valid_for, receipts).await
             };
-            let (offered, settled) = tokio::join!(offer, this.await_receipts(stream, awaited));
+            let (offered, settled) = tokio::join!(offer, this.await_receipts(stream, awaited, confirmer));
             if let Err(error) = settled.and(offered) {
                 this.note(Note::PublisherFailed(stream, error.to_string()));
             }
@@ -184,15 +187,25 @@ impl Clients {
         &self,
         stream: usize,
         mut receipts: mpsc::UnboundedReceiver<Receipt>,
+        confirmer: Option<Confirmer>,
     ) -> anyhow::Result<()> {
         while let Some(receipt) = receipts.recv().await {
-            self.acknowledged(stream, receipt.request, receipt.await?.seq);
+            let (request, seq) = (receipt.request, receipt.await?.seq);
+            self.acknowledged(stream, request, seq);
+            if let Some((confirmer, seq)) = confirmer.clone().zip(seq) {
+                let this = self.clone();
+                let tell = move |lacking| this.published(stream, Published::Confirmed { request, lacking });
+                tokio::spawn(super::confirming::follow(confirmer, seq, tell));
+            }
         }
         Ok(())
     }
 
     fn acknowledged(&self, stream: usize, request: u64, seq: Option<u64>) {
-        let what = Published::Acknowledged { request, seq };
+        self.published(stream, Published::Acknowledged { request, seq });
+    }
+
+    fn published(&self, stream: usize, what: Published) {
         self.note(Note::Published(stream, Stamped { at: self.clock.now(), what }));
     }
 

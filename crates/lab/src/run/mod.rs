@@ -3,6 +3,7 @@
 mod child;
 mod clients;
 mod conductor;
+mod confirming;
 mod embedded;
 mod fleet;
 mod logbook;

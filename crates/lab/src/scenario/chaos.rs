@@ -127,6 +127,7 @@ pub(super) fn random_file(seed: u64) -> File {
             SizeBand { min: 100, max: 3000, weight: 3.0 },
         ]),
         valid_for_ms: rng.random_bool(0.5).then_some(500),
+        confirm: None,
         clump: Some(4),
         ..TrafficKeys::default()
     };

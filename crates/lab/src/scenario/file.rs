@@ -221,6 +221,7 @@ shared_keys! {
         size: u32,
         sizes: Vec<SizeBand>,
         valid_for_ms: u32,
+        confirm: bool,
     }
     StreamTable {
         name: String,
@@ -316,6 +317,7 @@ impl Default for Traffic {
             clump: 8,
             sizes,
             valid_for_ms: None,
+            confirm: false,
         }
     }
 }
@@ -347,6 +349,7 @@ impl TrafficKeys {
             clump: within("clump", self.clump.unwrap_or(base.clump), 1, 10_000)?,
             sizes,
             valid_for_ms: self.valid_for_ms.or(base.valid_for_ms),
+            confirm: self.confirm.unwrap_or(base.confirm),
         })
     }
 }

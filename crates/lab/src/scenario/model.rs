@@ -205,6 +205,10 @@ pub struct Traffic {
     pub sizes: Vec<SizeBand>,
     /// The age past which a batch is stale.
     pub valid_for_ms: Option<u32>,
+    /// Whether the publisher waits for every receiver's receipt of each batch.
+    // Off by default, as most runs time delivery alone. Turn it on to time and judge receipts. See journal/receipts.md.
+    #[serde(default)]
+    pub confirm: bool,
 }
 
 impl Traffic {

@@ -17,6 +17,7 @@ use rankcast_wire::{
 
 use super::{
     Stage,
+    confirming::Confirming,
     standings::{Reader, Standings},
 };
 use crate::{
@@ -55,6 +56,7 @@ struct Publisher {
     /// When to send again after a failure, or else when to give the current source up.
     until: Micros,
     backing_off: bool,
+    confirming: Option<Confirming>,
 }
 
 /// A slow reader of one stream. It is recorded as it is handed each batch, and gives credit as it reads them.
@@ -91,7 +93,11 @@ fn tickets_at(node: NodeId) -> RangeInclusive<(NodeId, Ticket)> {
 impl Clients {
     pub fn new(stage: &Stage) -> Self {
         let (mesh, scenario) = (stage.deployment.mesh(), &stage.records.manifest.scenario);
-        let publisher = |stream: &rankcast_topology::Stream| Publisher {
+        let publisher = |(&id, stream): (&StreamId, &rankcast_topology::Stream)| Publisher {
+            confirming: scenario.streams[usize::from(id.0)]
+                .traffic
+                .confirm
+                .then(|| Confirming::new(mesh, id)),
             sources: stream.sources.clone(),
             load: None,
             pending: VecDeque::new(),
@@ -109,7 +115,7 @@ impl Clients {
                 }
             }
         }
-        let publishers = mesh.streams.values().map(publisher).collect();
+        let publishers = mesh.streams.iter().map(publisher).collect();
         Self {
             publishers,
             tickets: open.len() as Ticket,
@@ -158,6 +164,7 @@ impl Clients {
 
     fn publish(&mut self, stage: &mut Stage, stream: usize) {
         let (now, publisher) = (stage.now(), &mut self.publishers[stream]);
+        publisher.confirming.iter_mut().for_each(|confirming| confirming.tick(&mut stage.world, now));
         let valid_for_ms = stage.records.manifest.scenario.streams[stream].traffic.valid_for_ms;
         while publisher.pending.len() < WINDOW
             && let Some(due) = publisher.load.as_mut().and_then(|load| load.next_if(|due| due.at <= now))
@@ -261,6 +268,12 @@ impl Clients {
     }
 
     pub fn reply(&mut self, stage: &mut Stage, node: NodeId, Reply { ticket, answer }: Reply) {
+        if let Some(stream) = Confirming::stream_of(ticket) {
+            let confirming = self.publishers[stream].confirming.as_mut();
+            let (at, mesh) = (stage.now(), stage.deployment.mesh());
+            let news = confirming.and_then(|confirming| confirming.answered(ticket, answer, mesh, at));
+            return news.into_iter().for_each(|what| stage.published(stream, Stamped { at, what }));
+        }
         let Some(errand) = self.open.get(&(node, ticket)).cloned() else { return };
         match (&errand, &answer) {
             (&Errand::Subscribe { stream, reader }, Answer::Lease(until)) => {
@@ -321,6 +334,9 @@ impl Clients {
             return self.fail_over(at, stream);
         }
         (publisher.sent, publisher.until) = (publisher.sent - 1, at + PATIENCE);
+        if let Some((confirming, seq)) = publisher.confirming.as_mut().zip(seq) {
+            confirming.committed(request, seq, publisher.sources[0]);
+        }
         stage.published(stream, Stamped { at, what: Published::Acknowledged { request, seq } });
     }
 

@@ -1,6 +1,7 @@
 //! Runs a scenario in the deterministic simulator. The same scenario gives the same records.
 
 mod clients;
+mod confirming;
 mod seeds;
 mod standings;
 

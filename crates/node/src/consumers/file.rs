@@ -36,8 +36,13 @@ mod tests {
         let (deployment, stream) = (DeploymentId([7; 16]), "Öst\n".into());
         let positions =
             vec![Position { deployment, stream, next: 12, history: u64::MAX, acknowledged: true }];
-        let consumers =
-            vec![Consumer { name: "a".into(), owner: "user:1".into(), positions, connected: false }];
+        let consumers = vec![Consumer {
+            name: "a".into(),
+            owner: "user:1".into(),
+            positions,
+            taken: [].into(),
+            connected: false,
+        }];
         let bytes = encode(consumers.clone()).into_bytes();
         assert_eq!(decode(&bytes), Some(consumers));
         for bit in 0..8 * bytes.len() {

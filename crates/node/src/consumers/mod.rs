@@ -4,20 +4,36 @@
 //! therefore never ahead of what was acknowledged: a crash or an old copy costs repeats.
 
 mod file;
+mod handed;
 mod saver;
 mod table;
 
 use std::{sync::Arc, task::Context};
 
-use rankcast_wire::Seq;
+use rankcast_protocol::Input;
+use rankcast_topology::Mesh;
+use rankcast_wire::{History, Lane, Seq, api::Request, receipt::Receipt};
 use tokio::sync::oneshot;
 
 pub(crate) use self::saver::{Store, load};
 pub use self::{
     file::decode as decode_file,
-    table::{Consumer, Holder, Position, Refusal},
+    handed::Sent,
+    table::{Consumer, Holder, Position, Refusal, key},
 };
-use crate::shared::Shared;
+use crate::{
+    mailbox::{Class, Mail},
+    shared::{Shared, lock},
+};
+
+/// What a stream's lane must be told of the consumers when it starts.
+pub(crate) fn briefing(shared: &Shared, mesh: &Mesh, lane: Lane) -> impl Iterator<Item = Input> + use<> {
+    let stream = if let Lane::Stream(id) = lane { Some(mesh.stream_name(id).to_lowercase()) } else { None };
+    let taken = move |mut it: Consumer| {
+        Some(Request::Taken { receipt: Some(it.taken.remove(stream.as_ref()?)?), consumer: it.name })
+    };
+    shared.consumers.read(table::Table::list).into_iter().filter_map(taken).map(Input::Request)
+}
 
 /// The consumers of a running node. No method waits for the disk, except [`sync`](Self::sync).
 #[derive(Clone)]
@@ -30,7 +46,19 @@ impl Consumers {
 
     /// Claims the holder's name, moves its positions, and returns the consumer.
     pub fn acknowledge(&self, holder: &Holder, positions: Vec<Position>) -> Result<Consumer, Refusal> {
-        saver::change(&self.0, |table| table.acknowledge(holder, positions))
+        let consumer = saver::change(&self.0, |table| table.acknowledge(holder, positions))?;
+        consumer
+            .taken
+            .iter()
+            .for_each(|(stream, taken)| self.tell_lane(&consumer.name, stream, Some(taken.clone())));
+        Ok(consumer)
+    }
+
+    /// A lane that is too busy for this hears at the next acknowledgement, which clients repeat.
+    fn tell_lane(&self, consumer: &str, stream: &str, receipt: Option<Receipt>) {
+        let Some(lane) = lock(&self.0.view).mesh.stream_named(stream).map(Lane::Stream) else { return };
+        let taken = Input::Request(Request::Taken { consumer: consumer.into(), receipt });
+        self.0.mailbox(lane).offer(Mail::Input(lane, taken), Class::Notes, size_of::<Mail>());
     }
 
     /// Claims the holder's name for a subscription, and takes the positions that it has `brought` for acknowledged.
@@ -52,7 +80,10 @@ impl Consumers {
 
     /// Forgets a consumer that no subscription holds.
     pub fn delete(&self, name: &str) -> Result<(), Refusal> {
-        saver::change(&self.0, |table| table.delete(name))
+        let consumer = self.get(name)?;
+        saver::change(&self.0, |table| table.delete(name))?;
+        consumer.taken.keys().for_each(|stream| self.tell_lane(&consumer.name, stream, None));
+        Ok(())
     }
 
     /// Waits until all changes so far are on the disk, or a save fails.
@@ -83,9 +114,19 @@ impl Hold {
         saver::change(&self.shared, |table| table.begin(&self.name, self.call, position))
     }
 
-    /// Notes that the subscription has sent all below `next`, or with `None`, has left the stream.
-    pub fn sent(&self, stream: &str, next: Option<Seq>) {
-        saver::change(&self.shared, |table| table.sent(&self.name, self.call, stream, next));
+    /// Notes where the subscription starts in a stream, with the history up to there.
+    pub fn rewind(&self, stream: &str, next: Seq, history: History) {
+        saver::change(&self.shared, |table| {
+            table.handed(&self.name, self.call, stream).map(|it| it.rewind(next, history))
+        });
+    }
+
+    /// Notes what the subscription has sent, or with `None`, that it has left the stream.
+    pub fn sent(&self, stream: &str, sent: Option<Sent>) {
+        saver::change(&self.shared, |table| {
+            table.sent(&self.name, self.call, stream, sent.as_ref().map(|sent| sent.next));
+            table.handed(&self.name, self.call, stream).zip(sent).map(|(handed, sent)| handed.add(sent))
+        });
     }
 }
 

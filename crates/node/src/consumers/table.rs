@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::DeploymentId;
-use rankcast_wire::{History, Seq};
+use rankcast_wire::{History, Seq, receipt::Receipt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+
+use super::handed::Handed;
 
 /// Four for each subscription that a stream allows.
 const MAX_NAMES: usize = 1024;
@@ -58,6 +60,9 @@ pub struct Consumer {
     pub owner: String,
     /// One for each stream.
     pub positions: Vec<Position>,
+    /// What it has read at this receiver and acknowledged, by the stream's name in lower case.
+    #[serde(default)]
+    pub taken: BTreeMap<String, Receipt>,
     /// Whether a subscription holds it.
     #[serde(skip)]
     pub connected: bool,
@@ -126,6 +131,8 @@ pub(super) struct Table {
 struct Entry {
     owner: String,
     positions: BTreeMap<String, Position>,
+    handed: BTreeMap<String, Handed>,
+    taken: BTreeMap<String, Receipt>,
     /// The latest holder's `started_us`, since the node started.
     holder: u64,
     /// The streams that it has acknowledged in.
@@ -141,9 +148,11 @@ struct Call {
 
 impl Table {
     pub fn restore(consumers: Vec<Consumer>) -> Self {
-        let entry = |Consumer { name, owner, positions, .. }| {
+        let entry = |Consumer { name, owner, positions, taken, .. }| {
             let positions = positions.into_iter().map(|it| (it.stream.to_lowercase(), it)).collect();
-            (name, Entry { owner, positions, ..Entry::default() })
+            let handed =
+                taken.iter().map(|(stream, taken)| (stream.clone(), Handed::restore(taken))).collect();
+            (name, Entry { owner, positions, handed, taken, ..Entry::default() })
         };
         let entries: BTreeMap<_, _> = consumers.into_iter().map(entry).collect();
         Self { positions: entries.values().map(|entry| entry.positions.len()).sum(), entries, version: 0 }
@@ -220,6 +229,13 @@ impl Table {
         };
     }
 
+    /// What the consumer has been handed of a stream, if this call still holds it.
+    pub fn handed(&mut self, name: &str, call: u64, stream: &str) -> Option<&mut Handed> {
+        let entry =
+            self.entries.get_mut(&name.to_lowercase()).filter(|entry| entry.calls.contains_key(&call))?;
+        Some(entry.handed.entry(stream.to_lowercase()).or_default())
+    }
+
     pub fn close(&mut self, name: &str, call: u64) {
         let name = name.to_lowercase();
         self.entries.get_mut(&name).and_then(|entry| entry.calls.remove(&call));
@@ -272,6 +288,10 @@ impl Table {
             let is_first = position.acknowledged && entry.moved.insert(stream.clone());
             let moves = |kept: &Position| *kept != position && (is_first || kept.next <= position.next);
             if entry.positions.get(&stream).is_none_or(moves) {
+                let handed = entry.handed.get_mut(&stream).filter(|_| position.acknowledged);
+                entry.taken.extend(
+                    handed.and_then(|it| it.acknowledge(position.next)).map(|taken| (stream.clone(), taken)),
+                );
                 entry.positions.insert(stream, position);
                 self.version += 1;
             }
@@ -297,12 +317,14 @@ impl Entry {
             name: name.into(),
             owner: self.owner.clone(),
             positions,
+            taken: self.taken.clone(),
             connected: !self.calls.is_empty(),
         }
     }
 }
 
-fn key(name: &str) -> Result<String, Refusal> {
+/// A consumer's name in lower case, if it is one.
+pub fn key(name: &str) -> Result<String, Refusal> {
     let is_plain = |text: &str| text.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it));
     let key =
         Some(name.to_lowercase()).filter(|key| (1..=MAX_NAME_BYTES).contains(&key.len()) && is_plain(key));

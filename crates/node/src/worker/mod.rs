@@ -210,6 +210,8 @@ impl Worker {
                 self.input(lane, Input::Memo(memo));
             }
             self.input(lane, Input::Tick);
+            crate::consumers::briefing(&self.shared, &self.identity.mesh, lane)
+                .for_each(|input| self.input(lane, input));
             for link in self.ports.links() {
                 self.input(lane, Input::Link { link, up: true });
             }

@@ -5,7 +5,7 @@ use rankcast_log::Writer;
 use rankcast_order::Writing;
 use rankcast_plan::{BoundPlan, Dealer, Plan};
 use rankcast_topology::{StreamId, Verified};
-use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, earliest};
+use rankcast_wire::{Epoch, Flight, History, Identity, Outbox, Seq, Time, Topic, earliest};
 
 use super::{bulletin::Bulletin, plans::Plans};
 use crate::{
@@ -15,7 +15,9 @@ use crate::{
 
 pub struct Source {
     me: Identity,
-    writer: Writer,
+    pub(super) writer: Writer,
+    /// The log's end and history after each flight that receipts have yet to hear of.
+    pub(super) commits: Vec<(Seq, History)>,
     sender: Sender,
     /// Committed flights wait for a tick, so that their acknowledgements do not wait for the encoder.
     unsent: Vec<(Time, Flight)>,
@@ -32,6 +34,7 @@ impl Source {
         Self {
             me: me.clone(),
             writer: Writer::new(me, stream).with_far_witnesses().with_stream_clock(),
+            commits: Vec::new(),
             sender: Sender::new(me),
             unsent: Vec::new(),
             order: rankcast_order::Source::new(me, stream),
@@ -45,6 +48,8 @@ impl Source {
     fn committed(&mut self, flights: Vec<Flight>, out: &mut Outbox) {
         for flight in flights {
             self.order.committed(&flight, out);
+            self.commits
+                .push((flight.header().seqs().end, flight.header().lineage.unwrap_or_default().after));
             self.unsent.push((out.now, flight));
         }
     }
@@ -123,7 +128,7 @@ impl Machine for Source {
                         self.writer.witness(theirs.plan.number.0, 0, io);
                     }
                 }
-                Topic::Gossip | Topic::Evidence => {}
+                Topic::Gossip | Topic::Evidence | Topic::Receipt => {}
             },
             Input::Disk(done) => self.writer.disk(done, io),
             Input::Link { link, up } => {

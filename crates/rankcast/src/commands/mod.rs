@@ -2,6 +2,7 @@
 
 mod bench;
 mod completions;
+mod confirming;
 mod consumers;
 mod doctor;
 mod events;

@@ -17,11 +17,16 @@ use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::value_parser;
-use futures_util::{FutureExt, stream};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::Either,
+    stream::{self, FuturesOrdered},
+};
 use rankcast_client::{Endpoint, Error, MAX_BATCH_BYTES, Publisher, Receipt, clock};
 use rustix::fs::{Mode, OFlags};
 use tokio::sync::{Notify, mpsc};
 
+use super::confirming::{Confirming, Shortfall, WaitArgs};
 use crate::{
     block_on,
     blocking::Blocking,
@@ -36,6 +41,8 @@ const READ_BYTES: usize = 64 << 10;
 /// Small batches would only grow old in a wide one.
 const LARGE_BYTES: usize = 8 << 10;
 const PIPE_BYTES: usize = 1 << 20;
+/// How many batches may await their outcomes, and how many more their confirmations.
+const UNREPORTED: usize = 1024;
 const INTERRUPTED: &str = "it was interrupted";
 
 #[derive(clap::Args)]
@@ -74,7 +81,9 @@ pub struct Args {
     // journal/resuming.md.
     #[arg(long, requires = "id")]
     resume: bool,
-    /// Give up after this long without a source that serves
+    #[command(flatten)]
+    wait: WaitArgs,
+    /// Give up after this long without a source that serves, or without a batch's confirmation
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Do not print each batch's number
@@ -121,25 +130,29 @@ pub fn run(args: Args) -> Result<()> {
     let stopped = rankcast_service::stop_flag()?;
     block_on(async {
         let mut stop = std::pin::pin!(stop);
-        let publisher = tokio::select! {
-            publisher = open(sources, &mut input, &args) => publisher?,
+        let (publisher, confirming) = tokio::select! {
+            opened = open(sources, &mut input, &args) => opened?,
             () = &mut stop => bail!("{account}: {INTERRUPTED}"),
         };
         let id = publisher.id().to_owned();
-        let ((receipts, sent), cannot_print) = (mpsc::channel(1024), Notify::new());
+        let ((receipts, sent), must_end) = (mpsc::channel(UNREPORTED), Notify::new());
         // Whatever ends the sending, the batches that are on their way are still waited for.
         let sending = async {
             Ok(tokio::select! {
                 biased;
                 () = stop => Err(anyhow!(INTERRUPTED)),
-                () = cannot_print.notified() => Ok(()),
+                () = must_end.notified() => Ok(()),
                 end = send(publisher, input, receipts, args.valid_for, &account, &stopped) => end,
             })
         };
         let mut out =
-            Printer { out: BufWriter::new(Blocking(io::stdout())), printed: Ok(()), failed: &cannot_print };
-        let (sent, ()) = tokio::try_join!(sending, report(sent, &id, args.quiet, &mut out, &account))?;
-        sent.and(out.printed.context("cannot write to standard output"))
+            Printer { out: BufWriter::new(Blocking(io::stdout())), printed: Ok(()), failed: &must_end };
+        let reporting = report(sent, confirming.as_ref(), &id, args.quiet, &mut out, &account);
+        let (sent, shortfall) = tokio::try_join!(sending, reporting)?;
+        shortfall
+            .into_result()
+            .and(sent)
+            .and(out.printed.context("cannot write to standard output"))
             .map_err(|cause| anyhow!("{account}: {cause:#}"))
     })
 }
@@ -148,7 +161,7 @@ async fn open(
     sources: Vec<Endpoint>,
     input: &mut mpsc::Receiver<Result<Batch>>,
     args: &Args,
-) -> Result<Publisher> {
+) -> Result<(Publisher, Option<Confirming>)> {
     let publisher = match &args.id {
         Some(id) => Publisher::builder(id, sources),
         None => Publisher::temporary(sources),
@@ -158,7 +171,9 @@ async fn open(
     if args.resume {
         skip_sent(&publisher, input).await?;
     }
-    Ok(publisher)
+    let confirming =
+        Confirming::open(&args.wait, args.timeout, &publisher).await.context("nothing was sent")?;
+    Ok((publisher, confirming))
 }
 
 /// Reads the inputs on a thread of their own. A bad file stops the command before anything is sent,
@@ -258,38 +273,63 @@ async fn skip_sent(publisher: &Publisher, input: &mut mpsc::Receiver<Result<Batc
     Ok(())
 }
 
-/// Prints each batch's number as it is committed.
+/// Prints each batch's number as it is committed, and again as it is confirmed. One that is not ends the sending.
 async fn report(
     mut sent: mpsc::Receiver<Receipt>,
+    confirming: Option<&Confirming>,
     id: &str,
     quiet: bool,
     out: &mut Printer<'_>,
     account: &Account,
-) -> Result<()> {
-    while let Some(receipt) = out.flush_if_idle(sent.recv()).await {
-        let request = receipt.request;
-        let seq = match out.flush_if_idle(receipt).await {
-            Ok(receipt) => receipt.seq,
-            Err(error) => {
-                let rest = match error {
-                    Error::Unknown(_) => "; some after it may have been sent too",
-                    _ => "; none after it was sent",
-                };
-                let committed = account.committed.load(SeqCst);
-                bail!(
-                    "{committed} batches were committed, then request {request} of {id:?} failed{rest}: {error}"
-                );
+) -> Result<Shortfall> {
+    let receipts = stream::poll_fn(|context| sent.poll_recv(context));
+    let mut commits = std::pin::pin!(receipts.then(|receipt| committed(receipt, id, account)).fuse());
+    let (mut waits, mut shortfall) = (FuturesOrdered::new(), Shortfall::default());
+    loop {
+        let has_room = waits.len() < UNREPORTED;
+        let next = async {
+            tokio::select! {
+                Some(seq) = commits.next(), if has_room => Some(Either::Left(seq)),
+                Some(waited) = waits.next() => Some(Either::Right(waited)),
+                else => None,
             }
         };
-        account.committed.fetch_add(1, SeqCst);
-        match seq {
-            _ if quiet => {}
-            Some(seq) => out.attempt(|out| writeln!(out, "committed {seq}")),
-            None => out.attempt(|out| writeln!(out, "committed")),
+        match out.flush_if_idle(next).await {
+            Some(Either::Left(seq)) => {
+                let seq = seq?;
+                waits.extend(confirming.map(|confirming| confirming.wait(seq)));
+                match seq {
+                    _ if quiet => {}
+                    Some(seq) => out.attempt(|out| writeln!(out, "committed {seq}")),
+                    None => out.attempt(|out| writeln!(out, "committed")),
+                }
+            }
+            Some(Either::Right(Ok(_))) if quiet => {}
+            Some(Either::Right(Ok(seq))) => out.attempt(|out| writeln!(out, "confirmed {seq}")),
+            Some(Either::Right(Err(failure))) => {
+                shortfall.add(failure);
+                out.failed.notify_one();
+            }
+            None => break,
         }
     }
     out.attempt(Write::flush);
-    Ok(())
+    Ok(shortfall)
+}
+
+/// A batch's number, once it is committed.
+async fn committed(receipt: Receipt, id: &str, account: &Account) -> Result<Option<u64>> {
+    let request = receipt.request;
+    let committed = receipt.await.map_err(|error| {
+        let rest = match error {
+            Error::Unknown(_) => "; some after it may have been sent too",
+            _ => "; none after it was sent",
+        };
+        let committed = account.committed.load(SeqCst);
+        anyhow!("{committed} batches were committed, then request {request} of {id:?} failed{rest}: {error}")
+    })?;
+    account.committed.fetch_add(1, SeqCst);
+    Ok(committed.seq)
 }
 
 /// Standard output. A failure ends the sending, but not the counting.

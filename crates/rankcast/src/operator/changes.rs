@@ -80,6 +80,7 @@ fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
         ("site", format!("{:?}", node.site.as_deref().unwrap_or_default())),
         ("position", list(node.position.iter().flatten())),
         ("takes", takes.unwrap_or("all".into())),
+        ("groups", list(topology.groups_of(id))),
         ("drained", node.drained.to_string()),
         ("store_mb", (topology.store_bytes(id) / 1_000_000).to_string()),
     ]

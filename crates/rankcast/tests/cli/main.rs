@@ -16,6 +16,7 @@ mod outages;
 mod outcomes;
 mod pipes;
 mod ports;
+mod receipts;
 mod reshaping;
 mod retiring;
 mod revoking;

@@ -11,6 +11,7 @@ mod parts;
 mod positions;
 mod put_back;
 mod rebuilt;
+mod receipts;
 mod reinstating;
 mod revoking;
 mod rewiring;

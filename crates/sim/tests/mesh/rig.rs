@@ -38,7 +38,7 @@ pub struct Rig {
     offered: Vec<Time>,
     /// When each receiver got each batch.
     delivered: BTreeMap<NodeId, Vec<Time>>,
-    answer: Option<Answer>,
+    pub answer: Option<Answer>,
 }
 
 /// Two disjoint paths from `s` to `x`, of which the one through `a` is shorter.

@@ -1,5 +1,6 @@
 //! Each rule, broken by a doctored record. The clean records are made by hand, not by the product.
 
+mod receipts;
 mod recovery;
 
 use rankcast_topology::text::Text;

@@ -1,0 +1,34 @@
+"""Waiting until receivers have a batch."""
+
+import pytest
+from conftest import Mesh
+
+from rankcast import Batch, Oldest, Publisher, Refused, Subscriber, Unconfirmed
+
+
+def test_a_wait_lists_who_lacks_the_batch_and_can_be_taken_up_again(mesh: Mesh) -> None:
+    mesh.kill("receiver-2")
+    with Publisher("dispatch", [mesh / "source-1"]) as publisher:
+        receipt = publisher.send(b"open")
+    receipt.wait("receiver-1", timeout=50)
+    with pytest.raises(Unconfirmed, match="batch 1 is not confirmed by receiver-2") as failure:
+        receipt.wait(timeout=0.3)
+    assert failure.value.lacking == ["receiver-2"]
+    for nobody in ["nobody"], []:
+        with pytest.raises(Refused):
+            receipt.wait(nobody)
+    mesh.start("receiver-2")
+    receipt.wait(failure.value.lacking, timeout=50)
+
+
+def test_a_batch_is_taken_once_its_consumer_acknowledges_it(mesh: Mesh) -> None:
+    with (
+        Publisher("dispatch", [mesh / "source-1"]) as publisher,
+        Subscriber([mesh / "receiver-1"], [Oldest("north")], consumer="c") as subscriber,
+    ):
+        receipt = publisher.send(b"open")
+        batch = next(event for event in subscriber if isinstance(event, Batch))
+        with pytest.raises(Unconfirmed):
+            receipt.wait("receiver-1", taken_by="c", timeout=0.5)
+        subscriber.ack(batch.position)
+        receipt.wait("receiver-1", taken_by="c", timeout=50)

@@ -1,0 +1,127 @@
+//! Waits for receivers to confirm batches, at whichever source is the writer.
+
+mod line;
+mod wait;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use line::Line;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+pub use wait::{Unconfirmed, Wait};
+
+use crate::{Endpoint, Error, proto};
+
+/// A wait is asked for in slices, each for those who still lack the batch. So what one writer has heard is not lost with
+/// it, and one that hangs is soon noticed. Slices double, so that a dead receiver costs little.
+const FIRST_SLICE: Duration = Duration::from_millis(250);
+const LONGEST_SLICE: Duration = Duration::from_secs(2);
+/// How often each source is asked while none serves.
+const RETRIES_IN_A_SLICE: u32 = 5;
+/// How long the last slice's answer is waited for: the longest round trip that clients bear.
+const GRACE: Duration = Duration::from_millis(1500);
+/// Stands for never.
+const YEARS: Duration = Duration::from_secs(1 << 30);
+
+/// Learns who has a stream's batches. Any number of waits may run at once, and clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Confirmer(Arc<Sources>);
+
+#[derive(Debug)]
+struct Sources {
+    stream: String,
+    lines: Vec<Line>,
+    /// The one that last answered.
+    writer: AtomicUsize,
+}
+
+impl Confirmer {
+    /// For a stream's source and standbys. `""` stands for whichever stream they send.
+    pub fn new(stream: impl Into<String>, sources: impl IntoIterator<Item = Endpoint>) -> Self {
+        let lines = sources.into_iter().enumerate().map(Line::new).collect();
+        Self(Arc::new(Sources { stream: stream.into(), lines, writer: 0.into() }))
+    }
+
+    /// The receivers that a wait is for. Call it before you send, and a misspelt name costs no batch.
+    pub async fn check(&self, wait: &Wait) -> Result<Vec<String>, Error> {
+        Ok(self.ask(0, wait).await?.lacking)
+    }
+
+    /// Returns once each of the receivers has the batch of this number.
+    pub async fn wait(&self, seq: u64, wait: &Wait) -> Result<(), Unconfirmed> {
+        let proto::WaitReply { confirmed, lacking, .. } = self.ask(seq, wait).await?;
+        if confirmed { Ok(()) } else { Err(Unconfirmed::Lacking { seq, receivers: lacking }) }
+    }
+
+    /// How the wait stands once it is over.
+    async fn ask(&self, seq: u64, wait: &Wait) -> Result<proto::WaitReply, Error> {
+        let Sources { stream, lines, writer } = &*self.0;
+        if lines.is_empty() {
+            return Err(Error::Refused("list at least one node".into()));
+        }
+        let mut request = proto::WaitRequest { stream: stream.clone(), seq, ..wait.request.clone() };
+        let mut standing = Err(Error::Unavailable("no source has said in time who has the batch".into()));
+        let ((answers, mut answered), mut slice, began) =
+            (mpsc::unbounded_channel(), FIRST_SLICE, Instant::now());
+        // The source that is taken for the writer, until it fails. It may have been replaced without knowing, so the
+        // others are asked too, once in each slice.
+        let mut serving = Some(writer.load(Relaxed));
+        // When to ask each source, unless it owes an answer.
+        let first_ask = |source| Some(if Some(source) == serving { began } else { began + slice });
+        let (mut asks, due) =
+            (Vec::from_iter((0..lines.len()).map(first_ask)), began + wait.timeout.min(YEARS));
+        while let now = Instant::now()
+            && now < due + GRACE
+        {
+            request.timeout_ms = slice.min(due - now).as_micros().div_ceil(1000) as u32;
+            for (line, ask) in lines.iter().zip(&mut asks) {
+                ask.take_if(|ask| *ask <= now).inspect(|_| line.ask(request.clone(), answers.clone()));
+            }
+            let wake = asks.iter().flatten().copied().fold(due + GRACE, Instant::min);
+            let Ok(Some((source, answer))) = timeout_at(wake, answered.recv()).await else { continue };
+            let now = Instant::now();
+            match answer {
+                Ok(reply) => {
+                    writer.store(source, Relaxed);
+                    let reply = merge(standing.ok(), reply);
+                    if reply.confirmed || seq == 0 || now >= due {
+                        return Ok(reply);
+                    }
+                    request.who.clone_from(&reply.lacking);
+                    (serving, asks[source], slice) = (Some(source), Some(now), LONGEST_SLICE.min(2 * slice));
+                    standing = Ok(reply);
+                }
+                Err(_) if serving.is_some_and(|serving| serving != source) => {
+                    asks[source] = Some(now + slice)
+                }
+                Err(Error::Unavailable(cause)) => {
+                    if serving.take().is_some() {
+                        asks.iter_mut().flatten().for_each(|ask| *ask = now);
+                    }
+                    asks[source] = Some(now + slice / RETRIES_IN_A_SLICE);
+                    standing = standing.or(Err(Error::Unavailable(cause)));
+                }
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        standing
+    }
+}
+
+/// Two sources' answers may overlap, and come in either order.
+fn merge(earlier: Option<proto::WaitReply>, mut reply: proto::WaitReply) -> proto::WaitReply {
+    if let Some(earlier) = earlier {
+        let lacked = std::collections::HashSet::<_>::from_iter(earlier.lacking);
+        reply.lacking.retain(|receiver| lacked.contains(receiver));
+        reply.confirmed = reply.lacking.is_empty();
+    }
+    reply
+}

@@ -1,0 +1,35 @@
+//! What receipts need of a receiver.
+
+use std::time::Duration;
+
+use rankcast_wire::{Extent, Outbox, Seq};
+
+use super::Receiver;
+use crate::fetch::{ASK_LIFE, Owner};
+
+impl Receiver {
+    /// The first number that the foremost subscription needs and this receiver has never had.
+    pub fn needed(&self) -> Option<Seq> {
+        self.subscriptions.settled()
+    }
+
+    /// The log, as signed heads and batches show it.
+    pub fn extent(&self) -> Extent {
+        Extent {
+            oldest: self.horizon.oldest(),
+            next: self.horizon.next,
+            voids: self.horizon.voids().to_vec(),
+        }
+    }
+
+    /// How long a message lately takes to the log and back.
+    pub fn round_trip(&self) -> Duration {
+        self.heads.round_trip().unwrap_or_else(|| 2 * self.routes.distance())
+    }
+
+    /// Fetches batches that no subscription needs. Ask again for those that do not come.
+    pub fn fetch(&mut self, seqs: impl IntoIterator<Item = Seq>, out: &mut Outbox) {
+        seqs.into_iter().for_each(|seq| self.supply.fetcher.want(seq, Owner::Node, out.now + ASK_LIFE));
+        self.tick(out);
+    }
+}

@@ -1,0 +1,113 @@
+//! The batches that a receiver has verified since it started, as runs.
+
+use std::collections::BTreeMap;
+
+use rankcast_wire::{Batch, Epoch, Extent, History, Seq, receipt::Run};
+
+/// Past this the lowest are forgotten, and fetched again if somebody asks.
+const MAX_RUNS: usize = 4096;
+
+/// What a receipt needs to know of a verified batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    seq: Seq,
+    run: Chain,
+}
+
+impl From<&Batch> for Arrival {
+    fn from(batch: &Batch) -> Self {
+        let (seq, epoch) = (batch.seq(), batch.header().epoch);
+        Self { seq, run: Chain { end: seq + 1, follows: batch.follows(), history: batch.history(), epoch } }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Chain {
+    end: Seq,
+    /// The history before its first batch.
+    follows: History,
+    /// Its last batch's history and epoch.
+    history: History,
+    epoch: Epoch,
+}
+
+/// By their first numbers.
+#[derive(Default)]
+pub(super) struct Received(BTreeMap<Seq, Chain>);
+
+impl Received {
+    pub fn insert(&mut self, Arrival { seq, mut run }: Arrival) {
+        let mut before = self.0.range(..=seq).next_back().map(|(&first, &before)| (first, before));
+        if let Some((first, holder)) = before.take_if(|(_, before)| seq < before.end) {
+            // Epochs only rise along one history, so a later one here has used the number again.
+            if run.epoch <= holder.epoch {
+                return;
+            }
+            self.0.remove(&first);
+        }
+        if let Some(&after) = self.0.get(&run.end).filter(|after| after.follows == run.history) {
+            self.0.remove(&run.end);
+            run = Chain { follows: run.follows, ..after };
+        }
+        match before.filter(|(_, before)| (before.end, before.history) == (seq, run.follows)) {
+            Some((first, before)) => self.0.insert(first, Chain { follows: before.follows, ..run }),
+            None => self.0.insert(seq, run),
+        };
+        if self.0.len() > MAX_RUNS {
+            self.0.pop_first();
+        }
+    }
+
+    /// The runs that start below `end`, the last first.
+    pub fn runs_below(&self, end: Seq) -> impl Iterator<Item = Run> {
+        self.0.range(..end).rev().map(|(&first, run)| Run { seqs: first..run.end, history: run.history })
+    }
+
+    pub fn first(&self) -> Option<Seq> {
+        self.0.keys().next().copied()
+    }
+
+    /// The first number from `seq` on that the log holds and the receiver has not had, or else one past the log's end.
+    pub fn first_missing(&self, mut seq: Seq, log: &Extent) -> Seq {
+        seq = seq.max(log.oldest);
+        let skip = |seq: Seq| {
+            let run = self.0.range(..=seq).next_back().map(|(&first, run)| first..run.end);
+            run.iter().chain(&log.voids).find(|seqs| seqs.contains(&seq)).map(|seqs| seqs.end)
+        };
+        while let Some(end) = skip(seq) {
+            seq = end;
+        }
+        seq
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes batches of the history that `epoch` wrote, and returns the runs' first and last numbers.
+    fn take(received: &mut Received, epoch: Epoch, seqs: &[Seq]) -> Vec<(Seq, Seq)> {
+        for &seq in seqs {
+            let history = 100 * epoch + seq;
+            received
+                .insert(Arrival { seq, run: Chain { end: seq + 1, follows: history - 1, history, epoch } });
+        }
+        received.runs_below(Seq::MAX).map(|run| (run.seqs.start, run.seqs.end - 1)).collect()
+    }
+
+    #[test]
+    fn a_run_spans_no_gap_whatever_the_order() {
+        let received = &mut Received::default();
+        assert_eq!(take(received, 1, &[5, 1, 2, 4, 2]), [(4, 5), (1, 2)]);
+        assert_eq!(received.first_missing(1, &Extent { oldest: 1, next: 9, voids: Vec::new() }), 3);
+        assert_eq!(take(received, 1, &[3]), [(1, 5)]);
+    }
+
+    #[test]
+    fn a_run_never_joins_two_histories() {
+        let received = &mut Received::default();
+        take(received, 1, &[1, 2, 3]);
+        assert_eq!(take(received, 2, &[4, 5]), [(4, 5), (1, 3)]);
+        assert_eq!(take(received, 2, &[3]), [(3, 5)]);
+    }
+}

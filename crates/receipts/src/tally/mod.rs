@@ -1,0 +1,235 @@
+//! A source's part.
+
+mod commits;
+mod keys;
+mod waits;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use commits::Commits;
+use keys::Keys;
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, StreamId, Verified};
+use rankcast_wire::{
+    Counter, Epoch, Extent, History, Identity, Outbox, Seq, Time,
+    api::{Answer, Reply, Request, Ticket},
+    earliest,
+    receipt::{NEEDS_FORMAT_5, Wait},
+};
+use waits::Waits;
+
+use crate::{
+    Forwarder, Part,
+    forwarder::Mail,
+    message::{Contents, Need, Query},
+    queries::QUERY_LIFE,
+};
+
+/// A batch is overdue after twice the time in which the whole grid confirms it. The writer looks that often.
+const OVERDUE: Duration = Duration::from_millis(200);
+/// Queries go on for this long after the last wait, so that a publisher's next finds one standing.
+const LINGER: Duration = Duration::from_secs(2);
+/// A query for a new need follows the last one no sooner than this.
+const LEAST_GAP: Duration = Duration::from_millis(20);
+/// Half of the calls that a node allows, so that waits never shut publishers out.
+const MAX_WAITS: usize = 32_768;
+/// Each consumer that a query names makes every letter longer.
+const MAX_CONSUMERS: usize = 16;
+const NOT_WRITER: &str = "this source is not the stream's writer";
+
+/// The log as its writer has committed it.
+pub struct Log {
+    /// Its numbers.
+    pub extent: Extent,
+    /// The history up to their end.
+    pub history: History,
+}
+
+/// Answers publishers' waits while the source is the writer, and is a forwarder while it is not.
+pub struct Tally {
+    me: Identity,
+    stream: StreamId,
+    forwarder: Forwarder,
+    keys: Keys,
+    term: Option<Term>,
+}
+
+/// One epoch as the writer. Nothing is handed to the next, which asks the receivers anew.
+struct Term {
+    epoch: Epoch,
+    voids: Vec<Range<Seq>>,
+    commits: Commits,
+    waits: Waits,
+    /// What queries ask for, each with until when.
+    needs: BTreeMap<Need, Time>,
+    /// The last query's serial, and when it was sent.
+    queried: (u64, Time),
+    /// Whether that one lacks any of the needs.
+    has_news: bool,
+    review: Option<Time>,
+}
+
+impl Tally {
+    /// The part for one stream.
+    pub fn new(me: &Identity, stream: StreamId) -> Self {
+        let mut keys = Keys::default();
+        keys.set_mesh(me, stream);
+        Self { me: me.clone(), stream, forwarder: Forwarder::new(me, stream), keys, term: None }
+    }
+
+    /// Takes the source's epoch after each input, if it is the writer.
+    pub fn set_epoch(&mut self, epoch: Option<Epoch>, log: impl FnOnce() -> Option<Log>, out: &mut Outbox) {
+        if let Some(ended) = self.term.take_if(|term| Some(term.epoch) != epoch) {
+            ended
+                .waits
+                .tickets()
+                .for_each(|ticket| out.reply(Reply { ticket, answer: Answer::Failed(NOT_WRITER.into()) }));
+        }
+        if let (None, Some(epoch)) = (&self.term, epoch)
+            && let Some(Log { extent, history }) = log()
+        {
+            let (waits, needs, queried, has_news, review) = Default::default();
+            let commits = Commits::new(extent.next, history, out.now);
+            self.term =
+                Some(Term { epoch, voids: extent.voids, commits, waits, needs, queried, has_news, review });
+        }
+    }
+
+    /// Takes the log's end and its history after each flight that has been committed.
+    pub fn committed(&mut self, next: Seq, history: History, now: Time) {
+        self.term.iter_mut().for_each(|term| term.commits.push(next, history, now));
+    }
+
+    /// Does what is due.
+    pub fn pump(&mut self, out: &mut Outbox) {
+        self.forwarder.pump(out);
+        self.keys.work_ahead(&self.me, self.stream, out.now);
+        let Some(term) = &mut self.term else { return };
+        if term.review.is_some_and(|due| due <= out.now)
+            && let Some(query) = term.review(&self.me, self.stream, out)
+        {
+            self.forwarder.post(Verified::sign(query, &self.me.key), out);
+        }
+        term.waits.time_out(out);
+    }
+}
+
+impl Term {
+    /// Returns the answer if the wait cannot begin.
+    fn wait(&mut self, ticket: Ticket, wait: Wait, out: &mut Outbox) -> Option<Answer> {
+        let (Wait { seq, who, taken_by, timeout }, now) = (wait, out.now);
+        let need = Need { taken_by };
+        let is_new = !self.needs.contains_key(&need);
+        if !(1..self.commits.next()).contains(&seq) {
+            // A later writer may have.
+            return Some(Answer::Failed(format!("this source has committed no batch as number {seq}")));
+        } else if self.voids.iter().any(|void| void.contains(&seq)) {
+            return Some(Answer::Waited(Err(format!("a restart of the log has given up number {seq}"))));
+        } else if self.waits.len() >= MAX_WAITS {
+            return Some(Answer::Failed(format!("this source has {MAX_WAITS} waits open")));
+        } else if is_new && need.taken_by.is_some() && self.consumers().len() >= MAX_CONSUMERS {
+            return Some(Answer::Waited(Err(format!(
+                "a stream's publishers may wait for {MAX_CONSUMERS} consumers' names at a time"
+            ))));
+        }
+        if is_new {
+            (self.has_news, self.review) = (true, earliest([self.review, Some(self.queried.1 + LEAST_GAP)]));
+        }
+        self.needs.insert(need.clone(), now + LINGER);
+        self.waits.add((seq, ticket), need, &who, now + timeout, out);
+        None
+    }
+
+    fn read(&mut self, from: NodeId, contents: &Contents, out: &mut Outbox) {
+        for (name, receipt) in &contents.receipts {
+            for run in receipt.runs.iter().filter(|run| self.commits.vouches_for(run)) {
+                self.waits.confirm(from, name, run.seqs.start..run.seqs.end.min(receipt.next), out);
+            }
+        }
+    }
+
+    fn consumers(&self) -> Vec<String> {
+        BTreeSet::from_iter(self.needs.keys().filter_map(|need| need.taken_by.clone())).into_iter().collect()
+    }
+
+    /// The next query, if one is needed.
+    fn review(&mut self, me: &Identity, stream: StreamId, out: &mut Outbox) -> Option<Query> {
+        let (now, open) = (out.now, self.waits.needs());
+        self.needs.retain(|need, until| now < *until || open.contains(need));
+        let consumers = self.consumers();
+        self.waits.retain_consumers(&consumers);
+        self.review = (!self.needs.is_empty()).then_some(now + OVERDUE);
+        self.review?;
+        let is_overdue = |seq| now.since(self.commits.time_of(seq)) >= OVERDUE;
+        let reminders = self.waits.reminders(is_overdue, out.entropy.draw() as usize);
+        if !std::mem::take(&mut self.has_news)
+            && reminders.is_empty()
+            && now.since(self.queried.1) < QUERY_LIFE / 3
+        {
+            return None;
+        }
+        // A count alone would go back with a restored snapshot of memory.
+        self.queried = ((self.queried.0 + 1).max(out.wall / 1000), now);
+        Some(Query {
+            deployment: me.mesh.deployment,
+            stream,
+            writer: me.node,
+            number: (self.epoch, self.queried.0),
+            anchor: self.commits.anchor(),
+            consumers,
+            reminders,
+        })
+    }
+}
+
+impl Part for Tally {
+    fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
+        match (self.forwarder.admit(link, bytes, out), &mut self.term) {
+            (None, _) => {}
+            (Some(mail), None) => self.forwarder.pass_on(link, mail, out),
+            (Some(Mail::Appeal(appeal)), Some(term)) => term.read(appeal.from, &appeal.contents, out),
+            (Some(Mail::Letters(letters)), Some(term)) => {
+                out.count(Counter::Letters, letters.len() as u64);
+                for letter in letters {
+                    match self
+                        .keys
+                        .get(&self.me, self.stream, letter.from)
+                        .and_then(|key| key.read(&letter, term.epoch))
+                    {
+                        Some(contents) => term.read(letter.from, &contents, out),
+                        None => out.count(Counter::Malformed, 1),
+                    }
+                }
+            }
+        }
+    }
+
+    fn request(&mut self, request: Request, out: &mut Outbox) -> Option<Request> {
+        let Request::Wait { ticket, wait } = request else { return Some(request) };
+        let answer = match &mut self.term {
+            _ if self.me.mesh.format < Format::Five => Answer::Waited(Err(NEEDS_FORMAT_5.into())),
+            None => Answer::Failed(NOT_WRITER.into()),
+            Some(term) => term.wait(ticket, wait, out)?,
+        };
+        out.reply(Reply { ticket, answer });
+        None
+    }
+
+    fn link(&mut self, link: LinkId, up: bool) {
+        self.forwarder.link(link, up);
+    }
+
+    fn set_mesh(&mut self, mesh: &Mesh) {
+        self.me.mesh = mesh.clone();
+        self.forwarder.set_mesh(mesh);
+        self.keys.set_mesh(&self.me, self.stream);
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        let term = self.term.iter().flat_map(|term| [term.review, term.waits.deadline()]);
+        earliest(term.chain([self.forwarder.deadline()]))
+    }
+}

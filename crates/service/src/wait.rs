@@ -1,0 +1,81 @@
+//! The `Wait` call.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
+use rankcast_client::proto::{self, wait_reply::Failure};
+use rankcast_node::{Handle, consumers};
+use rankcast_topology::{Format, Mesh, StreamId};
+use rankcast_wire::{
+    Lane,
+    api::{Answer, Request},
+    receipt::{NEEDS_FORMAT_5, Wait, Waited},
+};
+use tonic::{Status, Streaming};
+
+use crate::{
+    directory::Names,
+    lanes::{ask, failure, own_stream},
+};
+
+/// Four seconds of a full stream. Further requests are not read until there is room.
+const OPEN_IN_A_CALL: usize = 8192;
+/// A wait outlasts its client by no more than this.
+const LONGEST: Duration = Duration::from_secs(60);
+
+pub fn open(
+    node: Handle,
+    requests: Streaming<proto::WaitRequest>,
+) -> BoxStream<'static, Result<proto::WaitReply, Status>> {
+    let mut names = Names::default();
+    let begin = move |request: proto::WaitRequest| {
+        let (node, mesh, id) = (node.clone(), node.mesh(), request.id);
+        let wait = read(&node, &mesh, &mut names, request).map_err(|reason| Failure { reason, retry: false });
+        async move { Ok(write(&mesh, id, async { answer(&node, wait?).await }.await)) }
+    };
+    requests.map_ok(begin).try_buffer_unordered(OPEN_IN_A_CALL).boxed()
+}
+
+fn read(
+    node: &Handle,
+    mesh: &Mesh,
+    names: &mut Names,
+    request: proto::WaitRequest,
+) -> Result<(StreamId, Wait), String> {
+    let stream = own_stream(node, &request.stream).map_err(|status| status.message().to_owned())?;
+    if mesh.format < Format::Five {
+        return Err(NEEDS_FORMAT_5.into());
+    }
+    let taken_by = request.taken_by.as_deref().map(consumers::key).transpose();
+    let wait = Wait {
+        seq: request.seq,
+        who: names.resolve(mesh, stream, &request.who)?,
+        taken_by: taken_by.map_err(|refusal| refusal.to_string())?,
+        timeout: Duration::from_millis(request.timeout_ms.into()).min(LONGEST),
+    };
+    Ok((stream, wait))
+}
+
+async fn answer(node: &Handle, (stream, wait): (StreamId, Wait)) -> Result<Waited, Failure> {
+    if wait.seq == 0 {
+        return Ok(Waited { lacking: wait.who.to_vec() });
+    }
+    let status = match ask(node, Lane::Stream(stream), |ticket| Request::Wait { ticket, wait }).await {
+        Ok(Answer::Waited(waited)) => return waited.map_err(|reason| Failure { reason, retry: false }),
+        Ok(other) => failure(other),
+        Err(status) => status,
+    };
+    Err(Failure { reason: status.message().into(), retry: true })
+}
+
+fn write(mesh: &Mesh, id: u64, waited: Result<Waited, Failure>) -> proto::WaitReply {
+    match waited {
+        Ok(Waited { lacking }) => proto::WaitReply {
+            id,
+            confirmed: lacking.is_empty(),
+            lacking: lacking.into_iter().map(|node| mesh.node_name(node)).collect(),
+            failure: None,
+        },
+        Err(failure) => proto::WaitReply { id, failure: Some(failure), ..Default::default() },
+    }
+}
