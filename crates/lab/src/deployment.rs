@@ -150,7 +150,8 @@ impl Deployment {
         Ok(streams.flat_map(|stream| stream.sources.iter().chain(&stream.keepers)).copied().collect())
     }
 
-    fn sign(&mut self) -> Result<(), Mistake> {
+    /// Signs the next version.
+    pub fn sign(&mut self) -> Result<(), Mistake> {
         self.mesh = self.draft.sign(Some(&self.mesh), &operator(self.seed))?;
         Ok(())
     }

@@ -100,6 +100,12 @@ impl<'a> Director<'a> {
     fn act(&mut self, index: usize, effects: &mut Vec<Effect>) {
         match self.scenario.faults[index].action.clone() {
             Action::Kill { nodes } => self.kill(&nodes, effects),
+            Action::Stop { nodes } => {
+                let running =
+                    nodes.iter().filter(|&node| !self.dead.contains(node) && !self.paused.contains(node));
+                effects.extend(running.map(|node| Effect::Terminate { node: node.clone() }));
+                self.kill(&nodes, effects);
+            }
             Action::Restart { nodes, disk } => {
                 self.kill(&nodes, effects);
                 self.dead.retain(|node| !nodes.contains(node));
@@ -128,6 +134,7 @@ impl<'a> Director<'a> {
             }
             Action::Takeover { node } => effects.push(Effect::Takeover { node }),
             Action::RestartLog { stream } => effects.push(Effect::RestartLog { stream }),
+            Action::ApplyTopology { node } => effects.push(Effect::ApplyTopology { node }),
             Action::RotateKey { node } => effects.push(Effect::RotateKey { node }),
         }
     }

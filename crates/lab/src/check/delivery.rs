@@ -117,6 +117,10 @@ impl Subscription<'_> {
                     judge.fail(Rule::OutOfOrder, || format!("{who}: the subscription ended: {cause}"));
                     continue;
                 }
+                Got::Reopened => {
+                    has_history = false;
+                    continue;
+                }
                 Got::Unvouched if has_history => {
                     judge.fail(Rule::UnjustifiedGap, || {
                         format!("{who}: its position at {expected} was called unvouched")

@@ -199,17 +199,25 @@ impl Summary {
         self.wire_bytes_per_delivered_byte = ratio(wire, bytes);
     }
 
+    /// The batches that went through a node, live or by repair. One that came both ways counts once.
+    fn handled(&self, role: Role, usage: &[Usage]) -> u64 {
+        let live = count(usage, Counter::Handled);
+        let fetched = count(usage, Counter::Requested).saturating_sub(count(usage, Counter::Cancelled));
+        live.max(match role {
+            Role::Receiver => count(usage, Counter::Timed),
+            Role::Relay => (live + fetched).min(self.acknowledged),
+            _ => 0,
+        })
+    }
+
     fn add_usage(&mut self, judge: &Judge) {
         let all = &judge.records.usage;
         for role in ROLES {
             let nodes = all.iter().filter(|(node, _)| judge.roles.get(node.as_str()) == Some(&role));
             let nodes: Vec<_> = nodes.map(|(_, usage)| usage).collect();
-            let busy = nodes.iter().filter(|usage| count(usage, Counter::Handled) > 0);
-            let (cpu, handled) = busy.fold((0, 0), |(cpu, handled), usage| {
-                (
-                    cpu + usage.iter().map(|run| run.cpu_us).sum::<u64>(),
-                    handled + count(usage, Counter::Handled),
-                )
+            let each = nodes.iter().map(|usage| (usage, self.handled(role, usage))).filter(|each| each.1 > 0);
+            let (cpu, handled) = each.fold((0, 0), |(cpu, all), (usage, handled)| {
+                (cpu + usage.iter().map(|run| run.cpu_us).sum::<u64>(), all + handled)
             });
             self.cpu_us_per_batch.insert(role, ratio(cpu, handled));
             let peak = nodes.into_iter().flatten().map(|usage| usage.max_rss_bytes).max();

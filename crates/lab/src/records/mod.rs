@@ -98,6 +98,8 @@ pub struct Stamped<T> {
 pub enum Effect {
     /// The node died, and lost its unsynced writes.
     Kill { node: String },
+    /// The node was sent SIGTERM. Its [`Self::Kill`] follows, which then lets it end by itself.
+    Terminate { node: String },
     /// The node started again.
     Start { node: String, disk: DiskState },
     /// The node froze.
@@ -118,6 +120,8 @@ pub enum Effect {
     RestartLog { stream: String },
     /// An operator gave the node a new key.
     RotateKey { node: String },
+    /// An operator handed the node the next version.
+    ApplyTopology { node: String },
     /// The node ended by itself.
     Crash { node: String, detail: String },
 }
@@ -136,6 +140,8 @@ impl Effect {
             | Self::ClockStep { node, .. }
             | Self::Takeover { node }
             | Self::RotateKey { node }
+            | Self::Terminate { node }
+            | Self::ApplyTopology { node }
             | Self::Crash { node, .. } => Some(node),
             Self::RestartLog { .. } => None,
         }
@@ -185,6 +191,8 @@ pub enum Got {
     Voided { first: u64, next: u64 },
     /// Notice that it resumed from a position with no history.
     Unvouched,
+    /// The lab started again, and had kept only the number of this position.
+    Reopened,
     /// The source is live.
     Live,
     /// The subscription is catching up.

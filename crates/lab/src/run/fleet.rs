@@ -9,7 +9,8 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    thread::available_parallelism,
+    thread::{available_parallelism, sleep},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -39,12 +40,18 @@ const STDERR: &str = "stderr.log";
 /// The kernel shares a busy machine equally among processes, but a relay works for dozens of receivers. So where
 /// receivers outnumber the cores they run at a lower priority, and get about a ninth of a relay's share.
 const CROWDED_NICENESS: i32 = 10;
+/// How long a node may take to end after SIGTERM.
+const TO_STOP: Duration = Duration::from_secs(10);
 
 struct Member {
     setup: Setup,
     /// Whether it runs at [`CROWDED_NICENESS`].
     yields: bool,
     process: Option<Child>,
+    /// A process that has been sent SIGTERM, and when it must have ended.
+    stopping: Option<(Child, Instant)>,
+    /// How it failed to, until that is reported.
+    bad_stop: Option<String>,
     /// A process that has been sent its kill, and may still hold the folder.
     dying: Option<Child>,
     /// What a keeper has not synced, and what picks how it is torn. Other roles only replace whole files.
@@ -104,7 +111,16 @@ impl Fleet {
             let yields = crowded && receivers.contains(name);
             Ok((
                 name.clone(),
-                Member { setup, yields, process: None, dying: None, unsynced, snapshots: Vec::new() },
+                Member {
+                    setup,
+                    yields,
+                    process: None,
+                    stopping: None,
+                    bad_stop: None,
+                    dying: None,
+                    unsynced,
+                    snapshots: Vec::new(),
+                },
             ))
         };
         // This link leads to the lab's own program even after a new build has replaced the file.
@@ -155,6 +171,14 @@ impl Fleet {
         self.member(node).kill();
     }
 
+    /// Sends SIGTERM. A node that then fails, or does not end, counts as crashed.
+    pub fn terminate(&mut self, node: &str) -> Result<()> {
+        self.signal(node, Signal::TERM)?;
+        let member = self.member(node);
+        member.stopping = member.process.take().map(|process| (process, Instant::now() + TO_STOP));
+        Ok(())
+    }
+
     pub fn signal(&mut self, node: &str, signal: Signal) -> Result<()> {
         let process = self.member(node).process.as_ref();
         Ok(process.map_or(Ok(()), |process| kill_process(Pid::from_child(process), signal))?)
@@ -198,6 +222,8 @@ impl Fleet {
     pub fn crashed(&mut self) -> Result<Vec<(String, String)>> {
         let mut crashed = Vec::new();
         for (name, member) in &mut self.members {
+            member.has_stopped();
+            crashed.extend(member.bad_stop.take().map(|detail| (name.clone(), detail)));
             let Some(status) = member.process.as_mut().map(Child::try_wait).transpose()?.flatten() else {
                 continue;
             };
@@ -266,7 +292,23 @@ impl Member {
         }
     }
 
+    /// Whether no process that was sent SIGTERM is left. One that is late is killed.
+    fn has_stopped(&mut self) -> bool {
+        let Some((process, deadline)) = &mut self.stopping else { return true };
+        self.bad_stop = match process.try_wait() {
+            Ok(Some(status)) => (!status.success()).then(|| format!("{status}, after SIGTERM")),
+            Ok(None) if Instant::now() < *deadline => return false,
+            _ => Some("it did not end after SIGTERM".into()),
+        };
+        let _ = process.kill();
+        self.dying = self.stopping.take().map(|(process, _)| process);
+        true
+    }
+
     fn bury(&mut self) {
+        while !self.has_stopped() {
+            sleep(Duration::from_millis(1));
+        }
         self.dying.take().into_iter().for_each(|mut process| drop(process.wait()));
     }
 

@@ -1,13 +1,13 @@
 //! The logs that the lab itself writes on one host, and the progress that they show.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::repeat};
 
 use anyhow::Result;
 
 use super::site::Site;
 use crate::{
     progress::Progress,
-    records::{Effect, Folder, Journal, Micros, Published, Received, Stamped, read_lines},
+    records::{Effect, Folder, Got, Journal, Micros, Published, Received, Stamped, read_lines},
     scenario::Scenario,
 };
 
@@ -51,7 +51,13 @@ impl<'a> Logbook<'a> {
                 for line in read_lines::<Stamped<Received>>(&file)? {
                     logbook.progress.received(&node.name, line.at, &line.what);
                 }
-                logbook.received.insert(index, Journal::open(&file)?);
+                let journal = logbook.received.entry(index).or_insert(Journal::open(&file)?);
+                for (stream, (reader, _)) in
+                    (0..scenario.streams.len()).flat_map(|at| repeat(at).zip(node.readers()))
+                {
+                    let what = Received { stream, reader, got: Got::Reopened };
+                    logbook.interrupted_at.map(|at| journal.add(&Stamped { at, what })).transpose()?;
+                }
             }
         }
         Ok(logbook)

@@ -244,6 +244,7 @@ fn check_triggers(scenario: &Scenario, hosts: &BTreeMap<&String, usize>) -> Resu
         let local = match &fault.action {
             Action::Kill { nodes }
             | Action::Restart { nodes, .. }
+            | Action::Stop { nodes }
             | Action::Pause { nodes }
             | Action::Resume { nodes } => nodes.iter().all(|node| hosts.get(node) == seen_at),
             Action::Takeover { node } => hosts.get(node) == seen_at,

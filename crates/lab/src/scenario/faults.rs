@@ -21,7 +21,8 @@ pub fn add(table: &FaultTable, scenario: &mut Scenario, placer: &Placer) -> Resu
     if nodes.is_empty() && !matches!(table.kind, FaultKind::RestartLog | FaultKind::Degrade) {
         return Err("give the `nodes` that it happens to".into());
     }
-    let one_by_one = stagger.is_some() || matches!(table.kind, FaultKind::Takeover | FaultKind::RotateKey);
+    let one_by_one = stagger.is_some()
+        || matches!(table.kind, FaultKind::Takeover | FaultKind::RotateKey | FaultKind::ApplyTopology);
     let groups = if one_by_one { nodes.into_iter().map(|node| vec![node]).collect() } else { vec![nodes] };
     for (turn, nodes) in groups.into_iter().enumerate() {
         let after = after + turn as f64 * stagger.unwrap_or(0.0);
@@ -35,14 +36,14 @@ pub fn add(table: &FaultTable, scenario: &mut Scenario, placer: &Placer) -> Resu
 
 /// A key that the fault's kind would ignore is a mistake.
 fn refuse_stray_keys(table: &FaultTable) -> Result<(), String> {
-    use FaultKind::{ClockStep, Degrade, Kill, Partition, Pause, Restart, RestartLog, Starve};
+    use FaultKind::{ClockStep, Degrade, Kill, Partition, Pause, Restart, RestartLog, Starve, Stop};
     let kind = table.kind;
     let degrades = table.keys() != ConditionKeys::default();
     let keys = [
         (
             "`for`",
             table.lasts.is_some(),
-            matches!(kind, Kill | Restart | Pause | Partition | Degrade | Starve | ClockStep),
+            matches!(kind, Kill | Stop | Restart | Pause | Partition | Degrade | Starve | ClockStep),
         ),
         ("`disk`", table.disk.is_some(), kind == Restart || (kind == Kill && table.lasts.is_some())),
         ("`others` and `one_way`", table.others.is_some() || table.one_way.is_some(), kind == Partition),
@@ -90,6 +91,9 @@ fn actions(
         FaultKind::Kill | FaultKind::Restart => {
             (Action::Kill { nodes }, Some(Action::Restart { nodes: again, disk: disk(table)? }))
         }
+        FaultKind::Stop => {
+            (Action::Stop { nodes }, Some(Action::Restart { nodes: again, disk: DiskState::Intact }))
+        }
         FaultKind::Pause => (Action::Pause { nodes }, Some(Action::Resume { nodes: again })),
         FaultKind::Partition => {
             let others = select_nodes(table.others.as_deref().unwrap_or_default(), scenario, placer)?;
@@ -114,6 +118,7 @@ fn actions(
             let stream = table.stream.as_ref().ok_or("give the `stream` whose log restarts")?;
             (Action::RestartLog { stream: scenario.find_stream(stream)? }, None)
         }
+        FaultKind::ApplyTopology => (Action::ApplyTopology { node: nodes[0].clone() }, None),
         FaultKind::RotateKey => (Action::RotateKey { node: nodes[0].clone() }, None),
     })
 }

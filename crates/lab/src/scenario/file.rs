@@ -236,6 +236,7 @@ shared_keys! {
 pub enum FaultKind {
     #[default]
     Kill,
+    Stop,
     Restart,
     Pause,
     Partition,
@@ -245,6 +246,7 @@ pub enum FaultKind {
     Takeover,
     RestartLog,
     RotateKey,
+    ApplyTopology,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]

@@ -272,6 +272,8 @@ pub enum Trigger {
 pub enum Action {
     /// Kills nodes, which lose their unsynced writes.
     Kill { nodes: Vec<String> },
+    /// Ends nodes with SIGTERM.
+    Stop { nodes: Vec<String> },
     /// Starts nodes again, killing them first if they run.
     Restart { nodes: Vec<String>, disk: DiskState },
     /// Freezes nodes.
@@ -295,6 +297,8 @@ pub enum Action {
     RestartLog { stream: String },
     /// An operator gives a node a new key, which reinstates a named relay.
     RotateKey { node: String },
+    /// An operator hands a node the next version, in which nothing else has changed.
+    ApplyTopology { node: String },
 }
 
 /// What a restarted node finds on its disk.

@@ -214,6 +214,10 @@ impl<'a> Simulation<'a> {
                 stage.world.prepare_key(id, stage.deployment.key(node));
                 self.clients.apply_topology(stage, &audience);
             }
+            (Effect::ApplyTopology { .. }, Some(id)) => {
+                stage.deployment.sign()?;
+                self.clients.apply_topology(stage, &[id]);
+            }
             (Effect::RestartLog { stream }, _) => {
                 let audience = stage.deployment.restart_log(stream)?;
                 self.clients.apply_topology(stage, &audience);
