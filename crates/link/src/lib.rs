@@ -16,7 +16,7 @@ mod pacer;
 mod terms;
 
 pub use datagram::{Kind, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, runs};
-pub use frames::{Channel, Session};
+pub use frames::{Channel, Cipher, Session};
 pub use gate::Gate;
 pub use link::{Event, Link};
 pub use liveness::FullSize;

@@ -4,6 +4,8 @@ use std::{net::SocketAddr, time::Duration};
 
 use rankcast_topology::{DeploymentId, Link, LinkId, Mesh, NodeId, PublicKey, Role, SEAL_BYTES, Topology};
 
+use crate::Cipher;
+
 /// Batches a second. A busy link's two ends send this many pulses.
 const SPARSE_RATE: u64 = 40;
 
@@ -24,6 +26,8 @@ pub struct Terms {
     pub far: SocketAddr,
     /// The key that the neighbour must prove.
     pub peer: PublicKey,
+    /// The ciphers that this end offers, preferred first.
+    pub ciphers: &'static [Cipher],
     /// Whether this end starts the handshake.
     pub dials: bool,
     /// Whether this end is a source. What one signs is lost if its key has been revoked, so it must not pass for its
@@ -78,6 +82,7 @@ impl Terms {
             near: near.address,
             far: far.address,
             peer: topology.key(far.node)?,
+            ciphers: Cipher::offered(),
             dials: node < far.node,
             at_source: topology.nodes.get(&node).is_some_and(|node| node.role == Role::Source),
             carries_log: [near, far].into_iter().all(|end| {

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use quinn_proto::{ConnectionEvent, ConnectionHandle};
+use rankcast_topology::LinkId;
 use rankcast_wire::Time;
 
 use super::{
@@ -11,7 +12,7 @@ use super::{
     sorter::{Reader, Sorter},
     tls,
 };
-use crate::{Gate, Terms};
+use crate::{Cipher, Gate, Terms};
 
 /// When a datagram came.
 #[derive(Clone, Copy)]
@@ -48,10 +49,10 @@ impl Connection {
         self
     }
 
-    /// Whether the handshake agreed on the link's own id, and not a former one.
-    pub(crate) fn has_own_id(&self, terms: &Terms) -> bool {
-        Handshake::of(&self.quic)
-            .is_some_and(|it| tls::protocols_of(terms, terms.link).contains(&it.protocol))
+    /// The link id and the cipher that the handshake agreed on.
+    pub(crate) fn agreed(&self, terms: &Terms) -> Option<(LinkId, Cipher)> {
+        let chosen = Handshake::of(&self.quic)?.protocol;
+        tls::offers(terms).find_map(|(protocol, meaning)| (protocol == chosen).then_some(meaning))
     }
 
     /// Takes a datagram, which the endpoint has made into `event`.

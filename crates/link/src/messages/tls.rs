@@ -26,11 +26,8 @@ use rustls::{
 };
 use zeroize::Zeroizing;
 
-use crate::Terms;
+use crate::{Cipher, Terms};
 
-/// The wire versions that this build speaks, preferred first. A new one is added in one release,
-/// and the old one dropped in a later release, so nodes can be upgraded one at a time.
-const VERSIONS: [u32; 1] = [1];
 /// What precedes the seed in an Ed25519 private key's PKCS #8 form (RFC 8410).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
@@ -128,11 +125,16 @@ fn spki(key: &PublicKey) -> SubjectPublicKeyInfoDer<'static> {
 
 /// A handshake succeeds only if both ends mean the same deployment and link, and share a version.
 fn protocols(terms: &Terms) -> Vec<Vec<u8>> {
-    [&terms.link].into_iter().chain(&terms.former_ids).flat_map(|&link| protocols_of(terms, link)).collect()
+    offers(terms).map(|(protocol, _)| protocol).collect()
 }
 
-pub(super) fn protocols_of(terms: &Terms, link: LinkId) -> Vec<Vec<u8>> {
-    VERSIONS.map(|version| format!("rankcast/{version}/{}/{}", terms.deployment, link.0).into()).into()
+/// Each protocol that an end offers, preferred first, with the link id and the cipher that it stands for.
+pub(super) fn offers(terms: &Terms) -> impl Iterator<Item = (Vec<u8>, (LinkId, Cipher))> {
+    [&terms.link].into_iter().chain(&terms.former_ids).flat_map(move |&link| {
+        terms.ciphers.iter().map(move |&cipher| {
+            (format!("rankcast/{}/{}/{}", cipher as u8, terms.deployment, link.0).into(), (link, cipher))
+        })
+    })
 }
 
 fn provider() -> Arc<CryptoProvider> {

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use rankcast_link::{Channel, Kind, runs};
+use rankcast_link::{Channel, Cipher, Kind, runs};
 use rankcast_wire::Lane;
 
 use crate::pair::{LANE, NAMES, Pair, ms};
@@ -18,6 +18,28 @@ fn frames_arrive_on_their_lane_and_the_largest_fills_the_mtu() {
         assert_eq!(end.sent.iter().map(Vec::len).max(), Some(1500 - 28));
     }
     assert_eq!(pair.ends[0].link.gate().take_shed(), 1);
+}
+
+#[test]
+fn ends_that_offer_different_ciphers_agree_on_one_that_refuses_any_altered_byte() {
+    static ALL: [Cipher; 3] = [Cipher::Aegis128X4, Cipher::Aegis128X2, Cipher::Aes128Gcm];
+    let frame = Bytes::from_static(b"open breaker 7");
+    for lacking in (0..9).map(|case| [case / 3, case % 3]) {
+        let mut pair = Pair::settled(|terms| terms.ciphers = &ALL[lacking[usize::from(terms.dials)]..]);
+        for from in 0..2 {
+            pair.offer(from, LANE, vec![frame.clone()]);
+            let sealed = pair.ends[from].sent.last().unwrap().clone();
+            let (now, far) = (pair.now, &mut pair.ends[1 - from]);
+            for at in 0..sealed.len() {
+                let mut altered = sealed.clone();
+                altered[at] ^= 1;
+                far.receive(now, &altered);
+            }
+            assert!(far.frames.is_empty() && !sealed.windows(4).any(|bytes| bytes == b"open"), "{lacking:?}");
+            far.receive(now, &sealed);
+            assert_eq!(far.frames, [(now, LANE, frame.clone())], "{lacking:?}");
+        }
+    }
 }
 
 #[test]
