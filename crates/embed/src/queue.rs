@@ -185,7 +185,7 @@ impl Queue {
         }
         let reader = shared.reader.take();
         drop(shared);
-        reader.into_iter().for_each(Waker::wake);
+        reader.into_iter().for_each(rankcast_node::wakes::wake);
     }
 
     fn lock(&self) -> MutexGuard<'_, Shared> {

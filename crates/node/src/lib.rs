@@ -31,6 +31,7 @@ mod node;
 mod porch;
 mod shared;
 mod sizing;
+pub mod wakes;
 mod worker;
 
 /// The parts of a worker's loop that do no I/O. The simulator runs them too, and so sheds what a real node would.

@@ -69,7 +69,7 @@ impl Running {
             }
             self.pass_notes(shared);
             let mut actions = std::mem::take(&mut self.out.io.actions);
-            actions.drain(..).for_each(|action| self.act(action, shared, ports));
+            crate::wakes::gather(|| actions.drain(..).for_each(|action| self.act(action, shared, ports)));
             self.out.io.actions = actions;
             next = self
                 .credits
