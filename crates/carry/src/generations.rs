@@ -2,13 +2,13 @@
 
 use std::ops::{BitAnd, BitOr, BitOrAssign, Not};
 
-use rankcast_wire::MAX_FLIGHT_BATCHES;
+use rankcast_wire::MAX_FLIGHT_GENERATIONS;
 
 /// A bit for each generation of a flight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Generations(pub u16);
 
-const _: () = assert!(MAX_FLIGHT_BATCHES == Generations::MOST as usize);
+const _: () = assert!(MAX_FLIGHT_GENERATIONS == Generations::MOST as usize);
 
 impl Generations {
     pub const MOST: u8 = 16;
@@ -17,7 +17,7 @@ impl Generations {
 
     /// The generations before `end`.
     pub fn below(end: usize) -> Self {
-        Self(((1u32 << end.min(MAX_FLIGHT_BATCHES)) - 1) as u16)
+        Self(((1u32 << end.min(MAX_FLIGHT_GENERATIONS)) - 1) as u16)
     }
 
     pub fn one(generation: u8) -> Self {

@@ -9,22 +9,22 @@ use rankcast_wire::{Counter, Outbox, Seq};
 
 use crate::route::Route;
 
-/// The generations that the least turn is to have in a sample: several flights, however they fall.
+/// The batches that the least turn is to have in a sample: several flights, however they fall.
 const TURN_SAMPLE: u64 = 48;
 
-/// One stream's running totals at one node. Compare how they grow over a second or so: generations in
+/// One stream's running totals at one node. Compare how they grow over a second or so: batches in
 /// transit are expected before they come, and those that the source sends again come twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tallies {
     /// For each link that a plan has fed this node through.
     pub links: BTreeMap<LinkId, Tally>,
-    /// Generations committed, times the node's stages in the newest plan. A receiver counts as one.
+    /// Batches committed, times the node's stages in the newest plan. A receiver counts as one.
     pub expected: u64,
     /// Those for which the stage reached its planned rank, or the receiver reached rank n.
     pub enough: u64,
     /// On a relay: those that the stage emitted, at any rank.
     pub emitted: u64,
-    /// Generations committed while the newest plans left this node out.
+    /// Batches committed while the newest plans left this node out.
     pub unplanned: u64,
     /// Those, and those committed while it had told all its feeds that it could do without them.
     pub unowed: u64,
@@ -36,9 +36,9 @@ pub struct Tallies {
 /// One inbound link's running totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
-    /// Generations committed, times the link's feeds in the newest plan.
+    /// Batches committed, times the link's feeds in the newest plan.
     pub expected: u64,
-    /// Generations that came with at least half of their planned packets.
+    /// Batches whose generation came with at least half of its planned packets.
     pub came: u64,
     /// On a relay: those of them that came long after a heartbeat had spoken of them. A receiver counts none such as come.
     pub late: u64,

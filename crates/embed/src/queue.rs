@@ -357,7 +357,7 @@ mod tests {
             accepted: Time(0),
             wall: 0,
             first: 1,
-            batches: Vec::new(),
+            generations: Vec::new(),
             lineage: None,
         };
         let (publisher, payload) = ("p".into(), "open".into());
@@ -369,6 +369,7 @@ mod tests {
             epoch: None,
             valid_for_ms: Some(60_000),
             made: None,
+            to: Default::default(),
             payload,
         };
         Flight::sign(header, vec![Hashed::new(publish)], &Sample::key("s")).batches().next().unwrap()

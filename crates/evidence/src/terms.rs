@@ -26,7 +26,7 @@ impl Terms {
             return None;
         }
         let (k, t) = (header.code.k.into(), header.code.t.into());
-        let shapes = header.batches.iter().map(|batch| Shape::for_len(k, t, batch.len as usize).ok());
+        let shapes = header.generations.iter().map(|batch| Shape::for_len(k, t, batch.len as usize).ok());
         Some(Self(Arc::new(Parts { shapes: shapes.collect::<Option<_>>()?, header, plan })))
     }
 

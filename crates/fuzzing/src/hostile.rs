@@ -198,6 +198,7 @@ impl Siege {
             epoch: None,
             made: None,
             valid_for_ms: None,
+            to: Default::default(),
             payload,
         };
         self.world.request(self.node("s"), STREAM, Request::Publish { ticket: request, publish });

@@ -21,7 +21,7 @@ pub fn spoiled(bytes: &[u8]) -> Option<Vec<u8>> {
     let trail = parcels.find(|parcel| parcel.label.header == header && parcel.label.stage > 0)?.voucher;
     for (index, body) in &mut batches {
         let (Body::Plain(batch) | Body::Short(batch)) = body else { return None };
-        let len = flight.batches.get(usize::from(*index))?.len as usize;
+        let len = flight.generations.get(usize::from(*index))?.len as usize;
         let shape = Shape::for_len(flight.code.k.into(), flight.code.t.into(), len).ok()?;
         let truth = Truth::new(shape, batch.get(..len)?);
         let mut packets = Vec::from_iter(truth.packets().chain(truth.packets()).map(<[u8]>::to_vec));

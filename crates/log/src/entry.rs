@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     epoch::Position,
-    ledger::{Annex, Ledger, Receipt, Step},
+    ledger::{Annex, Ledger, Receipts, Step},
     message::State,
     store::FirstState,
 };
@@ -85,6 +85,9 @@ pub struct Entry {
     /// It ends the frame, after any batches, where releases before 0.4.0 neither look nor write.
     #[serde(skip)]
     pub lineage: Lineage,
+    /// The rest of the frame that it was read from.
+    #[serde(skip)]
+    pub payloads: Bytes,
 }
 
 /// What an entry says.
@@ -110,14 +113,15 @@ impl Entry {
         }
     }
 
-    /// Takes its lineage from the rest of its frame.
-    pub fn attach(&mut self, rest: &[u8]) {
+    /// Takes its lineage and its batches from the rest of its frame.
+    pub fn attach(&mut self, rest: &Bytes) {
         let batches = match &self.body {
             Body::Open(_) | Body::Charter(..) => Vec::new(),
-            Body::Flight(signed) => signed.peek().map(|header| header.batches).unwrap_or_default(),
+            Body::Flight(signed) => signed.peek().map(|header| header.generations).unwrap_or_default(),
         };
         let end = batches.iter().fold(0, |end: usize, batch| end.saturating_add(batch.len as usize));
         self.lineage = rest.get(end..).and_then(decode).unwrap_or_default();
+        self.payloads = rest.clone();
     }
 
     /// The entry before.
@@ -136,11 +140,10 @@ impl Entry {
     /// What it does to a ledger.
     pub fn step(&self) -> Option<Step> {
         let (next, receipts) = match &self.body {
-            Body::Open(next) | Body::Charter(next, _) => (*next, Box::default()),
+            Body::Open(next) | Body::Charter(next, _) => (*next, Receipts::default()),
             Body::Flight(signed) => {
                 let header = signed.peek().ok()?;
-                let next = header.first.checked_add(header.batches.len() as u64)?;
-                (next, header.batches.iter().map(Receipt::of).collect())
+                (header.seqs().end, Receipts::of(&header, &self.payloads)?)
             }
         };
         Some(Step { epoch: self.at.epoch, next, receipts, history: self.lineage.after })
@@ -160,7 +163,7 @@ pub fn salt(charter: &Charter) -> History {
 
 /// Checks a stored flight's batches against its header.
 pub fn assemble(header: Verified<FlightHeader>, mut payloads: Bytes) -> Option<Flight> {
-    let lens = header.batches.iter().map(|batch| batch.len as usize);
+    let lens = header.generations.iter().map(|batch| batch.len as usize);
     let payloads = lens.map(|len| payloads.split_to(len.min(payloads.len()))).collect();
     Flight::verify(header, payloads)
 }

@@ -5,32 +5,18 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub use rankcast_topology::MAX_PUBLISHERS;
 use rankcast_wire::{
-    BatchInfo, Epoch, History, Seq, TEMPORARY_PUBLISHER,
-    api::{Digest, Fingerprint, fingerprint},
+    Epoch, History, Seq, TEMPORARY_PUBLISHER,
+    api::{Digest, Fingerprint},
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::receipts::{Receipt, Receipts};
 use crate::{bloom::Bloom, epoch::Position};
 
 /// The most temporary ids that it remembers beside the lasting ones, which need outlast only a failover. Every checkpoint holds them all.
 const MAX_TEMPORARY: usize = 1024;
 /// The most restarts of the log that it remembers. A head that lists them all must fit in a message.
 const MAX_VOIDS: usize = 2048;
-
-/// Which request a batch was.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub publisher: String,
-    pub request: u64,
-    pub fingerprint: Fingerprint,
-}
-
-impl Receipt {
-    pub fn of(batch: &BatchInfo) -> Self {
-        let fingerprint = fingerprint(&batch.hash);
-        Self { publisher: batch.publisher.clone(), request: batch.request, fingerprint }
-    }
-}
 
 /// An entry without its batches' bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +25,7 @@ pub struct Step {
     /// The number after its last batch.
     pub next: Seq,
     /// Empty for the opening of an epoch.
-    pub receipts: Box<[Receipt]>,
+    pub receipts: Receipts,
     /// The history up to it. A checkpoint lists these last.
     #[serde(skip)]
     pub history: History,
@@ -47,7 +33,7 @@ pub struct Step {
 
 impl Step {
     /// Its batches' numbers and receipts.
-    pub fn numbered(&self) -> impl DoubleEndedIterator<Item = (Seq, &Receipt)> {
+    pub fn numbered(&self) -> impl DoubleEndedIterator<Item = (Seq, Receipt<&str>)> {
         let first = self.next.saturating_sub(self.receipts.len() as u64);
         self.receipts.iter().enumerate().map(move |(at, receipt)| (first + at as u64, receipt))
     }
@@ -135,7 +121,7 @@ impl Ledger {
     }
 
     /// Adds one batch.
-    pub fn record(&mut self, seq: Seq, receipt: &Receipt) {
+    pub fn record(&mut self, seq: Seq, receipt: Receipt<&str>) {
         let mut latest = Publisher {
             first: receipt.request,
             last: receipt.request,
@@ -144,7 +130,7 @@ impl Ledger {
             digest: (receipt.request == 1).then(|| Digest::default().then(receipt.fingerprint)),
         };
         self.next = seq + 1;
-        if let Some(known) = self.publishers.get_mut(&receipt.publisher) {
+        if let Some(known) = self.publishers.get_mut(receipt.publisher) {
             if known.last.checked_add(1) == Some(receipt.request) {
                 latest.first = known.first;
                 latest.digest = known.digest.map(|digest| digest.then(receipt.fingerprint));
@@ -152,13 +138,13 @@ impl Ledger {
             *known = latest;
             return;
         }
-        if let Some(displaced) = self.displaced_by(&receipt.publisher).map(|(name, _)| name.clone()) {
+        if let Some(displaced) = self.displaced_by(receipt.publisher).map(|(name, _)| name.clone()) {
             self.publishers.remove(&displaced);
             if !is_temporary(&displaced) {
                 self.displaced.insert(&displaced);
             }
         }
-        self.publishers.insert(receipt.publisher.clone(), latest);
+        self.publishers.insert(receipt.publisher.into(), latest);
     }
 
     /// Whom a publisher's next batch would displace. Any of its kind that is gone was idle for longer still.

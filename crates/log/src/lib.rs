@@ -13,6 +13,7 @@ mod ledger;
 mod message;
 mod obstacle;
 mod pieces;
+mod receipts;
 mod sighting;
 mod store;
 mod writer;

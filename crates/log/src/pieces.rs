@@ -7,12 +7,12 @@ use bytes::{Buf, Bytes};
 use rankcast_pieces::{Partial, Piece};
 use rankcast_plan::Loss;
 use rankcast_topology::{Link, NodeId};
-use rankcast_wire::{MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES};
+use rankcast_wire::{MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS};
 
 use crate::epoch::Position;
 
 /// A full flight, with ample room for its header.
-const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_BATCHES + 1) * MAX_BATCH_BYTES;
+const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_GENERATIONS + 1) * MAX_BATCH_BYTES;
 /// A writer's widest window. It holds two thirds of a second of 2,000 of the largest batches a second.
 pub const MAX_WINDOW: u64 = 64 << 20;
 /// Past this all pieces are dropped, and the writer sends them again.

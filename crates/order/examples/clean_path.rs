@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_order::Receiver;
 use rankcast_topology::{Hash, Sample, StreamId, Verified};
 use rankcast_wire::{
-    Action, Batch, BatchInfo, Flight, FlightHeader, Identity, Lane, Outbox, Time,
+    Action, Content, Flight, FlightHeader, Generation, GenerationInfo, Identity, Lane, Outbox, Time,
     api::{Answer, Delivery, Request, Start},
     batch_hash,
 };
@@ -20,7 +20,7 @@ fn main() {
     // The receiver never reads the bytes, so their number does not matter.
     let payload = Bytes::from_static(b"open breaker 7");
     let (len, hash) = (payload.len() as u32, batch_hash(&payload));
-    let info = BatchInfo { publisher: "ems".into(), request: 1, len, hash, valid_for_ms: None };
+    let info = GenerationInfo { len, hash, content: Content::Batch(Default::default()) };
     let flight = |first| {
         let header = FlightHeader {
             deployment: mesh.deployment,
@@ -32,16 +32,16 @@ fn main() {
             accepted: Time(first * 500),
             wall: 0,
             first,
-            batches: vec![info.clone(); FLIGHT],
+            generations: vec![info.clone(); FLIGHT],
             lineage: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
         Flight::verify(header, vec![payload.clone(); FLIGHT])
             .expect("it matches")
-            .batches()
+            .generations()
             .collect::<Vec<_>>()
     };
-    let batches: Vec<Batch> = (1..=BATCHES).step_by(FLIGHT).flat_map(flight).collect();
+    let batches: Vec<Generation> = (1..=BATCHES).step_by(FLIGHT).flat_map(flight).collect();
 
     let mut receiver = Receiver::new(
         &Identity { node, key: Sample::key("x"), mesh, held_keys: Vec::new(), entropy: [1; 32] },

@@ -15,6 +15,7 @@ mod earlier;
 mod fetch;
 mod forgeries;
 pub mod frames;
+mod grain;
 mod heads;
 mod keeper;
 pub mod message;

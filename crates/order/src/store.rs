@@ -1,9 +1,9 @@
-//! Verified batches in memory, for those who have yet to read them.
+//! Verified generations in memory, for those who have yet to read them.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rangemap::RangeSet;
-use rankcast_wire::{Batch, Seq, Time};
+use rankcast_wire::{Generation, Seq, Time};
 
 use crate::routes::Routes;
 
@@ -13,7 +13,7 @@ pub(crate) fn newest_bytes(routes: &Routes) -> usize {
     routes.store_bytes() / 16
 }
 
-/// The memory that holding a batch takes, with its share of the header and of indexes.
+/// The memory that holding a generation takes, with its share of the header and of indexes.
 pub(crate) fn weight(len: usize) -> usize {
     len + 512
 }
@@ -21,15 +21,15 @@ pub(crate) fn weight(len: usize) -> usize {
 /// A position, and how many batches from there on are its share of a store.
 pub(crate) type Reader = (Seq, u64);
 
-/// What is kept of one batch.
+/// What is kept of one generation.
 pub(crate) trait Stored {
-    fn seq(&self) -> Seq;
+    fn seqs(&self) -> Range<Seq>;
     fn bytes(&self) -> usize;
 }
 
-impl Stored for Batch {
-    fn seq(&self) -> Seq {
-        Batch::seq(self)
+impl Stored for Generation {
+    fn seqs(&self) -> Range<Seq> {
+        Generation::seqs(self)
     }
 
     fn bytes(&self) -> usize {
@@ -37,31 +37,42 @@ impl Stored for Batch {
     }
 }
 
-/// One stream's batches, each with the time at which it came.
-pub(crate) struct Store<T = Batch> {
-    batches: BTreeMap<Seq, (T, Time)>,
+/// One stream's generations, each with the time at which it came. No two overlap.
+pub(crate) struct Store<T = Generation> {
+    /// By their last batch's number.
+    generations: BTreeMap<Seq, (T, Time)>,
     held: RangeSet<Seq>,
+    batches: u64,
     weight: usize,
 }
 
 impl<T> Default for Store<T> {
     fn default() -> Self {
-        Self { batches: BTreeMap::new(), held: RangeSet::new(), weight: 0 }
+        Self { generations: BTreeMap::new(), held: RangeSet::new(), batches: 0, weight: 0 }
     }
 }
 
 impl<T: Stored> Store<T> {
     pub fn get_mut(&mut self, seq: Seq) -> Option<&mut T> {
-        self.batches.get_mut(&seq).map(|(batch, _)| batch)
+        self.generations
+            .range_mut(seq..)
+            .next()
+            .map(|(_, (held, _))| held)
+            .filter(|held| held.seqs().start <= seq)
     }
 
+    /// The generation that has this batch.
     pub fn get(&self, seq: Seq) -> Option<&T> {
-        self.batches.get(&seq).map(|(batch, _)| batch)
+        self.next_from(seq).filter(|held| held.seqs().start <= seq)
+    }
+
+    fn next_from(&self, seq: Seq) -> Option<&T> {
+        self.generations.range(seq..).next().map(|(_, (held, _))| held)
     }
 
     /// The lowest number held from `seq` on.
     pub fn first_from(&self, seq: Seq) -> Option<Seq> {
-        self.batches.range(seq..).next().map(|(&seq, _)| seq)
+        self.next_from(seq).map(|held| held.seqs().start.max(seq))
     }
 
     /// The runs of these numbers that it lacks.
@@ -75,56 +86,62 @@ impl<T: Stored> Store<T> {
 
     /// How many batches fit in `budget`, if they are of the declared length or like those that it holds.
     pub fn room(&self, budget: usize, declared: usize) -> u64 {
-        (budget / weight(declared).max(self.weight / self.batches.len().max(1))) as u64
+        (budget / weight(declared).max(self.weight / self.batches.max(1) as usize)) as u64
     }
 
-    pub fn insert(&mut self, batch: T, now: Time) {
-        let seq = batch.seq();
-        self.weight += weight(batch.bytes());
-        match self.batches.insert(seq, (batch, now)) {
-            Some((replaced, _)) => self.weight -= weight(replaced.bytes()),
-            None => self.held.insert(seq..seq + 1),
+    /// It replaces whatever has any of its numbers.
+    pub fn insert(&mut self, generation: T, now: Time) {
+        let seqs = generation.seqs();
+        while let Some(old) = self.next_from(seqs.start).map(T::seqs).filter(|old| old.start < seqs.end) {
+            self.remove(old.end - 1);
         }
+        (self.weight, self.batches) =
+            (self.weight + weight(generation.bytes()), self.batches + (seqs.end - seqs.start));
+        self.generations.insert(seqs.end - 1, (generation, now));
+        self.held.insert(seqs);
     }
 
-    fn remove(&mut self, seq: Seq) {
-        if let Some((batch, _)) = self.batches.remove(&seq) {
-            self.held.remove(seq..seq + 1);
-            self.weight -= weight(batch.bytes());
-        }
+    fn remove(&mut self, last: Seq) -> Option<Range<Seq>> {
+        let (generation, _) = self.generations.remove(&last)?;
+        let seqs = generation.seqs();
+        (self.weight, self.batches) =
+            (self.weight - weight(generation.bytes()), self.batches - (seqs.end - seqs.start));
+        self.held.remove(seqs.clone());
+        Some(seqs)
     }
 
-    /// Drops the batches that are `unwanted`.
+    /// Drops the generations that are `unwanted`.
     pub fn drop_if(&mut self, unwanted: impl Fn(&T) -> bool) {
-        let seqs = self.batches.iter().filter(|(_, (batch, _))| unwanted(batch)).map(|(&seq, _)| seq);
-        Vec::from_iter(seqs).into_iter().for_each(|seq| self.remove(seq));
+        let lasts = self.generations.iter().filter(|(_, (held, _))| unwanted(held)).map(|(&last, _)| last);
+        Vec::from_iter(lasts).into_iter().for_each(|last| _ = self.remove(last));
     }
 
-    /// Drops batches below `seq`, from the lowest on, that have been held for at least `time`.
+    /// Drops generations that end below `seq`, from the lowest on, that have been held for at least `time`.
     pub fn drop_below(&mut self, seq: Seq, time: Duration, now: Time) {
-        while let Some((&first, _)) =
-            self.batches.first_key_value().filter(|&(&first, &(_, came))| first < seq && came + time <= now)
+        while let Some((&last, _)) =
+            self.generations.first_key_value().filter(|&(&last, &(_, came))| last < seq && came + time <= now)
         {
-            self.remove(first);
+            self.remove(last);
         }
     }
 
-    /// Whether it holds a batch that lies behind all of these readers.
+    /// Whether it holds a generation that lies behind all of these readers.
     pub fn has_passed(&self, readers: &[Reader]) -> bool {
-        self.first_from(0).is_some_and(|first| readers.first().is_none_or(|&(lowest, _)| first < lowest))
+        let lowest = self.generations.keys().next();
+        lowest.is_some_and(|&last| readers.first().is_none_or(|&(position, _)| last < position))
     }
 
-    /// Drops the batch that is furthest beyond the readers' shares. They must be sorted.
-    pub fn evict(&mut self, readers: &[Reader]) -> Option<Seq> {
+    /// Drops the generation that is furthest beyond the readers' shares. They must be sorted.
+    pub fn evict(&mut self, readers: &[Reader]) -> Option<Range<Seq>> {
         let (ends, mut shared_to) =
             (readers.iter().skip(1).map(|&(position, _)| position).chain([Seq::MAX]), 0);
         let furthest = readers.iter().zip(ends).filter_map(|(&(position, share), end)| {
             shared_to = position.saturating_add(share).max(shared_to);
-            let (&seq, _) = self.batches.range(position..end).next_back()?;
-            Some((i128::from(seq) - i128::from(shared_to), seq))
+            let (&last, (held, _)) = self.generations.range(position..end).next_back()?;
+            Some((i128::from(held.seqs().start) - i128::from(shared_to), last))
         });
-        let seq = if self.has_passed(readers) { self.first_from(0)? } else { furthest.max()?.1 };
-        self.remove(seq);
-        Some(seq)
+        let last =
+            if self.has_passed(readers) { *self.generations.keys().next()? } else { furthest.max()?.1 };
+        self.remove(last)
     }
 }

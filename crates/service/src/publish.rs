@@ -6,7 +6,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use rankcast_client::proto::{self, outcome};
 use rankcast_node::{Handle, now};
 use rankcast_wire::{
-    Lane, MAX_BATCH_BYTES, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
+    Lane, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
     batch_hash, loaded_gap,
 };
@@ -21,7 +21,7 @@ use crate::{
 };
 
 // The client stands alone, so it has copies of these.
-const _: () = assert!(rankcast_client::transport::FLIGHT_BATCHES == MAX_FLIGHT_BATCHES);
+const _: () = assert!(rankcast_client::transport::FLIGHT_BATCHES == MAX_FLIGHT_GENERATIONS);
 const _: () = assert!(rankcast_client::MAX_BATCH_BYTES == MAX_BATCH_BYTES);
 const _: () =
     assert!(rankcast_client::transport::TEMPORARY_PUBLISHER.eq_ignore_ascii_case(TEMPORARY_PUBLISHER));
@@ -218,6 +218,7 @@ impl Publisher {
                 epoch,
                 valid_for_ms,
                 made,
+                to: Default::default(),
                 payload,
             };
             submit(&self.node, self.lane, |ticket| Request::Publish { ticket, publish })

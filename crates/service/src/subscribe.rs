@@ -20,7 +20,7 @@ use rankcast_embed::{Delivery, Event, Feed, FeedOptions, GapCause, Start, Stream
 use rankcast_node::{Handle, now};
 use rankcast_order::Head;
 use rankcast_topology::Signed;
-use rankcast_wire::{api::NO_ROOM, decode, encode};
+use rankcast_wire::{api::NO_ROOM, decode};
 use tonic::{Status, Streaming};
 
 use crate::{
@@ -269,7 +269,7 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: boo
             }),
             stale,
             history,
-            header: if headers { encode(batch.header().signed()) } else { Default::default() },
+            header: if headers { batch.attestation() } else { Default::default() },
         }),
         Delivery::Gap { seqs, cause, notice } => {
             let diverged = cause == GapCause::Diverged;

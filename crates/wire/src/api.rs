@@ -63,6 +63,8 @@ pub struct Publish {
     /// When the application handed the batch over, or earlier, on the stream clock. Its age runs from
     /// then, or else from when the lane takes this.
     pub made: Option<Time>,
+    /// Whom it is for. Anything but everyone needs topology format 5.
+    pub to: crate::Addressees,
     /// The batch.
     pub payload: Bytes,
 }

@@ -24,8 +24,10 @@ pub use counter::{Counter, Counters};
 pub use entropy::Entropy;
 pub use event::{Event, LinkFault, Standing, State};
 pub use flight::{
-    Batch, BatchInfo, Epoch, Extent, Flight, FlightHeader, Hashed, MAX_FLIGHT_BATCHES, MAX_PUBLISHER_BYTES,
-    Seq, TEMPORARY_PUBLISHER, batch_hash, era_of, era_start, loaded_gap,
+    Addressees, Attestation, Batch, BatchInfo, Content, Epoch, Extent, Flight, FlightHeader, Generation,
+    GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES, MAX_BUNDLED_BYTES, MAX_FLIGHT_GENERATIONS,
+    MAX_PUBLISHER_BYTES, Packed, Packer, Record, Seq, TEMPORARY_PUBLISHER, batch_hash, era_of, era_start,
+    loaded_gap,
 };
 pub use identity::Identity;
 pub use lineage::{History, Lineage, conflict, saved_history};

@@ -3,7 +3,7 @@
 use rankcast_topology::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Hashed, Seq, encode};
+use crate::{Epoch, GenerationInfo, Seq, encode};
 
 /// A hash of a stream's flights up to one, or 0 where that is not known. Histories are only ever compared for equality.
 pub type History = u64;
@@ -35,9 +35,14 @@ pub struct Lineage {
 
 impl Lineage {
     /// For a flight that an epoch numbers from `first`.
-    pub fn new(before: History, epoch: Epoch, first: Seq, batches: &[Hashed], format: Format) -> Self {
-        let infos: Vec<_> = batches.iter().map(Hashed::info).collect();
-        let hash = blake3::hash(&encode(&(before, epoch, first, infos)));
+    pub fn new(
+        before: History,
+        epoch: Epoch,
+        first: Seq,
+        generations: &[GenerationInfo],
+        format: Format,
+    ) -> Self {
+        let hash = blake3::hash(&encode(&(before, epoch, first, generations)));
         let hash = History::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
         let hash = if format >= Format::Five { hash } else { hash & LOW_BITS };
         Self { before, after: hash | History::from(hash & LOW_BITS == 0) }

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::mix;
 use rankcast_topology::Hash;
-use rankcast_wire::{Batch, Seq, Time};
+use rankcast_wire::{Generation, Seq, Time};
 
 /// The usual retention at full rate, in about 12 MB.
 const MAX_KEPT: usize = 1 << 16;
@@ -35,7 +35,7 @@ impl Checksums {
     }
 
     /// Keeps the checksums of the packets that the source made of a batch.
-    pub fn add(&mut self, batch: &Batch, packets: &[&[u8]], now: Time) {
+    pub fn add(&mut self, batch: &Generation, packets: &[&[u8]], now: Time) {
         let sums = self.sums(batch.seq(), packets);
         self.kept.insert(batch.seq(), Entry { hash: batch.info().hash, made: now, sums });
         if self.kept.len() > MAX_KEPT {

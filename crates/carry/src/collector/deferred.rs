@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, mem};
 
 use rankcast_evidence::{Arrival, Finding, Job, Terms};
-use rankcast_wire::{Batch, Seq};
+use rankcast_wire::{Generation, Seq};
 
 use super::refetch::Refetch;
 
@@ -26,10 +26,10 @@ pub struct Audit {
 
 impl Audit {
     pub fn seq(&self) -> Seq {
-        self.terms.header().first + Seq::from(self.generation)
+        self.terms.header().seqs_of(self.generation).start
     }
 
-    pub fn with(self, batch: Batch) -> Job {
+    pub fn with(self, batch: Generation) -> Job {
         let Self { terms, generation, finding, arrivals } = self;
         Job { terms, generation, batch, finding, arrivals }
     }
@@ -51,7 +51,7 @@ pub struct Deferred {
 
 impl Deferred {
     /// Of those that wait for their batch the oldest stay, since they are repaired first.
-    pub fn add(&mut self, audit: Audit, batch: Option<Batch>) {
+    pub fn add(&mut self, audit: Audit, batch: Option<Generation>) {
         if let Some(batch) = batch {
             return self.ready.push(audit.with(batch));
         }
@@ -64,7 +64,7 @@ impl Deferred {
         }
     }
 
-    pub fn learn(&mut self, batch: &Batch) {
+    pub fn learn(&mut self, batch: &Generation) {
         self.ready.extend(self.waiting.remove(&batch.seq()).map(|audit| audit.with(batch.clone())));
         self.ready.extend(self.refetch.learn(batch));
     }

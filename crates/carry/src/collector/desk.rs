@@ -7,7 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_codec::Shape;
 use rankcast_evidence::{Finding, Job, Terms};
 use rankcast_topology::StreamId;
-use rankcast_wire::{Batch, Budget, Counter, Event, Identity, MAX_FLIGHT_BATCHES, Outbox, Seq, Time};
+use rankcast_wire::{
+    Budget, Counter, Event, Generation, Identity, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time,
+};
 
 use super::{deferred::Deferred, judge::Judge, rooms::Rooms};
 
@@ -26,7 +28,7 @@ const SAMPLE_ONE_IN: u32 = 8;
 
 #[derive(Debug)]
 struct Known {
-    batch: Batch,
+    batch: Generation,
     learned: Time,
     /// Whether more of its packets may come. If so, its checksums outlive it.
     awaited: bool,
@@ -58,7 +60,7 @@ impl Desk {
         let busy = identity.mesh.streams.get(&stream).filter(|declared| declared.rate >= BUSY_RATE);
         let shape = busy
             .and_then(|busy| Shape::for_len(code.k.into(), code.t.into(), busy.batch_bytes as usize).ok());
-        let rooms = shape.map(|shape| Rooms::prepared(MAX_KNOWN + MAX_FLIGHT_BATCHES, shape.capacity()));
+        let rooms = shape.map(|shape| Rooms::prepared(MAX_KNOWN + MAX_FLIGHT_GENERATIONS, shape.capacity()));
         Self {
             judge: Judge::new(identity, rooms.unwrap_or_default()),
             known: BTreeMap::new(),
@@ -74,7 +76,7 @@ impl Desk {
         }
     }
 
-    pub fn learn(&mut self, batch: &Batch, awaited: bool, now: Time) {
+    pub fn learn(&mut self, batch: &Generation, awaited: bool, now: Time) {
         self.deferred.learn(batch);
         self.known.insert(batch.seq(), Known { batch: batch.clone(), learned: now, awaited });
         while let crowded = self.known.len() > MAX_KNOWN
@@ -105,17 +107,17 @@ impl Desk {
         now: Time,
     ) -> Option<bool> {
         let verdict = self.judge.all_sum_up(terms, generation, packets);
-        if verdict.is_none() && terms.header().first + u64::from(generation) < self.next {
+        if verdict.is_none() && terms.header().seqs_of(generation).start < self.next {
             self.surprised = Some(now);
         }
         verdict
     }
 
     /// The true batch of a generation, if it is at hand.
-    pub fn truth(&self, terms: &Terms, generation: u8) -> Option<&Batch> {
+    pub fn truth(&self, terms: &Terms, generation: u8) -> Option<&Generation> {
         let header = terms.header();
-        let Known { batch, .. } = self.known.get(&(header.first + u64::from(generation)))?;
-        (batch.info().hash == header.batches.get(usize::from(generation))?.hash).then_some(batch)
+        let Known { batch, .. } = self.known.get(&(header.seqs_of(generation).start))?;
+        (batch.info().hash == header.generations.get(usize::from(generation))?.hash).then_some(batch)
     }
 
     /// Whether to decode a reception without ranking its packets first.
@@ -130,7 +132,7 @@ impl Desk {
     }
 
     /// Whether to audit a generation with this finding. A yes is charged to the budget.
-    pub fn audits(&mut self, finding: Finding, batch: &Batch, now: Time) -> bool {
+    pub fn audits(&mut self, finding: Finding, batch: &Generation, now: Time) -> bool {
         let per_second = match finding {
             Finding::Clean => return self.samples(now),
             Finding::Short => 30.0,
@@ -155,7 +157,7 @@ impl Desk {
 
     /// Counts a refusal. Operators are told of the first hundred, and then of ten a second.
     pub fn refuse(&mut self, terms: &Terms, generation: u8, out: &mut Outbox) {
-        let seq = terms.header().first + u64::from(generation);
+        let seq = terms.header().seqs_of(generation).start;
         out.count(Counter::Refused, 1);
         if self.refusal_events.take(out.now, 1) {
             out.event(Event::Refused { stream: terms.plan().mesh.stream_name(terms.header().stream), seq });

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankcast_codec::{Errata, Rank, Shape};
 use rankcast_evidence::{Finding, Terms};
 use rankcast_topology::NodeId;
-use rankcast_wire::{Batch, Counter};
+use rankcast_wire::{Counter, Generation};
 
 use super::{
     Receiver,
@@ -51,6 +51,7 @@ impl Held {
 pub struct Gathering {
     generation: u8,
     shape: Shape,
+    batches: u64,
     rank: Rank,
     tries: u8,
     /// Whether it has been tallied as having had enough packets.
@@ -62,16 +63,17 @@ pub struct Gathering {
 
 pub enum Outcome {
     Waiting,
-    Decoded(Batch, Finding),
+    Decoded(Generation, Finding),
     /// Nothing more can be done until other packets come.
     Failed,
 }
 
 impl Gathering {
-    pub fn new(generation: u8, shape: Shape) -> Self {
+    pub fn new(generation: u8, shape: Shape, batches: u64) -> Self {
         Self {
             generation,
             shape,
+            batches,
             rank: Rank::new(shape.n),
             tries: 0,
             enough: false,
@@ -115,7 +117,7 @@ impl Gathering {
             return Outcome::Waiting;
         }
         if !mem::replace(&mut self.reported, true) {
-            receiver.collected.failed.push(terms.header().first + u64::from(self.generation));
+            receiver.collected.failed.push(terms.header().seqs_of(self.generation).start);
         }
         Outcome::Failed
     }
@@ -127,7 +129,7 @@ impl Gathering {
         terms: &Terms,
         packets: &[Held],
         receiver: &mut Receiver,
-    ) -> Option<(Batch, Finding)> {
+    ) -> Option<(Generation, Finding)> {
         let (basis, spares) = packets.split_at_checked(self.shape.n)?;
         if packets.iter().any(|held| held.standing != Standing::New) || !receiver.desk.hopes() {
             return None;
@@ -161,7 +163,7 @@ impl Gathering {
     /// Says whether this is the first time.
     fn tally_enough(&mut self, receiver: &mut Receiver) -> bool {
         let first = !mem::replace(&mut self.enough, true);
-        receiver.tallies.enough += u64::from(first);
+        receiver.tallies.enough += u64::from(first) * self.batches;
         first
     }
 
@@ -170,7 +172,7 @@ impl Gathering {
         terms: &Terms,
         packets: &[Held],
         receiver: &mut Receiver,
-    ) -> Option<(Batch, Finding)> {
+    ) -> Option<(Generation, Finding)> {
         if self.failure != Some(Failure::Refused) {
             match self.decode_all(terms, packets, receiver) {
                 Ok((batch, errata)) => return Some((batch, self.finding(errata, packets, receiver))),
@@ -188,7 +190,7 @@ impl Gathering {
         terms: &Terms,
         packets: &[Held],
         receiver: &mut Receiver,
-    ) -> Result<(Batch, Errata), Failure> {
+    ) -> Result<(Generation, Errata), Failure> {
         let with = |standing| {
             packets.iter().filter(move |held| held.standing == standing).map(|held| &held.bytes[..])
         };
@@ -205,7 +207,7 @@ impl Gathering {
         }
     }
 
-    fn leave_one_out(&self, terms: &Terms, packets: &[Held], receiver: &mut Receiver) -> Option<Batch> {
+    fn leave_one_out(&self, terms: &Terms, packets: &[Held], receiver: &mut Receiver) -> Option<Generation> {
         let usable = || packets.iter().filter(|held| !held.is_suspect());
         let mut uplinks: Vec<_> = packets.iter().map(|held| held.uplink).collect();
         uplinks.sort_unstable();

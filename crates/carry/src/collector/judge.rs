@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Decoder, Encoder, Errata, Rank, Shape, mix};
 use rankcast_evidence::Terms;
-use rankcast_wire::{Batch, Identity, Time};
+use rankcast_wire::{Generation, Identity, Time};
 
 use super::{checksums::Checksums, rooms::Rooms};
 
@@ -63,7 +63,7 @@ impl Judge {
         terms: &Terms,
         generation: u8,
         packets: Sorted,
-    ) -> Result<(Batch, Errata), Failure> {
+    ) -> Result<(Generation, Errata), Failure> {
         let (header, index) = (terms.header(), usize::from(generation));
         let shape =
             terms.shape(generation).filter(|shape| packets.basis.len() >= shape.k).ok_or(Failure::Short)?;
@@ -93,16 +93,16 @@ impl Judge {
         }
         // The decoder proposes, and the signature decides. It does not cover the padding, so a codeword
         // with any is not the source's, even if the batch in it is.
-        let len = header.batches[index].len as usize;
+        let len = header.generations[index].len as usize;
         if payload[len..].iter().fold(0, |any, byte| any | byte) != 0 {
             return Err(failure);
         }
-        Ok((Batch::verify(header, index, Rooms::cut(payload, len)).ok_or(failure)?, errata))
+        Ok((Generation::verify(header, index, Rooms::cut(payload, len)).ok_or(failure)?, errata))
     }
 
     /// Whether all of `packets` are combinations of the source's. One bad packet always shows. Several
     /// cancel each other once in 255 times, and nobody else knows when.
-    pub fn all_clean(&mut self, shape: Shape, batch: &Batch, packets: &[&[u8]]) -> bool {
+    pub fn all_clean(&mut self, shape: Shape, batch: &Generation, packets: &[&[u8]]) -> bool {
         self.blend(shape, packets);
         let len = shape.packet_len();
         self.coded.resize((shape.n + 1) * len, 0);
@@ -113,7 +113,7 @@ impl Judge {
     }
 
     /// Keeps what [`Judge::all_sum_up`] needs of a batch.
-    pub fn keep_checksums(&mut self, batch: &Batch, now: Time) {
+    pub fn keep_checksums(&mut self, batch: &Generation, now: Time) {
         let code = batch.header().code;
         let Ok(shape) = Shape::for_len(code.k.into(), code.t.into(), batch.payload().len()) else { return };
         self.coded.resize(shape.n * shape.packet_len(), 0);
@@ -125,8 +125,8 @@ impl Judge {
     pub fn all_sum_up(&mut self, terms: &Terms, generation: u8, packets: &[&[u8]]) -> Option<bool> {
         let header = terms.header();
         self.blend(terms.shape(generation)?, packets);
-        let hash = header.batches[usize::from(generation)].hash;
-        self.checksums.is_true(header.first + u64::from(generation), hash, &self.blend)
+        let hash = header.generations[usize::from(generation)].hash;
+        self.checksums.is_true(header.seqs_of(generation).start, hash, &self.blend)
     }
 
     /// Makes one secret combination in which every packet has a part.

@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 use bytes::Bytes;
 use rankcast_evidence::{self as evidence, Intake, Terms, Trail, Voucher};
 use rankcast_plan::Feed;
-use rankcast_wire::{Batch, Time};
+use rankcast_wire::{Generation, Time};
 
 use super::{
     Receiver,
@@ -56,7 +56,13 @@ pub struct Landing {
 
 impl Landing {
     pub fn new(terms: Terms, route: Arc<Route>, progress: Progress) -> Self {
-        let reception = |generation| Some(Reception::new(generation, terms.shape(generation)?));
+        let reception = |generation| {
+            Some(Reception::new(
+                generation,
+                terms.shape(generation)?,
+                terms.header().batches_in([generation]),
+            ))
+        };
         let receptions = (0..Generations::MOST).map_while(reception).collect();
         Self { terms, route, progress, parcels: Vec::new(), receptions }
     }
@@ -224,14 +230,14 @@ impl Landing {
     }
 
     /// The place in this flight of a batch.
-    pub fn generation_of(&self, batch: &Batch) -> Option<usize> {
+    pub fn generation_of(&self, batch: &Generation) -> Option<usize> {
         let header = self.terms.header();
         let generation = usize::try_from(batch.seq().checked_sub(header.first)?).ok()?;
-        (header.batches.get(generation)?.hash == batch.info().hash).then_some(generation)
+        (header.generations.get(generation)?.hash == batch.info().hash).then_some(generation)
     }
 
     /// Takes a batch that came by repair.
-    pub fn learn(&mut self, batch: &Batch, receiver: &mut Receiver) {
+    pub fn learn(&mut self, batch: &Generation, receiver: &mut Receiver) {
         if let Some(generation) = self.generation_of(batch) {
             self.receptions[generation].learn(batch.clone(), receiver);
         }

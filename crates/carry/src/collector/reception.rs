@@ -4,7 +4,7 @@ use std::mem;
 
 use rankcast_codec::Shape;
 use rankcast_evidence::{Finding, Terms};
-use rankcast_wire::{Batch, Counter, Time};
+use rankcast_wire::{Counter, Generation, Time};
 
 use super::{
     Receiver,
@@ -15,7 +15,7 @@ use super::{
 #[derive(Debug)]
 pub struct Case {
     /// None if it has to be fetched again.
-    pub batch: Option<Batch>,
+    pub batch: Option<Generation>,
     pub finding: Finding,
     pub packets: Vec<Held>,
 }
@@ -48,14 +48,14 @@ enum State {
     /// The batch is known or not needed, and all packets but those held were clean.
     Checking,
     /// It will be audited, once the rest of its packets have come.
-    Auditing(Batch, Finding),
+    Auditing(Generation, Finding),
     /// It has an error, and the budget allowed no audit.
     Closed,
 }
 
 impl Reception {
-    pub fn new(generation: u8, shape: Shape) -> Self {
-        let state = State::Gathering(Gathering::new(generation, shape));
+    pub fn new(generation: u8, shape: Shape, batches: u64) -> Self {
+        let state = State::Gathering(Gathering::new(generation, shape, batches));
         Self { generation, shape, state, packets: Vec::new(), since: None }
     }
 
@@ -88,7 +88,7 @@ impl Reception {
     }
 
     /// The audit that it is still owed, if any: the finding, the packets, and the batch if that is known.
-    pub fn into_unaudited(self) -> Option<(Finding, Vec<Held>, Option<Batch>)> {
+    pub fn into_unaudited(self) -> Option<(Finding, Vec<Held>, Option<Generation>)> {
         match self.state {
             State::Gathering(gathering) if !self.packets.is_empty() => {
                 Some((gathering.amiss().unwrap_or(Finding::Short), self.packets, None))
@@ -100,7 +100,7 @@ impl Reception {
 
     /// Does whatever can be done now.
     pub fn advance(&mut self, terms: &Terms, cue: Cue, receiver: &mut Receiver) -> Option<Case> {
-        let seq = terms.header().first + u64::from(self.generation);
+        let seq = terms.header().seqs_of(self.generation).start;
         if let State::Gathering(gathering) = &mut self.state {
             if let Some(batch) = receiver.desk.truth(terms, self.generation).cloned() {
                 self.learn(batch, receiver);
@@ -137,7 +137,7 @@ impl Reception {
     }
 
     /// Takes the true batch from elsewhere: a repair, or another flight.
-    pub fn learn(&mut self, batch: Batch, receiver: &mut Receiver) {
+    pub fn learn(&mut self, batch: Generation, receiver: &mut Receiver) {
         let State::Gathering(gathering) = &mut self.state else { return };
         match gathering.overtaken(receiver) {
             Some(finding) => self.find(batch, finding, receiver),
@@ -148,8 +148,8 @@ impl Reception {
         }
     }
 
-    fn deliver(&mut self, batch: Batch, finding: Finding, receiver: &mut Receiver) {
-        receiver.out.count(Counter::Handled, 1);
+    fn deliver(&mut self, batch: Generation, finding: Finding, receiver: &mut Receiver) {
+        receiver.out.count(Counter::Handled, batch.info().batches());
         receiver.desk.learn(&batch, true, receiver.out.now);
         receiver.collected.batches.push(batch.clone());
         self.find(batch, finding, receiver);
@@ -159,7 +159,7 @@ impl Reception {
     }
 
     /// Checks packets that took no part in a decode.
-    fn check(&mut self, batch: Batch, receiver: &mut Receiver) {
+    fn check(&mut self, batch: Generation, receiver: &mut Receiver) {
         let packets: Vec<_> = self.packets.iter().map(|held| &held.bytes[..]).collect();
         if self.packets.iter().all(|held| held.standing != Standing::False)
             && receiver.desk.judge.all_clean(self.shape, &batch, &packets)
@@ -184,7 +184,7 @@ impl Reception {
     }
 
     /// Acts on a finding, as far as the budget for audits allows.
-    fn find(&mut self, batch: Batch, finding: Finding, receiver: &mut Receiver) {
+    fn find(&mut self, batch: Generation, finding: Finding, receiver: &mut Receiver) {
         if receiver.desk.audits(finding, &batch, receiver.out.now) {
             self.since.get_or_insert(receiver.out.now);
             self.state = State::Auditing(batch, finding);

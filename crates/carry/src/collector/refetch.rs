@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rankcast_evidence::{Finding, Job};
 use rankcast_topology::LinkId;
-use rankcast_wire::{Batch, Budget, Counter, Outbox, Seq};
+use rankcast_wire::{Budget, Counter, Generation, Outbox, Seq};
 
 use super::deferred::{Audit, excess};
 
@@ -49,7 +49,7 @@ impl Refetch {
     }
 
     /// The audits that waited for this batch.
-    pub fn learn(&mut self, batch: &Batch) -> Vec<Job> {
+    pub fn learn(&mut self, batch: &Generation) -> Vec<Job> {
         let mut jobs = Vec::new();
         while let Some(at) = self.waiting.iter().position(|audit| audit.seq() == batch.seq()) {
             jobs.extend(self.waiting.remove(at).map(|audit| audit.with(batch.clone())));

@@ -1,7 +1,7 @@
 //! Memory for decoded batches, which is used again and again.
 
 use bytes::{Bytes, BytesMut};
-use rankcast_wire::Batch;
+use rankcast_wire::Generation;
 
 /// Old batches often lapse several at a time.
 const MOST_RETURNED: usize = 16;
@@ -31,7 +31,7 @@ impl Rooms {
     }
 
     /// Takes a batch's memory, if nothing else holds it.
-    pub fn recycle(&mut self, batch: Batch) {
+    pub fn recycle(&mut self, batch: Generation) {
         let payload = batch.payload().clone();
         drop(batch);
         if self.0.len() < MOST_RETURNED {

@@ -69,7 +69,7 @@ impl Unpacker {
 
     /// Accepts the label, and gives the packets that came before it. The header's code must be valid.
     pub fn open(&mut self, label: &Label, header: &FlightHeader, packets: &mut Vec<Packet>) {
-        let row = |(generation, batch): (u8, &rankcast_wire::BatchInfo)| {
+        let row = |(generation, batch): (u8, &rankcast_wire::GenerationInfo)| {
             let packet_len = header.code.packet_len(batch.len as usize);
             let per_frame = packets_per_frame(label.packets.len(), packet_len, label.max_frame);
             Generations(label.generations).has(generation).then_some(Row {
@@ -78,7 +78,7 @@ impl Unpacker {
                 seen: [0; 4],
             })
         };
-        let rows = (0..Generations::MOST).zip(&header.batches).map(row).collect();
+        let rows = (0..Generations::MOST).zip(&header.generations).map(row).collect();
         let mut contents =
             Contents { slice: label.packets.clone(), rows, bundles: BTreeMap::new(), bundle_bytes: 0 };
         packets.reserve(self.early.len());

@@ -76,9 +76,9 @@ pub struct Place {
 }
 
 impl Place {
-    /// Counts packets. Returns the generations of which no more will come, and how many more now
+    /// Counts packets. Returns the generations of which no more will come, and those that now
     /// count as having come.
-    pub fn count(&mut self, packets: &[Packet]) -> (Generations, u64) {
+    pub fn count(&mut self, packets: &[Packet]) -> (Generations, Generations) {
         for packet in packets {
             let generation = usize::from(packet.generation);
             self.counts[generation] += 1;
@@ -89,7 +89,7 @@ impl Place {
             |&generation: &u8| 2 * usize::from(self.counts[usize::from(generation)]) >= self.slice_len;
         let came: Generations = self.untallied.iter().filter(enough).collect();
         self.untallied = self.untallied & !came;
-        (self.sent() & !self.awaited(), came.0.count_ones().into())
+        (self.sent() & !self.awaited(), came)
     }
 
     fn sent(&self) -> Generations {

@@ -36,7 +36,8 @@ use crate::{
     route::Route,
 };
 
-/// The most generations that one heartbeat makes a node expect. A restarted log skips far more numbers.
+/// The most batches that one heartbeat makes a node expect, unless the stream declares more in a second. A restarted log
+/// skips far more numbers.
 const MAX_EXPECTED: u64 = 10_000;
 
 /// Frames are waiting for a plan that this node lacks. Nothing has vouched for the hash.
@@ -187,6 +188,9 @@ impl Gate {
         let evidence = slot.unpacker.take_evidence();
         if evidence.is_some() || !packets.is_empty() {
             let (finished, came) = place.count(&packets);
+            let fresh = (!came.is_empty()).then(|| self.window.get(&place.header)).flatten();
+            let came =
+                fresh.map_or(came.iter().count() as u64, |it| it.terms.header().batches_in(came.iter()));
             let tally = self.tallies.links.entry(link).or_default();
             tally.came += came;
             tally.late += if place.late { came } else { 0 };
@@ -258,7 +262,7 @@ impl Gate {
             let sealed = fresh.terms.key(label.stage) == self.mesh.far_key(self.node, link);
             let feed = feed_of(&fresh.route, link, label).filter(|_| sealed)?;
             let generations =
-                Generations(label.generations) & Generations::below(fresh.terms.header().batches.len());
+                Generations(label.generations) & Generations::below(fresh.terms.header().generations.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
             let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, now);
             let untallied = if fresh.stale || late && fresh.route.stages.is_empty() {
@@ -318,7 +322,8 @@ impl Gate {
         self.lateness.committed(next, now);
         // The numbers that a new era leaps over were never sent.
         let known = self.committed.map_or(next, |known| known.max(era_start(era_of(next))));
-        let news = next.saturating_sub(known).min(MAX_EXPECTED);
+        let rate = self.mesh.streams.get(&self.stream).map_or(0, |stream| stream.rate.into());
+        let news = next.saturating_sub(known).min(MAX_EXPECTED.max(rate));
         self.committed = self.committed.max(Some(next));
         if self.window.newest_routes().all(|route| route.feeds.is_empty()) {
             self.tallies.unplanned += news;

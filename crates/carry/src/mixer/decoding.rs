@@ -2,7 +2,7 @@
 
 use rankcast_codec::Encoder;
 use rankcast_evidence::Terms;
-use rankcast_wire::{Batch, Budget, Counter, Event, Identity, Outbox, Seq};
+use rankcast_wire::{Budget, Counter, Event, Generation, Identity, Outbox};
 
 use super::pool::Pool;
 use crate::collector::judge::{Failure, Judge, Sorted};
@@ -19,7 +19,7 @@ pub struct Decoding {
 
 /// A generation without its errors.
 pub struct Decoded<'a> {
-    pub batch: Batch,
+    pub batch: Generation,
     /// The rank of the errors that it had.
     pub rank: usize,
     /// The encoder's packets, one after another.
@@ -59,7 +59,7 @@ impl Decoding {
                 out.count(Counter::Refused, 1);
                 if self.refusal_events.take(out.now, 1) {
                     let stream = terms.plan().mesh.stream_name(terms.header().stream);
-                    out.event(Event::Refused { stream, seq: terms.header().first + Seq::from(generation) });
+                    out.event(Event::Refused { stream, seq: terms.header().seqs_of(generation).start });
                 }
                 None
             }

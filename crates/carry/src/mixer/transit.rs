@@ -239,13 +239,15 @@ impl Transit {
     /// Counts an emission.
     fn account(&mut self, stage: usize, emitted: &Emitted, decoded: Generations, relay: &mut Relay) {
         relay.out.count(Counter::Emissions, 1);
-        relay.out.count(Counter::Handled, (emitted.generations() & !self.handled).0.count_ones().into());
+        let header = self.terms.header();
+        relay.out.count(Counter::Handled, header.batches_in((emitted.generations() & !self.handled).iter()));
         self.handled |= emitted.generations();
         for sheet in &emitted.sheets {
             let Some(pool) = &self.pools[stage][usize::from(sheet.generation)] else { continue };
-            relay.tallies.emitted += 1;
+            let batches = header.batches_in([sheet.generation]);
+            relay.tallies.emitted += batches;
             let enough = pool.is_ready() || decoded.has(sheet.generation);
-            relay.tallies.enough += u64::from(enough);
+            relay.tallies.enough += batches * u64::from(enough);
             relay.out.count(Counter::MixedShort, u64::from(!enough));
         }
     }

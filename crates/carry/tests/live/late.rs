@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankcast_carry::Parcel;
 use rankcast_evidence::Finding;
-use rankcast_wire::{Batch, Counter, Seq};
+use rankcast_wire::{Counter, Generation, Seq};
 
 use crate::{liars::random_error, net::*};
 
@@ -19,20 +19,20 @@ fn first(parcel: &Parcel) -> Seq {
 }
 
 /// Sends a flight of one batch each millisecond, which `y` delivers.
-fn stream(net: &mut Net, count: usize) -> Vec<Batch> {
+fn stream(net: &mut Net, count: usize) -> Vec<Generation> {
     let send = |_| {
         let flight = net.flight(&[48_000]);
         net.send(&flight);
         net.run(HOP);
         let next = net.node("y").batches.len() as Seq + 1;
         net.with_collector("y", |collector, _| collector.advance(next));
-        flight.batches().next().unwrap()
+        flight.generations().next().unwrap()
     };
     (0..count).map(send).collect()
 }
 
 /// Answers what `y` has asked for, and returns the numbers that it audits as wrong.
-fn audited(net: &mut Net, batches: &[Batch]) -> Vec<Seq> {
+fn audited(net: &mut Net, batches: &[Generation]) -> Vec<Seq> {
     for seq in net.node("y").refetch.clone() {
         net.with_collector("y", |collector, _| collector.refetched(&batches[seq as usize - 1]));
     }
@@ -86,7 +86,7 @@ fn packets_of_a_batch_that_the_receiver_never_had_are_audited() {
     net.send(&flight);
     net.settle();
     assert_eq!((net.decoded("x"), &net.node("x").refetch), (vec![], &vec![1]));
-    net.with_collector("x", |collector, out| collector.repaired(&flight.batches().next().unwrap(), out));
+    net.with_collector("x", |collector, out| collector.repaired(&flight.generations().next().unwrap(), out));
     net.run(HOP);
     let [job] = &net.node("x").jobs[..] else { panic!("one audit is owed") };
     assert_eq!(job.arrivals[0].packets.len(), 50);

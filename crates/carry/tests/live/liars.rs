@@ -115,7 +115,7 @@ fn a_crafted_error_that_decodes_to_another_codeword_is_refused() {
     // It is reported as it arrives, with no timeout.
     assert_eq!(net.node("x").failed, [(rankcast_wire::Time(3000), 1)]);
 
-    let truth = flight.batches().next().unwrap();
+    let truth = flight.generations().next().unwrap();
     net.with_collector("x", |collector, out| collector.repaired(&truth, out));
     net.settle();
     assert_eq!(findings(&net, "x"), [Finding::Dirty]);
@@ -171,7 +171,7 @@ fn packets_that_come_after_the_repair_are_checked() {
     net.rewrite(("b", "x"), HOP, random_error(2));
     let flight = net.flight(&[48_000]);
     net.with_collector("x", |collector, out| {
-        collector.repaired(&flight.batches().next().unwrap(), out);
+        collector.repaired(&flight.generations().next().unwrap(), out);
         collector.advance(2);
     });
     net.send(&flight);
@@ -302,7 +302,9 @@ fn errors_that_defeated_the_decoder_are_audited_however_slow_the_repair() {
         net.send(&flight);
         net.settle();
         assert_eq!((net.decoded("x"), findings(&net, "x")), (vec![], vec![]));
-        net.with_collector("x", |collector, out| collector.repaired(&flight.batches().next().unwrap(), out));
+        net.with_collector("x", |collector, out| {
+            collector.repaired(&flight.generations().next().unwrap(), out)
+        });
         net.run(HOP);
         assert_eq!(findings(&net, "x"), [finding]);
     }

@@ -14,8 +14,8 @@ use rankcast_evidence::Job;
 use rankcast_plan::{BoundPlan, Feed, Loss, Plan, Sink, Stage};
 use rankcast_topology::{LinkId, NodeId, Role, Sample, StreamId, Verified};
 use rankcast_wire::{
-    Action, Batch, Counter, Event, Flight, FlightHeader, Hashed, Identity, Lane, MAX_FLIGHT_BATCHES, Outbox,
-    Seq, Time, api::Publish,
+    Action, Counter, Event, Flight, FlightHeader, Generation, Hashed, Identity, Lane, MAX_FLIGHT_GENERATIONS,
+    Outbox, Seq, Time, api::Publish,
 };
 
 pub const WAIT: Duration = Duration::from_millis(20);
@@ -147,7 +147,7 @@ pub struct Node {
     pub part: Part,
     pub out: Outbox,
     pub events: Vec<Event>,
-    pub batches: Vec<(Time, Batch)>,
+    pub batches: Vec<(Time, Generation)>,
     pub failed: Vec<(Time, Seq)>,
     pub refetch: Vec<Seq>,
     pub jobs: Vec<Job>,
@@ -389,6 +389,7 @@ impl Net {
                 epoch: None,
                 made: None,
                 valid_for_ms: None,
+                to: Default::default(),
                 payload,
             })
         };
@@ -403,7 +404,7 @@ impl Net {
             accepted: self.now,
             wall: 0,
             first,
-            batches: Vec::new(),
+            generations: Vec::new(),
             lineage: None,
         };
         Flight::sign(header, batches, &Sample::key("s"))
@@ -496,15 +497,15 @@ impl Net {
     /// Lets go of what was sent and received, so that a long run stays in the cache.
     #[allow(dead_code, reason = "only the benchmark needs it")]
     pub fn forget(&mut self) {
-        self.sent.values_mut().rev().take(MAX_FLIGHT_BATCHES).for_each(|payload| *payload = Bytes::new());
+        self.sent.values_mut().rev().take(MAX_FLIGHT_GENERATIONS).for_each(|payload| *payload = Bytes::new());
         self.nodes.values_mut().for_each(|node| (node.batches, node.jobs) = Default::default());
     }
 
     /// The numbers that a receiver decoded, sorted, after checking their bytes.
     pub fn decoded(&self, name: &str) -> Vec<Seq> {
         let batches = self.node(name).batches.iter().map(|(_, batch)| batch);
-        let exact = |batch: &Batch| assert!(*batch.payload() == self.sent[&batch.seq()], "wrong bytes");
-        let mut seqs: Vec<_> = batches.inspect(|batch| exact(batch)).map(Batch::seq).collect();
+        let exact = |batch: &Generation| assert!(*batch.payload() == self.sent[&batch.seq()], "wrong bytes");
+        let mut seqs: Vec<_> = batches.inspect(|batch| exact(batch)).map(Generation::seq).collect();
         seqs.sort_unstable();
         seqs
     }

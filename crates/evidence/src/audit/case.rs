@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rankcast_topology::PublicKey;
-use rankcast_wire::Batch;
+use rankcast_wire::Generation;
 
 use super::{
     Arrival, Job, Tainted,
@@ -57,8 +57,8 @@ impl Case {
         Some(case)
     }
 
-    fn new(terms: &Terms, generation: u8, batch: &Batch) -> Option<Self> {
-        let expected = terms.header().batches.get(usize::from(generation))?;
+    fn new(terms: &Terms, generation: u8, batch: &Generation) -> Option<Self> {
+        let expected = terms.header().generations.get(usize::from(generation))?;
         let batch = Some(batch).filter(|batch| batch.info().hash == expected.hash)?.payload();
         let replay =
             Replay::new(terms.clone(), generation, batch.slice_ref(batch.get(..expected.len as usize)?))?;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankcast_plan::Feed;
-use rankcast_wire::Batch;
+use rankcast_wire::Generation;
 
 use crate::Terms;
 
@@ -15,7 +15,7 @@ pub struct Job {
     /// The generation's place in that flight.
     pub generation: u8,
     /// The true batch, whether decoded or repaired.
-    pub batch: Batch,
+    pub batch: Generation,
     /// Why it is audited.
     pub finding: Finding,
     /// What came, by feed and emission.
@@ -63,7 +63,7 @@ impl Job {
 
     /// How many small jobs one for this batch counts as. Large batches take longer to audit, so more of their
     /// jobs would only be handed over to be dropped.
-    pub fn weight(batch: &Batch) -> u64 {
+    pub fn weight(batch: &Generation) -> u64 {
         (batch.payload().len().div_ceil(16 << 10) as u64).min(Self::HEAVIEST)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rankcast_topology::{Hash, PublicKey};
-use rankcast_wire::{Batch, Budget, Counter, Outbox};
+use rankcast_wire::{Budget, Counter, Generation, Outbox};
 
 use super::case::Case;
 use crate::{Proof, Terms, Trail};
@@ -19,7 +19,7 @@ pub struct Tainted {
     /// Its flight.
     pub terms: Terms,
     /// The true batch.
-    pub batch: Batch,
+    pub batch: Generation,
     /// The errors' rank.
     pub rank: usize,
     /// The trails that the packets came under, each alone or at the start of a voucher.

@@ -8,7 +8,7 @@ use rankcast_codec::Truth;
 use rankcast_plan::BoundPlan;
 pub use rankcast_topology::MAX_PROOF_BYTES;
 use rankcast_topology::{Hash, NodeId, PublicKey, Signed, StreamId};
-use rankcast_wire::{Batch, FlightHeader, Seq};
+use rankcast_wire::{FlightHeader, Generation, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -118,7 +118,7 @@ impl Proof {
         let node = terms.stage(stage).filter(|_| stage > 0 && claim.is_genuine());
         let node = node.ok_or(Unproven::Statement)?.node;
         let (generation, offence) = self.offence(claim.statement(), terms)?;
-        let (stream, seq) = (terms.header().stream, terms.header().first + Seq::from(generation));
+        let (stream, seq) = (terms.header().stream, terms.header().seqs_of(generation).start);
         Ok(Conviction { node, key: claim.key(), stream, seq, offence })
     }
 
@@ -195,7 +195,7 @@ fn is_true(
 ) -> Option<bool> {
     let mixed = statement.mixed(generation)?;
     if let ([], [Cited { packets: payload, .. }]) = (&mixed.inputs[..], cited) {
-        let batch = Batch::verify(terms.header(), generation.into(), payload.clone())?;
+        let batch = Generation::verify(terms.header(), generation.into(), payload.clone())?;
         let truth = Truth::new(terms.shape(generation)?, batch.payload());
         let step = Step::new(terms, statement.stage, generation, [].into_iter());
         return Some(step.replay(&Vec::from_iter(truth.packets())).1.root == mixed.root);

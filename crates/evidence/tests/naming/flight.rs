@@ -12,7 +12,7 @@ use rankcast_evidence::{
 };
 use rankcast_plan::Feed;
 use rankcast_topology::{Hash, Sample, SecretKey};
-use rankcast_wire::Batch;
+use rankcast_wire::Generation;
 
 use crate::grid::{Grid, node};
 
@@ -85,7 +85,7 @@ impl Variant {
 
 pub struct Flight {
     pub terms: Terms,
-    pub batches: Vec<Batch>,
+    pub batches: Vec<Generation>,
     /// For each stage.
     pub variants: Vec<Vec<Variant>>,
     /// What relays found on the way.

@@ -6,7 +6,9 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_evidence::Terms;
 use rankcast_plan::{BoundPlan, Feed, Plan, Sink, Stage};
 use rankcast_topology::{Format, Mesh, Role, Sample, StreamId, Verified, draft::Capacity};
-use rankcast_wire::{Batch, BatchInfo, FlightHeader, Identity, Time, batch_hash};
+use rankcast_wire::{
+    BatchInfo, Content, FlightHeader, Generation, GenerationInfo, Identity, Time, batch_hash,
+};
 
 /// n is 10, so each link has two spares.
 const SLICE: u8 = 12;
@@ -109,16 +111,19 @@ impl Grid {
     }
 
     /// A flight of random batches, of uneven sizes.
-    pub fn flight(&self, first: u64, batches: usize) -> (Terms, Vec<Batch>) {
+    pub fn flight(&self, first: u64, batches: usize) -> (Terms, Vec<Generation>) {
         let mut rng = ChaCha8Rng::seed_from_u64(first);
         let mut payload = || (0..rng.random_range(1..900)).map(|_| rng.random::<u8>()).collect::<Bytes>();
         let payloads: Vec<_> = (0..batches).map(|_| payload()).collect();
-        let info = |payload: &Bytes| BatchInfo {
-            publisher: "test".into(),
-            request: 1,
+        let info = |payload: &Bytes| GenerationInfo {
             len: payload.len() as u32,
             hash: batch_hash(payload),
-            valid_for_ms: None,
+            content: Content::Batch(BatchInfo {
+                publisher: "test".into(),
+                request: 1,
+                valid_for_ms: None,
+                to: Default::default(),
+            }),
         };
         let mesh = &self.plan.mesh;
         let header = FlightHeader {
@@ -131,11 +136,11 @@ impl Grid {
             accepted: Time(0),
             wall: 0,
             first,
-            batches: payloads.iter().map(info).collect(),
+            generations: payloads.iter().map(info).collect(),
             lineage: None,
         };
         let header = Verified::sign(header, &Sample::key("s"));
-        let batch = |(index, payload)| Batch::verify(&header, index, payload).unwrap();
+        let batch = |(index, payload)| Generation::verify(&header, index, payload).unwrap();
         (
             Terms::new(header.clone(), self.plan.clone()).unwrap(),
             payloads.into_iter().enumerate().map(batch).collect(),

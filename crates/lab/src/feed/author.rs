@@ -81,7 +81,7 @@ impl Author {
             accepted: clock(&dues[0]),
             wall: 0,
             first: dues[0].request,
-            batches: Vec::new(),
+            generations: Vec::new(),
             lineage: None,
         };
         let batch = |due: &Due| {
@@ -96,6 +96,7 @@ impl Author {
                 epoch: None,
                 made: None,
                 valid_for_ms,
+                to: Default::default(),
                 payload,
             })
         };

@@ -27,7 +27,7 @@ use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rankcast_node::{Config, Folder, Hooks, now};
 use rankcast_topology::{Mesh, Role, StreamId};
-use rankcast_wire::{Identity, Lane, MAX_FLIGHT_BATCHES, Time};
+use rankcast_wire::{Identity, Lane, MAX_FLIGHT_GENERATIONS, Time};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 pub use relay::{RelayReport, feed_relay};
 pub use report::Report;
@@ -57,7 +57,7 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value = "1")]
     pub cores: NonZeroUsize,
     /// The batches in each flight
-    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..=MAX_FLIGHT_BATCHES as i64))]
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..=MAX_FLIGHT_GENERATIONS as i64))]
     pub flight: u8,
 }
 

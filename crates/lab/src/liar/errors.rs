@@ -61,6 +61,6 @@ impl Error {
 
 /// The shape of a flight's generation.
 pub fn shape(header: &rankcast_wire::FlightHeader, generation: u8) -> Option<Shape> {
-    let len = header.batches.get(usize::from(generation))?.len as usize;
+    let len = header.generations.get(usize::from(generation))?.len as usize;
     Shape::for_len(header.code.k.into(), header.code.t.into(), len).ok()
 }

@@ -197,7 +197,7 @@ impl<'a> Emission<'a> {
     }
 
     fn seq(&self, generation: u8) -> Seq {
-        self.header.first + Seq::from(generation)
+        self.header.seqs_of(generation).start
     }
 
     /// The lab's record of a lie.

@@ -7,7 +7,7 @@ use rankcast_order::{
     message::{Body, RepairMessage},
 };
 use rankcast_topology::LinkId;
-use rankcast_wire::{Action, Seq, Topic, decode, encode};
+use rankcast_wire::{Action, Topic, decode, encode};
 
 use super::{
     Relay, Script,
@@ -48,7 +48,7 @@ fn falsify(relay: &Relay, choices: &mut Choices, link: LinkId, bytes: &[u8]) -> 
     let header = signed.peek().ok()?;
     let mut altered = false;
     for (generation, body) in &mut batches {
-        let seq = header.first + Seq::from(*generation);
+        let seq = header.seqs_of(*generation).start;
         let able = |script: &Script| script.liar.kind == LieKind::Repair && told(script);
         let script = choices.choose(relay, header.stream, seq, able).map(|script| &relay.scripts[script]);
         let Some(Script { liar, log }) = script.filter(|script| told(script)) else { continue };

@@ -179,6 +179,7 @@ impl Clients {
                 epoch: None,
                 made: None,
                 valid_for_ms,
+                to: Default::default(),
                 payload,
             });
         }

@@ -145,7 +145,7 @@ impl Replica {
         };
         let promise = Promise {
             terms: Tagged(terms),
-            receipts: receipts.map(|(seq, receipt)| (seq, receipt.clone())).collect(),
+            receipts: receipts.map(|(seq, receipt)| (seq, receipt.owned())).collect(),
             annex: ledger.annex(),
             ledger,
         };

@@ -204,8 +204,9 @@ impl Replica {
         }
         let asked = |frame: Bytes| {
             let (entry, payloads) = Entry::open(&frame)?;
-            let step = entry.step()?;
-            step.numbered().any(|(seq, _)| seqs.contains(&seq)).then_some(Stored { entry, frame, payloads })
+            let Body::Flight(header) = &entry.body else { return None };
+            let held = header.peek().ok()?.seqs();
+            (held.start.max(seqs.start) < held.end.min(seqs.end)).then_some(Stored { entry, frame, payloads })
         };
         frames.into_iter().flatten().filter_map(asked).collect()
     }

@@ -154,7 +154,13 @@ mod tests {
     fn a_span_yields_the_entry_that_replaced_another_and_nothing_if_that_is_damaged() {
         let entry = |index, content| {
             let (at, lineage) = (Position { epoch: 1, index }, Default::default());
-            frame(&Record::Entry(Entry { at, after: 1, body: Body::Open(content), lineage }))
+            frame(&Record::Entry(Entry {
+                at,
+                after: 1,
+                body: Body::Open(content),
+                lineage,
+                payloads: Bytes::new(),
+            }))
         };
         let stored = [entry(1, 10), entry(2, 20), entry(2, 21)];
         let mut bytes = stored.concat();

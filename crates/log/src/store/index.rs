@@ -147,7 +147,7 @@ impl Index {
     }
 
     /// The batches up to `index`, newest first.
-    pub fn receipts(&self, index: u64) -> impl Iterator<Item = (Seq, &Receipt)> {
+    pub fn receipts(&self, index: u64) -> impl Iterator<Item = (Seq, Receipt<&str>)> {
         self.slots.range(..self.upto(index)).rev().flat_map(|slot| slot.step.numbered().rev())
     }
 

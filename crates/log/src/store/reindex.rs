@@ -106,15 +106,15 @@ impl Reindex {
 mod tests {
     use super::*;
     use crate::{
-        ledger::{Receipt, Step},
+        ledger::{Receipt, Receipts, Step},
         store::index::{Place, Slot},
     };
 
     /// The first number that is found behind a base at the third entry, if a checkpoint lists three of these epochs.
     fn found(epochs: [u64; 3], stored: u64) -> Option<Seq> {
         let step = |epoch, next| {
-            let receipt = Receipt { publisher: "p".into(), request: next, fingerprint: Default::default() };
-            Step { epoch, next, receipts: [receipt].into(), history: 0 }
+            let receipt = Receipt { publisher: "p", request: next, fingerprint: Default::default() };
+            Step { epoch, next, receipts: Receipts::new(&[receipt]), history: 0 }
         };
         let mut base = Ledger::default();
         [1, 2, 2].into_iter().zip(2..).for_each(|(epoch, next)| base.apply(&step(epoch, next)));

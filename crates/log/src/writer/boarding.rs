@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Hashed, Seq, Time};
+use rankcast_topology::Format;
+use rankcast_wire::{Hashed, Packer, Seq, Time};
 
 /// A flight's batches all get the age of its earliest, so they were published within this long. That is several
 /// times the gap between a busy stream's flights, and a quarter of what ages may be off by.
@@ -18,28 +19,35 @@ pub struct Numbered {
 /// Consecutive batches of about one age.
 pub struct Boarding {
     pub first: Seq,
-    pub batches: Vec<Hashed>,
+    pub batches: usize,
+    pub bytes: u64,
+    pub packer: Packer,
     pub earliest: Time,
     latest: Time,
 }
 
 impl Boarding {
     /// An empty flight that will start with `first`.
-    pub fn new(first: &Numbered) -> Self {
-        Self { first: first.seq, batches: Vec::new(), earliest: first.made, latest: first.made }
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.batches.iter().map(|batch| u64::from(batch.info().len)).sum()
+    pub fn new(first: &Numbered, format: Format) -> Self {
+        Self {
+            first: first.seq,
+            batches: 0,
+            bytes: 0,
+            packer: Packer::new(format),
+            earliest: first.made,
+            latest: first.made,
+        }
     }
 
     pub fn suits(&self, next: &Numbered) -> bool {
         self.latest.max(next.made).since(self.earliest.min(next.made)) <= SPREAD
+            && self.packer.has_room(&next.batch)
     }
 
     pub fn push(&mut self, Numbered { batch, seq, made }: Numbered) {
-        debug_assert_eq!(seq, self.first + self.batches.len() as u64);
+        debug_assert_eq!(seq, self.first + self.batches as u64);
         (self.earliest, self.latest) = (self.earliest.min(made), self.latest.max(made));
-        self.batches.push(batch);
+        (self.batches, self.bytes) = (self.batches + 1, self.bytes + u64::from(batch.bytes()));
+        self.packer.push(batch);
     }
 }

@@ -5,11 +5,9 @@
 use std::time::Duration;
 
 use rankcast_topology::Topology;
-use rankcast_wire::{MAX_FLIGHT_BATCHES, Seq, Time, loaded_gap};
+use rankcast_wire::{Seq, Time, loaded_gap};
 
-/// A flight closes when it has this many batches...
-pub const FLIGHT_BATCHES: usize = MAX_FLIGHT_BATCHES;
-/// ...or a gap after the one before. So a batch that finds the stream idle leaves at once.
+/// A flight closes when it is full, or a gap after the one before. So a batch that finds the stream idle leaves at once.
 const LEAST_GAP: Duration = Duration::from_millis(1);
 const MOST_GAP: Duration = Duration::from_millis(6);
 const FIRST_GAP: Duration = Duration::from_millis(4);

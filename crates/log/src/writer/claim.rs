@@ -352,7 +352,7 @@ impl Writer {
             self.admission.resume(owed, ledger.next.saturating_sub(charged), out.now);
         }
         self.candidacy.until = out.now + self.candidacy.span;
-        ledger.apply(&Step { epoch, next, receipts: Box::default(), history });
+        ledger.apply(&Step { epoch, next, receipts: Default::default(), history });
         let is_restarted = era(epoch) > 0 || self.group.mesh.deleted_streams().any(|id| id < self.group.id);
         let (pipeline, register) = (
             Pipeline::open(epoch, adopted, Histories { entries: history, flights }, next, electorate),

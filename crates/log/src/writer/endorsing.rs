@@ -54,7 +54,7 @@ fn check_old(
     stream: StreamId,
 ) -> Option<Verified<FlightHeader>> {
     let claimed = signed.peek().ok()?;
-    let end = claimed.first.checked_add(claimed.batches.len() as u64)?;
+    let end = claimed.seqs().end;
     let is_earlier = (claimed.deployment, claimed.stream) == (topology.deployment, stream)
         && claimed.epoch < epoch
         && end <= first
@@ -67,7 +67,7 @@ fn check_old(
 #[cfg(test)]
 mod tests {
     use rankcast_topology::Sample;
-    use rankcast_wire::{BatchInfo, Time};
+    use rankcast_wire::{Content, GenerationInfo, Time};
 
     use super::*;
 
@@ -78,7 +78,7 @@ mod tests {
         sample.draft.streams[0].expire_before = Some(3);
         let mesh = sample.mesh();
         let is_signed = |key, stream, epoch, first| {
-            let (publisher, hash) = ("p".into(), Default::default());
+            let (content, hash) = (Content::Batch(Default::default()), Default::default());
             let header = FlightHeader {
                 deployment: mesh.deployment,
                 stream: StreamId(stream),
@@ -89,7 +89,7 @@ mod tests {
                 accepted: Time(0),
                 wall: 0,
                 first,
-                batches: vec![BatchInfo { publisher, request: 1, len: 1, hash, valid_for_ms: None }],
+                generations: vec![GenerationInfo { len: 1, hash, content }],
                 lineage: None,
             };
             let signed = Verified::sign(header, &Sample::key(key)).signed().clone();

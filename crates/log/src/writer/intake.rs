@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
+use rankcast_topology::Format;
 use rankcast_wire::{
     Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, StreamClock, Time,
-    api::{Answer, Numbering, Outcome, Publish, Reply, Ticket},
+    api::{Answer, Numbering, Outcome, Publish, Reply, Ticket, fingerprint},
 };
 
 use super::{
@@ -31,7 +32,7 @@ pub enum Ask {
 
 impl Ask {
     /// Checks a publish, and hashes it.
-    pub fn publish(publish: Publish) -> Result<Self, String> {
+    pub fn publish(publish: Publish, format: Format) -> Result<Self, String> {
         let (bytes, id) = (publish.payload.len(), publish.publisher.len());
         if !(1..=MAX_BATCH_BYTES).contains(&bytes) {
             Err(format!("the batch has {bytes} bytes, and must have 1 to {MAX_BATCH_BYTES}"))
@@ -39,6 +40,8 @@ impl Ask {
             Err(format!("the publisher id has {id} bytes, and must have 1 to {MAX_PUBLISHER_BYTES}"))
         } else if publish.request == 0 {
             Err("the request number is 0; a publisher numbers its requests from 1".into())
+        } else if format < Format::Five && !publish.to.is_everyone() {
+            Err("addressees need `format = 5` in the topology".into())
         } else {
             let Publish { resumes, repeats, epoch, made, .. } = publish;
             Ok(Self::Publish { resumes, repeats, epoch, made, batch: Hashed::new(publish) })
@@ -47,7 +50,7 @@ impl Ask {
 
     fn bytes(&self) -> usize {
         match self {
-            Self::Publish { batch, .. } => batch.info().len as usize,
+            Self::Publish { batch, .. } => batch.bytes() as usize,
             Self::Outcome { publisher, .. } | Self::LastRequest(publisher) => publisher.len(),
         }
     }
@@ -177,8 +180,12 @@ impl Intake {
                 (not_sent(reason.into(), true), 0, Taken::Nothing)
             }
             Ask::Publish { batch, resumes, repeats, made, .. } => {
-                let receipt = Receipt::of(batch.info());
-                let too_large = || Some((not_sent(admission.refusal(batch.info().len, now)?, true), 0));
+                let receipt = Receipt {
+                    publisher: batch.info().publisher.clone(),
+                    request: batch.info().request,
+                    fingerprint: fingerprint(&batch.hash()),
+                };
+                let too_large = || Some((not_sent(admission.refusal(batch.bytes(), now)?, true), 0));
                 match objection(register, &receipt, resumes, oldest).or_else(too_large) {
                     Some((Answer::Outcome(Outcome::Committed(seq)), next)) => {
                         (committed(seq), next, Taken::Repeat(seq))

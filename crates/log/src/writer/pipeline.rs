@@ -248,6 +248,7 @@ impl Pipeline {
             after: self.position(self.tip()).epoch,
             body,
             lineage,
+            payloads: Default::default(),
         };
         let held = self.held.push_back_mut(Held::new(entry, flight, self.bytes, next, histories));
         (self.bytes, self.numbered) = (self.bytes + held.bytes(), next);

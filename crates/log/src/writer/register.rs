@@ -73,7 +73,7 @@ impl Register {
         if let Some((displaced, _)) = self.ledger.displaced_by(&receipt.publisher) {
             self.forget(displaced.clone(), u64::MAX);
         }
-        self.ledger.record(seq, &receipt);
+        self.ledger.record(seq, receipt.borrowed());
         self.remember(seq, receipt);
         seq
     }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use rankcast_log::Keeper;
+use rankcast_topology::Hash;
 use rankcast_wire::{
-    Action, BatchInfo, Flight, Lane, Outbox, Seq, Time,
+    Action, BatchInfo, Flight, Lane, Outbox, Seq, Time, batch_hash,
     disk::{MemoryDisk, Outcome},
 };
 
@@ -18,6 +19,7 @@ fn era(seq: Seq) -> u64 {
 pub struct Checker {
     /// Every batch that has left a writer or a keeper.
     pub batches: BTreeMap<Seq, BatchInfo>,
+    hashes: BTreeMap<Seq, Hash>,
     /// Each request's number. A restart of the log may make a publisher repeat one in the new era.
     pub requests: BTreeMap<(u64, String, u64), Seq>,
     /// When each batch was acknowledged.
@@ -38,6 +40,8 @@ impl Checker {
                 info,
                 "{seq} has two contents"
             );
+            let hash = batch_hash(batch.payload());
+            assert_eq!(*self.hashes.entry(seq).or_insert(hash), hash, "{seq} has two contents");
             let key = |request| (era(seq), info.publisher.clone(), request);
             assert_eq!(
                 *self.requests.entry(key(info.request)).or_insert(seq),

@@ -22,6 +22,7 @@ pub fn publish(publisher: &str, request: u64) -> Publish {
         epoch: None,
         made: None,
         valid_for_ms: None,
+        to: Default::default(),
         payload,
     }
 }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub(crate) use fetcher::{Fetcher, Known};
 pub(crate) use quota::{Asked, Form, Quotas};
 use rankcast_topology::{LinkId, Role};
-use rankcast_wire::{MAX_FLIGHT_BATCHES, Outbox, Seq, Time, Topic};
+use rankcast_wire::{MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time, Topic};
 pub(crate) use ranks::Ranks;
 pub(crate) use stretch::Stretch;
 pub(crate) use want::Owner;
@@ -66,7 +66,7 @@ impl Key for Seq {
     const BULKY: bool = true;
 
     fn stripe(self) -> u64 {
-        self / MAX_FLIGHT_BATCHES as u64
+        self / MAX_FLIGHT_GENERATIONS as u64
     }
 
     fn quota(neighbour: Role, routes: &Routes) -> u64 {

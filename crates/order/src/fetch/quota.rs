@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -147,6 +148,15 @@ impl<K: Key> Quotas<K> {
         let waiting = self.lines.values().filter(|line| !line.waiting.is_empty());
         self.due = waiting.map(|line| line.requests.holds_at(1).max(now) + STEP).min();
         admitted
+    }
+
+    /// One answer is on its way for all of `keys`, so those that still wait need none. The link pays for the `unasked`
+    /// ones too, or it could draw a whole bundle for the price of one batch.
+    pub fn answered(&mut self, link: LinkId, keys: Range<K>, unasked: u64, now: Time) {
+        if let Some(line) = self.lines.get_mut(&link).filter(|_| unasked > 0) {
+            line.waiting.range_mut(keys).for_each(|(_, until)| *until = now);
+            line.requests.charge(now, unasked);
+        }
     }
 
     /// A link came up or went down, which ends its requests.

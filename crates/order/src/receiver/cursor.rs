@@ -153,7 +153,11 @@ impl Cursor {
                 self.history = horizon.history_at(self.position);
                 let (seqs, cause) = (self.position..self.position, GapCause::Unvouched);
                 self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);
-            } else if let Some(batch) = store.get(self.position).filter(|_| self.position >= self.floor) {
+            } else if let Some(batch) = store
+                .get(self.position)
+                .filter(|_| self.position >= self.floor)
+                .and_then(|it| it.batch(self.position))
+            {
                 self.compare(batch.follows());
                 if !self.forked {
                     self.deliver(batch, out);
@@ -205,14 +209,15 @@ impl Cursor {
         }
     }
 
-    fn deliver(&mut self, batch: &Batch, out: &mut Outbox) {
-        let dated = self.ties.date(batch, &mut self.ageless, out.now);
+    fn deliver(&mut self, batch: Batch, out: &mut Outbox) {
+        let dated = self.ties.date(&batch, &mut self.ageless, out.now);
         self.held_until = dated.err();
         if let Ok(age) = dated {
-            self.send(Delivery::Batch { batch: batch.clone(), age, stale: batch.is_stale(age) }, out);
+            let history = batch.history();
+            self.send(Delivery::Batch { stale: batch.is_stale(age), batch, age }, out);
             (self.credit, self.run) = (self.credit - 1, self.run + 1);
             self.pace.took();
-            self.move_to(self.position + 1, batch.history(), out.now);
+            self.move_to(self.position + 1, history, out.now);
         }
     }
 

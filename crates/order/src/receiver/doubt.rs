@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Age, Batch, Epoch, Seq, Time};
+use rankcast_wire::{Age, Epoch, Generation, Seq, Time};
 
 use super::{clock::Clock, horizon::Horizon};
 use crate::fetch::{ASK_LIFE, Fetcher, Owner};
@@ -29,7 +29,7 @@ impl Doubt {
     }
 
     /// Takes the batch before the position.
-    pub fn previous(&mut self, batch: &Batch) {
+    pub fn previous(&mut self, batch: &Generation) {
         self.previous = Some((batch.header().epoch, batch.header().accepted));
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use rankcast_topology::Verified;
 use rankcast_wire::{Epoch, History, Seq, Time, api::GapCause};
 
@@ -86,6 +87,13 @@ impl Horizon {
 
     pub fn is_void(&self, seq: Seq) -> bool {
         self.voids().iter().any(|void| void.contains(&seq))
+    }
+
+    /// The runs of `seqs` that are not void.
+    pub fn used(&self, seqs: Range<Seq>) -> Vec<Range<Seq>> {
+        RangeSet::from_iter(self.voids().iter().filter(|void| !void.is_empty()).cloned())
+            .gaps(&seqs)
+            .collect()
     }
 
     /// If `seq` is void or expired: the end of the run that it lies in, why, and the head that says so.

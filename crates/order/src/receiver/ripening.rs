@@ -82,8 +82,8 @@ impl Ripening {
         self.distance = distance;
     }
 
-    /// A batch has arrived, `live` or by repair.
-    pub fn arrive(&mut self, seq: Seq, live: bool, now: Time) {
+    /// A generation has arrived, `live` or by repair.
+    pub fn arrive(&mut self, Range { start: seq, end }: Range<Seq>, live: bool, now: Time) {
         if live {
             self.overtaken.arrived(seq, MAX_LATENESS, now);
             self.announced.arrived(seq, LONGEST_TRAIL, now);
@@ -91,8 +91,8 @@ impl Ripening {
         if seq > self.front.max(1) {
             self.overtaken.push(self.front..seq, now);
         }
-        if seq >= self.front {
-            self.front = seq + 1;
+        if end > self.front {
+            self.front = end;
             self.advanced = if live { now } else { self.advanced };
         }
     }
@@ -139,7 +139,7 @@ mod tests {
         let ripe = |behind| {
             let (ms, mut ripening) = (|ms: u64| Time(ms * 1000), Ripening::default());
             ripening.announce(1..500, Duration::ZERO, ms(0));
-            ripening.arrive(1, true, ms(900));
+            ripening.arrive(1..2, true, ms(900));
             ripening.update(behind, ms(1000))
         };
         assert_eq!([false, true].map(ripe), [2, 500]);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_wire::{
-    Batch, Counter, Event, History, MAX_FLIGHT_BATCHES, Outbox, Seq, Time,
+    Counter, Event, Generation, History, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Outbox, Seq, Time,
     api::{Answer, GapCause, NO_ROOM, Reply, Start, Ticket},
     saved_history,
 };
@@ -85,6 +85,8 @@ pub(super) struct Subscriptions {
     losses: Losses,
     /// Whether the store has overflowed, and the foremost subscription still lags by more than it holds.
     overflows: bool,
+    /// Whether a generation of several batches has ever come. See [`crate::grain`].
+    bundled: bool,
 }
 
 impl Subscriptions {
@@ -245,13 +247,15 @@ impl Subscriptions {
         }
     }
 
-    /// Holds a batch, and returns whether this receiver has it for the first time.
-    pub fn insert(&mut self, batch: Batch, now: Time) -> bool {
-        let seq = batch.seq();
-        let doubted = self.pending.iter_mut().filter(|pending| pending.position() == Some((seq + 1, 0)));
+    /// Holds a generation, and returns whether this receiver has it for the first time.
+    pub fn insert(&mut self, batch: Generation, now: Time) -> bool {
+        let seqs = batch.seqs();
+        self.bundled |= batch.info().batches() > 1;
+        let follows = |(next, history)| history == 0 && seqs.contains(&(next - 1));
+        let doubted = self.pending.iter_mut().filter(|pending| pending.position().is_some_and(follows));
         doubted.for_each(|pending| pending.doubt.previous(&batch));
         self.store.insert(batch, now);
-        self.seen.insert(seq..seq + 1) > 0
+        self.seen.insert(seqs) > 0
     }
 
     /// Drops the batches that a thief may have signed. Those that the log holds are fetched again, signed anew.
@@ -335,11 +339,14 @@ impl Subscriptions {
         // What has come is delivered even after its expiry, unless a reader has left it for as long again.
         self.store.drop_below(horizon.oldest(), 2 * routes.mesh.retention, out.now);
         while self.store.weight() > routes.store_bytes()
-            && let Some(seq) = self.store.evict(&Vec::from_iter(self.shares(routes)))
+            && let Some(seqs) = self.store.evict(&Vec::from_iter(self.shares(routes)))
         {
-            self.cursors.iter_mut().filter(|cursor| cursor.position <= seq).for_each(|it| it.evicted(seq));
+            self.cursors
+                .iter_mut()
+                .filter(|cursor| cursor.position < seqs.end)
+                .for_each(|it| it.evicted(seqs.start.max(it.position)));
             out.count(Counter::Evicted, 1);
-            self.overflows |= self.front().is_some_and(|front| front.position <= seq);
+            self.overflows |= self.front().is_some_and(|front| front.position < seqs.end);
         }
         self.overflows = self.overflows
             && self.front().is_some_and(|front| {
@@ -362,6 +369,10 @@ impl Subscriptions {
         fetcher: &mut Fetcher<Seq>,
         routes: &Routes,
     ) {
+        let stride = routes.grain.stride();
+        if self.bundled {
+            self.fetch_between(lately_expired.end, stride, horizon, fetcher);
+        }
         if self.cursors.iter().all(|cursor| cursor.fetched_to.max(cursor.position) >= ripe) {
             return;
         }
@@ -370,7 +381,7 @@ impl Subscriptions {
         let front = self.front().map(|front| front.position);
         // Enough to fill every window, with a few flights ready for when they open.
         let most =
-            routes.routes().iter().map(|route| route.window.most).sum::<usize>() + 4 * MAX_FLIGHT_BATCHES;
+            routes.routes().iter().map(|route| route.window.most).sum::<usize>() + 4 * MAX_FLIGHT_GENERATIONS;
         for cursor in &mut self.cursors {
             let owner = cursor.owner;
             let reach = shares[&cursor.position].max(cursor.passes().min(outruns)).max(1);
@@ -384,11 +395,33 @@ impl Subscriptions {
             // What it has yet to read counts even once expired, or a slow reader would fetch at the pace of expiry.
             let held = self.store.first_from(cursor.position.max(cursor.floor)).unwrap_or(Seq::MAX);
             let end = ripe.min(cursor.position.max(held.min(lately_expired.end)) + reach);
-            let mut missing =
-                self.store.gaps(&(start..end)).into_iter().flatten().filter(|&seq| !horizon.is_void(seq));
+            let mut missing = self
+                .store
+                .gaps(&(start..end))
+                .into_iter()
+                .flat_map(|gap| gap.step_by(stride))
+                .filter(|&seq| !horizon.is_void(seq));
             let free = most.saturating_sub(fetcher.wanted(owner));
             missing.by_ref().take(free).for_each(|seq| fetcher.want(seq, owner, Time::NEVER));
             cursor.fetched_to = missing.next().unwrap_or(end.max(start));
+        }
+    }
+
+    /// Asks for what the strides have passed over: every run that is missing, from `oldest` on, has a request in it.
+    fn fetch_between(&self, oldest: Seq, stride: usize, horizon: &Horizon, fetcher: &mut Fetcher<Seq>) {
+        for cursor in &self.cursors {
+            let first = cursor.position.max(oldest).max(horizon.first(cursor.timely));
+            for run in
+                self.store.gaps(&(first..cursor.fetched_to)).into_iter().flat_map(|gap| horizon.used(gap))
+            {
+                if fetcher.first_wanted(run.clone()).is_none() {
+                    // The run lies between two requests, so its generations are smaller than the stride was.
+                    let step = stride.min((run.end - run.start).div_ceil(2) as usize);
+                    run.step_by(step)
+                        .take(MAX_BUNDLE_BATCHES)
+                        .for_each(|seq| fetcher.want(seq, cursor.owner, Time::NEVER));
+                }
+            }
         }
     }
 

@@ -1,10 +1,10 @@
-//! What a relay holds of a batch: the whole, or packets that it has mixed.
+//! What a relay holds of a generation: the whole, or packets that it has mixed.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rankcast_topology::{LinkId, Verified};
-use rankcast_wire::{Batch, FlightHeader, Seq, Time};
+use rankcast_wire::{FlightHeader, Generation, Seq, Time};
 
 use super::{parcel::shape, part::MAX_TRAIL_BYTES};
 use crate::{
@@ -30,7 +30,7 @@ pub(crate) struct Packets {
 #[derive(Debug)]
 pub struct Corrected {
     /// The batch.
-    pub batch: Batch,
+    pub batch: Generation,
     /// The errors' rank.
     pub rank: usize,
     /// The evidence that came with the packets.
@@ -38,12 +38,12 @@ pub struct Corrected {
 }
 
 impl Packets {
-    pub(super) fn seq(&self) -> Seq {
-        self.header.first + Seq::from(self.generation)
+    pub(super) fn seqs(&self) -> Range<Seq> {
+        self.header.seqs_of(self.generation)
     }
 
     fn bytes(&self) -> usize {
-        self.buffer.len() + self.trail.len() / self.header.batches.len().max(1)
+        self.buffer.len() + self.trail.len() / self.header.generations.len().max(1)
     }
 
     /// Whether a child would take them as a part.
@@ -64,7 +64,7 @@ impl Packets {
 }
 
 pub(super) enum Held {
-    Whole(Batch),
+    Whole(Generation),
     /// Packets that do not decode, and the links that they have been sent on in answer.
     Part(Packets, Vec<LinkId>),
 }
@@ -79,10 +79,10 @@ impl Held {
 }
 
 impl Stored for Held {
-    fn seq(&self) -> Seq {
+    fn seqs(&self) -> Range<Seq> {
         match self {
-            Self::Whole(batch) => batch.seq(),
-            Self::Part(packets, _) => packets.seq(),
+            Self::Whole(batch) => batch.seqs(),
+            Self::Part(packets, _) => packets.seqs(),
         }
     }
 

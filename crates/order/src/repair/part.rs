@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rankcast_codec::{Shape, Truth};
 use rankcast_evidence::emission_root;
 use rankcast_topology::{Format, Hash, LinkId, PublicKey, Signed, Verified};
-use rankcast_wire::{Batch, FlightHeader};
+use rankcast_wire::{FlightHeader, Generation};
 use serde::{Deserialize, Serialize};
 
 use super::parcel::shape;
@@ -34,7 +34,7 @@ pub struct SpoiledPart {
     /// The key that sealed it.
     pub sender: PublicKey,
     /// The true batch, under the header that the part came with.
-    pub batch: Batch,
+    pub batch: Generation,
     /// The errors' rank.
     pub rank: usize,
     /// The root over its packets.
@@ -69,10 +69,10 @@ impl Part {
         self,
         link: LinkId,
         header: &Verified<FlightHeader>,
-        truth: &Batch,
+        truth: &Generation,
     ) -> Option<SpoiledPart> {
         let (batch, shape) = (
-            Batch::verify(header, self.index.into(), truth.payload().clone())?,
+            Generation::verify(header, self.index.into(), truth.payload().clone())?,
             shape(header, self.index.into())?,
         );
         let packets = Vec::from_iter(self.packets.chunks_exact(shape.packet_len()));

@@ -95,7 +95,10 @@ impl Client {
             Delivery::Batch { batch, age, stale } => {
                 assert_eq!(batch.seq(), self.next, "a repeat or a silent skip");
                 let (accepted, flight) = log.holding(self.next).expect("it was committed");
-                assert_eq!(batch.payload(), &flight.payloads()[(self.next - flight.header().first) as usize]);
+                assert_eq!(
+                    batch.payload(),
+                    flight.generations().find_map(|it| it.batch(self.next)).unwrap().payload()
+                );
                 let latency = now - *accepted;
                 // The receiver's own clock may be slow.
                 let least = if now < self.excused_until { Duration::ZERO } else { latency.mul_f64(0.9995) };

@@ -3,8 +3,10 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{Hash, Mesh, NodeId, Sample, StreamId, Verified};
-use rankcast_wire::{BatchInfo, Epoch, Extent, Flight, FlightHeader, Seq, Time, batch_hash, era_start};
+use rankcast_topology::{Format, Hash, Mesh, NodeId, Sample, StreamId};
+use rankcast_wire::{
+    Epoch, Extent, Flight, FlightHeader, Hashed, Packer, Seq, Time, api::Publish, era_start,
+};
 
 pub const RETENTION: Duration = Duration::from_secs(45);
 /// A deployment's default.
@@ -17,6 +19,8 @@ pub struct Log {
     pub epoch: Epoch,
     pub extent: Extent,
     pub valid_for_ms: Option<u32>,
+    /// Whether small batches share generations.
+    pub bundles: bool,
     /// How long batches are kept, and the mark that the retention time has reached.
     pub keep: Duration,
     pub due: Seq,
@@ -35,6 +39,7 @@ impl Log {
             writer,
             epoch: 1,
             valid_for_ms: Some(1000),
+            bundles: false,
             extent,
             keep: RETENTION,
             due: 1,
@@ -47,16 +52,21 @@ impl Log {
     pub fn commit(&mut self, count: u64, len: usize, mesh: &Mesh, accepted: Time, now: Duration) -> Flight {
         let first = self.extent.next;
         self.extent.next += count;
-        let payloads: Vec<_> = (first..self.extent.next)
-            .map(|seq| self.noise.slice(seq as usize % 65_521..).slice(..len))
-            .collect();
-        let info = |payload: &Bytes| BatchInfo {
-            publisher: "test".into(),
-            request: 1,
-            len: len as u32,
-            hash: batch_hash(payload),
-            valid_for_ms: self.valid_for_ms,
-        };
+        let batches = (first..self.extent.next).map(|seq| {
+            Hashed::new(Publish {
+                publisher: "test".into(),
+                request: seq,
+                resumes: false,
+                repeats: false,
+                epoch: None,
+                valid_for_ms: self.valid_for_ms,
+                made: None,
+                to: Default::default(),
+                payload: self.noise.slice(seq as usize % 65_521..).slice(..len),
+            })
+        });
+        let mut packer = Packer::new(if self.bundles { Format::Five } else { Format::Four });
+        batches.for_each(|batch| packer.push(batch));
         let header = FlightHeader {
             deployment: mesh.deployment,
             stream: StreamId(0),
@@ -67,11 +77,10 @@ impl Log {
             accepted,
             wall: 0,
             first,
-            batches: payloads.iter().map(info).collect(),
+            generations: Vec::new(),
             lineage: None,
         };
-        let header = Verified::sign(header, &Sample::key(&mesh.node_name(self.writer)));
-        let flight = Flight::verify(header, payloads).unwrap();
+        let flight = Flight::sign_packed(header, packer.finish(), &Sample::key(&mesh.node_name(self.writer)));
         self.flights.insert(first, (now, flight.clone()));
         flight
     }

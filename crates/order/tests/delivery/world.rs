@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_order::{Receiver, Writing, frames::join};
 use rankcast_topology::{LinkId, Mesh, NodeId, Role, Sample};
 use rankcast_wire::{
-    Action, Age, Batch, Counter, Event, Extent, Flight, Identity, Outbox, Seq, Time, Topic,
+    Action, Age, Counter, Event, Extent, Flight, Generation, Identity, Outbox, Seq, Time, Topic,
     api::{Answer, Delivery, Request, Start},
     charter::Vote,
 };
@@ -39,7 +39,7 @@ pub enum Input {
     Mesh(Mesh),
     Committed(Flight),
     Read(u64, Vec<Flight>),
-    Live(Batch),
+    Live(Generation),
     Failed(u64),
     Request(Request),
 }
@@ -264,7 +264,8 @@ impl World {
         let flight = self.log.commit(count, len, &self.mesh, stamp.min(reading), made);
         self.input(self.log.writer, Input::Committed(flight.clone()));
         let fed: Vec<_> = self.fed().collect();
-        for (node, batch) in fed.into_iter().flat_map(|node| flight.batches().map(move |batch| (node, batch)))
+        for (node, batch) in
+            fed.into_iter().flat_map(|node| flight.generations().map(move |batch| (node, batch)))
         {
             let delay = self.live.delay + self.live.jitter.mul_f64(self.rng.random());
             if !self.rng.random_bool(self.live.loss) {

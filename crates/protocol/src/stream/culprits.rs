@@ -5,7 +5,7 @@ use rankcast_carry::MissingPlan;
 use rankcast_evidence::{Tainted, Terms, TrailAuditor};
 use rankcast_order::{Corrected, SpoiledPart};
 use rankcast_topology::Role;
-use rankcast_wire::{Batch, Budget, Identity, Lane};
+use rankcast_wire::{Budget, Generation, Identity, Lane};
 
 use super::plans::Plans;
 use crate::{Note, Output, mesh::docket::takes_proofs_under};
@@ -69,7 +69,7 @@ impl Culprits {
     }
 }
 
-fn tainted(batch: Batch, rank: usize, trail: Bytes, plans: &Plans) -> Option<Tainted> {
+fn tainted(batch: Generation, rank: usize, trail: Bytes, plans: &Plans) -> Option<Tainted> {
     let terms = Terms::new(batch.header().clone(), plans.get(batch.header().plan)?.clone())?;
     Some(Tainted { terms, batch, rank, trails: vec![trail] })
 }

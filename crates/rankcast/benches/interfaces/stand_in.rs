@@ -11,7 +11,7 @@ use rankcast_node::Hooks;
 use rankcast_protocol::{Input, Machine, Output};
 use rankcast_topology::{Hash, StreamId};
 use rankcast_wire::{
-    Flight, FlightHeader, Hashed, Identity, Lane, MAX_FLIGHT_BATCHES, Seq, Tie, Ties, Time,
+    Flight, FlightHeader, Hashed, Identity, Lane, MAX_FLIGHT_GENERATIONS, Seq, Tie, Ties, Time,
     api::{Answer, Delivery, Outcome, Publish, Reply, Request, Ticket},
 };
 
@@ -40,7 +40,7 @@ struct StandIn {
 impl StandIn {
     fn deliver(&mut self, ticket: Ticket, credit: u32, out: &mut Output) {
         let Some((next, batch)) = self.readers.get_mut(&ticket) else { return };
-        for batches in vec![batch.clone(); credit as usize].chunks(MAX_FLIGHT_BATCHES) {
+        for batches in vec![batch.clone(); credit as usize].chunks(MAX_FLIGHT_GENERATIONS) {
             let header = FlightHeader {
                 deployment: self.me.mesh.deployment,
                 stream: self.stream,
@@ -51,7 +51,7 @@ impl StandIn {
                 accepted: Time(0),
                 wall: 0,
                 first: *next,
-                batches: Vec::new(),
+                generations: Vec::new(),
                 lineage: None,
             };
             *next += batches.len() as u64;
@@ -88,6 +88,7 @@ impl Machine for StandIn {
                     epoch: None,
                     made: None,
                     valid_for_ms: None,
+                    to: Default::default(),
                     payload,
                 };
                 self.readers.insert(ticket, (1, Hashed::new(batch)));

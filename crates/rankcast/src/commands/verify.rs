@@ -11,8 +11,7 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rankcast_node::folder;
-use rankcast_topology::Signed;
-use rankcast_wire::{Batch, FlightHeader, MAX_BATCH_BYTES, decode};
+use rankcast_wire::{Attestation, FlightHeader, MAX_BATCH_BYTES};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,33 +32,32 @@ pub fn run(args: Args) -> Result<()> {
 
     let file = args.header.unwrap_or_else(|| args.batch.with_extension("header"));
     let not_a_header = || format!("{} is not a header from `rankcast subscribe --headers`", file.display());
-    let signed: Signed<FlightHeader> = decode(&read(&file)?).with_context(not_a_header)?;
-    let claimed = signed.peek().with_context(not_a_header)?;
+    let attestation = Attestation::read(&read(&file)?).with_context(not_a_header)?;
+    let claimed = attestation.header.peek().with_context(not_a_header)?;
     ensure!(
         claimed.deployment == mesh.deployment,
         "NOT VERIFIED: the header is from deployment {}, and the topology from {}",
         claimed.deployment,
         mesh.deployment
     );
-    let header = FlightHeader::verify(signed, &mesh, claimed.stream).with_context(|| {
-        format!(
-            "NOT VERIFIED: topology version {} does not vouch for the header. It is forged or damaged, \
+    let header =
+        FlightHeader::verify(attestation.header.clone(), &mesh, claimed.stream).with_context(|| {
+            format!(
+                "NOT VERIFIED: topology version {} does not vouch for the header. It is forged or damaged, \
              or its source's key came later or has been revoked",
-            mesh.version
-        )
-    })?;
+                mesh.version
+            )
+        })?;
 
-    let matches =
-        (0..header.batches.len()).filter_map(|index| Batch::verify(&header, index, payload.clone()));
-    let matches: Vec<_> = matches.collect();
+    let matches = attestation.vouches_for(&header, &payload);
     ensure!(
         !matches.is_empty(),
         "NOT VERIFIED: {} is none of the batches that the header signs",
         args.batch.display()
     );
-    for batch in matches {
-        let (stream, info) = (mesh.stream_name(header.stream), batch.info());
-        println!("verified: batch {} of stream {stream}, {} bytes", batch.seq(), info.len);
+    for (seq, info) in matches {
+        let stream = mesh.stream_name(header.stream);
+        println!("verified: batch {seq} of stream {stream}, {} bytes", payload.len());
         println!("  publisher  {:?}, request {}", info.publisher, info.request);
     }
     // The formatter stops at the year 9999.

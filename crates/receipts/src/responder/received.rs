@@ -2,22 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_wire::{Batch, Epoch, Extent, History, Seq, receipt::Run};
+use rankcast_wire::{Epoch, Extent, Generation, History, Seq, receipt::Run};
 
 /// Past this the lowest are forgotten, and fetched again if somebody asks.
 const MAX_RUNS: usize = 4096;
 
-/// What a receipt needs to know of a verified batch.
+/// What a receipt needs to know of a verified generation.
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival {
     seq: Seq,
     run: Chain,
 }
 
-impl From<&Batch> for Arrival {
-    fn from(batch: &Batch) -> Self {
+impl From<&Generation> for Arrival {
+    fn from(batch: &Generation) -> Self {
         let (seq, epoch) = (batch.seq(), batch.header().epoch);
-        Self { seq, run: Chain { end: seq + 1, follows: batch.follows(), history: batch.history(), epoch } }
+        Self {
+            seq,
+            run: Chain { end: batch.seqs().end, follows: batch.follows(), history: batch.history(), epoch },
+        }
     }
 }
 

@@ -117,6 +117,7 @@ impl Site {
                 epoch: None,
                 made: None,
                 valid_for_ms: Some(60_000),
+                to: Default::default(),
                 payload: encode(&self.world.now()),
             };
             self.world.request(

@@ -37,8 +37,8 @@ fn spoil(shape: Shape, rank: usize, mut packets: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
 fn in_parts(bytes: &[u8], name: &str, part: Part, mut first: impl FnMut(Seq) -> bool) -> Option<Bytes> {
     let RepairMessage::Batches { header, mut batches } = decode(bytes)? else { return None };
     let flight = header.peek().ok()?;
-    for (index, body) in batches.iter_mut().filter(|(index, _)| first(flight.first + Seq::from(*index))) {
-        let len = flight.batches[usize::from(*index)].len as usize;
+    for (index, body) in batches.iter_mut().filter(|(index, _)| first(flight.seqs_of(*index).start)) {
+        let len = flight.generations[usize::from(*index)].len as usize;
         let shape = Shape::for_len(flight.code.k.into(), flight.code.t.into(), len).ok()?;
         let packets = match body {
             Body::Plain(batch) | Body::Short(batch) => {

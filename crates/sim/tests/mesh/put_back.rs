@@ -153,6 +153,7 @@ impl Grid {
             epoch: None,
             made: None,
             valid_for_ms: None,
+            to: Default::default(),
             payload: text.into(),
         };
         let source = self.mesh.streams[&StreamId(0)].sources[0];

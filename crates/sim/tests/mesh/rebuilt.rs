@@ -44,6 +44,7 @@ fn first_number(format: Format, revokes: bool) -> Option<Seq> {
         epoch: None,
         made: None,
         valid_for_ms: None,
+        to: Default::default(),
         payload: "new".into(),
     };
     rig.world.request(rig.id("s"), Lane::Stream(StreamId(0)), Request::Publish { ticket: 1, publish });

@@ -71,6 +71,7 @@ impl Grid {
             epoch: None,
             made: None,
             valid_for_ms: None,
+            to: Default::default(),
             payload: self.payload.clone().into(),
         };
         self.world.request(self.id(source), STREAM, Request::Publish { ticket: 1, publish });

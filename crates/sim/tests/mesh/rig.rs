@@ -145,6 +145,7 @@ impl Rig {
                 epoch: None,
                 made: None,
                 valid_for_ms: None,
+                to: Default::default(),
                 payload: payload(self.offered.len()),
             };
             self.world.request(self.id("s"), STREAM, Request::Publish { ticket: request, publish });

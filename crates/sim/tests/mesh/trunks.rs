@@ -99,6 +99,7 @@ impl Trunk {
                     epoch: None,
                     made: None,
                     valid_for_ms: None,
+                    to: Default::default(),
                     payload: Bytes::from_static(&[7; SIZE]),
                 };
                 let request = Request::Publish { ticket: self.offered, publish };

@@ -33,7 +33,8 @@ impl<K: Key> Fetcher<K> {
         self.accounts.entry(owner).or_insert_with(new)
     }
 
-    pub(super) fn keys(&self, range: impl RangeBounds<K>) -> Vec<K> {
+    /// The keys in a range that anyone waits for.
+    pub fn keys(&self, range: impl RangeBounds<K>) -> Vec<K> {
         self.wants.range(range).map(|(&key, _)| key).collect()
     }
 

@@ -1,0 +1,164 @@
+//! Which requests a flight's batches were. A keeper holds this for every unexpired flight, so a batch takes 12 B of it.
+
+use std::{collections::BTreeMap, fmt};
+
+use rankcast_wire::{
+    Content, FlightHeader, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Record,
+    api::{Fingerprint, fingerprint},
+    batch_hash,
+};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
+
+const MAX_BATCHES: usize = MAX_FLIGHT_GENERATIONS * MAX_BUNDLE_BATCHES;
+const _: () = assert!(MAX_BATCHES <= u16::MAX as usize);
+
+/// Which request a batch was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt<P = String> {
+    pub publisher: P,
+    pub request: u64,
+    pub fingerprint: Fingerprint,
+}
+
+impl Receipt {
+    pub fn borrowed(&self) -> Receipt<&str> {
+        Receipt { publisher: &self.publisher, request: self.request, fingerprint: self.fingerprint }
+    }
+}
+
+impl Receipt<&str> {
+    pub fn owned(self) -> Receipt {
+        Receipt { publisher: self.publisher.into(), request: self.request, fingerprint: self.fingerprint }
+    }
+}
+
+/// A flight's receipts, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Receipts {
+    /// Each with one of its request numbers.
+    publishers: Box<[(String, u64)]>,
+    /// A place in `publishers`, how far the request is past that one, and the fingerprint.
+    batches: Box<[(u16, u16, Fingerprint)]>,
+}
+
+impl Receipts {
+    /// Those of a flight whose generations lie end to end in `payloads`, if it is well formed.
+    pub fn of(header: &FlightHeader, mut payloads: &[u8]) -> Option<Self> {
+        let count =
+            Some((header.seqs().end - header.first) as usize).filter(|&count| count <= MAX_BATCHES)?;
+        let mut receipts = Vec::with_capacity(count);
+        for generation in &header.generations {
+            let payload = payloads.split_off(..generation.len as usize);
+            match &generation.content {
+                Content::Batch(info) => receipts.push(Receipt {
+                    publisher: &info.publisher[..],
+                    request: info.request,
+                    fingerprint: fingerprint(&generation.hash),
+                }),
+                &Content::Bundle { count, .. } => {
+                    receipts.extend(Record::all(payload?, count).map(|it| Receipt {
+                        publisher: it.publisher,
+                        request: it.request,
+                        fingerprint: fingerprint(&batch_hash(it.payload)),
+                    }))
+                }
+            }
+        }
+        (receipts.len() == count).then(|| Self::new(&receipts))
+    }
+
+    /// Takes at most a flight's.
+    pub fn new(receipts: &[Receipt<&str>]) -> Self {
+        let (mut publishers, mut latest) = (Vec::new(), BTreeMap::new());
+        let batches = receipts.iter().map(|&Receipt { publisher, request, fingerprint }| {
+            let near = |&(at, base): &(u16, u64)| Some((at, u16::try_from(request.wrapping_sub(base)).ok()?));
+            let (at, past) = latest.get(publisher).and_then(near).unwrap_or_else(|| {
+                let at = publishers.len() as u16;
+                latest.insert(publisher, (at, request));
+                publishers.push((publisher.to_owned(), request));
+                (at, 0)
+            });
+            (at, past, fingerprint)
+        });
+        Self { batches: batches.collect(), publishers: publishers.into() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.batches.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Receipt<&str>> + ExactSizeIterator {
+        self.batches.iter().map(|&(at, past, fingerprint)| {
+            let (publisher, base) = &self.publishers[usize::from(at)];
+            Receipt { publisher: &publisher[..], request: base.wrapping_add(past.into()), fingerprint }
+        })
+    }
+}
+
+/// Release 0.4.0 stored a list of receipts. This list says that the two fields follow instead. No publisher has its id.
+const FIELDS_FOLLOW: &[Receipt<&str>] = &[Receipt { publisher: "", request: 0, fingerprint: [0; 8] }];
+
+impl Serialize for Receipts {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if self.len() == self.publishers.len() {
+            return to.collect_seq(self.iter());
+        }
+        (FIELDS_FOLLOW, (&self.publishers, &self.batches)).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Receipts {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_tuple(2, Stored)
+    }
+}
+
+struct Stored;
+
+impl<'de> Visitor<'de> for Stored {
+    type Value = Receipts;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a flight's receipts")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Receipts, A::Error> {
+        let malformed = || A::Error::custom("a flight's receipts are malformed");
+        let list: Vec<Receipt<&str>> = parts.next_element()?.ok_or_else(malformed)?;
+        if list != FIELDS_FOLLOW {
+            return (list.len() <= MAX_BATCHES).then(|| Receipts::new(&list)).ok_or_else(malformed);
+        }
+        let (publishers, batches) = parts.next_element()?.ok_or_else(malformed)?;
+        let receipts = Receipts { publishers, batches };
+        let is_sound = receipts.batches.iter().all(|&(at, ..)| usize::from(at) < receipts.publishers.len());
+        is_sound.then_some(receipts).ok_or_else(malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipts_come_back_from_either_stored_form() {
+        let receipt = |(publisher, request): (_, u64)| Receipt {
+            publisher,
+            request,
+            fingerprint: request.to_be_bytes(),
+        };
+        let all = [("a", 7), ("b", u64::MAX), ("a", 8), ("a", 900_000), ("b", 3), ("a", 2)].map(receipt);
+        for list in (0..=all.len()).map(|len| &all[..len]) {
+            for stored in [postcard::to_stdvec(&(Receipts::new(list), 9)), postcard::to_stdvec(&(list, 9))] {
+                let (receipts, next): (Receipts, i32) = postcard::from_bytes(&stored.unwrap()).unwrap();
+                assert_eq!((&Vec::from_iter(receipts.iter())[..], next), (list, 9));
+            }
+        }
+    }
+}

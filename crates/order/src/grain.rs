@@ -1,0 +1,43 @@
+//! How many batches one request for repair brings.
+//!
+//! A request names one batch, and is answered with that batch's whole generation. Nobody knows where the generations in a
+//! gap begin. So a receiver asks for one batch in each *stride*, and then again within whatever is still missing.
+
+/// Each is a moving mean of about so many generations. The sizes in one flight differ, but a change of traffic must show soon.
+const SMOOTHING: f64 = 4.0;
+
+pub(crate) struct Grain {
+    /// Batches in a generation.
+    stride: f64,
+    /// Batches for each request that an answer has met.
+    per_request: f64,
+}
+
+impl Default for Grain {
+    fn default() -> Self {
+        Self { stride: 1.0, per_request: 1.0 }
+    }
+}
+
+impl Grain {
+    /// A generation of so many batches has come. The stride rises at once, since one that is too short fetches generations
+    /// twice, and one that is too long costs only a round trip.
+    pub fn note_generation(&mut self, batches: u64) {
+        self.stride = (self.stride + (batches as f64 - self.stride) / SMOOTHING).max(batches as f64);
+    }
+
+    /// It has come by repair, and met so many requests.
+    pub fn note_answer(&mut self, batches: u64, requests: usize) {
+        self.per_request += (batches as f64 / requests.max(1) as f64 - self.per_request) / SMOOTHING;
+    }
+
+    /// How far apart the batches that are asked for should be.
+    pub fn stride(&self) -> usize {
+        self.stride.round() as usize
+    }
+
+    /// The requests that bring so many batches.
+    pub fn requests_for(&self, batches: u64) -> u64 {
+        batches / self.per_request.round() as u64
+    }
+}

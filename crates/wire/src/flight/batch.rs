@@ -1,0 +1,98 @@
+//! What subscribers get.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use rankcast_topology::{NodeId, Verified};
+
+use super::{Attestation, BatchInfo, Content, FlightHeader, Generation, Seq, attestation::Inclusion};
+use crate::History;
+
+/// One client message, which a signed header vouches for. Clones are cheap.
+///
+/// A small one may keep alive the memory of its whole generation, which is at most that of the largest batch.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    generation: Generation,
+    /// Present just if the generation is a bundle.
+    member: Option<Arc<Member>>,
+}
+
+/// One batch of a bundle.
+#[derive(Debug)]
+pub(super) struct Member {
+    pub place: u16,
+    pub info: BatchInfo,
+    pub payload: Bytes,
+}
+
+impl Batch {
+    pub(super) fn new(generation: Generation, member: Option<Member>) -> Self {
+        Self { generation, member: member.map(Arc::new) }
+    }
+
+    /// The header that vouches for it.
+    pub fn header(&self) -> &Verified<FlightHeader> {
+        self.generation.header()
+    }
+
+    /// Its place in the flight.
+    pub fn index(&self) -> usize {
+        (self.seq() - self.header().first) as usize
+    }
+
+    /// Its number in the stream.
+    pub fn seq(&self) -> Seq {
+        self.generation.seq() + self.member.as_ref().map_or(0, |member| member.place.into())
+    }
+
+    /// The history of a subscriber that has taken it.
+    pub fn history(&self) -> History {
+        self.generation.history()
+    }
+
+    /// The history of a subscriber that has taken the batch before it.
+    pub fn follows(&self) -> History {
+        if self.seq() == self.generation.seq() { self.generation.follows() } else { self.history() }
+    }
+
+    /// What its publisher said of it.
+    pub fn info(&self) -> &BatchInfo {
+        match (&self.member, &self.generation.info().content) {
+            (Some(member), _) => &member.info,
+            (None, Content::Batch(info)) => info,
+            (None, Content::Bundle { .. }) => unreachable!("a bundle's batches are made with their entries"),
+        }
+    }
+
+    /// Whether a receiver is among its addressees.
+    pub fn is_for(&self, receiver: NodeId) -> bool {
+        self.info().to.contains(receiver)
+    }
+
+    /// The age past which it is stale.
+    pub fn valid_for(&self) -> Option<Duration> {
+        self.info().valid_for_ms.map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    /// Whether it is stale at this age, or at an unknown one.
+    pub fn is_stale(&self, age: Option<Duration>) -> bool {
+        self.valid_for().is_some_and(|valid_for| age.is_none_or(|age| age > valid_for))
+    }
+
+    /// Its bytes.
+    pub fn payload(&self) -> &Bytes {
+        self.member.as_ref().map_or(self.generation.payload(), |member| &member.payload)
+    }
+
+    /// The bytes of an [`Attestation`] for it, which `rankcast verify` reads.
+    pub fn attestation(&self) -> Bytes {
+        let inclusion = self.member.as_ref().map(|member| Inclusion {
+            generation: self.generation.index() as u8,
+            place: member.place,
+            info: member.info.clone(),
+            path: self.generation.path(member.place),
+        });
+        Attestation { header: self.header().signed().clone(), inclusion }.bytes()
+    }
+}

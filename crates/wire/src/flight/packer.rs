@@ -1,0 +1,145 @@
+//! Puts a flight's batches into generations.
+
+use bytes::Bytes;
+use rankcast_topology::{Format, Hash};
+
+use super::{BatchInfo, Content, GenerationInfo, MAX_FLIGHT_GENERATIONS, batch_hash, bundle::Bundle};
+use crate::api::Publish;
+
+/// The longest batch that shares a generation. Three fit in one. Sharing costs a copy and a second hash, and would save a
+/// larger batch under a fifth of its bytes on a link.
+pub const MAX_BUNDLED_BYTES: usize = 16_000;
+
+/// A batch with its hash, so that a source hashes it only once.
+#[derive(Clone, Debug)]
+pub struct Hashed {
+    pub(super) info: BatchInfo,
+    pub(super) hash: Hash,
+    pub(super) payload: Bytes,
+}
+
+impl Hashed {
+    /// Hashes a batch of 1 to [`MAX_BATCH_BYTES`](crate::MAX_BATCH_BYTES).
+    pub fn new(Publish { publisher, request, valid_for_ms, to, payload, .. }: Publish) -> Self {
+        Self { info: BatchInfo { publisher, request, valid_for_ms, to }, hash: batch_hash(&payload), payload }
+    }
+
+    /// What its publisher said of it.
+    pub fn info(&self) -> &BatchInfo {
+        &self.info
+    }
+
+    /// See [`batch_hash`].
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Its length.
+    pub fn bytes(&self) -> u32 {
+        self.payload.len() as u32
+    }
+
+    pub(super) fn alone(self) -> (GenerationInfo, Bytes) {
+        (
+            GenerationInfo { len: self.bytes(), hash: self.hash, content: Content::Batch(self.info) },
+            self.payload,
+        )
+    }
+}
+
+/// A flight's generations, not yet signed.
+#[derive(Debug, Default)]
+pub struct Packed(pub(super) (Vec<GenerationInfo>, Vec<Bytes>));
+
+impl Packed {
+    /// Their entries.
+    pub fn generations(&self) -> &[GenerationInfo] {
+        &self.0.0
+    }
+}
+
+/// The last generation, while more batches may join it.
+#[derive(Debug)]
+enum Open {
+    One(Hashed),
+    Many(Bundle),
+}
+
+/// Takes a flight's batches in order. From topology format 5, consecutive small ones share a generation.
+#[derive(Debug)]
+pub struct Packer {
+    format: Format,
+    closed: Packed,
+    open: Option<Open>,
+}
+
+impl Packer {
+    /// An empty flight.
+    pub fn new(format: Format) -> Self {
+        Self { format, closed: Packed::default(), open: None }
+    }
+
+    /// The generations so far.
+    pub fn generations(&self) -> usize {
+        self.closed.generations().len() + usize::from(self.open.is_some())
+    }
+
+    /// Whether no batch at all would fit.
+    pub fn is_full(&self) -> bool {
+        self.closed.generations().len() == MAX_FLIGHT_GENERATIONS
+    }
+
+    /// Whether the flight can take this batch.
+    pub fn has_room(&self, batch: &Hashed) -> bool {
+        self.generations() < MAX_FLIGHT_GENERATIONS || self.joins(batch)
+    }
+
+    fn shares(&self, batch: &Hashed) -> bool {
+        self.format >= Format::Five && batch.payload.len() <= MAX_BUNDLED_BYTES
+    }
+
+    fn joins(&self, batch: &Hashed) -> bool {
+        self.shares(batch)
+            && match &self.open {
+                None => false,
+                Some(Open::One(_)) => true,
+                Some(Open::Many(bundle)) => bundle.has_room(batch),
+            }
+    }
+
+    /// Adds a batch.
+    ///
+    /// # Panics
+    /// Unless it [has room](Self::has_room).
+    pub fn push(&mut self, batch: Hashed) {
+        assert!(self.has_room(&batch));
+        if !self.joins(&batch) {
+            self.close();
+        }
+        match &mut self.open {
+            Some(Open::Many(bundle)) => bundle.push(batch),
+            Some(Open::One(first)) => {
+                let mut bundle = Bundle::default();
+                [first.clone(), batch].into_iter().for_each(|batch| bundle.push(batch));
+                self.open = Some(Open::Many(bundle));
+            }
+            None => match self.shares(&batch) {
+                true => self.open = Some(Open::One(batch)),
+                false => self.closed.0.extend([batch.alone()]),
+            },
+        }
+    }
+
+    fn close(&mut self) {
+        self.closed.0.extend(self.open.take().map(|open| match open {
+            Open::One(batch) => batch.alone(),
+            Open::Many(bundle) => bundle.close(),
+        }));
+    }
+
+    /// The generations.
+    pub fn finish(mut self) -> Packed {
+        self.close();
+        self.closed
+    }
+}
