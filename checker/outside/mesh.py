@@ -129,6 +129,7 @@ class Mesh:
 
     def topology(self, deployment: str, operator: str, keys: dict[str, str]) -> str:
         settings = {"deployment": deployment, "operators": [operator], "t": T, "retention_s": RETENTION}
+        settings["failover"] = "manual"
         plan = {"plan": "n-1" if self.seed % 3 == 0 else "lean", "quarantine": self.seed % 2 == 0}
         tables = [_keys(**settings, **plan)]
         for stream in self.streams:

@@ -61,7 +61,8 @@ def running_mesh(folder: Path, *flags: str) -> Iterator[Mesh]:
     mesh = Mesh(folder / ("deep %41 #?" * 10))
     # No other test uses this address, so ports stay free while a node is down.
     address = f"127.{next(MESHES) % 255 + 1}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
-    subprocess.run([RANKCAST, "init", mesh.root, "--address", address, *flags], check=True)
+    flags = ("--address", address, "--manual-failover", *flags)
+    subprocess.run([RANKCAST, "init", mesh.root, *flags], check=True)
     try:
         mesh.start(*(config.parent.name for config in mesh.root.glob("*/node.toml")))
         yield mesh

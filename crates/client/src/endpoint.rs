@@ -130,6 +130,15 @@ impl Rotation {
         self.endpoints.get(self.current).ok_or_else(|| Error::Refused("list at least one node".into()))
     }
 
+    /// The current endpoint's place in the list.
+    pub(crate) fn place(&self) -> usize {
+        self.current
+    }
+
+    pub(crate) fn go_to(&mut self, place: usize) {
+        self.current = place;
+    }
+
     pub(crate) fn all(&self) -> &[Endpoint] {
         &self.endpoints
     }

@@ -100,6 +100,15 @@ function update(id, children) {
   if (fresh.innerHTML !== byId(id).innerHTML) byId(id).replaceChildren(...fresh.childNodes);
 }
 
+function renderWriters() {
+  const item = ([stream, writer]) => {
+    const count = status.nodes.find((node) => node.name === writer)?.counters.takeovers;
+    const note = count ? element("span", "quiet", `, which has taken over ${count === 1 ? "once" : `${number(count)} times`}`) : "";
+    return element("li", "", `${stream}: `, writer ?? element("span", "silent", "no writer"), note);
+  };
+  update("writers", Object.entries(status.writers).map(item));
+}
+
 function renderFaults() {
   const none = (tag, count) => (count ? "" : element(tag, "quiet", "None."));
   const doubted = listed("Neither cleared nor convicted", status.unverifiable);
@@ -190,6 +199,7 @@ function render() {
   const substations = status.nodes.filter((node) => node.role === "receiver").map(substation);
   byId("source").textContent = `as ${status.node} sees it · topology version ${status.version} · ${number(status.nodes.length)} nodes`;
   renderFigures(substations);
+  renderWriters();
   renderFaults();
   renderTrouble();
   renderAlarms();

@@ -65,6 +65,7 @@ impl Deployment {
             plan: scenario.plan,
             quarantine: scenario.quarantine,
             retention_s: scenario.retention,
+            failover: Some(scenario.failover),
             ..Draft::new(DeploymentId(seeded::rng(seed, "deployment", "").random()), operator(seed).public())
         };
         let mut places = BTreeMap::new();
@@ -176,6 +177,7 @@ fn declare_stream(stream: &StreamSpec, headroom: f64) -> draft::Stream {
     let rate = stream.traffic.declared_rate.unwrap_or((peak * headroom).ceil() as u32);
     draft::Stream {
         batch_bytes: stream.traffic.mean_size().ceil() as u32,
+        spares: stream.spares.clone(),
         ..draft::Stream::new(&stream.name, stream.sources.clone(), stream.keepers.clone(), rate)
     }
 }

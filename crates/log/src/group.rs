@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_topology::{Link, LinkId, Mesh, NodeId, PublicKey, Role, Stream, StreamId};
+use rankcast_topology::{Failover, Link, LinkId, Mesh, NodeId, PublicKey, Role, Stream, StreamId};
 use rankcast_wire::{
     Counter, Event, Identity, Outbox, Time, Topic,
     charter::{LogStatus, Roll, Vote},
@@ -19,6 +19,10 @@ use crate::{epoch::era, message::Message, sighting::Sightings};
 pub const BEAT: Duration = Duration::from_millis(100);
 /// A member that has not been heard for this long is taken to be away.
 pub const SILENCE: Duration = Duration::from_secs(1);
+/// How often a writer that has a standby shows its keepers that it runs, unless links are narrow.
+pub const KEEP_ALIVE: Duration = Duration::from_millis(50);
+/// Both copies of that take about 160 B, and may have a fortieth of a link.
+const KEEP_ALIVE_SPACING_BYTES: u64 = 40 * 160;
 /// How long a neighbour may take to speak on a link that has come up, beyond its round trip.
 const GREETING: Duration = Duration::from_millis(20);
 /// How often one kind of alarm is repeated.
@@ -56,6 +60,23 @@ pub fn status(heard: &BTreeMap<NodeId, Vote>) -> LogStatus {
     }
 }
 
+/// The worst that any link between a stream's sources and keepers declares.
+struct WorstLink {
+    bits_a_second: Option<u64>,
+    loss: f64,
+}
+
+impl WorstLink {
+    fn of(mesh: &Mesh, stream: &Stream) -> Self {
+        let far = stream.sources.iter().flat_map(|&source| mesh.neighbours(source));
+        let links = far.filter(|far| far.role == Role::Keeper).map(|far| &mesh.links[&far.link]);
+        Self {
+            bits_a_second: links.clone().flat_map(|link| &link.ends).filter_map(|end| end.capacity).min(),
+            loss: links.map(|link| f64::from(link.loss)).fold(0.0, f64::max),
+        }
+    }
+}
+
 /// The members, and the links to them that work.
 pub struct Group {
     pub me: NodeId,
@@ -74,6 +95,7 @@ pub struct Group {
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
     alarmed: BTreeMap<&'static str, Time>,
+    worst: WorstLink,
 }
 
 impl Group {
@@ -89,6 +111,7 @@ impl Group {
             me,
             id,
             members: mesh.keepers_and_spares(id).collect(),
+            worst: WorstLink::of(&mesh, &stream),
             stream,
             mesh,
             sightings: Sightings::default(),
@@ -104,6 +127,7 @@ impl Group {
         if let Some(stream) = mesh.streams.get(&self.id) {
             self.members = mesh.keepers_and_spares(self.id).collect();
             self.stream = stream.clone();
+            self.worst = WorstLink::of(&mesh, stream);
             self.mesh = mesh;
             self.set_key(self.key);
             self.sightings.keep_only(&self.members);
@@ -173,6 +197,27 @@ impl Group {
         self.peers().map(|keeper| self.round_trip(keeper)).max().unwrap_or_default()
     }
 
+    /// How long so many bytes take on the narrowest link between a source and a keeper.
+    pub fn slowest_crossing(&self, bytes: u64) -> Duration {
+        Duration::from_micros(self.worst.bits_a_second.map_or(0, |bits| bytes * 8_000_000 / bits.max(1)))
+    }
+
+    /// Whether a standby replaces a failed writer by itself.
+    pub fn fails_over(&self) -> bool {
+        self.mesh.extensions.failover == Failover::Auto && self.stream.sources.len() > 1
+    }
+
+    pub fn keep_alive_gap(&self) -> Duration {
+        KEEP_ALIVE.max(self.slowest_crossing(KEEP_ALIVE_SPACING_BYTES))
+    }
+
+    /// The silence after which a keeper takes a source for failed: three keep-alives, one more for each 5% of loss, and a
+    /// round trip for jitter.
+    pub fn failure_timeout(&self, source: Option<NodeId>) -> Duration {
+        let missed = 3 + (self.worst.loss * 20.0) as u32;
+        missed * self.keep_alive_gap() + source.map_or(Duration::ZERO, |source| self.round_trip(source))
+    }
+
     /// A message's sender, the message, and the bytes after it.
     pub fn receive(
         &mut self,
@@ -190,6 +235,7 @@ impl Group {
             | Message::Sighted(_)
             | Message::Greeting(_)
             | Message::Account(_)
+            | Message::KeepAlive { .. }
             | Message::Endorsed { .. } => is_source,
             _ => is_member || (is_source && message.is_copying()),
         });

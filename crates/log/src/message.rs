@@ -152,6 +152,8 @@ pub enum Message {
     Greeting(u64),
     /// Source to a keeper that doubts its memory.
     Account(Account),
+    /// Source to keeper, as a frame: it runs and holds this epoch. Unless it is fit, it asks to be replaced.
+    KeepAlive { epoch: Epoch, is_fit: bool },
 }
 
 /// A source's request for an epoch.
@@ -163,6 +165,9 @@ pub struct Claim {
     pub claimant: u64,
     /// The latest opening that it may take from another source (rule 10).
     pub replaces: Epoch,
+    /// Nothing but the keepers' invitations has prompted it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub automatic: bool,
     pub sightings: Vec<Sighting>,
 }
 
@@ -199,6 +204,8 @@ pub struct News {
     /// The id of its doubt of its own memory, and of those that it has heard from its peers.
     pub doubt: Option<u64>,
     pub doubts: Vec<u64>,
+    /// In a report: its writer has failed, and it hears the source that this goes to.
+    pub invites: bool,
 }
 
 /// What a keeper tells its peers.

@@ -1,7 +1,7 @@
 //! What a node knows of the mesh, as `rankcast status` and the console show it. A monitor knows of
 //! every node, and any other node of itself.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use rankcast_topology::{Format, Mesh, Role};
 use rankcast_wire::{
@@ -20,6 +20,9 @@ pub struct Status {
     pub node: String,
     /// Its topology's version.
     pub version: u64,
+    /// The source that writes each stream, if any does. Only a monitor knows that none does.
+    #[serde(default)]
+    pub writers: BTreeMap<String, Option<String>>,
     /// Relays that a proof convicts.
     pub named: Vec<Named>,
     /// Links of which one end lies.
@@ -150,7 +153,32 @@ impl Log {
     }
 }
 
+/// See [`Status::writers`]. A writer's last word stands for a while after its death, so the further and later one counts.
+pub(crate) fn writers(
+    mesh: &Mesh,
+    nodes: &[NodeStatus],
+    is_monitor: bool,
+) -> BTreeMap<String, Option<String>> {
+    let writer = |stream: &String| {
+        let rank =
+            |node: &NodeStatus| Some((node.written(stream)?, Reverse(node.heard_ms_ago), node.name.clone()));
+        nodes.iter().filter_map(rank).max().map(|(.., name)| name)
+    };
+    let all = mesh.streams.values().map(|stream| (stream.name.clone(), writer(&stream.name)));
+    all.filter(|(_, writer)| is_monitor || writer.is_some()).collect()
+}
+
 impl NodeStatus {
+    /// The newest number of a stream that it writes, with enough keepers in reach.
+    fn written(&self, stream: &str) -> Option<u64> {
+        let has_keepers = self
+            .log
+            .as_ref()
+            .is_none_or(|log| log.seats.first().is_some_and(|seats| log.runs.len() >= seats.need));
+        let standing = self.streams.get(stream).filter(|standing| standing.state == State::Live)?;
+        (self.role == Role::Source && !self.unheard && has_keepers).then_some(standing.newest)
+    }
+
     /// Whether it has said that it holds this very topology.
     pub fn holds(&self, mesh: &Mesh) -> bool {
         self.version == Some(mesh.version) && self.counters.get(TOPOLOGY_HASH) == Some(&short_hash(mesh))

@@ -77,7 +77,9 @@ impl Access {
     pub fn require(&self, who: &Identity, method: &str, call: &Extensions) -> Result<(), Status> {
         let grant = match method {
             "Describe" => return Ok(()),
-            "Publish" | "GetOutcome" | "GetLastRequest" | "CheckSent" | "Wait" => Grant::Publish,
+            "Publish" | "GetOutcome" | "GetLastRequest" | "CheckSent" | "Wait" | "AwaitWriter" => {
+                Grant::Publish
+            }
             "Subscribe" | "Consume" | "Acknowledge" | "GetTies" | "GetConsumer" => Grant::Subscribe,
             _ => Grant::Operate,
         };

@@ -67,8 +67,8 @@ impl Bars {
         self.recent.insert(id.into(), bar);
     }
 
-    pub fn finish_takeover(&mut self, asker: Turn) {
-        let spared = (!self.took_over.holds_for(asker)).then_some(asker);
+    pub fn finish_takeover(&mut self, asker: Option<Turn>) {
+        let spared = asker.filter(|&asker| !self.took_over.holds_for(asker));
         self.took_over = Bar { asked: self.next_turn(), spared };
     }
 

@@ -20,6 +20,7 @@ use crate::{
     publish::{self, Publisher, check_sent},
     sessions::Sessions,
     subscribe,
+    terms::Terms,
     ties::TiedCalls,
 };
 
@@ -29,11 +30,13 @@ pub struct Calls {
     node: Handle,
     sessions: Arc<Sessions>,
     tied: TiedCalls,
+    terms: Terms,
 }
 
 impl Calls {
     pub fn new(node: Handle, connections: Connections) -> Self {
-        Self { node, sessions: Arc::new(Sessions::new(connections)), tied: TiedCalls::default() }
+        let sessions = Arc::new(Sessions::new(connections));
+        Self { terms: Terms::follow(&node, &sessions), node, sessions, tied: TiedCalls::default() }
     }
 }
 
@@ -66,6 +69,10 @@ impl Rankcast for Calls {
     ) -> Reply<Self::PublishStream> {
         let connection = Connection::of(&request)?;
         publish::open(&self.node, &self.sessions, connection, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn await_writer(&self, request: Request<proto::AwaitWriterRequest>) -> Reply<proto::Term> {
+        self.terms.after(&self.node, request.into_inner()).await.map(Response::new)
     }
 
     async fn get_outcome(&self, request: Request<proto::OutcomeRequest>) -> Reply<proto::Outcome> {
@@ -146,8 +153,8 @@ impl Rankcast for Calls {
         self.node.log("operator", format!("takeover ordered by {operator}"));
         self.sessions.begin_takeover(Connection::of(&request)?);
         match ask(&self.node, lane, |ticket| api::Request::Takeover { ticket }).await? {
-            Answer::TookOver(epoch) => {
-                self.sessions.finish_takeover();
+            Answer::TookOver(term @ api::Term { epoch, .. }) => {
+                self.sessions.note_term(term);
                 Ok(Response::new(proto::TakeoverReply { epoch }))
             }
             other => Err(failure(other)),

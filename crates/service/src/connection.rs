@@ -60,8 +60,8 @@ impl Connections {
         lock(&self.0).bar(publisher, asker.accepted);
     }
 
-    pub fn finish_takeover(&self, asker: &Connection) {
-        lock(&self.0).finish_takeover(asker.accepted);
+    pub fn finish_takeover(&self, asker: Option<&Connection>) {
+        lock(&self.0).finish_takeover(asker.map(|asker| asker.accepted));
     }
 }
 

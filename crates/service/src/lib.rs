@@ -14,6 +14,7 @@ mod publish;
 mod respites;
 mod sessions;
 mod subscribe;
+mod terms;
 mod ties;
 mod wait;
 

@@ -87,7 +87,7 @@ async fn answer(
     });
     let numbering = publisher.numbering().await?;
     if session.ended.get().is_none() {
-        sessions.finish_takeover();
+        sessions.note_term(numbering.term);
     }
     // A program that was told of an opening would reconnect as one that returns, and might yield to the one it replaces.
     if let Some(why) = session.ended.get() {
@@ -97,6 +97,10 @@ async fn answer(
     let opened = proto::PublishReply {
         opened: Some(last_request(numbering)),
         ticket: session.new_ticket().map(|(epoch, count)| proto::Ticket { epoch, count }),
+        term: Some(proto::Term {
+            deployment: node.mesh().deployment.to_string(),
+            epoch: numbering.term.epoch,
+        }),
         bundle_us: (loaded_gap(&node.mesh()) / BUNDLES_A_FLIGHT).as_micros() as u32,
         ..Default::default()
     };
@@ -208,8 +212,10 @@ impl Publisher {
     ) -> impl Future<Output = proto::Outcome> + use<> {
         let proto::Offer { request, payload, valid_for_ms, made_us } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
-            let (epoch, made) =
-                (Some(opened.epoch), Some(made_us.map_or_else(|| self.node.stream_clock().at(now()), Time)));
+            let (epoch, made) = (
+                Some(opened.term.epoch),
+                Some(made_us.map_or_else(|| self.node.stream_clock().at(now()), Time)),
+            );
             let publish = Publish {
                 publisher: self.id.clone(),
                 request,

@@ -13,7 +13,10 @@ use std::{
 
 use futures_util::stream::AbortHandle;
 use rankcast_client::proto;
-use rankcast_wire::{Epoch, api::Numbering};
+use rankcast_wire::{
+    Epoch,
+    api::{Numbering, Term},
+};
 use tokio::time::sleep_until;
 use tonic::Status;
 
@@ -26,9 +29,16 @@ pub struct Sessions {
     open: Mutex<BTreeMap<String, Weak<Session>>>,
     first_calls: AtomicU64,
     connections: Connections,
-    /// Who ordered a takeover, until this source has been seen to be the writer.
-    taking_over: Mutex<Option<Connection>>,
+    takeovers: Mutex<Takeovers>,
     pub respites: Respites,
+}
+
+#[derive(Default)]
+struct Takeovers {
+    /// Who ordered one, until this source has been seen to be the writer.
+    asker: Option<Connection>,
+    /// The last [`Term::succeeded`] that the bar was raised for.
+    succeeded: Epoch,
 }
 
 pub struct Session {
@@ -62,7 +72,7 @@ impl Session {
     /// The ticket that a program's first call earns by opening.
     pub fn new_ticket(&self) -> Option<Ticket> {
         let Program::New { count } = self.program else { return None };
-        Some((self.opened.get()?.epoch, count))
+        Some((self.opened.get()?.term.epoch, count))
     }
 
     /// Checks that `other` began after this call's program.
@@ -93,7 +103,7 @@ impl Sessions {
             open: Mutex::default(),
             first_calls: AtomicU64::default(),
             connections,
-            taking_over: Mutex::default(),
+            takeovers: Mutex::default(),
             respites: Respites::default(),
         }
     }
@@ -158,16 +168,17 @@ impl Sessions {
     }
 
     pub fn begin_takeover(&self, asker: Connection) {
-        self.end_for_takeover(lock(&self.taking_over).insert(asker));
+        self.end_for_takeover(lock(&self.takeovers).asker.insert(asker));
     }
 
-    /// To be called when this source shows that it is the writer. The former one went on answering after the order,
-    /// and an order may succeed after its caller has given up.
-    pub fn finish_takeover(&self) {
+    /// To be called whenever this source shows that it is the writer. A former one may have answered until then, whether
+    /// an operator has replaced it, or an order, or this source by itself.
+    pub fn note_term(&self, term: Term) {
         // No other call may get past this until the bar is up.
-        let mut taking_over = lock(&self.taking_over);
-        if let Some(asker) = taking_over.take() {
-            self.connections.finish_takeover(&asker);
+        let mut takeovers = lock(&self.takeovers);
+        let asker = takeovers.asker.take();
+        if std::mem::replace(&mut takeovers.succeeded, term.succeeded) != term.succeeded || asker.is_some() {
+            self.connections.finish_takeover(asker.as_ref());
         }
     }
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Additions, Code, Draft, End, Extensions, Format, Founding, Link, LinkId, Mesh, Node, NodeId, PublicKey,
-    SecretKey, Stream, StreamId, Topology, Verified, dismissal,
+    Additions, Code, Draft, End, Extensions, Failover, Format, Founding, Link, LinkId, Mesh, Node, NodeId,
+    PublicKey, SecretKey, Stream, StreamId, Topology, Verified, dismissal,
     draft::{self, Mistake},
     era, handover, lineage, validate,
 };
@@ -92,6 +92,9 @@ impl Draft {
                 .into_iter()
                 .for_each(|group| topology.extensions.groups.entry(group).or_default().push(id));
         }
+        let newest = if topology.format >= Format::Five { Failover::Auto } else { Failover::Manual };
+        topology.extensions.failover =
+            self.failover.unwrap_or(previous.map_or(newest, |it| it.extensions.failover));
         let orders = streams.entries(
             &self.streams,
             |id| StreamId(id as u8),

@@ -42,6 +42,9 @@ pub struct Draft {
     // the fixes that change what crosses the mesh, so turn it on once every node is upgraded. The gain as a
     // whole was not measured. See journal/operations.md.
     pub format: Option<Format>,
+    /// Who replaces a failed writer: as in the version before, or `auto` for a first version of format 5.
+    #[serde(default, deserialize_with = "text::some_word")]
+    pub failover: Option<crate::Failover>,
     /// The streams.
     #[serde(rename = "stream")]
     pub streams: Vec<Stream>,
@@ -200,6 +203,7 @@ impl Draft {
             quarantine: defaults::quarantine(),
             retention_s: defaults::retention_s(),
             format: None,
+            failover: None,
             streams: Vec::new(),
             nodes: Vec::new(),
             links: Vec::new(),

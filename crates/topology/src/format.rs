@@ -58,6 +58,20 @@ pub struct Extensions {
     pub dismissed: Vec<crate::Dismissed>,
     /// The sources that have left a stream, each with that stream.
     pub left: BTreeSet<(NodeId, StreamId)>,
+    /// Who replaces a writer that has failed.
+    #[serde(skip_serializing_if = "is_default")]
+    pub failover: Failover,
+}
+
+/// Who replaces a stream's writer when that has failed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Failover {
+    /// An operator, as under earlier formats.
+    #[default]
+    Manual,
+    /// A standby, by itself.
+    Auto,
 }
 
 /// The fields that format 3 adds. They end a signed topology, and take no byte while all have their defaults,
@@ -214,6 +228,20 @@ mod tests {
         let bytes = postcard::to_stdvec(&one).unwrap();
         let ending_in = |end: &[u8]| read(&[&bytes, end].concat());
         assert_eq!([ending_in(&[]), ending_in(&[4]), ending_in(&[6])], [Some(one), Some(four), None]);
+    }
+
+    #[test]
+    fn failover_is_automatic_in_a_new_deployment_and_in_an_upgraded_one_only_once_it_is_asked_for() {
+        let version = |format, failover, previous: Option<&Topology>| {
+            let draft = crate::Draft { format, failover, ..Sample::new().stream("s", &["r"]).draft };
+            draft.compile(previous, Sample::key("operator").public())
+        };
+        let old = version(Some(Format::Four), None, None).unwrap();
+        let upgraded = version(Some(Format::Five), None, Some(&old)).unwrap();
+        let asked = version(None, Some(Failover::Auto), Some(&upgraded)).unwrap();
+        assert!(version(None, Some(Failover::Auto), Some(&old)).unwrap_err().cause.contains("format = 5"));
+        let all = [version(None, None, None).unwrap(), old, upgraded, asked];
+        assert_eq!(all.map(|it| it.extensions.failover == Failover::Auto), [true, false, false, true]);
     }
 
     #[test]

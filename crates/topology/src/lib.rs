@@ -27,7 +27,7 @@ pub use decoding::take_decoded;
 pub use dismissal::{Dismissal, Dismissed};
 pub use draft::Draft;
 pub use era::Turnover;
-pub use format::{Additions, Extensions, Format, Past, StreamsPast};
+pub use format::{Additions, Extensions, Failover, Format, Past, StreamsPast};
 pub use founding::Founding;
 pub use groups::Directory;
 pub use handover::all_operators;

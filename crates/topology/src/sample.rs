@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use crate::{DeploymentId, Draft, Format, Mesh, Role, SecretKey, Topology, Verified, draft};
+use crate::{DeploymentId, Draft, Failover, Format, Mesh, Role, SecretKey, Topology, Verified, draft};
 
 /// Builds a mesh from names.
 ///
@@ -25,7 +25,9 @@ impl Default for Sample {
 impl Sample {
     /// No nodes yet.
     pub fn new() -> Self {
-        Self { draft: Draft::new(DeploymentId([7; 16]), Self::key("operator").public()) }
+        let draft = Draft::new(DeploymentId([7; 16]), Self::key("operator").public());
+        // Most tests choose which source writes.
+        Self { draft: Draft { failover: Some(Failover::Manual), ..draft } }
     }
 
     /// The key of the node with this name, or of `operator`.

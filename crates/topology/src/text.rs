@@ -74,6 +74,11 @@ pub fn word<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> 
     T::deserialize(String::deserialize(deserializer)?.trim().to_lowercase().into_deserializer())
 }
 
+/// The same, for a key that may be absent.
+pub fn some_word<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    word(from).map(Some)
+}
+
 /// What a word processor or a web page puts in place of a space, a quote or a dash, looking the same.
 fn is_typeset(c: char) -> bool {
     (c.is_whitespace() && !c.is_ascii()) || matches!(c, '\u{200b}'..='\u{201f}' | '\u{2212}' | '\u{feff}')

@@ -29,6 +29,8 @@ pub enum Request {
     Wait { ticket: Ticket, wait: crate::receipt::Wait },
     /// To a receiver: says what a consumer has acknowledged, or that it has been deleted.
     Taken { consumer: String, receipt: Option<crate::receipt::Receipt> },
+    /// To a source: asks in which term it writes, if any. The reply waits until that is not the `known` one.
+    Term { ticket: Ticket, known: Option<Term> },
     /// To a receiver: starts a subscription that may be handed `credit` batches. A `timely` one skips those that have
     /// outlived the retention time, and any other gets all that the log still keeps.
     Subscribe { ticket: Ticket, from: Start, credit: u32, timely: bool },
@@ -80,8 +82,17 @@ pub struct Numbering {
     pub next: Seq,
     /// `last` may leave out requests that got a lower number in the stream than this.
     pub forgotten_below: Seq,
-    /// The epoch of the writer that says so.
+    /// The term of the writer that says so.
+    pub term: Term,
+}
+
+/// One epoch in which a source is the writer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Term {
+    /// That epoch.
     pub epoch: Epoch,
+    /// The last in which this run took the log over from another writer, or 0.
+    pub succeeded: Epoch,
 }
 
 /// The start of a batch's hash: enough to notice a publisher's mistake.
@@ -140,9 +151,11 @@ pub enum Answer {
     /// Answers [`Request::LastRequest`] for an id that the log can no longer vouch for, with what to do.
     Forgotten(String),
     /// Answers [`Request::Takeover`].
-    TookOver(Epoch),
+    TookOver(Term),
     /// Answers [`Request::Wait`], or says why no source can.
     Waited(Result<crate::receipt::Waited, String>),
+    /// The term in which the source writes, if it does.
+    Term(Option<Term>),
     /// A subscription's next event.
     Delivery(Delivery),
     /// The history of a subscription's position after the beginning or gap that comes next, if it has one.

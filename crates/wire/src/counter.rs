@@ -83,6 +83,7 @@ counters! {
     Timed "timed" "Batches that reached this receiver, live or by repair",
     DelayMicroseconds "delay_microseconds" "Their delays from the source, summed, as far as the two wall clocks agree",
     Late "late" "Those of them that took more than 50 ms",
+    Takeovers "takeovers" "Times that this source became the writer in place of another",
     ClockStops "clock_stops" "Times that this source's keepers showed that its clock had stood still",
     Expired "expired" "Batches that expired before a subscriber had them",
 

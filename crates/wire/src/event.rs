@@ -36,11 +36,13 @@ pub enum Event {
     Progress { by: String, streams: BTreeMap<String, Standing>, version: u64, signed: String },
     /// The second of `ends` says that the first sealed false bytes. One of them lies, and nothing shows which.
     Suspected { link: String, ends: [String; 2] },
+    /// `source` has become the writer in place of `from`: by itself if `automatic`, and else at an operator's word.
+    Takeover { stream: String, source: String, from: String, epoch: crate::Epoch, automatic: bool },
 }
 
 impl Event {
     /// Every value of a line's `event` field.
-    pub const NAMES: [&str; 12] = [
+    pub const NAMES: [&str; 13] = [
         "named",
         "unverifiable",
         "entry_links",
@@ -53,6 +55,7 @@ impl Event {
         "alarm",
         "progress",
         "suspected",
+        "takeover",
     ];
 }
 
@@ -80,6 +83,10 @@ impl fmt::Display for Event {
             Self::Topology { version } => write!(f, "topology version {version} is in force"),
             Self::Reported { by, what } => write!(f, "{by} reports: {what}"),
             Self::Alarm { kind, detail } => write!(f, "{kind}: {detail}"),
+            Self::Takeover { stream, source, from, epoch, automatic } => {
+                let why = if *automatic { ", which had failed" } else { "" };
+                write!(f, "{source} writes {stream} from epoch {epoch}, in place of {from}{why}")
+            }
             Self::Progress { by, .. } => write!(f, "{by} signed its progress"),
             Self::Suspected { link, ends: [from, to] } => {
                 write!(f, "link {link} is suspected: {to} says that {from} sent false bytes")

@@ -25,6 +25,7 @@ const MOST_GAP: Duration = Duration::from_millis(2);
 pub(super) struct Call {
     pub(super) opened: proto::LastRequest,
     pub(super) ticket: Option<proto::Ticket>,
+    pub(super) term: Option<proto::Term>,
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
     replies: Streaming<proto::PublishReply>,
     outcomes: std::vec::IntoIter<proto::Outcome>,
@@ -61,6 +62,7 @@ impl Call {
         Ok(Self {
             opened: Default::default(),
             ticket: None,
+            term: None,
             requests,
             replies: call.into_inner(),
             outcomes: Vec::new().into_iter(),
@@ -110,7 +112,7 @@ impl Call {
                 let gap = Duration::from_micros(reply.bundle_us.into());
                 (self.opened, self.gap) =
                     (opened, if gap < LEAST_GAP { Duration::ZERO } else { gap.min(MOST_GAP) });
-                self.ticket = reply.ticket;
+                (self.ticket, self.term) = (reply.ticket, reply.term);
                 return Ok(Heard::Opened);
             } else if reply.busy {
                 return Ok(Heard::Busy);

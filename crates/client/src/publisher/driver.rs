@@ -16,6 +16,7 @@ use super::{
     Committed, Pending,
     call::{Call, Heard},
     countdown::Countdown,
+    lookout::Lookout,
     random,
 };
 use crate::{
@@ -49,6 +50,7 @@ pub(super) struct Driver {
     /// Nothing that is on offer has a lower number in the stream.
     least_seq: u64,
     countdown: Countdown,
+    lookout: Lookout,
     /// Why the latest try of this wait failed.
     cause: Option<Error>,
     warned: bool,
@@ -76,6 +78,7 @@ impl Driver {
             committed: None,
             least_seq: 0,
             countdown,
+            lookout: Lookout::default(),
             cause: None,
             warned: false,
         }
@@ -102,6 +105,8 @@ impl Driver {
         }
         self.committed.get_or_insert(request);
         self.ticket = self.ticket.or(call.ticket);
+        self.lookout.opened(call.term.clone());
+        self.lookout.post(self.sources.all(), &self.publisher.stream);
         if self.offered.is_empty() {
             (self.cause, self.warned) = (None, false);
             self.countdown.restart();
@@ -109,8 +114,10 @@ impl Driver {
         Ok(call)
     }
 
-    /// Opens a call at the current source.
+    /// Opens a call at a later writer if one is known, and else at the current source.
     async fn call(&mut self) -> Result<Call, Error> {
+        self.lookout.post(self.sources.all(), &self.publisher.stream);
+        self.lookout.take_writer().into_iter().for_each(|writer| self.sources.go_to(writer));
         let (source, to_notice) = (self.sources.current()?.clone(), self.to_notice());
         let mut client = self.step(Client::connect_with(&source, to_notice)).await?;
         if self.publisher.stream.is_empty() {
@@ -208,8 +215,10 @@ impl Driver {
             tracing::warn!(publisher = self.publisher.id, "{error}; trying again");
         }
         self.cause = Some(error);
-        let pause = sleep(self.sources.failed());
-        self.in_time(pause).await
+        let pause = self.sources.failed();
+        self.in_time(None, sleep(pause))
+            .await
+            .or_else(|error| if self.lookout.knows_writer() { Ok(()) } else { Err(error) })
     }
 
     /// Whether neither the opening nor a batch waits.
@@ -225,8 +234,12 @@ impl Driver {
         self.offered.push_back(pending);
     }
 
-    /// Waits for `work`, unless this try runs out of time first.
-    async fn in_time<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Error> {
+    /// Waits for `work`, unless this try runs out of time first, or a source becomes the writer where it is not `opening`.
+    async fn in_time<T>(
+        &mut self,
+        opening: Option<usize>,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Error> {
         let mut work = std::pin::pin!(work);
         loop {
             let is_idle = self.is_idle();
@@ -234,6 +247,7 @@ impl Driver {
                 biased;
                 done = &mut work => return Ok(done),
                 Some(pending) = self.queue.recv(), if is_idle => self.take(pending),
+                moved = self.lookout.later_writer(opening) => return Err(moved),
                 () = self.countdown.expiry(!is_idle) => return Err(self.no_answer()),
             }
         }
@@ -241,7 +255,7 @@ impl Driver {
 
     /// One of the round trips that open a call.
     async fn step<T>(&mut self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        let done = self.in_time(work).await??;
+        let done = self.in_time(Some(self.sources.place()), work).await??;
         self.countdown.blame_the_line();
         Ok(done)
     }
@@ -260,7 +274,7 @@ impl Driver {
     /// The next outcome, or `None` for the call's opening.
     async fn answer(&mut self, call: &mut Call) -> Result<Option<proto::Outcome>, Error> {
         loop {
-            match self.in_time(call.hear()).await?? {
+            match self.in_time(Some(self.sources.place()), call.hear()).await?? {
                 Heard::Opened => return Ok(None),
                 Heard::Outcome(outcome) => return Ok(Some(outcome)),
                 Heard::Busy => self.countdown.excuse(),
@@ -314,6 +328,7 @@ impl Driver {
                     }
                     None => more = false,
                 },
+                moved = self.lookout.later_writer(None) => return Err(moved),
                 () = &mut bundle_due, if due.is_some() => {}
                 () = self.countdown.expiry(true), if !self.offered.is_empty() => return Err(self.no_answer()),
             }

@@ -3,6 +3,7 @@
 mod call;
 mod countdown;
 mod driver;
+mod lookout;
 
 use std::{
     hash::{BuildHasher, RandomState},

@@ -143,11 +143,26 @@ pub fn can_commit(judge: &Judge, stream: &StreamSpec) -> bool {
     }
     let (end, timeline) = (judge.records.end, judge.timeline);
     let running = |node: &String| timeline.running[node].covers(end - STALL, end);
-    let ours = |node: &String| node == writer || stream.keepers.contains(node);
-    let mut links = judge.scenario().links.iter().filter(|link| link.ends.iter().all(ours));
+    let works = |link: &&crate::scenario::LinkSpec| timeline.working[&link.name].covers(end - STALL, end);
+    let has_keepers = |source: &String| {
+        let ours = |node: &String| node == source || stream.keepers.contains(node);
+        running(source)
+            && judge.scenario().links.iter().filter(|link| link.ends.iter().all(ours)).all(|it| works(&it))
+    };
+    let takes_over = |source: &String| {
+        judge.scenario().failover == rankcast_topology::Failover::Auto
+            && has_keepers(source)
+            && judge
+                .scenario()
+                .links
+                .iter()
+                .filter(works)
+                .filter(|link| link.ends.contains(source))
+                .any(|link| link.ends.iter().all(|end| running(end) && !stream.keepers.contains(end)))
+    };
     let majority = stream.keepers.len() / 2 + 1;
     let steady = stream.keepers.iter().filter(|node| running(node) && !restarted.contains(node)).count();
     // A restarted keeper counts again only once it has heard from its peers.
     let quorum = steady >= majority || (stream.keepers.iter().all(running) && wiped.len() < majority);
-    running(writer) && quorum && links.all(|link| timeline.working[&link.name].covers(end - STALL, end))
+    quorum && (has_keepers(writer) || stream.sources.iter().any(takes_over))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rankcast_topology::{PlanKind, Role, draft::Capacity, text};
 use rankcast_wire::MAX_BATCH_BYTES;
-use serde::{Deserialize, Deserializer};
+use serde::Deserialize;
 
 use super::{Arrivals, Bounds, Conditions, LieKind, SizeBand, SlowReader, Traffic};
 
@@ -20,10 +20,6 @@ pub fn within<T: PartialOrd + std::fmt::Display>(key: &str, value: T, low: T, hi
     }
 }
 
-fn some_word<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
-    text::word(from).map(Some)
-}
-
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct File {
@@ -31,9 +27,11 @@ pub struct File {
     pub duration: Option<f64>,
     pub k: Option<u8>,
     pub t: Option<u8>,
-    #[serde(deserialize_with = "some_word")]
+    #[serde(deserialize_with = "text::some_word")]
     pub plan: Option<PlanKind>,
     pub quarantine: Option<bool>,
+    #[serde(deserialize_with = "text::some_word")]
+    pub failover: Option<rankcast_topology::Failover>,
     pub retention: Option<u32>,
     pub keep: Option<u32>,
     pub keep_mb: Option<u32>,
@@ -215,7 +213,7 @@ shared_keys! {
     TrafficKeys {
         rate: Several<f64>,
         declared_rate: u32,
-        #[serde(default, deserialize_with = "some_word")]
+        #[serde(default, deserialize_with = "text::some_word")]
         arrivals: Arrivals,
         clump: u32,
         size: u32,
@@ -228,6 +226,7 @@ shared_keys! {
         sources: Option<Vec<String>>,
         keepers: Option<Vec<String>>,
         keeper_count: Option<usize>,
+        spare_count: Option<usize>,
     }
 }
 

@@ -74,8 +74,13 @@ impl Builder<'_> {
         self.first_listed = self.scenario.links.len();
         for center in layout.streams {
             let traffic = self.traffic.clone();
-            let stream =
-                StreamSpec { name: center.name, sources: center.sources, keepers: center.keepers, traffic };
+            let stream = StreamSpec {
+                name: center.name,
+                sources: center.sources,
+                keepers: center.keepers,
+                spares: Vec::new(),
+                traffic,
+            };
             self.scenario.streams.push(stream);
         }
         Ok(())
@@ -159,7 +164,10 @@ impl Builder<'_> {
             return Err("a stream needs a source, and a `keeper_count` of 3 or 5".into());
         }
         let name = known.map_or(&table.name, |known| &known.name).clone();
-        let stream = StreamSpec { name, sources, keepers, traffic: table.keys().over(&self.traffic)? };
+        let count = within("spare_count", table.spare_count.unwrap_or(0), 0, 5)?;
+        let spares = (1..=count).map(|number| format!("{name}-spare{number}")).collect();
+        let stream =
+            StreamSpec { name, sources, keepers, spares, traffic: table.keys().over(&self.traffic)? };
         let index = index.unwrap_or(streams.len());
         self.scenario.streams.splice(index..(index + 1).min(streams.len()), [stream]);
         self.complete_center(index, table.keeper_count.unwrap_or(3));
@@ -174,6 +182,7 @@ impl Builder<'_> {
             name: node.name.clone(),
             sources: vec![node.name.clone()],
             keepers: Vec::new(),
+            spares: Vec::new(),
             traffic: self.traffic.clone(),
         };
         let added: Vec<_> = alone.map(stream).collect();
@@ -188,7 +197,10 @@ impl Builder<'_> {
             self.add_node(&name, Role::Keeper, self.node(&stream.sources[0]).position);
             stream.keepers.push(name);
         }
-        let members: Vec<_> = stream.sources.iter().chain(&stream.keepers).collect();
+        for name in &stream.spares {
+            self.add_node(name, Role::Keeper, self.node(&stream.sources[0]).position);
+        }
+        let members: Vec<_> = stream.sources.iter().chain(&stream.keepers).chain(&stream.spares).collect();
         for (place, &member) in members.iter().enumerate() {
             if self.uplinks(member).is_empty() {
                 for (relay, conditions) in self.uplinks(members[0]) {

@@ -22,6 +22,9 @@ pub struct Scenario {
     pub plan: PlanKind,
     /// Whether plans avoid named relays.
     pub quarantine: bool,
+    /// Who replaces a writer that has failed.
+    #[serde(default)]
+    pub failover: rankcast_topology::Failover,
     /// How long after its acknowledgement a batch expires.
     pub retention: u32,
     /// Every stream's `keep_s`. With 0, batches are kept for the retention time alone.
@@ -186,6 +189,9 @@ pub struct StreamSpec {
     pub sources: Vec<String>,
     /// Its keepers.
     pub keepers: Vec<String>,
+    /// Its spare keepers.
+    #[serde(default)]
+    pub spares: Vec<String>,
     /// What its publisher offers.
     pub traffic: Traffic,
 }

@@ -11,7 +11,7 @@ use rankcast_sim::WALL_START;
 use rankcast_topology::{NodeId, StreamId};
 use rankcast_wire::{
     History, Lane,
-    api::{Answer, Delivery, GapCause, Outcome, Publish, Reply, Request, Start, StreamState, Ticket},
+    api::{Answer, Delivery, GapCause, Outcome, Publish, Reply, Request, Start, StreamState, Term, Ticket},
     encode,
 };
 
@@ -40,9 +40,22 @@ const CREDIT: u32 = 64;
 /// What a ticket was for.
 #[derive(Clone)]
 enum Errand {
-    Publish { stream: usize, request: u64 },
-    Subscribe { stream: usize, reader: usize },
-    Takeover { stream: StreamId },
+    Publish {
+        stream: usize,
+        request: u64,
+    },
+    Subscribe {
+        stream: usize,
+        reader: usize,
+    },
+    Takeover {
+        stream: StreamId,
+    },
+    /// Waits for a source to become the writer.
+    Lookout {
+        stream: usize,
+        known: Option<Term>,
+    },
     Apply(Bytes),
 }
 
@@ -57,6 +70,8 @@ struct Publisher {
     until: Micros,
     backing_off: bool,
     confirming: Option<Confirming>,
+    /// The latest epoch that a source has announced.
+    epoch: u64,
 }
 
 /// A slow reader of one stream. It is recorded as it is handed each batch, and gives credit as it reads them.
@@ -104,6 +119,7 @@ impl Clients {
             sent: 0,
             until: 0,
             backing_off: false,
+            epoch: 0,
         };
         let (mut open, mut slow_readers) = (BTreeMap::new(), BTreeMap::new());
         for (node, &id) in scenario.nodes.iter().zip(mesh.nodes.keys()) {
@@ -113,6 +129,11 @@ impl Clients {
                     slow_readers
                         .extend(slow.map(|pace| ((id, stream, reader), Reading { pace, ready: 0.0 })));
                 }
+            }
+        }
+        for (stream, listed) in mesh.streams.values().enumerate().filter(|(_, it)| it.sources.len() > 1) {
+            for &source in &listed.sources {
+                open.insert((source, open.len() as Ticket), Errand::Lookout { stream, known: None });
             }
         }
         let publishers = mesh.streams.iter().map(publisher).collect();
@@ -214,6 +235,16 @@ impl Clients {
         self.open.retain(|_, errand| !matches!(errand, Errand::Publish { stream, .. } if *stream == failed));
     }
 
+    /// Moves at once to a source that writes in a later epoch.
+    fn follow(&mut self, now: Micros, stream: usize, source: NodeId, epoch: u64) {
+        if epoch > self.publishers[stream].epoch {
+            while self.publishers[stream].sources[0] != source {
+                self.fail_over(now, stream);
+            }
+            (self.publishers[stream].epoch, self.publishers[stream].backing_off) = (epoch, false);
+        }
+    }
+
     /// A dead node ignores the errand, and gets it again when it starts.
     fn run(&mut self, stage: &mut Stage, node: NodeId, errand: Errand) {
         let ticket = self.ticket(node, errand.clone());
@@ -233,6 +264,7 @@ impl Clients {
                 )
             }
             Errand::Takeover { stream } => (Lane::Stream(stream), Request::Takeover { ticket }),
+            Errand::Lookout { stream, known } => (lane(stream), Request::Term { ticket, known }),
             Errand::Apply(topology) => (Lane::Mesh, Request::Apply { ticket, topology }),
         };
         stage.world.request(node, lane, request);
@@ -298,6 +330,10 @@ impl Clients {
             // Nobody else uses the publisher's id, so the number is enough.
             (Errand::Publish { stream, request }, Answer::Outcome(Outcome::Unchecked)) => {
                 self.acknowledged(stage, stream, request, None);
+            }
+            (Errand::Lookout { stream, .. }, Answer::Term(known)) => {
+                known.inspect(|term| self.follow(stage.now(), stream, node, term.epoch));
+                self.run(stage, node, Errand::Lookout { stream, known });
             }
             (Errand::Publish { stream, .. }, _) => self.fail_over(stage.now(), stream),
             (errand @ (Errand::Subscribe { .. } | Errand::Takeover { .. }), Answer::Failed(_)) => {

@@ -4,6 +4,7 @@ use rankcast_topology::{NodeId, Tagged};
 use rankcast_wire::{Epoch, Outbox, Time};
 
 use super::{
+    detector::Detector,
     doubt::{Acquaintances, LEASE},
     replica::Replica,
 };
@@ -31,6 +32,7 @@ pub struct Fencing {
     pub fence: Fence,
     grant: Option<Grant>,
     pub acquaintances: Acquaintances,
+    pub detector: Detector,
     /// Its answer to the last mark.
     pub echo: Option<Echo>,
     /// When that came.
@@ -45,6 +47,7 @@ impl Fencing {
             fence,
             grant: None,
             acquaintances: Acquaintances::default(),
+            detector: Detector::new(now),
             echo: None,
             marked: None,
             heard: now,
@@ -56,6 +59,10 @@ impl Fencing {
     pub fn obey(&mut self, source: NodeId, epoch: Epoch, group: &Group, now: Time) -> bool {
         let passes = epoch >= self.fence.epoch && era(epoch) >= group.stream.era;
         if passes {
+            if epoch > self.fence.epoch {
+                self.detector.restart(now);
+            }
+            self.detector.hear(now);
             (self.fence, self.heard) = (Fence { epoch, source: Some(source) }, now);
         }
         passes
@@ -81,6 +88,11 @@ impl Fencing {
         self.marked.is_some_and(|at| now.since(at) < SILENCE)
     }
 
+    /// When the failure detector is due.
+    pub fn deadline(&self, group: &Group) -> Option<Time> {
+        self.detector.deadline(self.fence.source, group)
+    }
+
     /// Whether the fence's holder has been silent for a while.
     pub fn is_quiet(&self, now: Time) -> bool {
         now.since(self.heard) >= SILENCE
@@ -93,13 +105,18 @@ impl Replica {
     /// A promise is large, and the claim is repeated until it has come, so a repeat gets no other. If the promise is
     /// lost, the source claims a later epoch.
     pub fn claim(&mut self, source: NodeId, claim: &Claim, group: &Group, now: Time) {
-        let &Claim { epoch, claimant, replaces, .. } = claim;
+        let &Claim { epoch, claimant, replaces, automatic, .. } = claim;
         let (index, fence) = (self.store.index(), Fence { epoch, source: Some(source) });
         // Rule 10: a takeover that was held up on its way undoes no later one.
         let is_late = index.tip().epoch > replaces
             && index.charter(u64::MAX).is_some_and(|charter| charter.writer != source);
         let is_new = epoch > self.fencing.fence.epoch && era(epoch) >= group.stream.era;
-        if is_new && !is_late && self.is_sound() {
+        let is_holder = |grant: Grant| (grant.fence, grant.claimant) == (self.fencing.fence, claimant);
+        let is_wanted = !automatic
+            || self.fencing.grant.is_some_and(is_holder)
+            || self.fencing.detector.admits(source, group, now);
+        if is_new && !is_late && is_wanted && self.is_sound() {
+            self.fencing.detector.restart(now);
             (self.fencing.fence, self.fencing.grant) =
                 (fence, Some(Grant { fence, claimant, is_promised: false }));
         }
@@ -107,6 +124,22 @@ impl Replica {
             self.fencing.grant.is_some_and(|grant| (grant.fence, grant.claimant) == (fence, claimant));
         if is_granted && self.fencing.fence == fence {
             self.fencing.heard = now;
+            self.fencing.detector.hear(now);
+        }
+    }
+
+    /// Takes a source's word that it runs, and holds the epoch of `fence`.
+    pub fn keep_alive(&mut self, fence: Fence, is_fit: bool, now: Time) {
+        if fence == self.fencing.fence {
+            self.fencing.detector.keep_alive(is_fit, now);
+        }
+    }
+
+    /// The failure detector is due. Standbys are told at once if it gives the holder up.
+    pub fn miss_holder(&mut self, group: &Group, out: &mut Outbox) {
+        self.fencing.detector.expire(self.fencing.fence.source, group, out.now);
+        if self.fencing.detector.is_vacant() {
+            self.announce(group, out);
         }
     }
 

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     entry::Entry,
-    epoch::{Position, era},
+    epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
     message::{Bequest, Gossip, Mark, Message, State},
     pieces::Arrivals,
@@ -128,7 +128,10 @@ impl Replica {
                 self.append(from, rest, group, out);
             }
             Message::Mark(mark, bequest) => self.mark(from, mark, bequest, false, group, out),
-            Message::Greeting(run) => self.fencing.acquaintances.greet(from, run, out.now),
+            Message::Greeting(run) => {
+                self.fencing.acquaintances.greet(from, run, out.now);
+                self.fencing.detector.greet(from, group, out.now);
+            }
             Message::Account(account) => {
                 self.tenure.doubt.iter_mut().for_each(|doubt| doubt.hear(from, account, out.now))
             }
@@ -152,9 +155,10 @@ impl Replica {
                 self.fetched(from, tip, fruitful, out.now);
             }
             Message::Endorsed { ticket, headers } => self.reads.endorsing.take(ticket, headers, group, out),
-            Message::Promise(_) | Message::Report(..) | Message::Endorse { .. } => {
-                out.count(Counter::Malformed, 1)
-            }
+            Message::Promise(_)
+            | Message::Report(..)
+            | Message::Endorse { .. }
+            | Message::KeepAlive { .. } => out.count(Counter::Malformed, 1),
         }
     }
 
@@ -177,6 +181,9 @@ impl Replica {
         for mark in marks {
             match Message::parse(&mark) {
                 Some((Message::Mark(mark, bequest), _)) => self.mark(source, mark, bequest, true, group, out),
+                Some((Message::KeepAlive { epoch, is_fit }, _)) => {
+                    self.keep_alive(Fence { epoch, source: Some(source) }, is_fit, out.now)
+                }
                 _ => out.count(Counter::Malformed, 1),
             }
         }

@@ -48,6 +48,7 @@ impl Replica {
             has_relay: group.has_relay(),
             doubt: self.tenure.doubt.as_ref().map(|doubt| doubt.id),
             doubts: self.peers.values().filter_map(|peer| peer.doubt).collect(),
+            invites: false,
         }
     }
 
@@ -74,6 +75,7 @@ impl Replica {
     pub fn report(&mut self, to: NodeId, group: &Group, out: &mut Outbox) {
         if let Some(report) = self.next_report(group, out) {
             let mut news = self.news(&group.members, group, out.now);
+            news.invites = self.fencing.detector.invites(to, out.now);
             news.has_relay |=
                 self.peers.values().any(|peer| peer.has_relay && out.now.since(peer.heard) < SILENCE);
             group.send(to, &Message::Report(report, Some(news)), out);

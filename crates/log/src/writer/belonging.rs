@@ -4,6 +4,7 @@
 use rankcast_wire::{Outbox, Time};
 
 use super::Writer;
+use crate::group::SILENCE;
 
 #[derive(Default)]
 pub struct Belonging {
@@ -11,9 +12,21 @@ pub struct Belonging {
     dismissed_by: u64,
     /// When it, or a keeper that it hears, last had a link to a relay. It gets the benefit of the doubt at its start.
     linked_at: Option<Time>,
+    /// Since when it has had none itself.
+    unlinked: Option<Time>,
 }
 
 impl Belonging {
+    pub fn note_own_relay(&mut self, is_linked: bool, now: Time) {
+        self.unlinked = self.unlinked.or(Some(now)).filter(|_| !is_linked);
+        self.note_relay(is_linked, now);
+    }
+
+    /// Whether it has had no relay for longer than a link takes to come back.
+    pub fn lacks_own_relay(&self, now: Time) -> bool {
+        self.unlinked.is_some_and(|since| now.since(since) >= SILENCE)
+    }
+
     pub fn note_relay(&mut self, is_linked: bool, now: Time) {
         if is_linked || self.linked_at.is_none() {
             self.linked_at = Some(now);

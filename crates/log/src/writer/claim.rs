@@ -39,13 +39,18 @@ pub struct Claim {
     /// What it had heard before the claim left (rule 4).
     roll: Arc<Roll>,
     promises: BTreeMap<NodeId, Promise>,
+    /// See [`message::Claim::automatic`].
+    automatic: bool,
 }
 
 /// What a source remembers from one claim to the next.
 #[derive(Default)]
 pub struct Candidacy {
-    /// The last epoch that this run claimed.
+    /// The last epoch that this run claimed, and when.
     pub claimed: Epoch,
+    pub claimed_at: Time,
+    /// The last that a quorum promised it.
+    won: Epoch,
     /// The last that it opened.
     opened: Epoch,
     /// When the last attempt is given up, unless its opening is committed.
@@ -195,12 +200,19 @@ impl Writer {
     /// The latest opening that a claim may replace, if this source should write.
     fn mandate(&self) -> Option<Epoch> {
         let own = self.reports.opening.filter(|_| self.active() == Some(self.group.me));
-        Some(self.takeovers.replaces().or(own)?.max(era_floor(self.group.stream.era)))
+        Some(
+            self.takeovers
+                .replaces()
+                .or(own)
+                .or(self.failover.replaces())?
+                .max(era_floor(self.group.stream.era)),
+        )
     }
 
     /// Gives up an epoch that is fenced or cannot be opened, and claims one if that is due.
     pub(super) fn contend(&mut self, out: &mut Outbox) {
         self.aim_takeovers(out.now);
+        self.stand_by(out.now);
         self.candidacy.waits_until = self.awaits_witnesses(out.now);
         self.weigh_hearsay(out.now);
         let tried = &self.candidacy.tried;
@@ -244,10 +256,17 @@ impl Writer {
             let span = FIRST_ATTEMPT * (1 << self.candidacy.failures.min(4));
             self.candidacy.span = span.mul_f64(self.rng.random_range(1.0..1.5));
             self.candidacy.until = out.now + self.candidacy.span;
-            self.candidacy.claimed = epoch;
+            let automatic = self.active() != Some(self.group.me) || self.rival().is_some();
+            let automatic = automatic && self.failover.replaces().is_some();
+            (self.candidacy.claimed, self.candidacy.claimed_at) = (epoch, out.now);
             let asks_all = self.candidacy.until;
-            self.role =
-                Role::Claiming(Claim { epoch, asks_all, roll: self.roll(), promises: BTreeMap::new() });
+            self.role = Role::Claiming(Claim {
+                epoch,
+                asks_all,
+                roll: self.roll(),
+                promises: BTreeMap::new(),
+                automatic,
+            });
             self.send_claim(out);
         }
     }
@@ -265,7 +284,8 @@ impl Writer {
     fn should_claim(&self, now: Time) -> bool {
         let outbid = self.reports.highest.epoch > self.candidacy.claimed;
         // It outbids a rival only once that has fallen silent, with no opening that names it.
-        let defers = self.rival().is_some() && self.takeovers.is_empty();
+        let defers =
+            self.rival().is_some() && self.takeovers.is_empty() && self.failover.replaces().is_none();
         self.mandate().is_some()
             && !self.has_lost_log()
             && (now >= self.candidacy.until || !outbid)
@@ -277,6 +297,7 @@ impl Writer {
 
     pub(super) fn step_down(&mut self, reason: &str, out: &mut Outbox) {
         if self.epoch().is_some() {
+            self.failover.note_deposed(out.now);
             let active =
                 self.reports.highest.source.map(|node| self.group.mesh.node_name(node)).unwrap_or_default();
             self.group.alarm("fenced", format!("{reason}. The active source is {active}"), out);
@@ -295,14 +316,17 @@ impl Writer {
         let asked: Vec<_> = self.group.members.iter().filter(is_asked).collect();
         for &keeper in asked.into_iter().filter(|keeper| !claim.promises.contains_key(keeper)) {
             let sightings = self.group.sightings.tell(&[keeper], claim.roll.charter.as_deref(), out.now);
-            let claim = message::Claim { epoch: claim.epoch, claimant: self.run, replaces, sightings };
+            let automatic = claim.automatic && self.takeovers.is_empty();
+            let claim =
+                message::Claim { epoch: claim.epoch, claimant: self.run, replaces, automatic, sightings };
             self.group.send(keeper, &Message::Claim(Tagged(claim)), out)
         }
     }
 
     /// Takes a promise. With a quorum of them, opens the epoch on the best log among them (rule 5).
     pub(super) fn promised(&mut self, keeper: NodeId, promise: Promise, out: &mut Outbox) {
-        let Role::Claiming(Claim { epoch, roll, promises, .. }) = &mut self.role else { return };
+        let Role::Claiming(Claim { epoch, roll, promises, automatic, .. }) = &mut self.role else { return };
+        let automatic = *automatic && self.takeovers.is_empty();
         if (promise.terms.epoch, promise.terms.claimant) == (*epoch, self.run) {
             promises.insert(keeper, promise);
         }
@@ -341,6 +365,12 @@ impl Writer {
         if next < self.acknowledged {
             return self.lose_log(out);
         }
+        let is_twins = self.candidacy.has_led && adopted.epoch > self.candidacy.won;
+        if let Some(charter) = terms.vote.charter.as_ref().filter(|it| it.writer != self.group.me || is_twins)
+        {
+            self.succession.begin(epoch, charter.writer, automatic);
+        }
+        self.candidacy.won = epoch;
         // It knows more than the keepers do of an epoch that it opened. In any other, full keepers run the clock.
         if let Some(Bequest { ages, owed, charged, .. }) =
             bequest.take_if(|left| left.epoch > self.candidacy.opened)
@@ -356,7 +386,7 @@ impl Writer {
         let is_restarted = era(epoch) > 0 || self.group.mesh.deleted_streams().any(|id| id < self.group.id);
         let (pipeline, register) = (
             Pipeline::open(epoch, adopted, Histories { entries: history, flights }, next, electorate),
-            Register::new(ledger, receipts, is_restarted),
+            Register::new(ledger, receipts, is_restarted, self.succession.epoch),
         );
         self.role = Role::Leading(Box::new(Lead {
             pipeline,

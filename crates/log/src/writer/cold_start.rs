@@ -9,7 +9,7 @@ use super::Writer;
 
 /// How long after its start a source waits at most, since no dead node may halt a stream. A running node's link
 /// is up well within this, even if it is long and a handshake is lost.
-const WITNESS_TIME: Duration = Duration::from_secs(3);
+pub const WITNESS_TIME: Duration = Duration::from_secs(3);
 /// A relay that has just started needs a knock and a handshake, which take two round trips, before it is told anything.
 const CROSSINGS: u32 = 6;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rankcast_topology::Format;
 use rankcast_wire::{
     Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, StreamClock, Time,
-    api::{Answer, Numbering, Outcome, Publish, Reply, Ticket, fingerprint},
+    api::{Answer, Numbering, Outcome, Publish, Reply, Term, Ticket, fingerprint},
 };
 
 use super::{
@@ -295,7 +295,7 @@ fn numbering(register: &Register, publisher: &str, epoch: Epoch) -> Answer {
         digest: ledger.publishers.get(publisher).map_or(Some(Default::default()), |known| known.digest),
         next: ledger.next,
         forgotten_below: ledger.displaced_by(publisher).map_or(0, |(_, idlest)| idlest.seq),
-        epoch,
+        term: Term { epoch, succeeded: register.succeeded },
     })
 }
 

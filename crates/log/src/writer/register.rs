@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rankcast_wire::Seq;
+use rankcast_wire::{Epoch, Seq};
 
 use crate::ledger::{Ledger, Receipt};
 
@@ -29,6 +29,8 @@ pub struct Register {
     pub ledger: Ledger,
     /// The log has been restarted, or may have taken the place of a stream that was deleted or renamed.
     pub is_restarted: bool,
+    /// See [`rankcast_wire::api::Term::succeeded`].
+    pub succeeded: Epoch,
     receipts: BTreeMap<(String, u64), (Seq, [u8; 8])>,
     /// The latest of `receipts`, oldest first. The rest are among their publishers' last.
     order: VecDeque<(String, u64)>,
@@ -36,8 +38,9 @@ pub struct Register {
 
 impl Register {
     /// Goes on from a ledger and its latest batches, newest first.
-    pub fn new(ledger: Ledger, receipts: Vec<(Seq, Receipt)>, is_restarted: bool) -> Self {
-        let mut register = Self { ledger, is_restarted, receipts: BTreeMap::new(), order: VecDeque::new() };
+    pub fn new(ledger: Ledger, receipts: Vec<(Seq, Receipt)>, is_restarted: bool, succeeded: Epoch) -> Self {
+        let mut register =
+            Self { ledger, is_restarted, succeeded, receipts: BTreeMap::new(), order: VecDeque::new() };
         receipts.into_iter().rev().for_each(|(seq, receipt)| register.remember(seq, receipt));
         register
     }
@@ -113,7 +116,7 @@ mod tests {
 
     #[test]
     fn what_a_call_can_leave_in_doubt_outlasts_any_number_of_other_batches_and_no_more_does() {
-        let register = &mut Register::new(Ledger::default(), Vec::new(), false);
+        let register = &mut Register::new(Ledger::default(), Vec::new(), false, 0);
         send(register, "away", 1000);
         send(register, "busy", 3 * MAX_RECEIPTS as u64);
         let first = 1001 - IN_DOUBT;

@@ -11,7 +11,7 @@ use rankcast_wire::{
 use crate::{
     epoch::{Fence, Position},
     group::{Group, SILENCE},
-    message::{Report, Serial},
+    message::{News, Report, Serial},
 };
 
 /// The highest value that a majority of the listed keepers' number has reached.
@@ -32,6 +32,7 @@ struct Heard {
     report: Report,
     /// From the last that had news.
     vote: Vote,
+    invites: bool,
     at: Time,
 }
 
@@ -66,11 +67,12 @@ impl Reports {
         self.recent(now).any(|(other, heard)| other == keeper && heard.vote.run == report.state.run)
     }
 
-    pub fn hear(&mut self, keeper: NodeId, report: Report, vote: Option<Vote>, group: &Group, now: Time) {
-        let (commit, serves, is_full) = (report.state.commit, !report.cannot_serve, vote.is_some());
+    pub fn hear(&mut self, keeper: NodeId, report: Report, news: Option<News>, group: &Group, now: Time) {
+        let (commit, serves, is_full) = (report.state.commit, !report.cannot_serve, news.is_some());
         self.served.extend(serves.then_some((keeper, now)));
-        let vote = vote.or_else(|| Some(self.heard.remove(&keeper)?.vote)).unwrap_or_default();
-        self.heard.insert(keeper, Heard { report, vote, at: now });
+        let last = || self.heard.remove(&keeper).map(|last| (last.vote, last.invites));
+        let (vote, invites) = news.map(|news| (news.vote, news.invites)).or_else(last).unwrap_or_default();
+        self.heard.insert(keeper, Heard { report, vote, invites, at: now });
         let commits = group.members.iter().filter_map(|&keeper| Some(self.report(keeper)?.state.commit));
         self.acknowledged = self.acknowledged.max(of_majority(commits, group).unwrap_or_default());
         if serves && commit >= self.acknowledged {
@@ -83,8 +85,8 @@ impl Reports {
     }
 
     /// Takes the news from a report that a frame has overtaken.
-    pub fn hear_late(&mut self, keeper: NodeId, vote: Vote, group: &Group, now: Time) {
-        self.heard.entry(keeper).and_modify(|heard| heard.vote = vote);
+    pub fn hear_late(&mut self, keeper: NodeId, news: News, group: &Group, now: Time) {
+        self.heard.entry(keeper).and_modify(|heard| (heard.vote, heard.invites) = (news.vote, news.invites));
         self.review(group, now);
     }
 
@@ -112,6 +114,11 @@ impl Reports {
     pub fn sound(&self, keeper: NodeId, now: Time) -> Option<&Report> {
         let heard = self.heard.get(&keeper).filter(|heard| now.since(heard.at) < SILENCE)?;
         Some(&heard.report).filter(|report| report.state.sound)
+    }
+
+    /// Whether a keeper's last news was that it wants another writer.
+    pub fn invites(&self, keeper: NodeId) -> bool {
+        self.heard.get(&keeper).is_some_and(|heard| heard.invites)
     }
 
     /// Since when a majority has been heard that can serve every batch, whether or not it counts.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankcast_wire::{
     Epoch, Outbox, Time,
-    api::{Answer, Reply, Ticket},
+    api::{Answer, Reply, Term, Ticket},
 };
 
 use super::Writer;
@@ -63,7 +63,7 @@ impl Writer {
                 writer != self.group.me && self.replaces().is_some_and(|replaces| epoch > replaces)
             });
             let answer = match (self.epoch().filter(|_| self.confirmed_at() >= Some(asked)), later) {
-                (Some(epoch), _) => Answer::TookOver(epoch),
+                (Some(epoch), _) => Answer::TookOver(Term { epoch, succeeded: self.succession.epoch }),
                 (None, Some((_, writer))) if out.now.since(asked) >= SILENCE => Answer::Failed(format!(
                     "nothing was taken over: {} has opened the log since this source last heard the keepers. Run it \
                      again to take over from that one",

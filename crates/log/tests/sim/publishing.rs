@@ -326,7 +326,10 @@ fn an_offer_from_before_a_fencing_is_not_sent_when_its_source_is_the_writer_agai
         offer(world, SOURCE, publish("p", 1));
         let open = |world: &mut World| {
             let opened = world.call(SOURCE, |ticket| Request::LastRequest { ticket, publisher: "p".into() });
-            let Answer::LastRequest(Numbering { epoch, .. }) = opened else { panic!("{opened:?}") };
+            let Answer::LastRequest(Numbering { term: rankcast_wire::api::Term { epoch, .. }, .. }) = opened
+            else {
+                panic!("{opened:?}")
+            };
             Publish { epoch: Some(epoch), ..publish("p", 2) }
         };
         let stalled = open(world);

@@ -118,6 +118,7 @@ pub struct World {
     pub clear: BTreeMap<(usize, usize), Time>,
     pub answers: BTreeMap<Ticket, Answer>,
     pub alarms: Vec<(usize, String, String)>,
+    pub takeovers: Vec<(Time, Event)>,
     /// How many entries keepers have lacked after they were sent, and how many frames were sent.
     pub resent: u64,
     pub frames: usize,
@@ -180,6 +181,7 @@ impl World {
             clear: BTreeMap::new(),
             answers: BTreeMap::new(),
             alarms: Vec::new(),
+            takeovers: Vec::new(),
             resent: 0,
             frames: 0,
             checker: Checker::default(),
@@ -569,6 +571,7 @@ impl World {
                 assert!(self.answers.insert(reply.ticket, reply.answer).is_none() || self.checker.may_repeat)
             }
             Action::Event(Event::Alarm { kind, detail }) => self.alarms.push((host, kind, detail)),
+            Action::Event(event @ Event::Takeover { .. }) => self.takeovers.push((self.now, event)),
             other => panic!("unexpected {other:?}"),
         }
     }

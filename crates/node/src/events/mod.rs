@@ -112,6 +112,7 @@ fn lasting(event: &Event) -> bool {
             | Event::Suspected { .. }
             | Event::Expired { .. }
             | Event::Voided { .. }
+            | Event::Takeover { .. }
             | Event::Topology { .. }
     )
 }

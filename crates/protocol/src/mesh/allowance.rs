@@ -50,6 +50,7 @@ pub fn kind(event: &Event) -> &str {
         Event::Refused { .. } => "refused",
         Event::Expired { .. } => "expired",
         Event::Voided { .. } => "voided",
+        Event::Takeover { .. } => "takeover",
         Event::BadLink { .. } => "bad_link",
         Event::Unverifiable { .. } => "unverifiable",
         _ => "other",

@@ -20,7 +20,7 @@ use super::{
     record::Recorder,
     suspicions::Suspicions,
 };
-use crate::status::{BadLink, Named, Status, Suspected};
+use crate::status::{BadLink, Named, Status, Suspected, writers};
 
 /// How long a relay stays listed as unverifiable.
 const DOUBT: Duration = Duration::from_secs(60);
@@ -147,6 +147,7 @@ impl Overview {
             ..bad_link(mesh, direction, kind)
         };
         let nodes = mesh.nodes.keys().filter(|&&node| everyone || node == me.node);
+        let nodes = Vec::from_iter(nodes.map(|&node| node_status(mesh, node, self.heard.get(&node), now)));
         let suspected = Vec::from_iter(self.suspicions.all(mesh).map(|it| suspected(mesh, it)));
         let named = self.named(mesh, docket, &suspected);
         let liars = named.iter().filter_map(|named| mesh.node_named(&named.relay)).collect();
@@ -164,7 +165,8 @@ impl Overview {
                 .filter(|&(_, &at)| now.since(at) < DOUBT)
                 .map(|(&relay, _)| mesh.node_name(relay))
                 .collect(),
-            nodes: nodes.map(|&node| node_status(mesh, node, self.heard.get(&node), now)).collect(),
+            writers: writers(mesh, &nodes, everyone),
+            nodes,
         }
     }
 

@@ -10,7 +10,7 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rankcast_node::{Config, ConsoleConfig, Folder, folder};
-use rankcast_topology::{Draft, Role, SecretKey, draft};
+use rankcast_topology::{Draft, Failover, Role, SecretKey, draft};
 
 use crate::{
     gitignore,
@@ -43,6 +43,11 @@ pub struct Args {
     /// An address of this machine, on which each node gets a free UDP port
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
     address: IpAddr,
+    /// Leave takeovers to operators. By default a standby replaces a failed source by itself
+    // On, only `rankcast takeover` changes the writer. Off by default, as a stream then halts until somebody acts.
+    // Turn it on if publishers can reach only one source. See journal/failover.md.
+    #[arg(long)]
+    manual_failover: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -51,7 +56,8 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(unused, "{} is not empty: choose a new folder, so that no key is overwritten", root.display());
 
     let key = folder::new_key()?;
-    let draft = Draft::new(operator::new_deployment()?, key.public());
+    let failover = args.manual_failover.then_some(Failover::Manual);
+    let draft = Draft { failover, ..Draft::new(operator::new_deployment()?, key.public()) };
     let mut layout = Layout { draft, address: args.address, keys: Vec::new(), ports: Vec::new() };
     layout.fill(&args)?;
     let mesh = layout.draft.sign(None, &key)?;

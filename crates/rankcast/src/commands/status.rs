@@ -37,6 +37,9 @@ pub fn run(args: Args) -> Result<()> {
     let status: Status = serde_json::from_str(&json)?;
     let limit = if args.all { usize::MAX } else { SHORT_LIST };
     println!("As {} sees it, under topology version {}", status.node, status.version);
+    if !status.writers.is_empty() {
+        list("Writers", writers(&status), usize::MAX);
+    }
     list("Named relays", named(&status), usize::MAX);
     list("Suspected links", suspected(&status), usize::MAX);
     list("Errors enter on", status.entry_links.clone(), limit);
@@ -54,6 +57,13 @@ fn list(title: &str, lines: Vec<String>, limit: usize) {
     if lines.len() > limit {
         println!("  and {} more (see --all)", lines.len() - limit);
     }
+}
+
+fn writers(status: &Status) -> Vec<String> {
+    let line = |(stream, writer): (_, &Option<String>)| {
+        format!("{stream}: {}", writer.as_deref().unwrap_or("no writer"))
+    };
+    status.writers.iter().map(line).collect()
 }
 
 fn named(status: &Status) -> Vec<String> {

@@ -67,6 +67,7 @@ fn settings(topology: &Topology) -> Fields {
         ("t", topology.code.t.to_string()),
         ("plan", serde_json::json!(topology.plan).to_string()),
         ("quarantine", topology.quarantine.to_string()),
+        ("failover", serde_json::json!(topology.extensions.failover).to_string()),
         ("retention_s", topology.retention.as_secs().to_string()),
         ("format", u8::from(topology.format).to_string()),
     ]

@@ -49,10 +49,10 @@ impl Grid {
         Self::with_rate(2000)
     }
 
-    /// The same, with a declared rate.
+    /// The same, with a declared rate. The test chooses which source writes.
     pub fn with_rate(rate: u32) -> Self {
         let grid = Self::empty();
-        grid.ok(&format!("init . --rate {rate} --address {}", grid.address));
+        grid.ok(&format!("init . --manual-failover --rate {rate} --address {}", grid.address));
         grid
     }
 

@@ -5,6 +5,7 @@ mod ages;
 mod clients;
 mod consumers;
 mod defaults;
+mod failover;
 mod grid;
 #[cfg(feature = "lab")]
 mod lab;

@@ -29,7 +29,7 @@ const SILENT: Kind = Kind::State(State::Silent);
 
 pub fn two_streams() -> Grid {
     let mut grid = Grid::empty();
-    grid.ok(&format!("init . --streams 2 --rate 100 --address {}", grid.address));
+    grid.ok(&format!("init . --manual-failover --streams 2 --rate 100 --address {}", grid.address));
     let nodes = std::fs::read_dir(grid.path("")).unwrap().map(|entry| entry.unwrap().file_name());
     let nodes = nodes.map(|name| name.into_string().unwrap());
     let nodes: Vec<_> = nodes.filter(|name| grid.path(name).join("node.toml").exists()).collect();

@@ -85,14 +85,14 @@ async fn nor_on_a_call_that_stayed_open_while_another_source_was_the_writer() {
 
 /// How much of a call has come when it stalls.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-enum Come {
+pub enum Come {
     Connection,
     Headers,
     Open,
 }
 
 /// Makes a call with one offer, whose rest comes only after `question`. It returns how the call ended.
-async fn stalled(
+pub async fn stalled(
     mut stub: RankcastClient<Channel>,
     id: &str,
     come: Come,

@@ -1,7 +1,8 @@
 //! A seeded adversary for charters and orders. It aims its faults at the moments just after a claim, an opening or a
 //! joint charter, and stays within the fault model of `docs/log.md`. [`judge`] holds the promises.
 //!
-//! `LOG_SEEDS=1000..11000` picks other seeds for `no_promise_breaks_0`, and `LOG_TRACE=1` prints each step.
+//! `LOG_SEEDS=1000..11000` picks other seeds for `no_promise_breaks_0` or `no_promise_breaks_with_failover_0`,
+//! and `LOG_TRACE=1` prints each step.
 
 mod faults;
 mod judge;
@@ -9,6 +10,7 @@ mod judge;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, seq::IndexedRandom};
+use rankcast_topology::Failover;
 use rankcast_wire::{Time, charter::Vote, disk::MemoryDisk};
 
 use self::{
@@ -59,8 +61,11 @@ fn members(world: &World) -> Vec<usize> {
 }
 
 impl Nemesis {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, failover: Failover) -> Self {
         let mut world = World::new(seed, if seed % 4 == 3 { 5 } else { 3 });
+        if failover == Failover::Auto {
+            world.amend(|topology| topology.extensions.failover = failover);
+        }
         let share = world.rng.random_range(0.2..0.9);
         let faults =
             FAULTS.iter().filter(|_| world.rng.random_bool(share)).chain(&[Fault::Rift, Fault::Restart]);
@@ -314,9 +319,9 @@ impl Nemesis {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, failover: Failover) {
     let begin = || {
-        let mut nemesis = Nemesis::new(seed);
+        let mut nemesis = Nemesis::new(seed, failover);
         nemesis.steps(10);
         nemesis
     };
@@ -334,20 +339,23 @@ fn run(seed: u64) {
 
 /// Several tests, so that they run side by side.
 macro_rules! sweeps {
-    ($($name:ident $seeds:literal)*) => {$(
+    ($($name:ident $seeds:literal $failover:ident)*) => {$(
         #[test]
         fn $name() {
-            run_seeds($seeds, run);
+            run_seeds($seeds, |seed| run(seed, Failover::$failover));
         }
     )*};
 }
 
 sweeps! {
-    no_promise_breaks_0 "0..30"
-    no_promise_breaks_1 "30..60"
-    no_promise_breaks_2 "60..90"
-    no_promise_breaks_3 "90..120"
-    no_promise_breaks_4 "120..150"
-    no_promise_breaks_5 "150..180"
-    no_promise_breaks_6 "180..210"
+    no_promise_breaks_0 "0..30" Manual
+    no_promise_breaks_1 "30..60" Manual
+    no_promise_breaks_2 "60..90" Manual
+    no_promise_breaks_3 "90..120" Manual
+    no_promise_breaks_4 "120..150" Manual
+    no_promise_breaks_5 "150..180" Manual
+    no_promise_breaks_6 "180..210" Manual
+    no_promise_breaks_with_failover_0 "210..240" Auto
+    no_promise_breaks_with_failover_1 "240..270" Auto
+    no_promise_breaks_with_failover_2 "270..300" Auto
 }

@@ -1,0 +1,89 @@
+//! A call that waits at each source until that becomes the writer. A former writer that is frozen or cut off says
+//! nothing, and would take seconds to be missed.
+
+use std::time::Duration;
+
+use tokio::{sync::mpsc, task::JoinSet, time::sleep};
+
+use crate::{Client, Endpoint, Error, proto};
+
+/// No standby takes over sooner, so a program that is done by then is spared the connections.
+const FIRST_WAIT: Duration = Duration::from_millis(100);
+/// A source that has just started waits for twice as long before it takes over by itself.
+const RETRY: Duration = Duration::from_millis(500);
+/// For a node that refuses the call, as one of another stream or of release 0.4.0 does.
+const RETRY_REFUSED: Duration = Duration::from_secs(30);
+
+/// A source's place in the publisher's list, and the term that it has begun.
+type News = (usize, proto::Term);
+
+#[derive(Default)]
+pub(super) struct Lookout {
+    calls: Option<(JoinSet<()>, mpsc::Receiver<News>)>,
+    /// Where the publisher last opened a call.
+    deployment: Option<String>,
+    /// The latest epoch that it has heard of.
+    epoch: u64,
+    /// The source that writes in that one, until the publisher goes there.
+    writer: Option<usize>,
+}
+
+impl Lookout {
+    /// Starts the calls, unless it has.
+    pub fn post(&mut self, sources: &[Endpoint], stream: &str) {
+        if self.calls.is_none() && sources.len() > 1 && !stream.is_empty() {
+            let (tell, news) = mpsc::channel(1);
+            let call =
+                |(place, source): (_, &Endpoint)| wait_at(place, source.clone(), stream.into(), tell.clone());
+            self.calls = Some((sources.iter().enumerate().map(call).collect(), news));
+        }
+    }
+
+    /// The publisher has opened a call in this term.
+    pub fn opened(&mut self, term: Option<proto::Term>) {
+        let Some(proto::Term { deployment, epoch }) = term else { return self.writer = None };
+        if epoch >= self.epoch || self.writer.is_none() {
+            (self.epoch, self.writer) = (epoch, None);
+        }
+        self.deployment = Some(deployment);
+    }
+
+    /// Resolves once a later writer is known, unless that is where a call is `opening`. This is cancel safe.
+    pub async fn later_writer(&mut self, opening: Option<usize>) -> Error {
+        while self.writer.is_none() || self.writer == opening {
+            let Some((_, news)) = &mut self.calls else { return std::future::pending().await };
+            let Some((place, term)) = news.recv().await else { return std::future::pending().await };
+            if term.epoch > self.epoch && self.deployment.as_ref().is_none_or(|own| *own == term.deployment) {
+                (self.epoch, self.writer) = (term.epoch, Some(place));
+            }
+        }
+        Error::Unavailable("the stream has a new writer".into())
+    }
+
+    pub fn knows_writer(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    /// The source to try next, if a later writer is known.
+    pub fn take_writer(&mut self) -> Option<usize> {
+        self.writer.take()
+    }
+}
+
+async fn wait_at(place: usize, source: Endpoint, stream: String, tell: mpsc::Sender<News>) {
+    let mut after = 0;
+    sleep(FIRST_WAIT).await;
+    loop {
+        let mut follow = async || -> Result<std::convert::Infallible, Error> {
+            let mut client = Client::connect(&source).await?;
+            loop {
+                let request = proto::AwaitWriterRequest { stream: stream.clone(), after };
+                let term = client.0.await_writer(request).await?.into_inner();
+                after = term.epoch;
+                let _ = tell.send((place, term)).await;
+            }
+        };
+        let Err(error) = follow().await;
+        sleep(if matches!(error, Error::Unavailable(_)) { RETRY } else { RETRY_REFUSED }).await;
+    }
+}

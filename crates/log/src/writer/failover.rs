@@ -1,0 +1,136 @@
+//! Takeovers that no operator asks for. A claim is as safe whoever prompts it, so all here is a choice of timing.
+//!
+//! The writer keeps its keepers' detectors quiet for as long as it is fit. A standby claims once a quorum invites it.
+//! Any two quorums meet, so no standby claims while the writer has a quorum, and none duels with it.
+
+use std::time::Duration;
+
+use rankcast_wire::{Epoch, Outbox, Time, earliest};
+
+use super::{Role, Writer, cold_start::WITNESS_TIME};
+use crate::{
+    epoch::{Fence, era_floor},
+    group::{KEEP_ALIVE, SILENCE},
+    message::Message,
+};
+
+/// How long the source that is meant to write has to itself, in a new era or on keepers that have just started.
+const FIRST_TURN: Duration = WITNESS_TIME.saturating_add(SILENCE).saturating_add(SILENCE);
+/// An answer may wait behind a promise or a flight, and neither is larger than this.
+const MOST_AHEAD_BYTES: u64 = 1 << 20;
+/// A source that is deposed again within this time waits twice as long to come back, up to so many times.
+const RELAPSE: Duration = Duration::from_secs(30);
+const MAX_DOUBLINGS: u32 = 5;
+
+/// How near a source is to claiming by itself.
+#[derive(Clone, Copy, Default)]
+enum Standby {
+    /// It writes, or lacks a quorum or a relay.
+    #[default]
+    Ineligible,
+    /// It has had both since this time.
+    Ready {
+        since: Time,
+    },
+    /// A quorum invites it to replace this opening, and it waits for its turn.
+    Invited {
+        since: Time,
+        replaces: Epoch,
+        turn: Time,
+    },
+    Succeeding {
+        since: Time,
+        replaces: Epoch,
+    },
+}
+
+#[derive(Default)]
+pub struct Failover {
+    standby: Standby,
+    next_keep_alive: Option<Time>,
+    /// When this run was last deposed, and how many times in a row before that.
+    deposed: Option<(Time, u32)>,
+}
+
+impl Failover {
+    /// The opening that a claim may replace, if it is this source's turn.
+    pub fn replaces(&self) -> Option<Epoch> {
+        if let Standby::Succeeding { replaces, .. } = self.standby { Some(replaces) } else { None }
+    }
+
+    pub fn note_deposed(&mut self, now: Time) {
+        self.deposed = Some((now, self.relapses(now).map_or(0, |count| (count + 1).min(MAX_DOUBLINGS))));
+    }
+
+    fn relapses(&self, now: Time) -> Option<u32> {
+        self.deposed.filter(|&(at, _)| now.since(at) < RELAPSE).map(|(_, count)| count)
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let turn = if let Standby::Invited { turn, .. } = self.standby { Some(turn) } else { None };
+        earliest([self.next_keep_alive, turn])
+    }
+}
+
+impl Writer {
+    /// Tells the keepers that it runs, if that is due. One that knows the log to be lost holds on to it, since a standby
+    /// may not know, and would use numbers again.
+    pub(super) fn keep_alive(&mut self, out: &mut Outbox) {
+        if !self.group.fails_over() || (matches!(self.role, Role::Waiting) && !self.has_lost_log()) {
+            self.failover.next_keep_alive = None;
+        } else if self.failover.next_keep_alive.is_none_or(|at| at <= out.now) {
+            self.failover.next_keep_alive = Some(out.now + self.group.keep_alive_gap());
+            let is_fit = self.has_lost_log() || self.is_fit(out.now);
+            let message = Message::KeepAlive { epoch: self.candidacy.claimed, is_fit };
+            self.group.peers().for_each(|keeper| self.group.hurry(keeper, &message, out));
+        }
+    }
+
+    /// Whether a quorum answers it, and it has a relay.
+    fn is_fit(&self, now: Time) -> bool {
+        let confirmed = self.lead().and_then(|lead| lead.pipeline.confirmed);
+        let patience =
+            SILENCE + 3 * self.group.longest_round_trip() + self.group.slowest_crossing(MOST_AHEAD_BYTES);
+        now.since(confirmed.unwrap_or(self.candidacy.claimed_at)) < patience
+            && !self.belonging.lacks_own_relay(now)
+    }
+
+    /// Moves towards a claim of its own, or away from one.
+    pub(super) fn stand_by(&mut self, now: Time) {
+        let is_eligible = self.group.fails_over()
+            && self.epoch().is_none()
+            && self.group.has_relay()
+            && self.reports.present(now, |keeper, _| self.group.link_to(keeper).is_some());
+        let Some(opening) = self.reports.opening.filter(|_| is_eligible) else {
+            return self.failover.standby = Standby::Ineligible;
+        };
+        let replaces = opening.max(era_floor(self.group.stream.era));
+        let (since, turn) = match self.failover.standby {
+            Standby::Ineligible => (now, None),
+            Standby::Ready { since } => (since, None),
+            Standby::Invited { since, replaces: named, turn } => (since, (named == replaces).then_some(turn)),
+            Standby::Succeeding { since, replaces: named } => (since, (named == replaces).then_some(now)),
+        };
+        let own = Fence { epoch: self.candidacy.claimed, source: Some(self.group.me) };
+        let is_invited = self
+            .reports
+            .present(now, |keeper, report| self.reports.invites(keeper) || report.state.fence == own);
+        // Keepers that have only just come within reach may have been out of the writer's too.
+        let first_turn = || (since + SILENCE).max(now + self.delay(replaces, now));
+        self.failover.standby = match is_invited.then(|| turn.unwrap_or_else(first_turn)) {
+            None => Standby::Ready { since },
+            Some(turn) if now < turn => Standby::Invited { since, replaces, turn },
+            Some(_) => Standby::Succeeding { since, replaces },
+        };
+    }
+
+    /// How long it leaves an invitation to others.
+    fn delay(&self, replaces: Epoch, now: Time) -> Duration {
+        let standbys = self.group.stream.sources.iter().filter(|&&source| Some(source) != self.active());
+        let ahead = standbys.take_while(|&&source| source != self.group.me).count() as u32;
+        let is_cold = replaces == era_floor(self.group.stream.era)
+            || self.reports.present(now, |_, report| report.echo.is_none());
+        let back_off = 3 * KEEP_ALIVE * ((1 << self.failover.relapses(now).unwrap_or(0)) - 1);
+        ahead * (KEEP_ALIVE + self.group.longest_round_trip()) + u32::from(is_cold) * FIRST_TURN + back_off
+    }
+}
