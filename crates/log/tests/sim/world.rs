@@ -124,6 +124,8 @@ pub struct World {
     pub frames: usize,
     pub checker: Checker,
     agenda: BTreeMap<(Time, u64), (usize, Input)>,
+    /// The places in the agenda of the messages that wait for a paused host.
+    unread: BTreeSet<(Time, u64)>,
     serial: u64,
 }
 
@@ -186,6 +188,7 @@ impl World {
             frames: 0,
             checker: Checker::default(),
             agenda: BTreeMap::new(),
+            unread: BTreeSet::new(),
             serial: 0,
         };
         [SOURCE, STANDBY].into_iter().chain(world.keepers()).for_each(|host| world.start(host));
@@ -424,7 +427,19 @@ impl World {
         self.schedule(self.now, host, Input::Read(seqs));
     }
 
+    /// Links keep their order, so messages that wait for a host come sooner if its pause is cut short.
+    fn hasten_unread(&mut self) {
+        for place @ (at, serial) in std::mem::take(&mut self.unread) {
+            if let Some((host, message)) = self.agenda.remove(&place) {
+                let place = (self.hosts[host].paused_until.max(self.now).min(at), serial);
+                self.agenda.insert(place, (host, message));
+                self.unread.insert(place);
+            }
+        }
+    }
+
     pub fn run(&mut self, span: Duration) {
+        self.hasten_unread();
         let end = self.now + span;
         loop {
             let queued = self.agenda.first_key_value().map(|(&(at, _), _)| at).filter(|&at| at <= end);
@@ -437,7 +452,10 @@ impl World {
                 };
             self.now = self.now.max(at);
             match self.hosts[host].paused_until {
-                until if until > self.now => drop(self.agenda.insert((until, serial), (host, input))),
+                until if until > self.now => {
+                    self.unread.extend(matches!(input, Input::Message(..)).then_some((until, serial)));
+                    self.agenda.insert((until, serial), (host, input));
+                }
                 _ => self.handle(host, input),
             }
         }
