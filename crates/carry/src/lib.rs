@@ -5,6 +5,7 @@
 //! covers errors, and a [`Collector`] reports whatever is left, so that it can be repaired.
 
 mod collector;
+mod dormant;
 mod flights;
 mod format;
 mod gate;

@@ -1,13 +1,18 @@
 //! Where a node's emissions leave it.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use rankcast_evidence::{Emission, Terms};
 use rankcast_plan::Feed;
-use rankcast_topology::{NodeId, SecretKey};
-use rankcast_wire::{Counter, Identity, Outbox};
+use rankcast_topology::{LinkId, NodeId, SecretKey};
+use rankcast_wire::{Identity, Outbox, Time};
 
 use crate::{
-    format::{Framing, Label, Packed, Serials, Sheet, pack},
+    dormant::Offers,
+    format::{Framing, Label, Packed, Serials, Sheet, Signal, pack},
     generations::Generations,
+    route::OwnStage,
     switch::Muted,
     top_up::Retained,
 };
@@ -33,6 +38,7 @@ pub struct Outlet {
     pub key: SecretKey,
     pub muted: Muted,
     pub retained: Retained,
+    pub offers: Offers,
     pub serials: Serials,
 }
 
@@ -45,14 +51,16 @@ impl Outlet {
             key: identity.key.clone(),
             muted: Muted::default(),
             retained: Retained::default(),
+            offers: Offers::default(),
             serials,
         }
     }
 
-    /// Sends to those of `children` that lie across a link. Children with one slice share its frames.
+    /// Sends to those of `children` that lie across a link, or for a dormant one keeps the parcel ready. Children with
+    /// one slice share its frames.
     pub fn send(&mut self, terms: &Terms, children: Vec<&Feed>, emitted: &Emitted, out: &mut Outbox) {
         let mesh = &terms.plan().mesh;
-        let mut parcels: Vec<(_, Packed)> = Vec::new();
+        let mut parcels: Vec<(_, Arc<Packed>)> = Vec::new();
         self.retained.sweep(out.now);
         for feed in children {
             let Some((&id, link)) = feed.link.and_then(|link| mesh.links.get_key_value(&link)) else {
@@ -60,17 +68,45 @@ impl Outlet {
             };
             let kind = (&feed.packets, Framing::new(link, feed));
             let at = parcels.iter().position(|(packed, _)| *packed == kind).unwrap_or_else(|| {
-                parcels.push((kind, parcel(terms, feed, emitted, kind.1)));
+                parcels.push((kind, Arc::new(parcel(terms, feed, emitted, kind.1))));
                 parcels.len() - 1
             });
             let packed = &parcels[at].1;
-            out.count(Counter::EvidenceBytesSent, packed.evidence_bytes);
-            out.count(Counter::PacketBytesSent, packed.packet_bytes);
+            if feed.is_dormant() {
+                self.offers.offer((id, link.delay), terms.header().seqs().end, Arc::clone(packed), out);
+                continue;
+            }
             if let Some(top_ups) = terms.plan().top_ups(feed) {
                 self.retained.keep(id, top_ups, &packed.frames, out.now);
             }
-            out.frames(id, packed.frames.clone());
+            packed.send(id, out);
         }
+    }
+
+    /// The dormant children of a stage that could use an emission: not those that it came through, nor any that is behind.
+    pub fn dormant<'a>(
+        &self,
+        stage: &'a OwnStage,
+        emission: &Emission,
+        now: Time,
+    ) -> impl Iterator<Item = &'a Feed> {
+        let useful = stage.dormant.iter().filter(move |(feed, child)| {
+            child.is_none_or(|child| !emission.stages().contains(&child))
+                && feed.link.is_some_and(|link| !self.muted.is_behind(link, now))
+        });
+        useful.map(|(feed, _)| feed)
+    }
+
+    /// Takes children's requests and calls out of a link's frames, and answers them.
+    pub fn answer(&mut self, link: LinkId, frames: &mut Vec<Bytes>, out: &mut Outbox) {
+        self.retained.answer(link, frames, out);
+        frames.retain(|frame| match Signal::parse(frame) {
+            Some(Signal::Call(flights)) => {
+                self.offers.call(link, flights, out);
+                false
+            }
+            _ => true,
+        });
     }
 }
 

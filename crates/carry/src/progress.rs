@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::Time;
 
@@ -26,8 +27,11 @@ struct Sending {
 }
 
 impl Progress {
-    pub fn new(feeds: usize) -> Self {
-        Self { feeds: vec![Sending::default(); feeds], heard: Time(0) }
+    /// Nothing waits for a dormant feed, until that begins to send.
+    pub fn new(feeds: &[Feed]) -> Self {
+        let finished = |feed: &Feed| if feed.is_dormant() { Generations::ALL } else { Generations::NONE };
+        let sending = |feed| Sending { begun: Generations::NONE, finished: finished(feed) };
+        Self { feeds: feeds.iter().map(sending).collect(), heard: Time(0) }
     }
 
     /// For a flight of which no more is expected.
@@ -44,7 +48,7 @@ impl Progress {
     /// Notes how far a feed has got with a parcel. Returns the generations that it has just finished.
     pub fn note(&mut self, feed: usize, generations: Generations, finished: Generations) -> Generations {
         let sending = &mut self.feeds[feed];
-        let news = finished & !sending.finished;
+        let news = finished & !(sending.finished & sending.begun);
         sending.begun |= generations;
         // A second emission of a generation opens it again.
         sending.finished = sending.finished & !generations | finished;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rankcast_plan::{BoundPlan, Feed, StageId, TopUps};
+use rankcast_plan::{BoundPlan, Feed, StageId, TopUps, tariff::Tariff};
 use rankcast_topology::{LinkId, NodeId};
 
 /// What a plan asks of one node.
@@ -13,12 +13,23 @@ pub struct Route {
     pub feeds: Vec<Feed>,
     /// The links whose feeds have top-ups, and their timing.
     pub top_ups: BTreeMap<LinkId, TopUps>,
+    /// The links of its dormant feeds, and how long to wait before calling on each.
+    pub dormant: BTreeMap<LinkId, Patience>,
     /// The node's stages, parents first.
     pub stages: Vec<OwnStage>,
     /// The longest that it waits for a feed.
     pub wait: Duration,
     /// The longest that a flight should take to get here: the declared delays and the waits on its way.
     pub transit: Duration,
+}
+
+/// How long a child waits for a flight that a dormant parent has.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// For its usual feeds.
+    pub first: Duration,
+    /// For the answer to a call.
+    pub again: Duration,
 }
 
 /// One of a node's own stages.
@@ -31,8 +42,10 @@ pub struct OwnStage {
     pub need: usize,
     pub wait: Duration,
     pub width: u8,
-    /// The feeds that it fills, those of relays first.
+    /// The feeds that it fills with every flight, those of relays first.
     pub children: Vec<Feed>,
+    /// The dormant feeds that it is the parent of, each with its stage unless it goes to a receiver.
+    pub dormant: Vec<(Feed, Option<StageId>)>,
 }
 
 impl Route {
@@ -42,16 +55,23 @@ impl Route {
         let mut feeds = sink.map_or_else(Vec::new, |sink| sink.feeds.clone());
         let mut stages = Vec::new();
         for (id, stage) in (0..=StageId::MAX).zip(&plan.plan.stages).filter(|(_, stage)| stage.node == node) {
-            let of_relays = plan.plan.stages.iter().flat_map(|stage| &stage.feeds);
-            let of_receivers = plan.plan.sinks.iter().flat_map(|sink| &sink.feeds);
+            let of_relays =
+                (0..=StageId::MAX).zip(&plan.plan.stages).map(|(id, stage)| (&stage.feeds, Some(id)));
+            let inputs = of_relays.chain(plan.plan.sinks.iter().map(|sink| (&sink.feeds, None)));
             let is_child = |feed: &&Feed| feed.parent == id && feed.packets.end <= stage.width;
+            let (dormant, children): (Vec<_>, Vec<_>) = inputs
+                .flat_map(|(feeds, child)| {
+                    feeds.iter().filter(is_child).map(move |feed| (feed.clone(), child))
+                })
+                .partition(|(feed, _)| feed.is_dormant());
             stages.push(OwnStage {
                 id,
                 feeds: feeds.len()..feeds.len() + stage.feeds.len(),
                 need: usize::from(stage.need).clamp(1, plan.mesh.code.n()),
                 wait: micros(stage.wait_us),
                 width: stage.width,
-                children: of_relays.chain(of_receivers).filter(is_child).cloned().collect(),
+                children: children.into_iter().map(|(feed, _)| feed).collect(),
+                dormant,
             });
             feeds.extend_from_slice(&stage.feeds);
         }
@@ -63,17 +83,56 @@ impl Route {
             let delay = |feed: &Feed| Some(plan.mesh.links.get(&feed.link?)?.delay);
             let comes =
                 |feed: &Feed| Some(*emitted.get(usize::from(feed.parent))? + delay(feed).unwrap_or_default());
-            feeds.iter().filter_map(comes).max().unwrap_or_default()
+            Feed::usual(feeds).filter_map(comes).max().unwrap_or_default()
         };
         let mut emitted = Vec::new();
         for stage in &plan.plan.stages {
             emitted.push(reached(&emitted, &stage.feeds) + micros(stage.wait_us));
         }
-        Self { wait, transit: reached(&emitted, &feeds) + wait, plan, feeds, top_ups, stages }
+        let dormant = patience(&plan, &feeds);
+        Self { wait, transit: reached(&emitted, &feeds) + wait, plan, feeds, top_ups, dormant, stages }
+    }
+
+    /// The links to those of its usual parents that it is a dormant parent of.
+    pub fn reversible(&self) -> impl Iterator<Item = LinkId> {
+        let dormant = self.stages.iter().flat_map(|stage| &stage.dormant).filter_map(|(feed, _)| feed.link);
+        dormant.filter(|&link| Feed::usual(&self.feeds).any(|feed| feed.link == Some(link)))
     }
 
     /// The node that fills one of [`Route::feeds`].
     pub fn parent(&self, feed: usize) -> Option<NodeId> {
         Some(self.plan.plan.stages.get(usize::from(self.feeds[feed].parent))?.node)
     }
+}
+
+/// For each dormant one of a node's feeds. Where the usual way is the longer or the narrower, that is no lateness.
+fn patience(BoundPlan { plan, mesh }: &BoundPlan, feeds: &[Feed]) -> BTreeMap<LinkId, Patience> {
+    let Some(stream) = mesh.streams.get(&plan.stream).filter(|_| feeds.iter().any(Feed::is_dormant)) else {
+        return BTreeMap::new();
+    };
+    // A flight may find another before it on a capped link.
+    let packet_bits = 2 * 8 * mesh.code.packet_len(stream.batch_bytes as usize);
+    let bits = packet_bits * Tariff::new(mesh.code, stream, 1.0).flight;
+    let crossing = |feed: &Feed| {
+        let link = mesh.links.get(&feed.link?)?;
+        let capacity = link.seen_from(plan.stages.get(usize::from(feed.parent))?.node)?.0.capacity;
+        let sending = capacity.map_or(0.0, |rate| (bits * feed.packets.len()) as f64 / rate.max(1) as f64);
+        Some((link.delay, Duration::from_secs_f64(sending)))
+    };
+    let reached = |emitted: &[Duration], feeds: &[Feed]| {
+        let comes = |feed: &Feed| {
+            let (delay, sending) = crossing(feed).unwrap_or_default();
+            Some(*emitted.get(usize::from(feed.parent))? + delay + sending)
+        };
+        Feed::usual(feeds).filter_map(comes).max().unwrap_or_default()
+    };
+    let mut emitted = Vec::new();
+    plan.stages.iter().for_each(|stage| emitted.push(reached(&emitted, &stage.feeds)));
+    let usual = reached(&emitted, feeds);
+    let patience = |feed: &Feed| {
+        let (delay, sending) = crossing(feed)?;
+        let first = Feed::GRACE + usual.saturating_sub(*emitted.get(usize::from(feed.parent))? + delay);
+        Some((feed.link?, Patience { first, again: Feed::GRACE + 2 * delay + sending }))
+    };
+    feeds.iter().filter(|feed| feed.is_dormant()).filter_map(patience).collect()
 }

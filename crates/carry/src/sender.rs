@@ -7,7 +7,7 @@ use rankcast_codec::Encoder;
 use rankcast_evidence::{Emitter, Terms};
 use rankcast_plan::BoundPlan;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Event, Flight, Identity, Outbox};
+use rankcast_wire::{Counter, Event, Flight, Identity, Outbox, Time};
 
 use crate::{
     format::Sheet,
@@ -49,9 +49,19 @@ impl Sender {
         }
     }
 
-    /// Takes the requests for top-ups out of a link's frames, and answers them.
+    /// Takes children's requests out of a link's frames, and answers them.
     pub fn frames(&mut self, link: LinkId, frames: &mut Vec<Bytes>, out: &mut Outbox) {
-        self.outlet.retained.answer(link, frames, out);
+        self.outlet.answer(link, frames, out);
+    }
+
+    /// Sends the notices that are due.
+    pub fn tick(&mut self, out: &mut Outbox) {
+        self.outlet.offers.tick(out);
+    }
+
+    /// When it next needs [`Sender::tick`].
+    pub fn deadline(&self) -> Option<Time> {
+        self.outlet.offers.deadline()
     }
 
     /// Takes a neighbour's message on [`Topic::Feed`](rankcast_wire::Topic::Feed).
@@ -65,8 +75,8 @@ impl Sender {
         self.routes.retain(|&at, route| at != place || route.plan.plan.hash() == plan.plan.hash());
         let route = self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node));
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
-        let fed = self.outlet.muted.fed(stage.children.iter(), out.now);
-        if fed.is_empty() {
+        let mut fed = self.outlet.muted.fed(stage.children.iter(), out.now);
+        if fed.is_empty() && stage.dormant.is_empty() {
             return Some(());
         }
 
@@ -87,7 +97,9 @@ impl Sender {
             ));
         }
         out.count(Counter::Emissions, 1);
-        self.outlet.send(&terms, fed, &Emitted { serial, emission: emitter.sign()?, sheets }, out);
+        let emission = emitter.sign()?;
+        fed.extend(self.outlet.dormant(stage, &emission, out.now));
+        self.outlet.send(&terms, fed, &Emitted { serial, emission, sheets }, out);
         Some(())
     }
 }

@@ -63,6 +63,11 @@ impl Switch {
         self.off.is_empty()
     }
 
+    /// Whether it has said that it would rather go without the feed.
+    pub fn declines(&self) -> bool {
+        !self.is_on() && self.reason != Reason::Away
+    }
+
     /// Tells parents of any change, and of all when a renewal is due.
     pub fn set(&mut self, off: BTreeSet<LinkId>, reason: Reason, out: &mut Outbox) {
         let now = out.now;
@@ -147,7 +152,7 @@ pub fn idle_links<'a>(
     for route in routes {
         // Children first, since a stage may feed a later one of the same relay.
         for stage in route.stages.iter().rev() {
-            let feeds = &route.feeds[stage.feeds.clone()];
+            let feeds = Feed::usual(&route.feeds[stage.feeds.clone()]);
             let is_idle = |child: &Feed| child.link.map_or_else(|| !busy.contains(&child), &unwanted);
             if stage.children.iter().all(is_idle) { idle.extend(feeds) } else { busy.extend(feeds) }
         }

@@ -58,7 +58,7 @@ impl Tallies {
                 |seq: Seq| (u128::from(seq) * u128::from(turn.parts) / u128::from(Turn::WHOLE)) as u64;
             let news = share(batches.end) - share(batches.start);
             self.expected += news * stages;
-            for link in route.feeds.iter().filter_map(|feed| feed.link).filter(|&link| owe(link)) {
+            for link in Feed::usual(&route.feeds).filter_map(|feed| feed.link).filter(|&link| owe(link)) {
                 self.links.entry(link).or_default().expected += news;
             }
             (weight, least) = (weight + stages * u64::from(turn.parts), least.min(turn.parts));

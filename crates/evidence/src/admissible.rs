@@ -130,7 +130,7 @@ fn planned_inputs(mixed: &Mixed, statement: &Statement, stage: &Stage, terms: &T
     let in_slice = |input: &crate::Input| {
         stage.feeds.get(usize::from(input.feed)).is_some_and(|feed| {
             let slice = feed.packets.len();
-            feed.parent < statement.stage
+            (feed.parent < statement.stage || feed.is_dormant())
                 && terms.stage(feed.parent).is_some_and(|parent| feed.packets.end <= parent.width)
                 && input.used.len() == slice.div_ceil(8)
                 && input.used.iter().any(|&bits| bits != 0)

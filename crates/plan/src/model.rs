@@ -1,6 +1,6 @@
 //! The plan that a source signs.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use rankcast_topology::{
     Hash, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Tail, Topology, Verified,
@@ -28,7 +28,7 @@ pub struct Plan {
     pub topology: Hash,
     /// The signer's epoch, then its count of plans. A later plan compares higher, and those of one rota equal.
     pub number: (u64, u32),
-    /// Parents come before their children. Stage 0 is the source, which signs the plan.
+    /// Parents come before their children, but for those of dormant feeds. Stage 0 is the source, which signs the plan.
     pub stages: Vec<Stage>,
     /// The receivers, sorted by node.
     pub sinks: Vec<Sink>,
@@ -157,7 +157,7 @@ pub struct Feed {
     pub link: Option<LinkId>,
     /// Which of the parent's packets.
     pub packets: Range<u8>,
-    /// How many of them the plan counts on. The rest are spares.
+    /// How many of them the plan counts on. The rest are spares. See also [`Feed::is_dormant`].
     pub flow: u8,
     /// The loss that the spares or the top-ups are for.
     pub loss: Loss,
@@ -167,6 +167,20 @@ impl Feed {
     /// Top-ups bring every packet, so one spare is enough, for random packets that lack a rank. Any other
     /// feed has more, which tells the two apart.
     pub const SPARES_WITH_TOP_UPS: usize = 1;
+
+    /// How much later than its dormant feed a child's usual feed may be, beyond what the plan expects. It outlasts a
+    /// busy relay's time slices, and leaves most of a batch's 50 ms for the way round.
+    pub const GRACE: Duration = Duration::from_millis(10);
+
+    /// Whether it carries only the flights that its child calls for. Its parent may be any stage, even a later one.
+    pub fn is_dormant(&self) -> bool {
+        self.flow == 0
+    }
+
+    /// Those of `feeds` that carry every flight.
+    pub fn usual(feeds: &[Self]) -> impl Iterator<Item = &Self> + Clone {
+        feeds.iter().filter(|feed| !feed.is_dormant())
+    }
 
     /// Whether [`TopUps`] cover its loss, in place of spares and parity.
     pub fn has_top_ups(&self) -> bool {
@@ -203,7 +217,7 @@ impl Plan {
     fn hops(&self) -> usize {
         let mut depths: Vec<usize> = Vec::new();
         for stage in &self.stages {
-            let parents = stage.feeds.iter().filter_map(|feed| depths.get(usize::from(feed.parent)));
+            let parents = Feed::usual(&stage.feeds).filter_map(|feed| depths.get(usize::from(feed.parent)));
             depths.push(1 + parents.max().unwrap_or(&0));
         }
         depths.into_iter().max().unwrap_or(0)

@@ -66,6 +66,8 @@ counters! {
     TopUpsAsked "top_ups_asked" "Times that this node asked a parent for the frames that a parcel lacked",
     TopUpBytesSent "top_up_bytes_sent" "Bytes of frames sent again for children that asked",
     TopUpsOverQuota "top_ups_over_quota" "Top-ups cut short, as the child had used up its quota",
+    DormantCalls "dormant_calls" "Flights that this node called for from a dormant feed, as its usual feed was late",
+    DormantBytesSent "dormant_bytes_sent" "Bytes of frames sent over dormant feeds",
     FalsePackets "false_packets" "Packets that passed the seal, and failed their root or had a false voucher",
     ParcelsDropped "parcels_dropped" "Parcels dropped as stale, forged, unplanned, unlabelled or over a quota",
     FlightsShed "flights_shed" "Flights dropped unfinished, to stay within memory",

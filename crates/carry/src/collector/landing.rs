@@ -160,6 +160,9 @@ impl Landing {
                 self.submit(generation, case, receiver);
             }
         }
+        if !self.receptions.iter().any(Reception::is_gathering) {
+            receiver.calls.have(self.terms.header().seqs().end);
+        }
     }
 
     fn exhausted(&self) -> Generations {

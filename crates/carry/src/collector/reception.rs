@@ -82,6 +82,11 @@ impl Reception {
         self.packets.len() * self.shape.packet_len()
     }
 
+    /// Whether its batch is still to be decoded.
+    pub fn is_gathering(&self) -> bool {
+        matches!(self.state, State::Gathering(_))
+    }
+
     /// Whether it holds packets that only wait for others to be checked with them.
     pub fn is_unchecked(&self) -> bool {
         matches!(self.state, State::Checking) && !self.packets.is_empty()

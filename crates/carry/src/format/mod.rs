@@ -6,6 +6,7 @@
 
 mod frame;
 mod manifest;
+mod notice;
 mod pack;
 mod parcel;
 mod request;
@@ -15,6 +16,7 @@ mod unpack;
 pub use frame::FRAME_HEAD_BYTES;
 pub(crate) use frame::{Frame, Head, Kind};
 pub(crate) use manifest::Evidence;
+pub(crate) use notice::Signal;
 pub use pack::Framing;
 pub(crate) use pack::{Packed, Sheet, pack};
 pub use parcel::{Label, Packet, Parcel};

@@ -147,6 +147,14 @@ pub struct Packed {
     pub packet_bytes: u64,
 }
 
+impl Packed {
+    pub fn send(&self, link: rankcast_topology::LinkId, out: &mut rankcast_wire::Outbox) {
+        out.count(rankcast_wire::Counter::EvidenceBytesSent, self.evidence_bytes);
+        out.count(rankcast_wire::Counter::PacketBytesSent, self.packet_bytes);
+        out.frames(link, self.frames.clone());
+    }
+}
+
 /// Lays out the label's slice of `sheets`.
 pub fn pack(serial: u32, label: &Label, voucher: &[u8], sheets: &[Sheet], framing: Framing) -> Packed {
     let mut packets = Vec::with_capacity(sheets.len() * label.packets.len());

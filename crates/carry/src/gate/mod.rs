@@ -30,7 +30,8 @@ use self::{
 };
 use crate::{
     Tallies,
-    format::{Evidence, Frame, Label, Packet, Unpacker},
+    dormant::Calls,
+    format::{Evidence, Frame, Label, Packet, Signal, Unpacker},
     generations::Generations,
     progress::Progress,
     route::Route,
@@ -96,6 +97,7 @@ pub struct Gate {
     pub stream: StreamId,
     pub mesh: Mesh,
     pub tallies: Tallies,
+    pub calls: Calls,
     window: Window,
     inboxes: BTreeMap<LinkId, Inbox>,
     pub down: BTreeSet<LinkId>,
@@ -110,6 +112,7 @@ impl Gate {
             stream,
             mesh: identity.mesh.clone(),
             tallies: Tallies::default(),
+            calls: Calls::default(),
             window: Window::default(),
             inboxes: BTreeMap::new(),
             down: BTreeSet::new(),
@@ -133,6 +136,19 @@ impl Gate {
             self.inboxes.insert(link, inbox);
         }
         passed
+    }
+
+    /// Takes the notices out of a link's frames, and notes them unless this node `declines` its feed.
+    pub fn notices(&mut self, link: LinkId, frames: &mut Vec<Bytes>, declines: bool, now: Time) {
+        frames.retain(|frame| {
+            let Some(Signal::Notice(flights)) = Signal::parse(frame) else { return true };
+            if let Some(&patience) =
+                self.window.serving().find_map(|route| route.dormant.get(&link)).filter(|_| !declines)
+            {
+                self.calls.notice(link, flights, patience, now);
+            }
+            false
+        });
     }
 
     pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) -> Passed {
@@ -270,6 +286,9 @@ impl Gate {
             } else {
                 untallied
             };
+            if fresh.route.feeds[feed].is_dormant() {
+                self.calls.answered(link);
+            }
             unpacker.open(label, fresh.terms.header(), packets);
             let (slice_len, slice_end) = (label.packets.len(), label.packets.end.into());
             let (flight, counts) = (fresh.id, Default::default());
@@ -312,7 +331,7 @@ impl Gate {
 
     /// A new flight's progress, which waits for no link that is known to be down.
     pub fn progress(&self, route: &Route) -> Progress {
-        let mut progress = Progress::new(route.feeds.len());
+        let mut progress = Progress::new(&route.feeds);
         self.down.iter().for_each(|&link| progress.give_up(route, link));
         progress
     }
@@ -328,7 +347,7 @@ impl Gate {
         if self.window.newest_routes().all(|route| route.feeds.is_empty()) {
             self.tallies.unplanned += news;
         }
-        let fed = |route: &&Route| route.feeds.iter().filter_map(|feed| feed.link).any(&owe);
+        let fed = |route: &&Route| Feed::usual(&route.feeds).filter_map(|feed| feed.link).any(&owe);
         let routes = Vec::from_iter(self.window.newest_routes().filter(fed));
         self.tallies.unowed += if routes.is_empty() { news } else { 0 };
         self.tallies.expect(&routes, next - news..next, owe);
@@ -340,10 +359,14 @@ impl Gate {
             inbox.sweep(out);
             inbox.asking.tick(link, out);
         }
+        if let Some(warning) = self.calls.tick(out) {
+            let parents = BTreeSet::from_iter(self.window.serving().flat_map(Route::reversible));
+            parents.difference(&self.down).for_each(|&link| out.frames(link, warning.frames()));
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        rankcast_wire::earliest(self.inboxes.values().map(Inbox::deadline))
+        rankcast_wire::earliest(self.inboxes.values().map(Inbox::deadline).chain([self.calls.deadline()]))
     }
 
     pub fn held_bytes(&self) -> usize {

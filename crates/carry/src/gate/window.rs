@@ -105,9 +105,13 @@ impl Window {
 
     /// The timing of a link's top-ups, under the newest plan that gives it any.
     pub fn top_ups(&self, link: LinkId) -> Option<TopUps> {
+        self.serving().find_map(|route| route.top_ups.get(&link).copied())
+    }
+
+    /// The routes that flights may still follow, newest first.
+    pub fn serving(&self) -> impl Iterator<Item = &Route> {
         let serving = self.rotas.iter().rev().filter(|&(&seniority, _)| Some(seniority) > self.retired);
-        let mut plans = serving.flat_map(|(_, rota)| rota.turns.values());
-        plans.find_map(|plan| plan.route.top_ups.get(&link).copied())
+        serving.flat_map(|(_, rota)| rota.turns.values()).map(|plan| &*plan.route)
     }
 
     pub fn get(&mut self, header: &Hash) -> Option<&mut Fresh> {

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_evidence::{Emitter, Flaw, Sent, Tainted, Terms};
+use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Time};
 
@@ -16,6 +17,7 @@ use super::{
 };
 use crate::{
     Tallies,
+    dormant::Calls,
     flights::InFlight,
     format::{Packet, Sheet},
     gate::{Arrival, ParcelId},
@@ -32,6 +34,7 @@ pub struct Relay<'a> {
     pub decoding: &'a mut Decoding,
     pub down: &'a BTreeSet<LinkId>,
     pub tallies: &'a mut Tallies,
+    pub calls: &'a mut Calls,
     pub noticed: &'a mut Noticed,
     pub out: &'a mut Outbox,
 }
@@ -92,7 +95,7 @@ impl Transit {
         let Some(vetting) = &mut self.vetting else { return };
         self.progress.hear(now);
         if let Some(voucher) = voucher {
-            relay.noticed.proofs.extend(vetting.judge(parcel, feed, &voucher));
+            relay.noticed.proofs.extend(vetting.judge(parcel, (feed, self.route.stages[stage].id), &voucher));
             self.pools.iter_mut().flatten().flatten().for_each(|pool| pool.drop_void(now));
         }
         let voucher = match vetting.verdict(parcel) {
@@ -123,8 +126,8 @@ impl Transit {
         for stage in 0..self.pools.len() {
             // A shortfall that a sole parent passes on must not cost a wait at every hop.
             let feeds = &self.route.stages[stage].feeds;
-            let over =
-                if feeds.len() == 1 { self.progress.exhausted(feeds.clone()) } else { Generations::NONE };
+            let is_sole = Feed::usual(&self.route.feeds[feeds.clone()]).count() == 1;
+            let over = if is_sole { self.progress.exhausted(feeds.clone()) } else { Generations::NONE };
             let all_in = self
                 .open_pools(stage)
                 .all(|(at, pool)| pool.is_full() || over.has(at) && (pool.is_ready() || pool.is_saturated()));
@@ -138,8 +141,8 @@ impl Transit {
                 self.emit(stage, going, relay);
             }
         }
-        if self.pools.iter().flatten().all(Option::is_none) {
-            self.vetting = None;
+        if self.pools.iter().flatten().all(Option::is_none) && self.vetting.take().is_some() {
+            relay.calls.have(self.terms.header().seqs().end);
         }
     }
 
@@ -181,6 +184,8 @@ impl Transit {
             {
                 fed.extend(present);
             }
+            let dormant = relay.outlet.dormant(plan, &emitted.emission, now);
+            fed.extend(dormant.filter(|child| child.link.is_some_and(|link| !relay.down.contains(&link))));
             relay.outlet.send(&self.terms, fed, emitted, relay.out);
             self.account(stage, emitted, decoded.unwrap_or(Generations::NONE), relay);
         }

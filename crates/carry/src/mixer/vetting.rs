@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankcast_evidence::{Flaw, Proof, Terms, Trail, Voucher};
-use rankcast_plan::Feed;
+use rankcast_plan::{Feed, StageId};
 
 use crate::gate::ParcelId;
 
@@ -20,9 +20,16 @@ impl Vetting {
         Self { trail: Trail::new(terms), verdicts: Vec::new(), admitted: Vec::new() }
     }
 
-    /// Judges a parcel's voucher. Returns any proof that this came upon.
-    pub fn judge(&mut self, parcel: ParcelId, feed: &Feed, voucher: &Bytes) -> Option<Proof> {
+    /// Judges the voucher of a parcel for one of a stage's feeds. Returns any proof that this came upon.
+    pub fn judge(
+        &mut self,
+        parcel: ParcelId,
+        (feed, stage): (&Feed, StageId),
+        voucher: &Bytes,
+    ) -> Option<Proof> {
         let verdict = self.trail.admit(feed, voucher);
+        let verdict =
+            verdict.and_then(|it| self.trail.may_feed(&it, stage).then_some(it).ok_or(Flaw::Conflict));
         if verdict.is_ok() {
             self.admitted.push(voucher.clone());
         }

@@ -61,8 +61,9 @@ impl Retained {
 
     /// Takes the requests out of a link's frames, and answers them.
     pub fn answer(&mut self, link: LinkId, frames: &mut Vec<Bytes>, out: &mut Outbox) {
-        let is_request =
-            |frame: &mut Bytes| Head::parse(frame).is_some_and(|head| head.kind == Kind::Request);
+        let is_request = |frame: &mut Bytes| {
+            Head::parse(frame).is_some_and(|head| (head.kind, head.generation) == (Kind::Request, 0))
+        };
         for request in frames.extract_if(.., is_request) {
             let answer = self.children.get_mut(&link).and_then(|child| child.answer(&request, out));
             if let Some(frames) = answer.filter(|frames| !frames.is_empty()) {

@@ -104,7 +104,7 @@ impl Case {
             let (entry, parents) = (self.replay.steps[&at].entry.clone(), self.replay.parents(at));
             let first = !parents.iter().any(|parent| differing.contains(parent));
             if !first && !parents.iter().any(|parent| forged.contains(parent)) {
-                match (known.contains(&entry.key()), self.replay.terms.copies(at.0)) {
+                match (known.contains(&entry.key()), self.replay.terms.copies(at.stage)) {
                     (true, _) => {}
                     // Its copies were found faithful as its statement was read, so only a forgery could hide a change.
                     (false, true) => _ = self.cites_forgery(at),

@@ -106,7 +106,7 @@ fn transfers(case: &Case, job: &Job, probes: &[Vector]) -> Transfers {
             flow.add(&arrival.feed, at, usize::from(*index), probe);
         }
     }
-    for (at, replayed) in replay.steps.iter().rev().filter(|(at, _)| at.0 > 0) {
+    for (at, replayed) in replay.steps.iter().rev().filter(|(at, _)| at.stage > 0) {
         let Some(outputs) = flow.outputs.remove(at) else { continue };
         let coefficients = &replayed.step.coefficients;
         let inputs = coefficients.len() / outputs.len();

@@ -203,7 +203,7 @@ impl Inquiries {
     }
 }
 
-fn suspect(terms: &Terms, (stage, _): Place) -> Suspect {
+fn suspect(terms: &Terms, Place { stage, .. }: Place) -> Suspect {
     let stages = &terms.plan().plan.stages;
     let node = stages[usize::from(stage)].node;
     let earlier = stages[..usize::from(stage)].iter().filter(|earlier| earlier.node == node);

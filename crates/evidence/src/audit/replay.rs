@@ -16,10 +16,15 @@ use crate::{
 };
 
 /// Sorts parents before their children.
-pub(super) type Place = (StageId, Hash);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    depth: usize,
+    pub stage: StageId,
+    hash: Hash,
+}
 
 pub(super) fn place(entry: &Entry) -> Place {
-    (entry.statement().stage, entry.hash())
+    Place { depth: entry.depth, stage: entry.statement().stage, hash: entry.hash() }
 }
 
 /// One statement's step for the audited generation.

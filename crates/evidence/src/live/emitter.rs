@@ -106,8 +106,9 @@ impl<'a> Emitter<'a> {
         let claim = Claim::own(&Verified::sign(statement, self.key), self.key.public());
         let tip = Entry::new(claim, self.parents);
         let trail = tip.trail();
+        let stages = trail.iter().map(|entry| entry.statement().stage).collect();
         let trail = rankcast_wire::encode(&trail.iter().map(|entry| entry.signed()).collect::<Vec<_>>());
-        Some(Emission { tip, trail, trees })
+        Some(Emission { tip, trail, stages, trees })
     }
 }
 
@@ -116,6 +117,7 @@ impl<'a> Emitter<'a> {
 pub struct Emission {
     tip: Arc<Entry>,
     trail: Bytes,
+    stages: Vec<StageId>,
     trees: Vec<Tree>,
 }
 
@@ -133,6 +135,11 @@ impl Emission {
     /// Its trail, as it starts each of its vouchers.
     pub fn trail(&self) -> &Bytes {
         &self.trail
+    }
+
+    /// The stages that its packets have been through.
+    pub fn stages(&self) -> &[StageId] {
+        &self.stages
     }
 
     /// About how much memory it keeps alive: the trail encoded, signed and parsed, and the trees.

@@ -16,12 +16,16 @@ use crate::{Claim, Input};
 pub(crate) struct Entry {
     claim: Claim,
     pub parents: Vec<Arc<Entry>>,
+    /// The statements in its longest line of ancestors, itself included. Dormant feeds may run against the order of
+    /// stages, so this is what puts parents before children.
+    pub depth: usize,
     void: AtomicBool,
 }
 
 impl Entry {
     pub fn new(claim: Claim, parents: Vec<Arc<Entry>>) -> Arc<Self> {
-        Arc::new(Self { claim, parents, void: AtomicBool::new(false) })
+        let depth = 1 + parents.iter().map(|parent| parent.depth).max().unwrap_or(0);
+        Arc::new(Self { claim, parents, depth, void: AtomicBool::new(false) })
     }
 
     /// Whether it is known to be forged, or to rest on a forgery.
@@ -41,7 +45,7 @@ impl Entry {
     pub fn trail(self: &Arc<Self>) -> Vec<Arc<Entry>> {
         let (mut found, mut next) = (BTreeMap::new(), vec![self]);
         while let Some(entry) = next.pop() {
-            if found.insert((entry.statement().stage, entry.hash()), entry).is_none() {
+            if found.insert((entry.depth, entry.statement().stage, entry.hash()), entry).is_none() {
                 next.extend(&entry.parents);
             }
         }

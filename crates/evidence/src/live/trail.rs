@@ -92,6 +92,25 @@ impl Trail {
         Ok(Voucher(Arc::new(Parts { terms: self.terms.clone(), feed: feed.clone(), tip, openings })))
     }
 
+    /// Whether a stage may mix an admitted voucher's packets: not if they have been through it before, nor if the
+    /// trail would get deeper than any without such a loop. A forgery that makes it look so convicts whoever cited it.
+    pub fn may_feed(&mut self, voucher: &Voucher, stage: StageId) -> bool {
+        let (tip, is_own) = (&voucher.0.tip, |entry: &Arc<Entry>| entry.statement().stage == stage);
+        if tip.depth < self.deepest()
+            && !(self.entries.values().any(is_own) && tip.trail().iter().any(is_own))
+        {
+            return true;
+        }
+        if let Some(forged) = tip.trail().iter().rfind(|entry| !entry.is_genuine()) {
+            self.purge(forged, &[]);
+        }
+        false
+    }
+
+    fn deepest(&self) -> usize {
+        self.terms.plan().plan.stages.len()
+    }
+
     /// A proof that [`Trail::admit`] came upon, against a relay that signed what is not admissible. Ask
     /// after each call, whatever its result.
     pub fn take_proof(&mut self) -> Option<Proof> {
@@ -118,7 +137,7 @@ impl Trail {
                 Some(known) => Arc::clone(known),
                 None => {
                     fits(claim.statement(), &claims(&parents), &self.terms).ok()?;
-                    Entry::new(claim, parents)
+                    Some(Entry::new(claim, parents)).filter(|entry| entry.depth <= self.deepest())?
                 }
             };
             tip = Some(Arc::clone(read.entry(entry.hash()).or_insert(entry)));
@@ -179,7 +198,7 @@ impl Trail {
     fn purge(&mut self, forged: &Entry, trail: &[Arc<Entry>]) {
         forged.make_void();
         let mut all: Vec<_> = self.entries.values().chain(trail).cloned().collect();
-        all.sort_by_key(|entry| entry.statement().stage);
+        all.sort_by_key(|entry| (entry.depth, entry.statement().stage));
         let mut proof = None;
         for entry in all.iter().filter(|entry| entry.parents.iter().any(|parent| parent.is_void())) {
             entry.make_void();

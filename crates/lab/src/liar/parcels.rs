@@ -228,13 +228,13 @@ impl<'a> Emission<'a> {
             Some(Vec::from_iter(ways.get(&feed.parent).filter(|_| lied_to)?.iter().copied().chain(feed.link)))
         };
         for (id, next) in (0..).zip(&self.plan.stages) {
-            let [feed] = &next.feeds[..] else { continue };
+            let [feed] = Vec::from_iter(Feed::usual(&next.feeds))[..] else { continue };
             match through(&ways, feed) {
                 Some(way) if next.need == Stage::DECODE => return Some(way),
                 way => ways.extend(way.map(|way| (id, way))),
             }
         }
-        self.plan.sinks.iter().flat_map(|sink| &sink.feeds).find_map(|feed| through(&ways, feed))
+        self.plan.sinks.iter().flat_map(|sink| Feed::usual(&sink.feeds)).find_map(|feed| through(&ways, feed))
     }
 
     /// Puts a rewritten parcel in the place of the honest one.

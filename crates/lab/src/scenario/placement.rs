@@ -43,8 +43,7 @@ impl Placer {
             let stages = plan.stages.iter().map(|stage| (stage.node, &stage.feeds));
             let inputs = stages.chain(plan.sinks.iter().map(|sink| (sink.node, &sink.feeds)));
             inputs.flat_map(move |(to, feeds)| {
-                feeds
-                    .iter()
+                Feed::usual(feeds)
                     .map(move |feed| (plan.stages[usize::from(feed.parent)].node, to, feed.packets.len()))
             })
         })
@@ -174,12 +173,12 @@ struct Exposure {
 fn exposure(plan: &Plan, relay: NodeId, wanted: usize) -> Option<Exposure> {
     let parent = |feed: &Feed| usize::from(feed.parent);
     let through = |feeds: &[Feed], carried: &[usize]| -> usize {
-        feeds.iter().map(|feed| feed.packets.len().min(carried[parent(feed)])).sum()
+        Feed::usual(feeds).map(|feed| feed.packets.len().min(carried[parent(feed)])).sum()
     };
     let (mut carried, mut depths) = (Vec::new(), Vec::<usize>::new());
     for stage in &plan.stages {
         carried.push(if stage.node == relay { stage.width.into() } else { through(&stage.feeds, &carried) });
-        depths.push(stage.feeds.iter().map(|feed| depths[parent(feed)] + 1).min().unwrap_or(0));
+        depths.push(Feed::usual(&stage.feeds).map(|feed| depths[parent(feed)] + 1).min().unwrap_or(0));
     }
     let depth = depths[plan.stages.iter().position(|stage| stage.node == relay)?];
     let exposed = plan.sinks.iter().filter(|sink| through(&sink.feeds, &carried) >= wanted);

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_plan::{Conditions, Plan, Planner, Unserved};
+use rankcast_plan::{Conditions, Feed, Plan, Planner, Unserved};
 use rankcast_topology::{Hash, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Budget, Event, Identity, LinkFault, Outbox, Time};
 
@@ -176,7 +176,8 @@ impl Steer {
         self.rota = planning.plans;
         self.inputs.retain(|_, ended| out.now.since(*ended.get_or_insert(out.now)) < AFTERMATH);
         for stage in self.rota.iter().flat_map(|plan| &plan.stages) {
-            self.inputs.extend(stage.feeds.iter().filter_map(|feed| Some(((feed.link?, stage.node), None))));
+            self.inputs
+                .extend(Feed::usual(&stage.feeds).filter_map(|feed| Some(((feed.link?, stage.node), None))));
         }
         Some(self.rota.clone())
     }

@@ -147,6 +147,7 @@ impl Machine for Source {
             Input::Note(Note::Dismissed(version)) => self.writer.dismiss(version, io),
             Input::Tick => {
                 self.send(io);
+                self.sender.tick(io);
                 self.writer.tick(io);
                 self.order.tick(io);
             }
@@ -172,6 +173,12 @@ impl Machine for Source {
 
     fn deadline(&self) -> Option<Time> {
         let unsent = self.unsent.first().map(|&(committed, _)| committed);
-        earliest([unsent, self.writer.deadline(), self.order.deadline(), self.bulletin.deadline()])
+        earliest([
+            unsent,
+            self.sender.deadline(),
+            self.writer.deadline(),
+            self.order.deadline(),
+            self.bulletin.deadline(),
+        ])
     }
 }

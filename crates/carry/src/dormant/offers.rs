@@ -1,0 +1,137 @@
+//! The parent's side: the parcels that it keeps for dormant children, and its notices of them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use rankcast_plan::{Feed, TopUps};
+use rankcast_topology::LinkId;
+use rankcast_wire::{Counter, Outbox, Seq, Time};
+
+use super::calls::ROUNDS;
+use crate::format::{Packed, Signal};
+
+/// How long a parcel is kept beyond the link's round trip. After that a receiver asks for a repair anyway.
+const KEEP: Duration = Duration::from_millis(100);
+/// So many are kept for longer, as a child on a slow link waits longer before it calls.
+const LEAST_KEPT: usize = 4;
+/// A call that comes within this time of a spell's end continues the spell.
+const RELAPSE: Duration = Feed::GRACE.saturating_mul(4);
+/// The longest that a feed stays awake with no call.
+const LONGEST_AWAKE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub struct Offers {
+    children: BTreeMap<LinkId, Child>,
+}
+
+#[derive(Debug, Default)]
+struct Child {
+    /// Oldest first.
+    kept: VecDeque<Kept>,
+    /// When the last notice left, and since when a flight has waited for the next.
+    told: Time,
+    untold: Option<Time>,
+    /// The latest flights that it has called for. What is emitted of them later goes at once.
+    called: VecDeque<Seq>,
+    /// A spell of calls. The feed stays awake for as long again as that has lasted, so a hiccup costs few bytes, and
+    /// an outage few waits.
+    awake: (Time, Time),
+}
+
+#[derive(Debug)]
+struct Kept {
+    end: Seq,
+    made: Time,
+    parcel: Arc<Packed>,
+    /// How often it has been sent, and when it last was.
+    sent: (u8, Time),
+}
+
+impl Offers {
+    /// Takes a parcel of the flight that ends there, for a child that is so far away.
+    pub fn offer(
+        &mut self,
+        (link, delay): (LinkId, Duration),
+        end: Seq,
+        parcel: Arc<Packed>,
+        out: &mut Outbox,
+    ) {
+        let (child, now) = (self.children.entry(link).or_default(), out.now);
+        while child.kept.len() >= LEAST_KEPT
+            && child.kept.pop_front_if(|kept| now.since(kept.made) > KEEP + 2 * delay).is_some()
+        {}
+        let mut kept = Kept { end, made: now, parcel, sent: (0, now) };
+        if now < child.awake.1 || child.called.contains(&end) {
+            kept.send(link, out);
+        }
+        child.kept.push_back(kept);
+        // The child waits this long in any case, so that flights can share a notice at no cost in time.
+        if now >= child.told + Feed::GRACE {
+            child.tell(link, out);
+        } else {
+            child.untold.get_or_insert(now);
+        }
+    }
+
+    /// Answers a child's call. It gets no parcel more than [`ROUNDS`] times.
+    pub fn call(&mut self, link: LinkId, flights: Vec<(Seq, u8)>, out: &mut Outbox) {
+        let (child, now) = (self.children.entry(link).or_default(), out.now);
+        for (end, round) in flights {
+            if !child.called.contains(&end) {
+                child.called.truncate(Signal::MOST_FLIGHTS);
+                child.called.push_front(end);
+                let since = if now < child.awake.1 + RELAPSE { child.awake.0 } else { now };
+                child.awake = (since, now + now.since(since).min(LONGEST_AWAKE));
+            }
+            for kept in child.kept.iter_mut().filter(|kept| kept.end == end) {
+                let (times, last) = kept.sent;
+                if times == 0 || times <= round.min(ROUNDS - 1) && now.since(last) >= Feed::GRACE {
+                    kept.send(link, out);
+                }
+            }
+        }
+    }
+
+    /// Sends the notices that no later flight has taken along.
+    pub fn tick(&mut self, out: &mut Outbox) {
+        for (&link, child) in &mut self.children {
+            while child.kept.pop_front_if(|kept| out.now.since(kept.made) > TopUps::LIFETIME).is_some() {}
+            if child.deadline().is_some_and(|due| due <= out.now) {
+                child.tell(link, out);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.children.values().filter_map(Child::deadline).min()
+    }
+}
+
+impl Child {
+    /// Each flight is in two notices or more, if others follow it.
+    fn tell(&mut self, link: LinkId, out: &mut Outbox) {
+        let now = out.now;
+        let span = now.since(self.untold.take().unwrap_or(now)) + 2 * Feed::GRACE;
+        let recent = self.kept.iter().rev().take_while(|kept| now.since(kept.made) <= span);
+        let age = |kept: &Kept| now.since(kept.made).as_millis().try_into().unwrap_or(u8::MAX);
+        for some in Vec::from_iter(recent.map(|kept| (kept.end, age(kept)))).chunks(Signal::MOST_FLIGHTS) {
+            out.frames(link, Signal::Notice(some.to_vec()).frames());
+        }
+        self.told = now;
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.untold.map(|since| since + Feed::GRACE)
+    }
+}
+
+impl Kept {
+    fn send(&mut self, link: LinkId, out: &mut Outbox) {
+        self.sent = (self.sent.0 + 1, out.now);
+        out.count(Counter::DormantBytesSent, self.parcel.evidence_bytes + self.parcel.packet_bytes);
+        self.parcel.send(link, out);
+    }
+}
