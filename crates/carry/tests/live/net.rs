@@ -104,7 +104,7 @@ impl Sketch {
                     parent: *parent,
                     link: link.map(|far| far.link),
                     packets: packets.clone(),
-                    flow: if packets.len() == 45 { 44 } else { 0 },
+                    flow: if packets.len() == 45 { 44 } else { 1 },
                     loss,
                 }
             };

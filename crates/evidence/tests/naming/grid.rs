@@ -161,7 +161,7 @@ fn plan(mesh: Mesh, names: &[String], edges: &[(&str, &str)]) -> BoundPlan {
             parent: parent as u16,
             link,
             packets: stages[parent].width - SLICE..stages[parent].width,
-            flow: 0,
+            flow: 1,
             loss: Default::default(),
         };
         names
