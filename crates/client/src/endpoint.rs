@@ -36,7 +36,8 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
-    /// A node on this machine, by its folder or its socket.
+    /// A node on this machine, by its folder or its socket. Batches go through shared memory in the first case, and
+    /// through gRPC in the second.
     pub fn local(path: impl Into<PathBuf>) -> Self {
         Self::Local(path.into())
     }

@@ -31,6 +31,7 @@ mod event;
 mod position;
 mod publisher;
 mod replies;
+mod rings;
 mod subscriber;
 mod tls;
 pub mod transport;

@@ -1,18 +1,28 @@
 //! The replies of a call.
 
+use prost::Message;
 use tonic::{Status, Streaming};
 
-use crate::Error;
+use crate::rings::RingReplies;
 
-/// The next reply. These calls have no end but an error. This is cancel safe.
-pub(crate) async fn next<R>(replies: &mut Streaming<R>) -> Result<R, Error> {
-    next_or(replies, Error::from).await
+pub(crate) enum Replies<R> {
+    Grpc(Streaming<R>),
+    Ring(RingReplies),
 }
 
-/// The same, with the error that `failed` makes of the call's end.
-pub(crate) async fn next_or<R>(
-    replies: &mut Streaming<R>,
-    failed: impl FnOnce(Status) -> Error,
-) -> Result<R, Error> {
-    replies.message().await.map_err(failed)?.ok_or_else(|| Error::Unavailable("the node stopped".into()))
+impl<R: Message + Default> Replies<R> {
+    /// The next reply. These calls have no end but an error. This is cancel safe.
+    pub(crate) async fn next(&mut self) -> Result<R, Status> {
+        let reply = match self {
+            Self::Grpc(replies) => replies.message().await?,
+            Self::Ring(replies) => replies.message().await?,
+        };
+        reply.ok_or_else(|| Status::unavailable("the node stopped"))
+    }
+}
+
+impl<R> From<tonic::Response<Streaming<R>>> for Replies<R> {
+    fn from(response: tonic::Response<Streaming<R>>) -> Self {
+        Self::Grpc(response.into_inner())
+    }
 }

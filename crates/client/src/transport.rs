@@ -9,6 +9,8 @@ use std::{
 
 /// The socket's name in a node's folder.
 pub const SOCKET_FILE: &str = "api.sock";
+/// The socket beside it, at which streaming calls are given rings in shared memory.
+pub const RING_SOCKET_FILE: &str = "ring.sock";
 /// The bytes in flight on one call. It bounds what a stalled reader holds.
 pub const CALL_WINDOW: u32 = 2 << 20;
 /// The bytes in flight on one connection: enough that a few stalled calls do not block the rest.

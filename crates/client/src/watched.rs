@@ -16,18 +16,47 @@ use tokio::{
 /// The quiet is counted in ticks, so that a stop of this process, which sends no pings either, counts as one.
 const TICK: Duration = Duration::from_millis(100);
 
-pub(crate) struct Watched<S> {
-    stream: S,
+/// Fails a wait for the node that has gone on for too long.
+pub(crate) struct Watch {
     ticks: Interval,
     quiet: Duration,
     limit: Duration,
 }
 
-impl<S> Watched<S> {
-    pub(crate) fn new(stream: S, limit: Duration) -> Self {
+impl Watch {
+    pub(crate) fn new(limit: Duration) -> Self {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        Self { stream, ticks, quiet: Duration::ZERO, limit }
+        Self { ticks, quiet: Duration::ZERO, limit }
+    }
+
+    /// Passes on the result of a poll for something from the node.
+    pub(crate) fn check<T>(
+        &mut self,
+        read: Poll<io::Result<T>>,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<T>> {
+        if read.is_ready() {
+            self.quiet = Duration::ZERO;
+            return read;
+        }
+        while self.quiet < self.limit {
+            ready!(self.ticks.poll_tick(context));
+            self.quiet += TICK;
+        }
+        let problem = format!("nothing came from it for {} s", self.limit.as_secs_f64());
+        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, problem)))
+    }
+}
+
+pub(crate) struct Watched<S> {
+    stream: S,
+    watch: Watch,
+}
+
+impl<S> Watched<S> {
+    pub(crate) fn new(stream: S, limit: Duration) -> Self {
+        Self { stream, watch: Watch::new(limit) }
     }
 }
 
@@ -37,16 +66,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(context, buffer) {
-            self.quiet = Duration::ZERO;
-            return Poll::Ready(read);
-        }
-        while self.quiet < self.limit {
-            ready!(self.ticks.poll_tick(context));
-            self.quiet += TICK;
-        }
-        let problem = format!("nothing came from it for {} s", self.limit.as_secs_f64());
-        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, problem)))
+        let read = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.watch.check(read, context)
     }
 }
 

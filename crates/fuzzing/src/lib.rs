@@ -20,6 +20,7 @@ mod progress;
 mod pulse;
 mod receipts;
 mod recording;
+mod ring;
 
 pub use hostile::{
     run as hostile_mesh, run_unavoidable as hostile_cut, run_with_copiers as hostile_copiers,
@@ -62,6 +63,9 @@ pub const ARCHIVE: Target = Target { name: "archive", run: archive::run, seeds: 
 pub const ENDORSING: Target = Target { name: "endorsing", run: endorsing::run, seeds: endorsing::seeds };
 /// Queries, letters and appeals, to each part in receipts.
 pub const RECEIPTS: Target = Target { name: "receipts", run: receipts::run, seeds: receipts::seeds };
+/// A local client's shared memory.
+pub const RING: Target = Target { name: "ring", run: ring::run, seeds: ring::seeds };
 /// Every target.
-pub const TARGETS: [Target; 12] =
-    [LANE, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING, RECEIPTS];
+pub const TARGETS: [Target; 13] = [
+    LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING, RECEIPTS,
+];

@@ -113,3 +113,8 @@ fn no_changed_request_gets_a_new_number_signed_anew() {
 fn no_changed_message_of_the_way_back_confirms_for_another_receiver() {
     mutated(rankcast_fuzzing::RECEIPTS, 1, 1000);
 }
+
+#[test]
+fn nothing_in_a_clients_shared_memory_harms_its_node() {
+    mutated(rankcast_fuzzing::RING, 0, 2000);
+}

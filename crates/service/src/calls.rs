@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, stream::BoxStream};
 use rankcast_client::proto::{self, outcome, rankcast_server::Rankcast};
 use rankcast_node::Handle;
 use rankcast_wire::{
@@ -13,7 +13,7 @@ use rankcast_wire::{
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
-    access::caller,
+    access::{Identity, caller},
     connection::{Connection, Connections},
     consumers,
     lanes::{ask, failure, own_stream},
@@ -26,6 +26,9 @@ use crate::{
 
 type Reply<T> = Result<Response<T>, Status>;
 
+/// What the client of a streaming call sends, by either transport.
+pub type Requests<Q> = BoxStream<'static, Result<Q, Status>>;
+
 pub struct Calls {
     node: Handle,
     sessions: Arc<Sessions>,
@@ -37,6 +40,23 @@ impl Calls {
     pub fn new(node: Handle, connections: Connections) -> Self {
         let sessions = Arc::new(Sessions::new(connections));
         Self { terms: Terms::follow(&node, &sessions), node, sessions, tied: TiedCalls::default() }
+    }
+
+    pub async fn open_publish(
+        &self,
+        connection: Connection,
+        requests: Requests<proto::PublishRequest>,
+    ) -> Result<<Self as Rankcast>::PublishStream, Status> {
+        publish::open(&self.node, &self.sessions, connection, requests).await
+    }
+
+    /// A call of `Consume` has an `owner`.
+    pub async fn open_subscribe(
+        &self,
+        owner: Option<&Identity>,
+        requests: Requests<proto::SubscribeRequest>,
+    ) -> Result<<Self as Rankcast>::SubscribeStream, Status> {
+        subscribe::open(&self.node, &self.tied, owner, requests).await
     }
 }
 
@@ -68,7 +88,7 @@ impl Rankcast for Calls {
         request: Request<Streaming<proto::PublishRequest>>,
     ) -> Reply<Self::PublishStream> {
         let connection = Connection::of(&request)?;
-        publish::open(&self.node, &self.sessions, connection, request.into_inner()).await.map(Response::new)
+        self.open_publish(connection, request.into_inner().boxed()).await.map(Response::new)
     }
 
     async fn await_writer(&self, request: Request<proto::AwaitWriterRequest>) -> Reply<proto::Term> {
@@ -111,7 +131,7 @@ impl Rankcast for Calls {
         &self,
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::SubscribeStream> {
-        subscribe::open(&self.node, &self.tied, None, request.into_inner()).await.map(Response::new)
+        self.open_subscribe(None, request.into_inner().boxed()).await.map(Response::new)
     }
 
     async fn consume(
@@ -119,7 +139,7 @@ impl Rankcast for Calls {
         request: Request<Streaming<proto::SubscribeRequest>>,
     ) -> Reply<Self::ConsumeStream> {
         let owner = caller(&request)?.clone();
-        subscribe::open(&self.node, &self.tied, Some(&owner), request.into_inner()).await.map(Response::new)
+        self.open_subscribe(Some(&owner), request.into_inner().boxed()).await.map(Response::new)
     }
 
     async fn get_ties(&self, request: Request<proto::TiesRequest>) -> Reply<proto::TiesReply> {

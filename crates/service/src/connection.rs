@@ -13,6 +13,7 @@ use std::{
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::oneshot,
     time::Instant,
 };
 use tonic::{Request, Status, transport::server::Connected};
@@ -47,7 +48,7 @@ impl Connections {
     pub fn accept<S>(&self, stream: S, peer: Peer) -> Accepted<S> {
         let accepted = lock(&self.0).next_turn();
         let connection = Connection { peer, accepted, all: self.clone(), hung_up: Arc::default() };
-        Accepted { stream, connection }
+        Accepted { stream, connection, _open: None }
     }
 
     /// Until when a question about this publisher must wait, so that no new connection is barred for want of memory.
@@ -107,6 +108,21 @@ impl Connection {
 pub struct Accepted<S> {
     stream: S,
     connection: Connection,
+    _open: Option<oneshot::Sender<()>>,
+}
+
+impl<S> Accepted<S> {
+    /// Puts the socket on this thread's runtime. The receiver resolves when the socket is dropped.
+    pub fn register<T>(
+        self,
+        from_std: fn(S) -> io::Result<T>,
+    ) -> io::Result<(Accepted<T>, oneshot::Receiver<()>)> {
+        let (open, closed) = oneshot::channel();
+        Ok((
+            Accepted { stream: from_std(self.stream)?, connection: self.connection, _open: Some(open) },
+            closed,
+        ))
+    }
 }
 
 impl<S> Connected for Accepted<S> {

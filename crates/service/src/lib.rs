@@ -12,9 +12,11 @@ mod listen;
 mod progress;
 mod publish;
 mod respites;
+mod rings;
 mod sessions;
 mod subscribe;
 mod terms;
+mod threads;
 mod ties;
 mod wait;
 
@@ -30,7 +32,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::{access::Access, listen::Listeners};
 
 /// Runs a folder's node with its client service, until SIGTERM or Ctrl-C. It blocks this thread,
-/// which serves every client.
+/// which serves the first clients.
 pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // Log rotation and certificate hooks send SIGHUP, whose default is to end the process.

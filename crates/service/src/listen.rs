@@ -1,4 +1,4 @@
-//! The Unix socket, and TCP with mutual TLS.
+//! The Unix sockets, and TCP with mutual TLS.
 
 use std::{
     fs::{self, Permissions},
@@ -18,12 +18,12 @@ use futures_util::{
 };
 use rankcast_client::{
     proto::rankcast_server::RankcastServer,
-    transport::{CALL_WINDOW, FRAME_BYTES, ShortPath},
+    transport::{CALL_WINDOW, FRAME_BYTES, RING_SOCKET_FILE, ShortPath},
 };
 use rankcast_node::{ApiConfig, Handle, Porch, TlsConfig, folder::API_SOCKET, is_unwritable};
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{
-    net::{TcpListener, UnixListener, UnixStream},
+    net::{TcpListener, TcpStream, UnixListener, UnixStream},
     sync::Semaphore,
     time::sleep,
 };
@@ -32,14 +32,19 @@ use tonic::{
     Status,
     body::Body,
     codegen::http,
-    transport::{Certificate, Server, ServerTlsConfig, server::TcpIncoming},
+    transport::{
+        Certificate, Server, ServerTlsConfig,
+        server::{Connected, TcpIncoming},
+    },
 };
 use tower::ServiceExt;
 
 use crate::{
     access::{Access, Identity},
     calls::Calls,
-    connection::{Connection, Connections, Peer},
+    connection::{Accepted, Connection, Connections, Peer},
+    rings,
+    threads::Threads,
 };
 
 const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -64,8 +69,9 @@ pub struct Listeners {
     access: Arc<Access>,
     /// None if the folder cannot be written to.
     local: Option<UnixListener>,
+    rings: Option<UnixListener>,
     remote: Option<(Server, TcpIncoming)>,
-    _file: SocketFile,
+    _files: [SocketFile; 2],
 }
 
 /// Removes the socket when the service ends.
@@ -80,9 +86,12 @@ impl Drop for SocketFile {
 impl Listeners {
     pub fn bind(folder: &Path, config: &ApiConfig, access: Arc<Access>, node: &Handle) -> Result<Self> {
         let remote = config.tls.as_ref().map(|tls| bind_remote(folder, tls, node)).transpose()?;
-        let socket = folder.join(API_SOCKET);
+        let [socket, ring_socket] = [API_SOCKET, RING_SOCKET_FILE].map(|name| folder.join(name));
         let cannot = format!("cannot listen on {}", socket.display());
-        let local = match bind_local(&socket, &access) {
+        // A client that finds the API's socket must find the other too, or it would do without rings.
+        let bound =
+            bind_local(&ring_socket, &access).and_then(|rings| Ok((bind_local(&socket, &access)?, rings)));
+        let bound = match bound {
             Err(cause) if is_unwritable(&cause) => {
                 node.alarm(
                     "cannot_listen",
@@ -92,41 +101,74 @@ impl Listeners {
             }
             bound => Some(bound.context(cannot)?),
         };
-        Ok(Self { access, local, remote, _file: SocketFile(socket) })
+        let (local, rings) = bound.unzip();
+        Ok(Self { access, local, rings, remote, _files: [ring_socket, socket].map(SocketFile) })
     }
 
     pub async fn serve(self, node: Handle) -> Result<()> {
-        let Self { access, local, remote, _file } = self;
+        let Self { access, local, rings, remote, _files } = self;
         let (connections, porch) = (Connections::default(), Porch::default());
-        let calls = RankcastServer::new(Calls::new(node.clone(), connections.clone()));
+        let (calls, threads) = (Arc::new(Calls::new(node.clone(), connections.clone())), Threads::new(&node));
+        let grpc = RankcastServer::from_arc(Arc::clone(&calls));
         let (grants, known) = (Arc::clone(&access), porch.clone());
         let service = tower::service_fn(move |mut request: http::Request<Body>| {
             let limit = match admit(&mut request, &grants, &known) {
                 Ok(limit) => limit,
                 Err(refusal) => return Either::Left(future::ok(refusal.into_http())),
             };
-            Either::Right(calls.clone().max_decoding_message_size(limit).oneshot(request))
+            Either::Right(grpc.clone().max_decoding_message_size(limit).oneshot(request))
         });
 
         let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
-        let local = stream::iter(local).flat_map(UnixListenerStream::new).chain(stream::pending());
-        let incoming = paced(local, &node, |stream| {
+        let local = accept(unix(local), &node, |stream| {
             let uid = screen(&stream, &access, &strangers)?;
-            Some(connections.accept(stream, Peer::User(uid)))
+            let accepted = connections.accept(stream.into_std().ok()?, Peer::User(uid));
+            threads
+                .serve(server().serve_with_incoming(service.clone(), only(accepted, UnixStream::from_std)));
+            Some(())
         });
-        let local = server().serve_with_incoming(service.clone(), incoming);
+        let rings = accept(unix(rings), &node, |stream| {
+            let uid = stream
+                .peer_cred()
+                .ok()
+                .map(|peer| peer.uid())
+                .filter(|&uid| access.knows(&Identity::User(uid)))?;
+            let (socket, connection) =
+                (stream.into_std().ok()?, connections.accept((), Peer::User(uid)).connect_info());
+            let (access, calls) = (Arc::clone(&access), Arc::clone(&calls));
+            threads.serve(async move { rings::serve(socket, connection, &access, &calls).await });
+            Some(())
+        });
         let remote = async {
-            let Some((server, incoming)) = remote else { return Ok(()) };
-            let incoming = paced(incoming, &node, |stream| {
+            let Some((server, incoming)) = remote else { return };
+            accept(incoming, &node, |stream| {
                 set_tcp_user_timeout(&stream, TCP_SILENCE.as_millis() as u32).ok()?;
                 let address = porch.enter(&stream).and(stream.peer_addr()).ok()?;
-                Some(connections.accept(stream, Peer::Address(address)))
-            });
-            server.serve_with_incoming(service, incoming).await
+                let accepted = connections.accept(stream.into_std().ok()?, Peer::Address(address));
+                threads.serve(
+                    server.clone().serve_with_incoming(service.clone(), only(accepted, TcpStream::from_std)),
+                );
+                Some(())
+            })
+            .await;
         };
-        tokio::try_join!(local, remote).context("the client service failed")?;
+        tokio::join!(local, rings, remote);
         Ok(())
     }
+}
+
+fn unix(listener: Option<UnixListener>) -> impl Stream<Item = io::Result<UnixStream>> {
+    stream::iter(listener).flat_map(UnixListenerStream::new).chain(stream::pending())
+}
+
+/// One connection, as all that a server on any thread takes in. The stream ends when the connection does.
+fn only<S, T>(
+    accepted: Accepted<S>,
+    from_std: fn(S) -> io::Result<T>,
+) -> impl Stream<Item = io::Result<Accepted<T>>> {
+    let registered = stream::iter([accepted]).filter_map(move |it| future::ready(it.register(from_std).ok()));
+    registered
+        .flat_map(|(socket, closed)| stream::iter([Ok(socket)]).chain(stream::pending()).take_until(closed))
 }
 
 /// Checks a call's grant before any of its request is read, and says how large that may be.
@@ -189,20 +231,20 @@ fn bind_remote(folder: &Path, config: &TlsConfig, node: &Handle) -> Result<(Serv
     Ok((server, incoming.with_keepalive(Some(TCP_PROBES)).with_keepalive_interval(Some(TCP_PROBES))))
 }
 
-/// The connections that `take` lets in. It reports a failure to accept, such as a lack of descriptors, and waits
-/// instead of spinning on it.
-fn paced<S, T>(
+/// Gives each connection to `take`, which may drop it. It reports a failure to accept, such as a lack of descriptors, and
+/// waits instead of spinning on it.
+async fn accept<S>(
     incoming: impl Stream<Item = io::Result<S>>,
     node: &Handle,
-    mut take: impl FnMut(S) -> Option<T>,
-) -> impl Stream<Item = io::Result<T>> {
-    incoming.map(move |connection| connection.map(&mut take)).filter_map(move |connection| async move {
-        if let Err(cause) = &connection {
+    mut take: impl FnMut(S) -> Option<()>,
+) {
+    let mut incoming = std::pin::pin!(incoming);
+    while let Some(connection) = incoming.next().await {
+        if let Err(cause) = connection.map(&mut take) {
             node.log("client", format!("cannot accept a client: {cause}"));
             sleep(Duration::from_secs(1)).await;
         }
-        connection.ok().flatten().map(Ok)
-    })
+    }
 }
 
 /// Lets a connection in, and says whose it is. Without the limits on strangers, any local user could use up the node's

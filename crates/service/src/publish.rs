@@ -14,6 +14,7 @@ use tonic::{Status, Streaming};
 
 use crate::{
     bundle::bundled,
+    calls::Requests,
     connection::Connection,
     lanes::{ask, failure, own_stream, submit},
     progress::{Owed, Replies, with_progress},
@@ -37,11 +38,11 @@ pub async fn open(
     node: &Handle,
     sessions: &Arc<Sessions>,
     connection: Connection,
-    mut requests: Streaming<proto::PublishRequest>,
+    mut requests: Requests<proto::PublishRequest>,
 ) -> Result<Replies, Status> {
     let may_open = connection.clone().begin_call();
     let check_early = connection.clone().early_offer_check();
-    let proto::PublishRequest { open, offers } = requests.message().await?.unwrap_or_default();
+    let proto::PublishRequest { open, offers } = requests.try_next().await?.unwrap_or_default();
     let mut open = open.ok_or_else(|| Status::invalid_argument("a Publish call must start with `open`"))?;
     let publisher = Publisher::new(node, open.publisher.take().unwrap_or_default())?;
     may_open(&publisher.id).inspect_err(|_| sessions.respites.put_out(&publisher.id))?;

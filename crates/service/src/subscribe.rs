@@ -1,4 +1,4 @@
-//! The `Subscribe` and `Consume` calls. HTTP/2 polls one only while the client's window has room, so the feed's
+//! The `Subscribe` and `Consume` calls. One is polled only while its ring or its HTTP/2 window has room, so the feed's
 //! credit follows the client's reading. A client that gives a window of its own is always sent states.
 
 use std::{
@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures_util::{
-    StreamExt,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream, Fuse},
 };
 use prost::Message;
@@ -21,11 +21,12 @@ use rankcast_node::{Handle, now};
 use rankcast_order::Head;
 use rankcast_topology::Signed;
 use rankcast_wire::{api::NO_ROOM, decode};
-use tonic::{Status, Streaming};
+use tonic::Status;
 
 use crate::{
     access::Identity,
     bundle::BUNDLE_BYTES,
+    calls::Requests,
     consumers::Consuming,
     ties::{ClientTies, TiedCalls},
 };
@@ -37,9 +38,9 @@ pub async fn open(
     node: &Handle,
     tied: &TiedCalls,
     owner: Option<&Identity>,
-    mut requests: Streaming<proto::SubscribeRequest>,
+    mut requests: Requests<proto::SubscribeRequest>,
 ) -> Result<BoxStream<'static, Result<proto::SubscribeReply, Status>>, Status> {
-    let mut first = requests.message().await?.unwrap_or_default();
+    let mut first = requests.try_next().await?.unwrap_or_default();
     let clock = PeerClock::new(first.clock_us, now().into());
     if owner.is_none() && first.holder.is_some() {
         return Err(Status::invalid_argument("Subscribe keeps no positions: call Consume"));
@@ -76,7 +77,7 @@ pub async fn open(
 struct Call {
     feed: Feed,
     consuming: Option<Consuming>,
-    requests: Fuse<Streaming<proto::SubscribeRequest>>,
+    requests: Fuse<Requests<proto::SubscribeRequest>>,
     clock: PeerClock,
     window: Option<Window>,
     /// The end of each stream's lease as it was last sent, if the client takes leases.

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use tonic::Streaming;
 
 use super::Pending;
 use crate::{
-    Client, Error,
+    Client, Endpoint, Error,
     clock::{self, StreamClock},
-    proto, replies,
+    proto,
+    replies::Replies,
+    rings::RingCall,
     transport::FLIGHT_BATCHES,
 };
 
@@ -27,7 +28,7 @@ pub(super) struct Call {
     pub(super) ticket: Option<proto::Ticket>,
     pub(super) term: Option<proto::Term>,
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
-    replies: Streaming<proto::PublishReply>,
+    replies: Replies<proto::PublishReply>,
     outcomes: std::vec::IntoIter<proto::Outcome>,
     clock: StreamClock,
     bundle: Vec<proto::Offer>,
@@ -53,18 +54,23 @@ impl Call {
     /// Makes the call, which takes no offer until it has [`Heard::Opened`].
     pub(super) async fn start(
         mut client: Client,
+        (source, to_notice): (&Endpoint, Duration),
         open: proto::Open,
         clock: StreamClock,
     ) -> Result<Self, Error> {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let _ = requests.send(proto::PublishRequest { open: Some(open), offers: Vec::new() });
-        let call = client.0.publish(UnboundedReceiverStream::new(outgoing)).await?;
+        let outgoing = UnboundedReceiverStream::new(outgoing);
+        let replies = match RingCall::connect(source, "Publish", to_notice).await? {
+            Some(call) => call.start(outgoing).await?,
+            None => client.0.publish(outgoing).await?.into(),
+        };
         Ok(Self {
             opened: Default::default(),
             ticket: None,
             term: None,
             requests,
-            replies: call.into_inner(),
+            replies,
             outcomes: Vec::new().into_iter(),
             clock,
             bundle: Vec::new(),
@@ -104,7 +110,7 @@ impl Call {
     /// The next thing that the source says. This is cancel safe.
     pub(super) async fn hear(&mut self) -> Result<Heard, Error> {
         if self.outcomes.len() == 0 {
-            let reply = replies::next(&mut self.replies).await?;
+            let reply = self.replies.next().await?;
             if let Some(shown) = reply.clock_us {
                 self.clock.hear(reply.clock_id, shown, reply.opened.is_some(), clock::now());
             }

@@ -152,7 +152,8 @@ impl Driver {
             patience_ms: (to_notice < SOURCES_PATIENCE).then_some(to_notice.as_millis() as u32),
             pause_ms: (!pause.is_zero() && pause < clock::INTERVAL).then_some(pause.as_millis() as u32),
         };
-        let mut call = self.step(Call::start(client, open, self.clock.clone())).await?;
+        let source = self.sources.current()?.clone();
+        let mut call = self.step(Call::start(client, (&source, to_notice), open, self.clock.clone())).await?;
         match self.answer(&mut call).await? {
             None => Ok(call),
             Some(_) => Err(Error::unexpected("no answer to `open`")),

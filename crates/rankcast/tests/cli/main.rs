@@ -21,6 +21,7 @@ mod receipts;
 mod reshaping;
 mod retiring;
 mod revoking;
+mod rings;
 mod setup;
 mod signals;
 mod silence;

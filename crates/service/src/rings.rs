@@ -1,0 +1,178 @@
+//! Streaming calls from this machine, through shared memory. `rankcast_client`'s module of this name has the other end.
+//!
+//! A call is the same stream of replies as under gRPC. A lane that has news for a subscription polls that stream itself,
+//! so a batch reaches its subscriber's process with no thread between. Only the call's task reads what the client sends,
+//! or waits for it.
+
+use std::{
+    future::poll_fn,
+    io,
+    os::unix::net::UnixStream,
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker, ready},
+};
+
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+    task::AtomicWaker,
+};
+use prost::Message;
+use rankcast_node::wakes::borrow_thread;
+use rankcast_ring::{Offer, Receiver, Sender};
+use tonic::{Code, Extensions, Status};
+
+use crate::{
+    access::Access,
+    calls::{Calls, Requests},
+    connection::{Connection, lock},
+};
+
+/// So many replies are written at a stretch, which is about a ring of the largest. Then others get the thread.
+const TURN_REPLIES: usize = 6;
+
+/// Serves a connection's one call. A client that is turned away here is told why when it tries gRPC.
+pub async fn serve(
+    socket: UnixStream,
+    connection: Connection,
+    access: &Access,
+    calls: &Calls,
+) -> anyhow::Result<()> {
+    let (offer, mut call) = (Offer::read(socket).await?, Extensions::new());
+    call.insert(connection.clone());
+    let (who, method) = (access.admit(&call)?, offer.greeting.clone());
+    access.require(&who, &method, &call)?;
+    anyhow::ensure!(matches!(&*method, "Publish" | "Subscribe" | "Consume"));
+    let ((sender, receiver), on_lane) = (offer.accept()?, Arc::default());
+    if method == "Publish" {
+        Ok(answer(calls.open_publish(connection, requests(receiver, on_lane)).await, sender, None).await?)
+    } else {
+        let (owner, requests) =
+            ((method == "Consume").then_some(&who), requests(receiver, Arc::clone(&on_lane)));
+        Ok(answer(calls.open_subscribe(owner, requests).await, sender, Some(on_lane)).await?)
+    }
+}
+
+/// While `on_lane`, there seem to be none. The waker of the task's last poll still stands.
+fn requests<Q: Message + Default>(mut receiver: Receiver, on_lane: Arc<AtomicBool>) -> Requests<Q> {
+    let next = move |context: &mut Context<'_>| {
+        if on_lane.load(Relaxed) {
+            return Poll::Pending;
+        }
+        let request = ready!(receiver.poll_recv(context)).transpose().map(|bytes| Ok(Q::decode(bytes?)?));
+        Poll::Ready(
+            request.map(|it: io::Result<_>| it.map_err(|cause| Status::invalid_argument(cause.to_string()))),
+        )
+    };
+    stream::poll_fn(next).boxed()
+}
+
+/// Sends a call's replies, until it ends or its client has gone. An empty one comes first, and says that it has opened.
+async fn answer<R: Message + Default + 'static>(
+    opened: Result<BoxStream<'static, Result<R, Status>>, Status>,
+    sender: Sender,
+    on_lane: Option<Arc<AtomicBool>>,
+) -> io::Result<()> {
+    let (first, replies) = match opened {
+        Ok(replies) => (Ok(R::default()), replies),
+        Err(refusal) => (Err(refusal), stream::empty().boxed()),
+    };
+    let outflow = Arc::new(Mutex::new(Outflow { replies, sender, next: Next::Send(first) }));
+    let news = Arc::new(News { outflow: Arc::downgrade(&outflow), task: AtomicWaker::new(), on_lane });
+    let waker = Waker::from(Arc::clone(&news));
+    poll_fn(|task| {
+        news.task.register(task.waker());
+        let mut outflow = lock(&outflow);
+        let ended = outflow.poll(&mut Context::from_waker(&waker));
+        outflow.sender.flush();
+        ended
+    })
+    .await
+}
+
+/// A call's replies on their way into its ring.
+struct Outflow<R> {
+    replies: BoxStream<'static, Result<R, Status>>,
+    sender: Sender,
+    next: Next<R>,
+}
+
+enum Next<R> {
+    Await,
+    Send(Result<R, Status>),
+    End,
+}
+
+impl<R: Message> Outflow<R> {
+    /// The task's part. It is ready when the call is over.
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Next::Send(reply) = &self.next {
+            ready!(self.sender.poll_send(context, length(reply), |bytes| encode(reply, bytes)))?;
+            self.next = if reply.is_ok() { Next::Await } else { Next::End };
+        }
+        if let Next::End = self.next {
+            Poll::Ready(Ok(()))
+        } else if self.send_ready(context) {
+            self.sender.poll_closed(context).map(Ok)
+        } else {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    }
+
+    /// The part that needs no waiting. It returns whether nothing is left to do until the next wake.
+    fn send_ready(&mut self, context: &mut Context<'_>) -> bool {
+        for _ in 0..TURN_REPLIES {
+            let Next::Await = self.next else { break };
+            let Poll::Ready(reply) = self.replies.poll_next_unpin(context) else { return true };
+            let mut sends =
+                |reply| matches!(self.sender.try_send(length(reply), |bytes| encode(reply, bytes)), Ok(true));
+            if !reply.as_ref().is_some_and(|reply| reply.is_ok() && sends(reply)) {
+                self.next = reply.map_or(Next::End, Next::Send);
+            }
+        }
+        false
+    }
+}
+
+fn length(reply: &Result<impl Message, Status>) -> usize {
+    1 + reply.as_ref().map_or_else(|end| end.message().len(), Message::encoded_len)
+}
+
+fn encode(reply: &Result<impl Message, Status>, bytes: &mut [u8]) {
+    bytes[0] = reply.as_ref().map_or_else(Status::code, |_| Code::Ok) as u8;
+    match reply {
+        Ok(reply) => reply.encode_raw(&mut &mut bytes[1..]),
+        Err(end) => bytes[1..].copy_from_slice(end.message().as_bytes()),
+    }
+}
+
+/// The waker of a call's replies.
+struct News<R> {
+    outflow: Weak<Mutex<Outflow<R>>>,
+    task: AtomicWaker,
+    /// If lanes may poll the replies: whether one is doing so. It changes only under the outflow's lock.
+    on_lane: Option<Arc<AtomicBool>>,
+}
+
+impl<R: Message + 'static> Wake for News<R> {
+    fn wake(self: Arc<Self>) {
+        if let Some(on_lane) = &self.on_lane
+            && borrow_thread()
+            && let Some(outflow) = self.outflow.upgrade()
+            && let Ok(mut outflow) = outflow.try_lock()
+        {
+            on_lane.store(true, Relaxed);
+            let is_done = outflow.send_ready(&mut Context::from_waker(&Arc::clone(&self).into()));
+            on_lane.store(false, Relaxed);
+            outflow.sender.flush();
+            if is_done {
+                return;
+            }
+        }
+        self.task.wake();
+    }
+}
