@@ -15,5 +15,6 @@ mod progress;
 pub mod records;
 pub mod run;
 pub mod scenario;
+pub mod search;
 mod seeded;
 pub mod sim;

@@ -24,8 +24,8 @@ pub struct Subscription<'a> {
     pub pace: Option<SlowReader>,
     pub lines: Vec<&'a Stamped<Received>>,
     pub ledger: &'a Ledger,
-    /// Every acknowledged batch, once the subscription has been judged.
-    pub batches: Vec<Batch>,
+    /// It is empty until the subscription has been judged.
+    pub accounted: Accounted,
 }
 
 /// What became of an acknowledged batch.
@@ -62,9 +62,12 @@ pub struct Tally {
 
 /// What a subscription accounted for.
 #[derive(Default)]
-struct Accounted {
-    /// When each request came.
+pub struct Accounted {
+    /// When each request came that has a line of its own.
     delivered: BTreeMap<u64, Micros>,
+    /// The requests of each streak, and the longest that any took.
+    streaks: Vec<(Range<u64>, Micros)>,
+    busy: Spans,
     expired: Vec<Range<u64>>,
     voided: Vec<Range<u64>>,
 }
@@ -97,6 +100,28 @@ impl Subscription<'_> {
                         judge.fail(Rule::Wrong, || format!("{who}: batch {seq} is not what was sent"));
                     }
                     (seq, seq.saturating_add(1))
+                }
+                Got::Streak(ref streak) => {
+                    let (first, next) = (streak.seq, streak.seq.saturating_add(streak.count));
+                    tally.delivered += streak.count;
+                    if self.ledger.holds(streak) {
+                        let requests = streak.request..streak.request + streak.count;
+                        let second =
+                            (self.ledger.offers[&requests.start].due - judge.records.manifest.zero) / SECOND;
+                        tally.bytes += self
+                            .ledger
+                            .offers
+                            .range(requests.clone())
+                            .map(|it| u64::from(it.1.len))
+                            .sum::<u64>();
+                        tally.latencies.entry(second as usize).or_default().extend(streak.latencies.iter());
+                        accounted.streaks.push((requests, streak.latencies.iter().next_back().unwrap_or(0)));
+                    } else {
+                        judge.fail(Rule::Wrong, || {
+                            format!("{who}: batches {first} to {} are not all what was sent", next - 1)
+                        });
+                    }
+                    (first, next)
                 }
                 Got::Expired { first, next } => {
                     tally.expired += next.saturating_sub(first);
@@ -132,10 +157,11 @@ impl Subscription<'_> {
             if first != expected {
                 judge.fail(Rule::OutOfOrder, || format!("{who}: got {first} when {expected} was next"));
             }
-            has_history = matches!(line.what.got, Got::Batch { .. }) || (has_history && first == next);
+            has_history = line.what.got.batches() > 0 || (has_history && first == next);
             expected = next;
         }
-        self.batches = self.outcomes(&accounted, &self.busy(judge.records.manifest.zero));
+        accounted.streaks.sort_by_key(|(requests, _)| requests.end);
+        self.accounted = Accounted { busy: self.busy(judge.records.manifest.zero), ..accounted };
     }
 
     /// A notice may cover only batches that have outlived what the log owes.
@@ -148,10 +174,16 @@ impl Subscription<'_> {
     }
 
     /// What became of each acknowledged batch.
-    fn outcomes(&self, accounted: &Accounted, busy: &Spans) -> Vec<Batch> {
-        let mut last_read = Micros::MIN;
-        let outcome = |(&request, offer): (&u64, &Offer)| {
-            let (acknowledged, delivered) = (offer.acknowledged?, accounted.delivered.get(&request).copied());
+    pub fn batches(&self) -> impl Iterator<Item = Batch> {
+        let (accounted @ Accounted { streaks, busy, .. }, mut last_read) = (&self.accounted, Micros::MIN);
+        let outcome = move |(&request, offer): (&u64, &Offer)| {
+            let mut later =
+                streaks[streaks.partition_point(|(requests, _)| requests.end <= request)..].iter();
+            let plain = || {
+                later.find(|(requests, _)| requests.start <= request).map(|(_, longest)| offer.due + longest)
+            };
+            let (acknowledged, delivered) =
+                (offer.acknowledged?, accounted.delivered.get(&request).copied().or_else(plain));
             // With no number known, any notice may be the one that covers it.
             let covered =
                 |gaps: &[Range<u64>]| gaps.iter().any(|gap| offer.seq.is_none_or(|s| gap.contains(&s)));
@@ -165,7 +197,7 @@ impl Subscription<'_> {
             last_read = delivered.unwrap_or(last_read);
             Some(Batch { request, len: offer.len, due: offer.due, acknowledged, asked, delivered, notice })
         };
-        self.ledger.offers.iter().filter_map(outcome).collect()
+        self.ledger.offers.iter().filter_map(outcome)
     }
 
     /// When a slow reader was still reading, and wanted nothing more.

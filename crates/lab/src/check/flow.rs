@@ -81,7 +81,7 @@ impl<'a> Router<'a> {
     pub fn new(subscription: &'a Subscription, own: &[&Subscription], traffic: &'a Traffic) -> Self {
         let (mut got, mut all) = (BTreeMap::new(), Volume::default());
         for each in own {
-            for batch in &each.batches {
+            for batch in each.batches() {
                 got.extend(batch.delivered.map(|at| ((each.stream, batch.request), at)));
                 all += Volume::of(batch.len);
             }

@@ -1,6 +1,6 @@
 //! Whether a subscriber could fail safe: ages are true bounds, and "live" means live.
 
-use super::{Judge, Rule, delivery::Subscription, spans::Spans, timeline::NOTICE};
+use super::{Judge, Rule, delivery::Subscription, ledger::Numbered, spans::Spans, timeline::NOTICE};
 use crate::records::{Got, Micros, seconds};
 
 pub fn judge(judge: &mut Judge, subscription: &Subscription) {
@@ -77,16 +77,11 @@ fn silence(judge: &mut Judge, subscription: &Subscription, live: &[(Micros, Micr
 /// A subscription that has long lacked an acknowledged batch is not live.
 fn lag(judge: &mut Judge, subscription: &Subscription, live: &[(Micros, Micros)]) {
     let who = subscription.label(judge);
-    let reached = subscription.lines.iter().filter_map(|line| match line.what.got {
-        Got::Batch { seq, .. } => Some((seq.saturating_add(1), line.at)),
-        Got::Expired { next, .. } | Got::Voided { next, .. } => Some((next, line.at)),
-        _ => None,
-    });
-    let mut reached = reached.peekable();
-    for (&seq, request) in &subscription.ledger.numbers {
+    let mut reached =
+        subscription.lines.iter().filter_map(|line| Some((line.what.got.next()?, line.at))).peekable();
+    for &Numbered { seq, acknowledged, .. } in &subscription.ledger.numbered {
         while reached.next_if(|&(next, _)| next <= seq).is_some() {}
         let came = reached.peek().map_or(judge.records.end, |&(_, at)| at);
-        let acknowledged = subscription.ledger.offers[request].acknowledged;
         if acknowledged.is_some_and(|at| live_during(judge, live, at + NOTICE, came)) {
             return judge
                 .fail(Rule::FalseFreshness, || format!("{who}: live while it long lacked batch {seq}"));

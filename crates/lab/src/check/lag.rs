@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Judge, ledger::Ledger};
-use crate::records::{Got, Micros, SECOND, micros};
+use crate::records::{Micros, SECOND, micros};
 
 /// The longest that any reader, slow ones too, then lagged: from when the oldest batch that it had not yet been
 /// given or told of was due, to the load's end.
@@ -14,12 +14,7 @@ pub fn at_end(judge: &Judge, ledgers: &[Ledger]) -> Micros {
         let mut positions = BTreeMap::new();
         for line in judge.records.received.get(&node.name).into_iter().flatten().filter(|line| line.at <= end)
         {
-            let next = match line.what.got {
-                Got::Batch { seq, .. } => seq.saturating_add(1),
-                Got::Expired { next, .. } | Got::Voided { next, .. } => next,
-                _ => continue,
-            };
-            positions.insert((line.what.stream, line.what.reader), next);
+            positions.extend(line.what.got.next().map(|next| ((line.what.stream, line.what.reader), next)));
         }
         for (stream, ledger) in
             ledgers.iter().enumerate().filter(|&(at, _)| node.takes(&scenario.streams[at]))
@@ -42,10 +37,10 @@ pub fn delivered_by_second(judge: &Judge) -> BTreeMap<usize, u64> {
     {
         let mut counts = vec![0; scenario.duration as usize];
         for line in judge.records.received.get(&node.name).into_iter().flatten() {
-            if let (0, Got::Batch { .. }) = (line.what.reader, &line.what.got)
+            if line.what.reader == 0
                 && let Some(count) = counts.get_mut(((line.at - zero).max(0) / SECOND) as usize)
             {
-                *count += 1;
+                *count += line.what.got.batches();
             }
         }
         for (second, count) in counts.into_iter().enumerate() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Judge, Rule};
 use crate::{
-    records::{Effect, Got, Micros, Published, SECOND},
+    records::{Effect, Got, Micros, Published, SECOND, Streak, checksum},
     scenario::{DiskState, StreamSpec},
 };
 
@@ -23,12 +23,22 @@ pub struct Offer {
     pub seq: Option<u64>,
 }
 
+/// A number that was used.
+pub struct Numbered {
+    pub seq: u64,
+    pub acknowledged: Option<Micros>,
+    /// The wrapping sum of the checksums up to its own.
+    sum: u64,
+}
+
 /// One stream's batches.
 pub struct Ledger {
     /// By request.
     pub offers: BTreeMap<u64, Offer>,
     /// The request that each number went to.
     pub numbers: BTreeMap<u64, u64>,
+    /// The same, in order and quick to walk.
+    pub numbered: Vec<Numbered>,
     /// When operators restarted the log.
     pub restarts: Vec<Micros>,
 }
@@ -40,8 +50,12 @@ impl Ledger {
         let stream = &records.manifest.scenario.streams[index];
         let restart = Effect::RestartLog { stream: stream.name.clone() };
         let restarts = records.faults.iter().filter(|fault| fault.what == restart).map(|fault| fault.at);
-        let mut ledger =
-            Self { offers: BTreeMap::new(), numbers: BTreeMap::new(), restarts: restarts.collect() };
+        let mut ledger = Self {
+            offers: BTreeMap::new(),
+            numbers: BTreeMap::new(),
+            numbered: Vec::new(),
+            restarts: restarts.collect(),
+        };
         for line in records.published.get(&stream.name).into_iter().flatten() {
             match line.what {
                 Published::Offered { request, len, hash } => {
@@ -62,13 +76,20 @@ impl Ledger {
                 }
             }
         }
+        ledger.sum_up();
         for line in records.received.values().flatten().filter(|line| line.what.stream == index) {
             if let Got::Batch { seq, request, len, hash, .. } = line.what.got
                 && ledger.matches(request, len, hash)
             {
                 ledger.number(judge, stream, request, seq);
+            } else if let Got::Streak(streak) = &line.what.got
+                && !ledger.holds(streak)
+            {
+                let pairs = (streak.request..).zip(streak.seq..streak.seq.saturating_add(streak.count));
+                pairs.for_each(|(request, seq)| ledger.number(judge, stream, request, seq));
             }
         }
+        ledger.sum_up();
         ledger.judge_send_order(judge, stream);
         ledger.judge_progress(judge, stream);
         ledger
@@ -77,6 +98,25 @@ impl Ledger {
     /// Whether these are the bytes that a request offered.
     pub fn matches(&self, request: u64, len: u32, hash: u64) -> bool {
         self.offers.get(&request).is_some_and(|offer| (offer.len, offer.hash) == (len, hash))
+    }
+
+    fn sum_up(&mut self) {
+        let numbered = self.numbers.iter().scan(0_u64, |sum, (&seq, &request)| {
+            let offer = &self.offers[&request];
+            *sum = sum.wrapping_add(checksum(request, offer.len, offer.hash));
+            Some(Numbered { seq, acknowledged: offer.acknowledged, sum: *sum })
+        });
+        self.numbered = numbered.collect();
+    }
+
+    /// Whether a streak's numbers went to its requests, and those offered its bytes.
+    pub fn holds(&self, streak: &Streak) -> bool {
+        let (before, rest) = self.numbered.split_at(self.numbered.partition_point(|it| it.seq < streak.seq));
+        let last = rest.get(..streak.count as usize).and_then(<[_]>::last);
+        last.is_some_and(|last| {
+            last.seq - streak.seq + 1 == streak.count
+                && last.sum.wrapping_sub(before.last().map_or(0, |it| it.sum)) == streak.checksum
+        })
     }
 
     /// The first claim to a number stands. A delivery that contradicts it is judged wrong later.

@@ -102,9 +102,9 @@ pub fn check(records: &Records) -> Summary {
                 let receiver = node.name.as_str();
                 let lines = records.received.get(receiver).into_iter().flatten();
                 let lines = lines.filter(|line| (line.what.stream, line.what.reader) == (stream, reader));
-                let (lines, batches) = (lines.collect(), Vec::new());
+                let (lines, accounted) = (lines.collect(), Default::default());
                 let mut subscription =
-                    Subscription { receiver, stream, reader, pace, lines, ledger, batches };
+                    Subscription { receiver, stream, reader, pace, lines, ledger, accounted };
                 // Figures and states are the prompt reader's.
                 if pace.is_none() {
                     subscription.judge(&mut judge, tallies.entry(receiver).or_default());

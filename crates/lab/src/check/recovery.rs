@@ -41,7 +41,7 @@ pub fn judge(judge: &mut Judge, subscriptions: &[Subscription]) {
         let calm = own[0].pace.map_or(faults_end, |pace| faults_end.max(zero + micros(pace.until)));
         let timely =
             |batch: Batch| batch.delivered.is_some_and(|at| at <= calm.max(batch.acknowledged) + REACTION);
-        if own.iter().all(|each| each.batches.iter().copied().all(timely)) {
+        if own.iter().all(|each| each.batches().all(timely)) {
             continue;
         }
         let traffic = traffic.get_or_insert_with(|| Traffic::new(zero, subscriptions));
@@ -72,7 +72,7 @@ impl Backlog {
         let kills: Vec<_> = judge.records.faults.iter().filter(|fault| fault.what == kill).collect();
         let mut items = Vec::new();
         for (subscription, room) in own.iter().zip(rooms) {
-            for &batch in &subscription.batches {
+            for batch in subscription.batches() {
                 let held = batch.acknowledged..batch.delivered.unwrap_or(batch.acknowledged + life);
                 let fed = room.fed(&batch) && !kills.iter().any(|kill| held.contains(&kill.at));
                 items.push(Item { stream: subscription.stream, batch, fed });

@@ -1,6 +1,6 @@
 //! A run's outcome in figures.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use rankcast_topology::Role;
 use rankcast_wire::{Counter, Event, LinkFault};
@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{Breaches, Judge, Rule, delivery::Tally, lag, ledger::Ledger, naming::Verdicts};
-use crate::records::{Effect, Micros, Usage, seconds};
+use crate::records::{Effect, HostUse, Micros, Usage, seconds};
 
 const ROLES: [Role; 4] = [Role::Source, Role::Keeper, Role::Relay, Role::Receiver];
 
@@ -45,6 +45,9 @@ pub struct Summary {
     pub wire_bytes_per_delivered_byte: f64,
     pub cpu_us_per_batch: BTreeMap<Role, f64>,
     pub max_rss_mb: BTreeMap<Role, f64>,
+    pub hosts: Vec<HostUse>,
+    pub clock_error_ms: Option<f64>,
+    pub bare_udp_ms: Latency,
     pub liars: Vec<String>,
     pub spoiled: BTreeMap<String, u64>,
     pub named: Vec<Named>,
@@ -132,6 +135,7 @@ impl Summary {
         summary.final_lag_ms = lag::at_end(&judge, ledgers) as f64 / 1e3;
         summary.delivered_by_second = lag::delivered_by_second(&judge);
         summary.add_usage(&judge);
+        summary.add_hosts(&judge);
         summary.add_reports(&judge);
         summary.judge_expectations(&mut judge);
         Self { ok: judge.broken.is_empty(), broken: judge.broken, ..summary }
@@ -226,6 +230,16 @@ impl Summary {
         for (name, total) in all.values().flatten().flat_map(|usage| &usage.counters) {
             *self.counters.entry(name.clone()).or_default() += total;
         }
+    }
+
+    /// A latency runs from one host's clock to another's, so it is off by the two worst errors at most.
+    fn add_hosts(&mut self, judge: &Judge) {
+        let hosts = &judge.records.hosts;
+        self.hosts = hosts.iter().map(|host| host.used.clone()).collect();
+        let errors: Option<BinaryHeap<_>> = hosts.iter().map(|host| host.clock_error).collect();
+        self.clock_error_ms =
+            errors.map(|mut all| (0..2).filter_map(|_| all.pop()).sum::<Micros>() as f64 / 1e3);
+        self.bare_udp_ms.widen(&mut Vec::from_iter(hosts.iter().flat_map(|host| host.probes.iter())));
     }
 
     fn add_reports(&mut self, judge: &Judge) {

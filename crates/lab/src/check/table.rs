@@ -8,6 +8,7 @@ use std::{
 use rankcast_topology::Role;
 
 use super::Summary;
+use crate::records::HostUse;
 
 /// The most names that one row lists.
 const LISTED: usize = 6;
@@ -66,6 +67,19 @@ impl Summary {
         if !self.simulated {
             rows.push(("CPU, µs/batch", by_role(&self.cpu_us_per_batch)));
             rows.push(("memory, MB", by_role(&self.max_rss_mb)));
+        }
+        rows.extend(self.hosts.iter().map(|HostUse { host, cores, cpu_share, received_mbit, sent_mbit }| {
+            let percent = cpu_share * 100.0;
+            ("host", format!("{host}: {percent:.0}% of {cores} cores, {received_mbit:.0} Mbit/s in and {sent_mbit:.0} out"))
+        }));
+        if self.hosts.len() > 1 {
+            let (bare, error) = (self.bare_udp_ms, self.clock_error_ms);
+            rows.push((
+                "bare UDP, ms",
+                format!("p50 {:.1}, p99.9 {:.1}, along the longest path", bare.p50, bare.p999),
+            ));
+            let known = |ms| format!("latencies are right to within {ms:.1} ms");
+            rows.push(("clocks", error.map_or("some hosts never heard the first".into(), known)));
         }
         rows.extend(self.liars.iter().map(|relay| ("liar", self.liar_row(relay))));
         rows.push(("entry links", list(self.entry_links.iter().cloned())));

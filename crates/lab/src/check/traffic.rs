@@ -73,7 +73,7 @@ impl<'a> Traffic<'a> {
         }
         for subscription in subscriptions.iter().filter(|each| each.pace.is_none()) {
             let Subscription { receiver, stream, .. } = *subscription;
-            for batch in &subscription.batches {
+            for batch in subscription.batches() {
                 match batch.delivered {
                     Some(at) if at - batch.acknowledged <= PROMPT => {
                         traffic.entry(batch.acknowledged, stream).current.insert(receiver);

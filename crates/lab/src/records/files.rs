@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Effect, Manifest, Micros, Records, SECOND, Stamped};
+use super::{Effect, HostRecord, Manifest, Micros, Records, SECOND, Stamped};
 
 const MANIFEST: &str = "run.json";
 /// How deep to look for hosts' folders.
@@ -78,6 +78,10 @@ pub fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     lines.filter(|(line, _)| !line.trim_ascii().is_empty()).map(parse).collect()
 }
 
+fn read_shifted<T: DeserializeOwned>(path: &Path, offset: Micros) -> Result<Vec<Stamped<T>>> {
+    Ok(read_lines(path)?.into_iter().map(|Stamped { at, what }| Stamped { at: at + offset, what }).collect())
+}
+
 fn write_lines<T: Serialize>(path: &Path, lines: &[T]) -> Result<()> {
     let mut journal = Journal::open(path)?;
     lines.iter().try_for_each(|line| journal.add(line))?;
@@ -88,7 +92,7 @@ impl Folder {
     /// Makes the folder. It replaces an earlier run's records, and nothing else.
     pub fn create(path: &Path) -> Result<Self> {
         let folder = Self(path.to_owned());
-        let ours = [folder.manifest(), folder.faults(), folder.clock(), path.join("nodes")];
+        let ours = [folder.manifest(), folder.faults(), folder.clock(), path.join("nodes"), folder.host()];
         if ours[..3].iter().any(|file| file.exists()) {
             for file in ours.iter().filter(|file| file.exists()) {
                 if file.is_dir() { fs::remove_dir_all(file) } else { fs::remove_file(file) }?;
@@ -114,6 +118,11 @@ impl Folder {
     /// Times at which the lab was running here. The last is the end of the run.
     pub fn clock(&self) -> PathBuf {
         self.0.join("clock.jsonl")
+    }
+
+    /// The host's [`HostRecord`]s. The last stands.
+    pub fn host(&self) -> PathBuf {
+        self.0.join("host.jsonl")
     }
 
     /// The folder of one node's records.
@@ -166,12 +175,15 @@ impl Folder {
             let lines = read_lines(&self.published(&stream.sources[0], &stream.name))?;
             records.published.insert(stream.name.clone(), lines);
         }
+        let host = read_lines::<HostRecord>(&self.host())?.pop();
+        let offset = host.as_ref().map_or(0, |host| host.clock_offset);
+        records.hosts.extend(host);
         for node in &nodes {
             ensure!(!records.usage.contains_key(node), "two folders hold {node}'s records; remove one");
             records.usage.insert(node.clone(), read_lines(&self.usage(node))?);
             records.received.insert(node.clone(), read_lines(&self.received(node))?);
-            records.events.insert(node.clone(), read_lines(&self.events(node))?);
-            records.seen.insert(node.clone(), read_lines(&self.seen(node))?);
+            records.events.insert(node.clone(), read_shifted(&self.events(node), offset)?);
+            records.seen.insert(node.clone(), read_shifted(&self.seen(node), offset)?);
         }
         Ok(nodes)
     }
@@ -218,6 +230,7 @@ impl Records {
                 .extend(nodes.into_iter().map(|node| Stamped { at: last, what: Effect::Kill { node } }));
         }
         records.faults.sort_by_key(|fault| fault.at);
+        records.hosts.sort_by_key(|host| host.used.host);
         let nodes = &records.manifest.scenario.nodes;
         if let Some(absent) = nodes.iter().find(|node| !records.usage.contains_key(&node.name)) {
             bail!("{} lacks the records of {}; add its host's folder", path.display(), absent.name);

@@ -1,12 +1,14 @@
 //! What a run leaves behind: all that the checker may read.
 
 mod files;
+mod streaks;
 
 use std::collections::BTreeMap;
 
 pub use files::{Folder, Journal, read_lines};
 use rankcast_wire::{Counter, Counters, Event};
 use serde::{Deserialize, Serialize};
+pub use streaks::{Histogram, Streak, Streaks, checksum};
 
 use crate::scenario::{Conditions, DiskState, Lie, Scenario};
 
@@ -50,6 +52,8 @@ pub struct Records {
     pub seen: BTreeMap<String, Vec<Stamped<Seen>>>,
     /// What each node used, once for each time that it ran.
     pub usage: BTreeMap<String, Vec<Usage>>,
+    /// What each host of a real run measured of itself.
+    pub hosts: Vec<HostRecord>,
 }
 
 impl Records {
@@ -64,6 +68,7 @@ impl Records {
             events: BTreeMap::new(),
             seen: BTreeMap::new(),
             usage: BTreeMap::new(),
+            hosts: Vec::new(),
         }
     }
 }
@@ -185,6 +190,8 @@ pub enum Got {
     Begin { seq: u64 },
     /// A batch.
     Batch { seq: u64, request: u64, len: u32, hash: u64, age: Option<Micros>, stale: bool },
+    /// Many batches. The line has the last one's time.
+    Streak(Box<Streak>),
     /// Notice that the numbers from `first` to just before `next` expired.
     Expired { first: u64, next: u64 },
     /// Notice that a restart of the log gave those numbers up.
@@ -203,6 +210,23 @@ pub enum Got {
     Broken { cause: String },
 }
 
+impl Got {
+    /// The number that is next after this, if it moves the subscription on.
+    pub fn next(&self) -> Option<u64> {
+        match self {
+            Self::Batch { seq, .. } => Some(seq.saturating_add(1)),
+            Self::Streak(streak) => Some(streak.seq.saturating_add(streak.count)),
+            Self::Expired { next, .. } | Self::Voided { next, .. } => Some(*next),
+            _ => None,
+        }
+    }
+
+    /// How many batches it stands for.
+    pub fn batches(&self) -> u64 {
+        if let Self::Streak(streak) = self { streak.count } else { matches!(self, Self::Batch { .. }).into() }
+    }
+}
+
 /// What the lab saw from its place around a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "saw", rename_all = "snake_case")]
@@ -215,6 +239,28 @@ pub enum Seen {
     },
     /// The receiver met errors in a stream.
     Errors { stream: String },
+}
+
+/// What a host measured of itself while the load ran.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostRecord {
+    pub used: HostUse,
+    /// How far the first host's clock was ahead. The lab's own records have that added, and its nodes' do not.
+    pub clock_offset: Micros,
+    /// The most that the offset can be wrong by, unless the first host was never heard.
+    pub clock_error: Option<Micros>,
+    /// How long bare datagrams took along the longest path, if that ends here.
+    pub probes: Histogram,
+}
+
+/// How busy a host was, with all that ran on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostUse {
+    pub host: usize,
+    pub cores: usize,
+    pub cpu_share: f64,
+    pub received_mbit: f64,
+    pub sent_mbit: f64,
 }
 
 /// What one process used since the load began.

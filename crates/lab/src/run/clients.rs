@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{Arc, OnceLock, mpsc::Sender},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 
-use super::Note;
+use super::{Note, clock::Clock};
 use crate::{
     load::{Load, PUBLISHER, WINDOW},
     records::{Got, Micros, Published, Received, Stamped, digest, micros, seconds},
@@ -31,27 +31,6 @@ use crate::{
 
 /// How long the operator waits before trying a node again.
 const RETRY: Duration = Duration::from_millis(50);
-
-/// Unix time that never steps.
-#[derive(Clone, Copy)]
-pub struct Clock {
-    origin: Instant,
-    wall: Micros,
-}
-
-impl Clock {
-    pub fn new() -> Self {
-        Self { origin: Instant::now(), wall: rankcast_node::wall() as Micros }
-    }
-
-    pub fn now(&self) -> Micros {
-        self.wall + self.origin.elapsed().as_micros() as Micros
-    }
-
-    pub fn until(&self, at: Micros) -> Duration {
-        Duration::from_micros(at.saturating_sub(self.now()).max(0) as u64)
-    }
-}
 
 /// A timer that keeps time to microseconds, where tokio's own have milliseconds.
 struct Alarm(pipe::Receiver);

@@ -15,7 +15,7 @@ use rankcast_topology::Role;
 use rustix::thread::{Pid, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
-use super::{child::Word, clients::Clock};
+use super::{child::Word, clock::Clock};
 use crate::{
     cores,
     records::{Received, Stamped},
@@ -93,7 +93,7 @@ impl Embedding {
     /// Runs the node, and gives word of all that it delivers.
     pub fn run(&self, folder: &Path, hooks: Hooks) -> Result<()> {
         let (_node, mut feed) = self.start(folder, hooks)?;
-        let (clock, mut lines) = (Clock::new(), Vec::new());
+        let (clock, mut lines) = (Clock::new(rankcast_node::wall() as _), Vec::new());
         loop {
             let ready =
                 (lines.len() < WRITE_BYTES).then(|| feed.poll_recv(&mut Context::from_waker(Waker::noop())));

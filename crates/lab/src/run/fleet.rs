@@ -25,6 +25,7 @@ use serde::Serialize;
 use super::{
     child::{Order, Setup},
     embedded::Embedding,
+    remote::Listener,
     site::Site,
 };
 use crate::{
@@ -86,8 +87,11 @@ impl Fleet {
                 ignore_absence(fs::remove_dir_all(&folder))?;
                 let console = site.console.as_ref().filter(|(monitor, _)| monitor == name);
                 let console = console.map(|&(_, listen)| ConsoleConfig { listen, remote: None });
-                let config = Config { console, ..Config::new(name) };
+                let listener = Listener::of(name, scenario, deployment.mesh())?;
+                let api = listener.as_ref().map(Listener::config).unwrap_or_default();
+                let config = Config { api, console, ..Config::new(name) };
                 rankcast_node::Folder::create(&folder, &config, &deployment.key(name), deployment.mesh())?;
+                listener.map(|listener| listener.furnish(&folder)).transpose()?;
             }
             fs::create_dir_all(records.node(name))?;
             let keeps = scenario.with_role(Role::Keeper).any(|keeper| keeper.name == *name);

@@ -7,7 +7,9 @@ use anyhow::Result;
 use super::site::Site;
 use crate::{
     progress::Progress,
-    records::{Effect, Folder, Got, Journal, Micros, Published, Received, Stamped, read_lines},
+    records::{
+        Effect, Folder, Got, HostRecord, Journal, Micros, Published, Received, Stamped, Streaks, read_lines,
+    },
     scenario::Scenario,
 };
 
@@ -18,6 +20,9 @@ pub struct Logbook<'a> {
     pub interrupted_at: Option<Micros>,
     faults: Journal,
     clock: Journal,
+    host: Journal,
+    /// One of several hosts folds its deliveries, since all of them would be too many to gather.
+    pub streaks: Option<Streaks>,
     /// By the stream's place in the scenario.
     published: BTreeMap<usize, Journal>,
     /// By the receiver's.
@@ -33,6 +38,8 @@ impl<'a> Logbook<'a> {
             interrupted_at: read_lines(&folder.clock())?.pop(),
             faults: Journal::open(&folder.faults())?,
             clock: Journal::open(&folder.clock())?,
+            host: Journal::open(&folder.host())?,
+            streaks: None,
             published: BTreeMap::new(),
             received: BTreeMap::new(),
         };
@@ -80,7 +87,26 @@ impl<'a> Logbook<'a> {
 
     pub fn received(&mut self, receiver: usize, line: &Stamped<Received>) -> Result<()> {
         self.progress.received(&self.scenario.nodes[receiver].name, line.at, &line.what);
-        Ok(self.received.get_mut(&receiver).map_or(Ok(()), |journal| journal.add(line))?)
+        let Some(journal) = self.received.get_mut(&receiver) else { return Ok(()) };
+        Ok(match &mut self.streaks {
+            Some(streaks) => {
+                streaks.fold(receiver, line).iter().flatten().try_for_each(|line| journal.add(line))
+            }
+            None => journal.add(line),
+        }?)
+    }
+
+    /// Logs the streaks that have not grown since then.
+    pub fn end_streaks(&mut self, since: Micros) -> Result<()> {
+        for (receiver, line) in self.streaks.iter_mut().flat_map(|streaks| streaks.end(since)) {
+            self.received.get_mut(&receiver).map(|journal| journal.add(&line)).transpose()?;
+        }
+        Ok(())
+    }
+
+    pub fn host(&mut self, record: &HostRecord) -> Result<()> {
+        self.host.add(record)?;
+        Ok(self.host.flush()?)
     }
 
     pub fn effect(&mut self, at: Micros, what: Effect) -> Result<()> {

@@ -1,12 +1,16 @@
 //! Runs a scenario with each node in its own process, on real sockets and disks.
 
+mod beacon;
 mod child;
 mod clients;
+mod clock;
 mod conductor;
 mod confirming;
 mod embedded;
 mod fleet;
+mod gauge;
 mod logbook;
+mod remote;
 mod reserve;
 mod site;
 mod stand_in;
@@ -22,7 +26,8 @@ use std::{
 use anyhow::Result;
 pub use child::node;
 pub(crate) use child::{cpu_us, proc_kb};
-use clients::{Clients, Clock};
+use clients::Clients;
+use clock::Clock;
 use conductor::Conductor;
 pub use conductor::Interrupted;
 pub(crate) use embedded::Embedding;
@@ -50,7 +55,7 @@ pub struct Options {
     #[arg(long, value_name = "CORES", conflicts_with = "host")]
     pub embed: Option<NonZeroUsize>,
     /// Run only this host's share. It is a place in --hosts, from 0
-    #[arg(long, value_name = "I", requires_all = ["hosts", "start", "out"], help_heading = "Several hosts")]
+    #[arg(long, value_name = "I", requires_all = ["hosts", "out"], help_heading = "Several hosts")]
     pub host: Option<usize>,
     /// Every host's name or address
     #[arg(
@@ -61,13 +66,13 @@ pub struct Options {
         help_heading = "Several hosts"
     )]
     pub hosts: Vec<String>,
-    /// When the load begins on every host, in Unix seconds. Leave time for all to start
+    /// When the load begins, in Unix seconds. With it, a host can go on after a power cut [default: once all are ready]
     #[arg(long, value_name = "TIME", requires = "host", help_heading = "Several hosts")]
     pub start: Option<u32>,
     /// How long every host goes on after the load and the faults have ended
     #[arg(long, value_name = "SECONDS", default_value_t = 20, help_heading = "Several hosts")]
     pub drain: u16,
-    /// The first UDP port that each host uses
+    /// The first port that each host uses
     #[arg(long, default_value_t = 7400, help_heading = "Several hosts")]
     pub port: u16,
 }
@@ -112,8 +117,12 @@ pub fn run(
             .filter_map(|line| serde_json::from_str(&line).ok())
             .try_for_each(|word| listener.send(Note::Word(word)))
     });
-    let clients =
-        Clients { runtime: runtime.handle().clone(), clock: Clock::new(), notes, zero: Default::default() };
+    let clients = Clients {
+        runtime: runtime.handle().clone(),
+        clock: Clock::new(rankcast_node::wall() as _),
+        notes,
+        zero: Default::default(),
+    };
     let (site, deployment) = Site::new(scenario, options)?;
     let out = out.unwrap_or_else(|| site.scratch());
     // Several hosts have a time to start at.

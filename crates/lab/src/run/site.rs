@@ -41,6 +41,8 @@ pub struct Site {
     roots: [PathBuf; 2],
     /// The monitor that serves the web console, and where.
     pub console: Option<(String, SocketAddr)>,
+    /// Where each of several hosts has its beacon.
+    pub beacons: Vec<SocketAddr>,
     sweeper: Option<Child>,
     /// While this is bound, no other lab takes the same block of addresses.
     _claim: Option<UdpSocket>,
@@ -48,15 +50,18 @@ pub struct Site {
 
 impl Site {
     pub fn new(scenario: &Scenario, options: &Options) -> Result<(Self, Deployment)> {
+        let (mut ports, id) = (Ports(options.port, BTreeMap::new()), options.start.unwrap_or(process::id()));
+        let beacons =
+            options.hosts.iter().map(|host| Ok(ports.take(resolve(host)?))).collect::<Result<Vec<_>>>()?;
         let (nodes, deployment, claim, id) = match options.host {
             Some(host) => {
-                let (nodes, deployment) = share(scenario, options, host)?;
-                (nodes, deployment, None, format!("{}-{host}", options.start.unwrap_or(0)))
+                let (nodes, deployment) = share(scenario, &beacons, ports, host)?;
+                (nodes, deployment, None, format!("{id}-{host}"))
             }
             None => {
                 let (block, claim) = claim_block()?;
                 let nodes = scenario.nodes.iter().map(|node| node.name.clone()).collect();
-                (nodes, Deployment::on_loopback(scenario, block)?, Some(claim), process::id().to_string())
+                (nodes, Deployment::on_loopback(scenario, block)?, Some(claim), id.to_string())
             }
         };
         let work = options.work_dir.clone().unwrap_or_else(env::temp_dir);
@@ -71,12 +76,12 @@ impl Site {
             });
         let console = monitor.map(|end| (deployment.mesh().node_name(end.node), end.address));
         let mut site =
-            Self { nodes, console, keepers: keepers.collect(), roots, sweeper: None, _claim: claim };
-        site.prepare(scenario, options.host.is_none())?;
+            Self { nodes, console, keepers: keepers.collect(), roots, beacons, sweeper: None, _claim: claim };
+        site.prepare(scenario, options.start.is_none())?;
         Ok((site, deployment))
     }
 
-    /// One of several hosts keeps its folders through a crash, to go on from them.
+    /// A host with a time to start at keeps its folders through a crash, to go on from them.
     fn prepare(&mut self, scenario: &Scenario, sweep: bool) -> Result<()> {
         if sweep {
             let mut command = Command::new(env::current_exe()?);
@@ -199,28 +204,38 @@ fn remove(folder: &Path) {
     }
 }
 
-/// Deals the nodes out to the hosts in turn. A standby joins its source, so one publisher reaches both.
-fn share(scenario: &Scenario, options: &Options, here: usize) -> Result<(BTreeSet<String>, Deployment)> {
-    let addresses = options.hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
-    ensure!(here < addresses.len(), "--host counts from 0, and --hosts lists {}", addresses.len());
-    let mut hosts: BTreeMap<_, _> =
-        scenario.nodes.iter().map(|node| &node.name).zip((0..addresses.len()).cycle()).collect();
-    for stream in &scenario.streams {
-        let host = hosts[&stream.sources[0]];
-        hosts.extend(stream.sources.iter().map(|source| (source, host)));
+/// The first port, and the last that each address has handed out.
+struct Ports(u16, BTreeMap<IpAddr, usize>);
+
+impl Ports {
+    fn take(&mut self, address: IpAddr) -> SocketAddr {
+        SocketAddr::new(
+            address,
+            *self.1.entry(address).and_modify(|port| *port += 1).or_insert(self.0.into()) as u16,
+        )
     }
-    check_triggers(scenario, &hosts)?;
-    let (mut next, mut ports) = (BTreeMap::new(), BTreeMap::new());
+}
+
+/// One host's nodes, and the topology that all hosts share.
+fn share(
+    scenario: &Scenario,
+    beacons: &[SocketAddr],
+    mut ports: Ports,
+    here: usize,
+) -> Result<(BTreeSet<String>, Deployment)> {
+    ensure!(here < beacons.len(), "--host counts from 0, and --hosts lists {}", beacons.len());
+    let hosts = &scenario.hosts.as_ref().context("the scenario was made for one host")?.of;
+    check_triggers(scenario, hosts)?;
+    let mut taken = BTreeMap::new();
     let deployment = Deployment::new(scenario, |node, parallel| {
-        let address = addresses[hosts[&scenario.nodes[node].name]];
-        let take = || *next.entry(address).and_modify(|port| *port += 1).or_insert(usize::from(options.port));
-        SocketAddr::new(address, *ports.entry((node, parallel)).or_insert_with(take) as u16)
+        let address = beacons[hosts[&scenario.nodes[node].name]].ip();
+        *taken.entry((node, parallel)).or_insert_with(|| ports.take(address))
     })?;
     ensure!(
-        next.values().all(|&port| port < PORT_LIMIT),
+        ports.1.values().all(|&port| port < PORT_LIMIT),
         "ports would reach {PORT_LIMIT}; lower --port, or add hosts"
     );
-    let nodes = hosts.into_iter().filter(|&(_, host)| host == here).map(|(node, _)| node.clone());
+    let nodes = hosts.iter().filter(|&(_, &host)| host == here).map(|(node, _)| node.clone());
     Ok((nodes.collect(), deployment))
 }
 
@@ -229,8 +244,8 @@ fn resolve(host: &str) -> Result<IpAddr> {
     found.map(|address| address.ip()).min().with_context(|| format!("{host} has no address"))
 }
 
-/// Hosts do not talk to each other, so only the host that sees a trigger can act on it.
-fn check_triggers(scenario: &Scenario, hosts: &BTreeMap<&String, usize>) -> Result<()> {
+/// Hosts do not tell each other of triggers, so only the host that sees a trigger can act on it.
+fn check_triggers(scenario: &Scenario, hosts: &BTreeMap<String, usize>) -> Result<()> {
     for fault in &scenario.faults {
         let seen_at = match &fault.trigger {
             Some(Trigger::LastLie(relay)) => hosts.get(relay),

@@ -173,6 +173,13 @@ fn select_nodes(patterns: &[String], scenario: &Scenario, placer: &Placer) -> Re
     for pattern in patterns {
         let found: Vec<_> = match pattern.trim().to_lowercase().as_str() {
             "@liars" => scenario.liars.iter().map(|liar| liar.relay.clone()).collect(),
+            name if let Some(residents) = name.strip_prefix("@host:") => {
+                let hosts =
+                    &scenario.hosts.as_ref().ok_or("`@host:` needs --hosts, or a `count` in `[hosts]`")?.of;
+                let residents = select_nodes(&[residents.into()], scenario, placer)?;
+                let is_hit = |host: &usize| residents.iter().any(|resident| hosts[resident] == *host);
+                hosts.iter().filter(|(_, host)| is_hit(host)).map(|(node, _)| node.clone()).collect()
+            }
             "@busiest" => placer.busiest().into_iter().collect(),
             _ => scenario
                 .nodes

@@ -10,7 +10,7 @@ use super::{Arrivals, Bounds, Conditions, LieKind, SizeBand, SlowReader, Traffic
 
 /// The latest time that a scenario may name: a day.
 pub const MAX_SECONDS: f64 = 86_400.0;
-const MAX_RATE: f64 = 100_000.0;
+pub const MAX_RATE: f64 = 100_000.0;
 
 /// `value`, if it is from `low` to `high`.
 pub fn within<T: PartialOrd + std::fmt::Display>(key: &str, value: T, low: T, high: T) -> Result<T, String> {
@@ -44,6 +44,7 @@ pub struct File {
     // journal/lab.md.
     pub real_links: bool,
     pub generate: Option<Generate>,
+    pub hosts: super::hosts::HostsTable,
     pub links: ConditionKeys,
     pub keeper_links: ConditionKeys,
     pub traffic: TrafficKeys,

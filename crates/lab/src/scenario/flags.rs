@@ -33,6 +33,9 @@ pub struct Flags {
     /// Batches a second for each source [default: 20]
     #[arg(long, value_name = "R")]
     rate: Option<f64>,
+    /// Multiply every stream's rates by this [default: 1]
+    #[arg(long, value_name = "FACTOR")]
+    pub scale: Option<f64>,
     /// The size of a batch [default: 48000]
     #[arg(long, value_name = "BYTES")]
     size: Option<u32>,
@@ -104,6 +107,9 @@ pub struct Flags {
     /// Every random choice follows from it [default: 1]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
+    /// How many hosts share the nodes.
+    #[arg(skip)]
+    pub host_count: Option<usize>,
 }
 
 impl Flags {
@@ -129,6 +135,7 @@ impl Flags {
             |word: &String| if word == "n-1" || word == "N-1" { PlanKind::NMinusOne } else { PlanKind::Lean };
         file.plan = self.plan.as_ref().map(plan).or(file.plan);
         file.duration = self.duration.or(file.duration);
+        file.hosts.count = self.host_count.or(file.hosts.count);
         file.t = self.t.or(file.t);
         file.keep = self.keep.or(file.keep);
         file.retention = self.retention.or(file.retention);

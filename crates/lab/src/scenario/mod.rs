@@ -8,6 +8,7 @@ mod draw;
 mod faults;
 mod file;
 mod flags;
+mod hosts;
 mod lies;
 mod mesh;
 mod model;
@@ -18,6 +19,7 @@ mod tests;
 
 pub use draw::Kind as CampaignKind;
 pub use flags::Flags;
+pub use hosts::Hosts;
 pub use lies::{Amount, Liar, LiarLog, Lie, LieKind, Rank};
 pub use model::*;
 pub use recipe::Recipe;

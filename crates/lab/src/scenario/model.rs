@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use rankcast_topology::{PlanKind, Role};
 use serde::{Deserialize, Serialize};
 
-use super::Liar;
+use super::{Hosts, Liar};
 
 /// Everything that a run does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub struct Scenario {
     pub real_links: bool,
     /// Every node.
     pub nodes: Vec<NodeSpec>,
+    /// Where they run, if that is on several hosts.
+    pub hosts: Option<Hosts>,
     /// Every link.
     pub links: Vec<LinkSpec>,
     /// Every stream.

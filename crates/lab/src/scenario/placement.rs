@@ -16,6 +16,8 @@ use super::{
 
 /// As a victim, it stands for the receiver that takes the most packets straight from the liar.
 const ONE_RECEIVER: &str = "@receiver";
+/// What coefficients, seals and evidence make of a full packet's bytes.
+const FRAMING: f64 = 1.2;
 
 /// Picks relays by the plans that sources start with.
 pub struct Placer {
@@ -39,14 +41,35 @@ impl Placer {
 
     /// Every feed of every plan: who sends, who receives, and how many packets.
     fn feeds(&self) -> impl Iterator<Item = (NodeId, NodeId, usize)> {
-        self.plans().iter().flat_map(|plan| {
-            let stages = plan.stages.iter().map(|stage| (stage.node, &stage.feeds));
-            let inputs = stages.chain(plan.sinks.iter().map(|sink| (sink.node, &sink.feeds)));
-            inputs.flat_map(move |(to, feeds)| {
-                Feed::usual(feeds)
-                    .map(move |feed| (plan.stages[usize::from(feed.parent)].node, to, feed.packets.len()))
-            })
-        })
+        self.plans().iter().flat_map(feeds)
+    }
+
+    /// Who sends a stream to whom, and how many bytes for each of its own.
+    pub fn copies(&self, stream: usize) -> Vec<(String, String, f64)> {
+        let turns = self.plans().iter().filter(|plan| usize::from(plan.stream.0) == stream);
+        let each = FRAMING / f64::from(self.mesh.code.k) / turns.clone().count() as f64;
+        let name = |node| self.mesh.node_name(node);
+        turns
+            .flat_map(feeds)
+            .map(|(from, to, packets)| (name(from), name(to), each * packets as f64))
+            .collect()
+    }
+
+    /// The planned way from a source to a receiver that has the most hops.
+    pub fn longest_path(&self) -> Vec<String> {
+        let longest = |plan: &Plan| {
+            let to = |node, feeds: &[Feed], ways: &[Vec<NodeId>]| {
+                let before = Feed::usual(feeds)
+                    .map(|feed| &ways[usize::from(feed.parent)])
+                    .max_by_key(|way| way.len());
+                Vec::from_iter(before.into_iter().flatten().copied().chain([node]))
+            };
+            let mut ways = Vec::new();
+            plan.stages.iter().for_each(|stage| ways.push(to(stage.node, &stage.feeds, &ways)));
+            plan.sinks.iter().map(|sink| to(sink.node, &sink.feeds, &ways)).max_by_key(Vec::len)
+        };
+        let way = self.plans().iter().filter_map(longest).max_by_key(Vec::len);
+        way.into_iter().flatten().map(|node| self.mesh.node_name(node)).collect()
     }
 
     fn heaviest(&self, loads: impl Iterator<Item = (NodeId, usize)>, role: Role) -> Option<String> {
@@ -160,6 +183,15 @@ impl Placer {
         };
         self.mesh.streams.values().map(|stream| unreached(stream.sources[0])).sum()
     }
+}
+
+fn feeds(plan: &Plan) -> impl Iterator<Item = (NodeId, NodeId, usize)> {
+    let stages = plan.stages.iter().map(|stage| (stage.node, &stage.feeds));
+    let inputs = stages.chain(plan.sinks.iter().map(|sink| (sink.node, &sink.feeds)));
+    inputs.flat_map(move |(to, feeds)| {
+        Feed::usual(feeds)
+            .map(move |feed| (plan.stages[usize::from(feed.parent)].node, to, feed.packets.len()))
+    })
 }
 
 /// What one relay can do to one stream.

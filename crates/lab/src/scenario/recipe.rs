@@ -9,8 +9,8 @@ use rankcast_topology::{
 
 use super::{
     Conditions, Flags, Liar, LieKind, LinkSpec, Rank, Scenario, Traffic, chaos, faults,
-    file::{File, MAX_SECONDS, within},
-    mesh,
+    file::{File, MAX_RATE, MAX_SECONDS, within},
+    hosts, mesh,
     placement::Placer,
 };
 use crate::{check::Summary, deployment::Deployment};
@@ -72,6 +72,13 @@ impl Recipe {
         }
         for stream in &mut scenario.streams {
             stream.traffic = self.flags.traffic().over(&stream.traffic).map_err(blame("traffic", None))?;
+            let scale = self.flags.scale.unwrap_or(1.0);
+            stream.traffic.declared_rate =
+                stream.traffic.declared_rate.map(|rate| (f64::from(rate) * scale).ceil() as u32);
+            for rate in &mut stream.traffic.rates {
+                *rate = within("the scaled rate", *rate * scale, 0.0, MAX_RATE)
+                    .map_err(blame("traffic", None))?;
+            }
         }
         let mut placer = placer_for(&scenario, file)?;
         for (entry, table) in file.liar.iter().enumerate() {
@@ -81,6 +88,7 @@ impl Recipe {
         if expose_a_receiver(&mut scenario, file, &placer) {
             placer = placer_for(&scenario, file)?;
         }
+        scenario.hosts = hosts::place(file.hosts, &scenario, &placer).map_err(blame("hosts", None))?;
         for (entry, table) in file.fault.iter().enumerate() {
             faults::add(table, &mut scenario, &placer).map_err(blame("fault", entry))?;
         }
@@ -137,6 +145,7 @@ fn settings(file: &File, seed: u64) -> Result<Scenario, Mistake> {
         failover: file.failover.unwrap_or_default(),
         real_links: file.real_links,
         nodes: Vec::new(),
+        hosts: None,
         links: Vec::new(),
         streams: Vec::new(),
         faults: Vec::new(),

@@ -138,3 +138,23 @@ fn a_trigger_waits_for_its_time_and_partitions_overlap() {
     };
     assert_eq!([5, 6, 7, 8].map(&mut wires), [vec!["sub 1"], vec!["hub 1"], vec![], vec!["hub 0", "sub 0"]]);
 }
+
+#[test]
+fn hosts_keep_a_region_together_and_a_log_apart() {
+    let grid =
+        "generate = { sources = 2, standbys = 1, relays = 16, receivers = 90 }\ntraffic = { rate = 500 }";
+    let scenario = read(&format!("{grid}\nhosts = {{ count = 6, cores = 8, mbit = 6000 }}")).unwrap();
+    let hosts = scenario.hosts.as_ref().unwrap();
+    for stream in &scenario.streams {
+        let members = stream.sources.iter().chain(&stream.keepers);
+        assert_eq!(std::collections::BTreeSet::from_iter(members.map(|node| hosts.of[node])).len(), 5);
+    }
+    // Dealt in turn, each host's 15 receivers would take in over 7,000 Mbit/s.
+    assert!(hosts.longest_path.len() > 3);
+    let refusal = read(&format!("{grid}\nhosts = {{ count = 6, mbit = 300 }}")).unwrap_err();
+    assert!(refusal.starts_with("s.toml:3") && refusal.contains("add hosts"), "{refusal}");
+
+    let sited = CHAIN.replace(", role", ", site = 'all', role");
+    let hosts = read(&format!("{sited}hosts = {{ count = 9 }}")).unwrap().hosts.unwrap().of;
+    assert!(hosts["hub"] == hosts["sub"] && hosts["north"] != hosts["north-keeper1"], "{hosts:?}");
+}

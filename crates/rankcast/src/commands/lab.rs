@@ -15,7 +15,7 @@ use rankcast_lab::{
     records::Records,
     run::{self, Interrupted, Options},
     scenario::{CampaignKind, Flags, Recipe},
-    sim,
+    search, sim,
 };
 
 /// A promise broke.
@@ -48,6 +48,9 @@ enum Command {
         /// Keep the records here
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
+        /// Search for the highest rate at which every promise holds, with the worst receiver's p99.9 within this bound
+        #[arg(long, value_name = "MS", num_args = 0..=1, default_missing_value = "50", conflicts_with = "host")]
+        find_rate: Option<f64>,
         #[command(flatten)]
         options: Options,
     },
@@ -116,7 +119,13 @@ pub fn run(args: Args) -> ExitCode {
 fn execute(Args { command, json }: Args) -> Result<bool> {
     let progress = if json { ProgressBar::hidden } else { ProgressBar::new_spinner };
     match command {
-        Command::Run { flags, out, options } => {
+        Command::Run { flags: flags @ Flags { scale: None, .. }, find_rate: Some(bound), .. } => {
+            let found = search::find_rate(&Recipe::new(flags)?, bound, |trial| eprintln!("{trial}"))?;
+            println!("{}", if json { serde_json::to_string(&found)? } else { found.to_string() });
+            Ok(found.rate.is_some())
+        }
+        Command::Run { mut flags, out, options, .. } => {
+            flags.host_count = options.host.map(|_| options.hosts.len());
             let (recipe, bar) =
                 (Recipe::new(flags)?, progress().with_finish(indicatif::ProgressFinish::AndClear));
             let logged = Cell::new(Instant::now());

@@ -206,25 +206,54 @@ fn hosts_merge_their_records_although_one_is_killed_and_started_again() {
             format!("--hosts 127.255.{own}.1,127.255.{own}.2 --host {host} --start {start_at} --drain 12");
         start(&homes[host], &format!("run {SMALL} --duration 3 {hosts} --out ../out/{host}"))
     };
-    let (steady, mut doomed) = (host(0), host(1));
-    eventually("an acknowledgement", || {
-        has(&folder.path().join("out/1/nodes/source1/published-source1.jsonl"), "acknowledged")
-    });
+    let mut labs = vec![host(0), host(1)];
+    let publishes = |host: usize| {
+        has(&folder.path().join(format!("out/{host}/nodes/source1/published-source1.jsonl")), "acknowledged")
+    };
+    eventually("an acknowledgement", || publishes(0) || publishes(1));
+    let cut = usize::from(publishes(1));
+    let (mut doomed, steady) = (labs.remove(cut), labs.remove(0));
     doomed.kill().unwrap();
     doomed.wait().unwrap();
     // The outage lasts a second at least.
     sleep(Duration::from_secs(1));
     // A process has left its folder a moment before its sockets close.
-    let bound = format!(" {:08X}:", u32::from_ne_bytes([127, 255, own as u8, 2]));
-    eventually("its nodes to go", || processes(&homes[1]) == 0 && !has(Path::new("/proc/net/udp"), &bound));
-    for lab in [host(1), steady] {
+    let bound = format!(" {:08X}:", u32::from_ne_bytes([127, 255, own as u8, cut as u8 + 1]));
+    eventually("its nodes to go", || processes(&homes[cut]) == 0 && !has(Path::new("/proc/net/udp"), &bound));
+    for lab in [host(cut), steady] {
         let output = lab.wait_with_output().unwrap();
         assert!(output.status.success(), "{output:?}");
     }
     let merged = summary(&lab(folder.path(), "check out --json"), 0);
     assert_eq!((&merged["acknowledged"], &merged["delivered"]), (&60.into(), &180.into()), "{merged}");
-    assert!(has(&folder.path().join("out/1/faults.jsonl"), "kill"));
+    assert!(has(&folder.path().join(format!("out/{cut}/faults.jsonl")), "kill"));
     assert_eq!(lab(folder.path(), "check out/0").status.code(), Some(2));
+}
+
+#[test]
+fn hosts_wait_for_each_other_and_a_publisher_follows_a_standby_off_a_stopped_host() {
+    let folder = tempdir().unwrap();
+    let faults = r#"fault = [
+        { kind = "stop", nodes = "@host:source1", at = 1, for = 4 },
+        { kind = "takeover", nodes = "source1-standby1", at = 1.2 },
+        { kind = "apply-topology", nodes = "source1-standby1", at = 2 },
+    ]"#;
+    fs::write(folder.path().join("s.toml"), faults).unwrap();
+    let hosts =
+        Vec::from_iter((11..16).map(|host| format!("127.255.{}.{host}", std::process::id() % 250))).join(",");
+    let words = format!("run s.toml {SMALL} --standbys 1 --duration 4 --drain 12 --hosts {hosts}");
+    let labs = Vec::from_iter(
+        (0..5).map(|host| start(folder.path(), &format!("{words} --host {host} --out out/{host}"))),
+    );
+    for lab in labs {
+        let output = lab.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let merged = summary(&lab(folder.path(), "check out --json"), 0);
+    assert_eq!((&merged["acknowledged"], &merged["delivered"]), (&80.into(), &240.into()), "{merged}");
+    for figure in ["/clock_error_ms", "/bare_udp_ms/p50", "/hosts/4/cpu_share"] {
+        assert!(merged.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} in {merged}");
+    }
 }
 
 #[test]

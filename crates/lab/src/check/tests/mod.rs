@@ -37,7 +37,11 @@ fn got(seconds: f64, got: Got) -> Stamped<Received> {
 
 /// A run in which batch N is due at N - 0.5 s, and is delivered 10 ms later.
 fn clean(extra: &str) -> Records {
-    let text = Text { file: "test".into(), text: format!("{MESH}{extra}") };
+    clean_run(&format!("{MESH}{extra}"))
+}
+
+fn clean_run(scenario: &str) -> Records {
+    let text = Text { file: "test".into(), text: scenario.into() };
     let scenario = Recipe::from_text(Some(text), Flags::default()).unwrap().scenario(1).unwrap();
     let manifest = Manifest { zero: 0, simulated: true, memory_backed: false, scenario };
     let mut records = Records { end: micros(110.0), ..Records::new(manifest.clone()) };
