@@ -57,6 +57,12 @@ impl Product<'_> {
     /// `C` blocks of every output. `SHORT` says whether the rows are shorter than a block.
     #[inline(always)]
     fn strip<L: Lanes, const C: usize, const SHORT: bool>(&mut self, lanes: L, start: usize) {
+        // The inputs are too many for the processor to foresee. They are not aligned, so a strip ends a line further on.
+        for input in self.inputs {
+            for c in 1..=C {
+                lanes.prefetch(input.as_ptr().wrapping_add(start + (C + c) * BLOCK));
+            }
+        }
         let mut row = 0;
         while row < self.out.count {
             let left = self.out.in_one_buffer(row);
