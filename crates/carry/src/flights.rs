@@ -17,6 +17,8 @@ const MAX_FLIGHTS: usize = 2048;
 
 /// One flight's state.
 pub trait InFlight {
+    /// Whether nothing that may still come is of use. It is then dropped at once, while its memory is in the cache.
+    fn is_over(&self) -> bool;
     /// When it next has something to do.
     fn due(&self) -> Option<Time>;
     /// The packets and evidence that it holds.
@@ -65,6 +67,10 @@ impl<T: InFlight> Flights<T> {
         }
         self.held_bytes = self.held_bytes - entry.held_bytes + held_bytes;
         (entry.due, entry.held_bytes) = (due, held_bytes);
+        if entry.state.is_over() {
+            debug_assert_eq!((due, held_bytes), (None, 0));
+            self.open.remove(&id);
+        }
     }
 
     /// Works on every flight that `wanted` picks.

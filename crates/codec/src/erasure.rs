@@ -48,12 +48,19 @@ fn weights(k: usize, index: usize) -> Block {
 /// If the chunks are empty or differ in length, `parity` is not a whole number of them, or a count is over
 /// its limit.
 pub fn encode(data: &[&[u8]], parity: &mut [u8]) {
+    encode_spaced(data, parity, data.first().map_or(0, |chunk| chunk.len()));
+}
+
+/// [`encode`], with a chunk starting every `stride` bytes of `parity`, which ends with the last. The bytes between
+/// them are left alone.
+pub fn encode_spaced(data: &[&[u8]], parity: &mut [u8], stride: usize) {
     let (k, len) = (data.len(), data.first().map_or(0, |chunk| chunk.len()));
     assert!(len > 0 && data.iter().all(|chunk| chunk.len() == len), "chunks must have one length, above 0");
-    let count = parity.len() / len;
-    assert!(count * len == parity.len() && k <= MAX_DATA && k + count <= MAX_CHUNKS, "bad number of chunks");
+    let count = parity.len().div_ceil(stride);
+    let is_whole = count * stride + len == parity.len() + stride;
+    assert!(is_whole && k <= MAX_DATA && k + count <= MAX_CHUNKS, "bad number of chunks");
     let rows: Vec<_> = (k..k + count).map(|index| weights(k, index)).collect();
-    Engine::best().product(Matrix::of_blocks(&rows), data, Rows::new(parity, count, len, len));
+    Engine::best().product(Matrix::of_blocks(&rows), data, Rows::new(parity, count, len, stride));
 }
 
 /// Writes the `k` data chunks back to back in `data`, from chunks and their indices in any order.

@@ -30,12 +30,13 @@ impl Rank {
     /// [`Rank::new`] on a chosen engine.
     pub fn with_engine(engine: Engine, n: usize) -> Self {
         assert!(n <= BLOCK, "a coefficient vector has at most {BLOCK} bytes");
-        Self { engine, n, basis: Vec::with_capacity(n), leads: [0; BLOCK] }
+        Self { engine, n, basis: Vec::new(), leads: [0; BLOCK] }
     }
 
     /// Takes the first n bytes of a packet, and says whether they raised the rank. Missing bytes are zeros.
     pub fn insert(&mut self, packet: &[u8]) -> bool {
         let coefficients = &packet[..self.n.min(packet.len())];
+        self.basis.reserve_exact(self.n - self.basis.len());
         !self.is_full() && self.engine.extend_basis(&mut self.basis, &mut self.leads, coefficients)
     }
 

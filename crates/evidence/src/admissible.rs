@@ -1,9 +1,10 @@
 //! The one rule for what a statement may say. Relays, auditors and proof checkers all apply it.
 
-use std::{collections::BTreeSet, sync::OnceLock};
+use std::sync::OnceLock;
 
 use rankcast_plan::Stage;
-use rankcast_topology::{Format, Hash, PublicKey, Signed, Verified};
+use rankcast_topology::{Format, Hash, PublicKey, SecretKey, Signed, Unverified};
+use smallvec::{SmallVec, smallvec};
 
 use crate::{Mixed, Statement, Terms, copy};
 
@@ -33,9 +34,7 @@ pub enum Inadmissible {
 /// A statement about one flight that claims to come from one of the plan's stages.
 #[derive(Debug)]
 pub struct Claim {
-    signed: Signed<Statement>,
-    statement: Statement,
-    hash: Hash,
+    statement: Unverified<Statement>,
     key: PublicKey,
     genuine: OnceLock<bool>,
 }
@@ -43,20 +42,21 @@ pub struct Claim {
 impl Claim {
     /// Reads a statement, without checking its signature.
     pub fn read(signed: Signed<Statement>, terms: &Terms) -> Result<Self, Inadmissible> {
-        let statement = signed.peek().map_err(|_| Inadmissible::Flight)?;
+        let statement = signed.read().map_err(|_| Inadmissible::Flight)?;
         // An earlier format ends with the generations, and padding could make a statement too large for a proof.
-        let fits_format =
-            || terms.format() >= Format::Five && rankcast_wire::encode(&statement).len() == signed.size();
+        let fits_format = || {
+            terms.format() >= Format::Five
+                && rankcast_wire::encode(&*statement).len() == statement.signed().size()
+        };
         require(statement.copied.openings.is_empty() || fits_format(), Inadmissible::Flight)?;
         let key = terms.key(statement.stage).filter(|_| statement.header == terms.header().hash());
         let key = key.ok_or(Inadmissible::Flight)?;
-        Ok(Self { hash: signed.hash(), signed, statement, key, genuine: OnceLock::new() })
+        Ok(Self { statement, key, genuine: OnceLock::new() })
     }
 
-    /// A statement that this node has just signed with `key`.
-    pub(crate) fn own(statement: &Verified<Statement>, key: PublicKey) -> Self {
-        let (signed, hash) = (statement.signed().clone(), statement.hash());
-        Self { signed, statement: Statement::clone(statement), hash, key, genuine: true.into() }
+    /// Signs a statement of this node's.
+    pub(crate) fn sign(statement: Statement, key: &SecretKey) -> Self {
+        Self { statement: Unverified::sign(statement, key), key: key.public(), genuine: true.into() }
     }
 
     /// What it says.
@@ -66,12 +66,12 @@ impl Claim {
 
     /// The form that travels.
     pub fn signed(&self) -> &Signed<Statement> {
-        &self.signed
+        self.statement.signed()
     }
 
     /// The hash by which children cite it.
     pub fn hash(&self) -> Hash {
-        self.hash
+        self.statement.hash()
     }
 
     /// The key of its stage's node.
@@ -81,7 +81,7 @@ impl Claim {
 
     /// Whether that key signed it. The signature is checked once.
     pub fn is_genuine(&self) -> bool {
-        *self.genuine.get_or_init(|| self.signed.clone().verify(|_| Some(self.key)).is_ok())
+        *self.genuine.get_or_init(|| self.statement.is_signed_by(self.key))
     }
 }
 
@@ -94,7 +94,7 @@ pub fn admissible(statement: &Statement, parents: &[&Claim], terms: &Terms) -> R
 /// All of [`admissible`] but the signatures, which a relay cannot afford for a whole trail.
 pub(crate) fn fits(statement: &Statement, parents: &[&Claim], terms: &Terms) -> Result<(), Inadmissible> {
     let stage = well_formed(statement, terms)?;
-    let listed = parents.iter().map(|parent| &parent.hash).eq(&statement.parents);
+    let listed = parents.iter().map(|parent| parent.hash()).eq(statement.parents.iter().copied());
     let edges = |mixed: &Mixed| {
         mixed.inputs.iter().all(|input| {
             let parent = &parents[usize::from(input.parent)].statement;
@@ -120,10 +120,20 @@ pub(crate) fn well_formed<'a>(statement: &Statement, terms: &'a Terms) -> Result
     let planned = |mixed: &Mixed| planned_inputs(mixed, statement, stage, terms);
     require(generations.iter().all(planned), Inadmissible::Inputs)?;
 
-    let inputs = generations.iter().flat_map(|mixed| &mixed.inputs);
-    let cited: BTreeSet<_> = inputs.map(|input| statement.parents.get(usize::from(input.parent))).collect();
-    require(!cited.contains(&None) && cited.len() == statement.parents.len(), Inadmissible::Parents)?;
+    require(cites_each_parent(statement), Inadmissible::Parents)?;
     Ok(stage)
+}
+
+/// Whether its parents differ from each other, and are exactly those that its inputs name.
+fn cites_each_parent(statement: &Statement) -> bool {
+    let mut cited: SmallVec<[bool; 16]> = smallvec![false; statement.parents.len()];
+    for input in statement.generations.iter().flat_map(|mixed| &mixed.inputs) {
+        let Some(cited) = cited.get_mut(usize::from(input.parent)) else { return false };
+        *cited = true;
+    }
+    let mut parents = statement.parents.clone();
+    parents.sort_unstable();
+    !cited.contains(&false) && parents.is_sorted_by(|a, b| a < b)
 }
 
 fn planned_inputs(mixed: &Mixed, statement: &Statement, stage: &Stage, terms: &Terms) -> bool {

@@ -1,8 +1,14 @@
 //! A node's signed account of one emission.
 
+use std::{fmt, marker::PhantomData};
+
 use rankcast_plan::StageId;
 use rankcast_topology::{Hash, Signable, Tail};
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{SeqAccess, Visitor},
+};
+use smallvec::{Array, SmallVec};
 
 use crate::Copied;
 
@@ -14,7 +20,8 @@ pub struct Statement {
     /// The stage that mixed.
     pub stage: StageId,
     /// The hashes of the parents' statements, signatures included.
-    pub parents: Vec<Hash>,
+    #[serde(deserialize_with = "short_list")]
+    pub parents: SmallVec<[Hash; 1]>,
     /// The generations that it covers, in rising order.
     pub generations: Vec<Mixed>,
     /// From format 5, at a stage that copies.
@@ -35,7 +42,8 @@ pub struct Mixed {
     pub generation: u8,
     /// What went in, in rising order of feed. With none, the true batch did: at the source, or at a stage
     /// that decodes.
-    pub inputs: Vec<Input>,
+    #[serde(deserialize_with = "short_list")]
+    pub inputs: SmallVec<[Input; 1]>,
     /// The Merkle root over the packets that came out.
     pub root: Hash,
 }
@@ -48,7 +56,8 @@ pub struct Input {
     /// An index into [`Statement::parents`].
     pub parent: u16,
     /// A bit for each packet of the feed's slice, lowest first, set if it was used.
-    pub used: Vec<u8>,
+    #[serde(deserialize_with = "short_list")]
+    pub used: SmallVec<[u8; 16]>,
 }
 
 impl Statement {
@@ -68,6 +77,32 @@ impl Input {
     pub fn count(&self) -> usize {
         self.used.iter().map(|bits| bits.count_ones() as usize).sum()
     }
+}
+
+/// A relay reads every statement of every trail, and their lists are seldom long enough to need an allocation.
+/// `SmallVec`'s own reader would reserve whatever length the bytes claim.
+fn short_list<'de, D: Deserializer<'de>, A: Array<Item: Deserialize<'de>>>(
+    from: D,
+) -> Result<SmallVec<A>, D::Error> {
+    struct Items<A>(PhantomData<A>);
+
+    impl<'de, A: Array<Item: Deserialize<'de>>> Visitor<'de> for Items<A> {
+        type Value = SmallVec<A>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a list")
+        }
+
+        fn visit_seq<S: SeqAccess<'de>>(self, mut items: S) -> Result<Self::Value, S::Error> {
+            let mut list = SmallVec::new();
+            while let Some(item) = items.next_element()? {
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+
+    from.deserialize_seq(Items(PhantomData))
 }
 
 pub(crate) fn offsets(used: &[u8]) -> impl Iterator<Item = usize> {

@@ -56,7 +56,7 @@ fn main() {
     let (started, mut delivered) = (Instant::now(), 0);
     for batch in batches {
         out.now = Time(batch.seq() * 500);
-        receiver.live(batch, &mut out);
+        receiver.live([batch], &mut out);
         std::hint::black_box(receiver.deadline());
         delivered += out.actions.drain(..).filter(is_batch).count() as u64;
     }

@@ -34,6 +34,7 @@ impl<'de> Flavor<'de> for Input<'de> {
     type Remainder = ();
     type Source = &'de [u8];
 
+    #[inline]
     fn pop(&mut self) -> postcard::Result<u8> {
         Ok(self.try_take_n(1)?[0])
     }
@@ -42,6 +43,7 @@ impl<'de> Flavor<'de> for Input<'de> {
         Some(self.0.get().len())
     }
 
+    #[inline]
     fn try_take_n(&mut self, count: usize) -> postcard::Result<&'de [u8]> {
         let (taken, rest) =
             self.0.get().split_at_checked(count).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
@@ -70,10 +72,12 @@ struct Metered<'a, T> {
 }
 
 impl<'a, T> Metered<'a, T> {
+    #[inline]
     fn around<U>(&self, inner: U) -> Metered<'a, U> {
         Metered { inner, meter: self.meter, is_list: false }
     }
 
+    #[inline]
     fn count<Item, E: Error>(&self) -> Result<(), E> {
         let used = self.meter.used;
         if self.is_list && used.replace(used.get() + size_of::<Item>()) > MAX_ITEM_BYTES {
@@ -86,6 +90,7 @@ impl<'a, T> Metered<'a, T> {
 /// Methods for values that hold no others.
 macro_rules! plain {
     ($($method:ident)*) => {$(
+        #[inline]
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
             self.inner.$method(visitor)
         }
@@ -194,6 +199,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Metered<'_, V> {
 impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Metered<'_, S> {
     type Value = S::Value;
 
+    #[inline]
     fn deserialize<D: Deserializer<'de>>(self, inner: D) -> Result<S::Value, D::Error> {
         let inner = self.around(inner);
         self.inner.deserialize(inner)
@@ -203,6 +209,7 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Metered<'_, S> {
 impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Metered<'_, A> {
     type Error = A::Error;
 
+    #[inline]
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
         let item = self.inner.next_element_seed(self.around(seed))?;
         item.map(|item| self.count::<S::Value, _>().map(|()| item)).transpose()

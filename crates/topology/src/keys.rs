@@ -1,8 +1,9 @@
 //! Ed25519 keys and BLAKE3 hashes.
 
-use std::{cell::RefCell, fmt};
+use std::{cell::RefCell, fmt, sync::Arc};
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use aws_lc_rs::signature::Ed25519KeyPair;
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 const RECENT_KEYS: usize = 32;
@@ -77,36 +78,49 @@ impl std::str::FromStr for PublicKey {
     }
 }
 
-/// A signing key. It is wiped from memory when dropped.
-#[derive(Clone, Debug)]
-pub struct SecretKey(SigningKey);
+/// A signing key. It is wiped from memory when its last clone is dropped.
+#[derive(Clone)]
+pub struct SecretKey(Arc<Secret>);
+
+struct Secret {
+    key: SigningKey,
+    /// The same key in a library that signs in half the time, but has no strict verification.
+    pair: Ed25519KeyPair,
+}
 
 impl SecretKey {
     /// The key that a 32-byte seed stands for.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(seed))
+        let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("every seed is an Ed25519 key");
+        Self(Arc::new(Secret { key: SigningKey::from_bytes(seed), pair }))
     }
 
     /// The seed, for saving the key or handing it to TLS.
     pub fn seed(&self) -> &[u8; 32] {
-        self.0.as_bytes()
+        self.0.key.as_bytes()
     }
 
     /// The public half.
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.0.key.verifying_key().to_bytes())
     }
 
     /// The secret that it shares with the holder of another key, by X25519. Derive keys from it, and use it for nothing else.
     pub fn agree(&self, other: PublicKey) -> Option<[u8; 32]> {
         let other = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
-        Some(other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+        Some(other.to_montgomery().mul_clamped(self.0.key.to_scalar_bytes()).to_bytes())
     }
 
     /// Signs a digest.
     pub fn sign(&self, digest: &Hash) -> Signature {
-        let signature = self.0.sign(&digest.0);
-        Signature([*signature.r_bytes(), *signature.s_bytes()])
+        let signature = self.0.pair.sign(&digest.0);
+        Signature(signature.as_ref().as_chunks().0.try_into().expect("an Ed25519 signature is 64 bytes"))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("SecretKey").field("public", &self.public()).finish_non_exhaustive()
     }
 }
 

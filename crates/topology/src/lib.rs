@@ -41,6 +41,6 @@ pub use model::{
 pub use rewiring::{KnownLinks, Wiring};
 #[cfg(feature = "sample")]
 pub use sample::Sample;
-pub use signed::{Rejected, Signable, Signed, Verified};
+pub use signed::{Rejected, Signable, Signed, Unverified, Verified, encode};
 pub use tagged::{Tagged, Tail, or_default_at_end};
 pub use validate::{MAX_HOPS, MAX_PROOF_BYTES};

@@ -65,15 +65,80 @@ impl<T: Signable> Signed<T> {
 
     /// Checks the signature under the key that `signer` picks for the value.
     pub fn verify(self, signer: impl FnOnce(&T) -> Option<PublicKey>) -> Result<Verified<T>, Rejected> {
-        let value = self.peek()?;
-        let key = signer(&value).ok_or(Rejected::Signer)?;
-        let digest = digest::<T>(&self.body);
-        if !key.verifies(&digest, &self.signature) {
-            return Err(Rejected::Signature);
-        }
-        let hash = hash_with(&digest, &self.signature);
-        Ok(Verified(Arc::new(Checked { value, signed: self, hash, key })))
+        let claimed = self.read()?;
+        let key = signer(&claimed).ok_or(Rejected::Signer)?;
+        claimed.verify([key])
     }
+
+    /// Decodes and hashes the value, once for all that follows.
+    pub fn read(self) -> Result<Unverified<T>, Rejected> {
+        let (value, digest) = (self.peek()?, digest::<T>(&self.body));
+        Ok(Unverified { value, digest, hash: hash_with(&digest, &self.signature), signed: self })
+    }
+
+    /// The list that `bytes` start with, and the bytes after it. Its items share their memory.
+    pub fn take_list(bytes: &Bytes) -> Option<(Vec<Self>, Bytes)> {
+        let (list, rest) = postcard::take_from_bytes::<Vec<(&[u8], Signature)>>(bytes).ok()?;
+        let item = |(body, signature)| Self { body: bytes.slice_ref(body), signature, kind: PhantomData };
+        Some((list.into_iter().map(item).collect(), bytes.slice_ref(rest)))
+    }
+}
+
+/// A value that has been read, and whose signature may be false.
+#[derive(Debug)]
+pub struct Unverified<T> {
+    value: T,
+    signed: Signed<T>,
+    digest: Hash,
+    hash: Hash,
+}
+
+impl<T: Signable> Unverified<T> {
+    /// Signs a value, which is then like any that has been read.
+    pub fn sign(value: T, key: &SecretKey) -> Self {
+        let body = encode(&value);
+        let digest = digest::<T>(&body);
+        let signature = key.sign(&digest);
+        let signed = Signed { body, signature, kind: PhantomData };
+        Self { value, signed, digest, hash: hash_with(&digest, &signature) }
+    }
+
+    /// The form that travels.
+    pub fn signed(&self) -> &Signed<T> {
+        &self.signed
+    }
+
+    /// The same as [`Signed::hash`].
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Checks the signature.
+    pub fn is_signed_by(&self, key: PublicKey) -> bool {
+        key.verifies(&self.digest, &self.signed.signature)
+    }
+
+    /// Accepts the value if one of these keys signed it.
+    pub fn verify(self, keys: impl IntoIterator<Item = PublicKey>) -> Result<Verified<T>, Rejected> {
+        let key = keys.into_iter().find(|&key| self.is_signed_by(key)).ok_or(Rejected::Signature)?;
+        let Self { value, signed, hash, .. } = self;
+        Ok(Verified(Arc::new(Checked { value, signed, hash, key })))
+    }
+}
+
+impl<T> Deref for Unverified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+/// A value's postcard encoding. It is measured first, so that it takes one allocation and no more memory than it needs.
+pub fn encode(value: &impl Serialize) -> Bytes {
+    let len = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let bytes = len.and_then(|len| postcard::to_io(value, Vec::with_capacity(len)));
+    bytes.expect("no value here fails to encode").into()
 }
 
 fn digest<T: Signable>(body: &[u8]) -> Hash {
@@ -99,11 +164,8 @@ struct Checked<T> {
 impl<T: Signable> Verified<T> {
     /// Signs a value.
     pub fn sign(value: T, key: &SecretKey) -> Self {
-        let body = Bytes::from(postcard::to_stdvec(&value).expect("signable values always encode"));
-        let digest = digest::<T>(&body);
-        let signature = key.sign(&digest);
-        let signed = Signed { body, signature, kind: PhantomData };
-        Self(Arc::new(Checked { value, signed, hash: hash_with(&digest, &signature), key: key.public() }))
+        let Unverified { value, signed, hash, .. } = Unverified::sign(value, key);
+        Self(Arc::new(Checked { value, signed, hash, key: key.public() }))
     }
 }
 

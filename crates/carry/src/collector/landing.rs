@@ -110,9 +110,10 @@ impl Landing {
     }
 
     /// Checks a distrusted uplink's packets against its voucher, as a relay would.
-    fn vet(&mut self, at: usize, packets: Vec<Packet>, receiver: &mut Receiver) {
+    fn vet(&mut self, at: usize, mut packets: Vec<Packet>, receiver: &mut Receiver) {
         let (Parcel { id, trust, .. }, mut judged) = (&self.parcels[at], Vec::new());
-        for (generation, packets) in Packet::by_generation(packets) {
+        for (generation, packets) in Packet::by_generation(&mut packets) {
+            let packets = Vec::from_iter(packets);
             let intake =
                 if let Trust::Vouched(voucher) = trust { Intake::new(voucher, generation) } else { None };
             let verdicts =
@@ -248,6 +249,11 @@ impl Landing {
 }
 
 impl InFlight for Landing {
+    /// Every packet is checked, however late.
+    fn is_over(&self) -> bool {
+        false
+    }
+
     fn due(&self) -> Option<Time> {
         let exhausted = self.exhausted();
         (0..self.receptions.len() as u8).filter_map(|generation| self.due_of(generation, exhausted)).min()

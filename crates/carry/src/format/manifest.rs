@@ -3,8 +3,10 @@
 //! It is cut into shards of one length, and those into blocks with parity of their own. A shard's
 //! frame holds the manifest's length, the block's number, and then the shard.
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use rankcast_codec::erasure::{self, MAX_DATA};
+use rankcast_topology::encode;
+use smallvec::SmallVec;
 
 use super::{
     FRAME_HEAD_BYTES, Frame, Framing, KEEPING_BYTES, Label,
@@ -13,22 +15,34 @@ use super::{
 
 const MAX_MANIFEST_BYTES: usize = 4 << 20;
 const SHARD_HEAD_BYTES: usize = 5;
+/// The room that a first shard gets on its sender's word. It holds the manifest of a full flight near its source.
+const RESERVED_SHARDS: usize = 24;
 
 /// The manifest's frames, each `frame_len` long. The first starts with the label.
 pub fn frames(serial: u32, label: &Label, voucher: &[u8], frame_len: usize, framing: Framing) -> Vec<Bytes> {
     let shard_len = frame_len - FRAME_HEAD_BYTES - SHARD_HEAD_BYTES;
-    let mut manifest = [&rankcast_wire::encode(label), voucher].concat();
-    let len = manifest.len() as u32;
-    manifest.resize(manifest.len().next_multiple_of(shard_len), 0);
+    let label = encode(label);
+    let len = label.len() + voucher.len();
+    let shards = len.div_ceil(shard_len);
+    let blocks = (0..shards).step_by(MAX_DATA).map(|first| MAX_DATA.min(shards - first));
+    let blocks = SmallVec::<[_; 1]>::from_iter(blocks.map(|data| (data, data + framing.spares(data))));
 
-    let mut buffer = Vec::with_capacity(manifest.len() + manifest.len() / 4 + 4 * frame_len);
-    for (block, data) in manifest.chunks(MAX_DATA * shard_len).enumerate() {
-        let parity = framing.parity(data, shard_len);
-        for (index, shard) in data.chunks(shard_len).chain(parity.chunks(shard_len)).enumerate() {
-            buffer.extend(Head { kind: Kind::Manifest, generation: 0, index: index as u8, serial }.bytes());
-            buffer.extend(len.to_le_bytes());
-            buffer.push(block as u8);
-            buffer.extend_from_slice(shard);
+    let mut buffer = vec![0; blocks.iter().map(|(_, all)| all * frame_len).sum()];
+    let (mut manifest, mut rest) = (label.chain(voucher), &mut buffer[..]);
+    for (block, (data, all)) in blocks.into_iter().enumerate() {
+        let frames;
+        (frames, rest) = rest.split_at_mut(all * frame_len);
+        for (index, mut frame) in frames.chunks_mut(frame_len).enumerate() {
+            frame
+                .put_slice(&Head { kind: Kind::Manifest, generation: 0, index: index as u8, serial }.bytes());
+            frame.put_u32_le(len as u32);
+            frame.put_u8(block as u8);
+            frame.put((&mut manifest).take(if index < data { shard_len } else { 0 }));
+        }
+        let (data, parity) = frames.split_at_mut(data * frame_len);
+        if let Some(parity) = parity.get_mut(frame_len - shard_len..) {
+            let data = data.chunks(frame_len).map(|frame| &frame[frame_len - shard_len..]);
+            erasure::encode_spaced(&SmallVec::<[_; MAX_DATA]>::from_iter(data), parity, frame_len);
         }
     }
     super::pack::cut(buffer.into(), frame_len)
@@ -84,44 +98,58 @@ impl Block {
 pub struct Shards {
     len: usize,
     shard_len: usize,
-    blocks: Vec<Block>,
-    held_bytes: usize,
+    /// The shards in the order in which they came. They are copies, so that a few do not hold on to receive buffers.
+    bytes: Vec<u8>,
+    /// How many of the first shards came in their turn. Unless one was lost or overtaken, those are the manifest.
+    in_turn: usize,
+    blocks: SmallVec<[Places; 1]>,
+    lacking: usize,
 }
+
+/// The index of each of a block's shards, and its place among those that came.
+type Places = SmallVec<[(u8, u16); 16]>;
 
 impl Shards {
     /// Takes a manifest frame. Returns `None` if it does not fit the others.
     pub fn insert(&mut self, Frame { head, mut body }: Frame) -> Option<()> {
         let len = body.try_get_u32_le().ok()? as usize;
         let block = usize::from(body.try_get_u8().ok()?);
+        let shards = len.div_ceil(body.len().max(1));
         if self.blocks.is_empty() {
-            let shards = len.div_ceil(body.len().max(1));
             if body.is_empty() || len > MAX_MANIFEST_BYTES || !(1..=256 * MAX_DATA).contains(&shards) {
                 return None;
             }
-            let block = |first| Block::new(MAX_DATA.min(shards - first));
-            self.blocks = (0..shards).step_by(MAX_DATA).map(block).collect();
-            (self.len, self.shard_len) = (len, body.len());
-            self.held_bytes = size_of_val(&self.blocks[..]);
+            self.blocks.resize(shards.div_ceil(MAX_DATA), Places::new());
+            (self.len, self.shard_len, self.lacking) = (len, body.len(), shards);
         }
         let fits = (len, body.len()) == (self.len, self.shard_len);
-        if self.blocks.get_mut(block).filter(|_| fits)?.insert(head.index.into(), &body) {
-            self.held_bytes += body.len() + KEEPING_BYTES;
+        let places = self.blocks.get_mut(block).filter(|_| fits)?;
+        let (needed, place) = (MAX_DATA.min(shards - block * MAX_DATA), shards - self.lacking);
+        if places.len() < needed && places.iter().all(|&(index, _)| index != head.index) {
+            places.push((head.index, place as u16));
+            let is_in_turn = (block, head.index.into()) == (place / MAX_DATA, place % MAX_DATA);
+            self.in_turn += usize::from(is_in_turn && place == self.in_turn);
+            if self.bytes.len() == self.bytes.capacity() {
+                self.bytes.reserve_exact(self.lacking.min(place.max(RESERVED_SHARDS)) * body.len());
+            }
+            self.bytes.extend_from_slice(&body);
+            self.lacking -= 1;
         }
         Some(())
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes
+        let shards = self.bytes.len().checked_div(self.shard_len).unwrap_or(0);
+        self.bytes.capacity() + shards * KEEPING_BYTES + size_of_val(&self.blocks[..])
     }
 
     pub fn is_whole(&self) -> bool {
-        !self.blocks.is_empty() && self.blocks.iter().all(Block::is_whole)
+        !self.blocks.is_empty() && self.lacking == 0
     }
 
     /// The label, if it has come. It usually lies in the first shard, and then nothing is decoded.
     pub fn label(&self) -> Option<Label> {
-        let first = self.blocks.first()?.chunks.iter().find(|(index, _)| *index == 0);
-        let early = first.and_then(|(_, shard)| rankcast_wire::decode(shard));
+        let early = rankcast_wire::decode(&self.bytes[..self.in_turn * self.shard_len]);
         early.or_else(|| rankcast_wire::decode(&self.join()?))
     }
 
@@ -129,10 +157,24 @@ impl Shards {
         if !self.is_whole() {
             return None;
         }
-        let mut manifest = Vec::new();
-        self.blocks.iter().try_for_each(|block| block.join(&mut manifest))?;
+        let mut manifest = Vec::with_capacity(self.bytes.len());
+        for places in &self.blocks {
+            let shard = |place: u16| &self.bytes[usize::from(place) * self.shard_len..][..self.shard_len];
+            let mut shards =
+                Vec::from_iter(places.iter().map(|&(index, place)| (index.into(), shard(place))));
+            shards.sort_unstable_by_key(|&(index, _)| index);
+            erasure::append_data(&shards, &mut manifest).ok()?;
+        }
         manifest.truncate(self.len);
         Some(manifest)
+    }
+
+    fn into_manifest(mut self) -> Option<Vec<u8>> {
+        if self.in_turn * self.shard_len < self.len {
+            return self.join();
+        }
+        self.bytes.truncate(self.len);
+        Some(self.bytes)
     }
 }
 
@@ -143,12 +185,20 @@ pub struct Evidence(pub(super) Shards);
 impl Evidence {
     /// The manifest without its label. It is empty if the sender's shards were nonsense.
     pub fn voucher(&self) -> Bytes {
-        let manifest = Bytes::from(self.0.join().unwrap_or_default());
-        postcard::take_from_bytes::<Label>(&manifest)
-            .map_or(Bytes::new(), |(_, rest)| manifest.slice_ref(rest))
+        without_label(self.0.join())
+    }
+
+    /// The same, without a copy if no shard was lost.
+    pub fn into_voucher(self) -> Bytes {
+        without_label(self.0.into_manifest())
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.0.held_bytes
+        self.0.held_bytes()
     }
+}
+
+fn without_label(manifest: Option<Vec<u8>>) -> Bytes {
+    let manifest = Bytes::from(manifest.unwrap_or_default());
+    postcard::take_from_bytes::<Label>(&manifest).map_or(Bytes::new(), |(_, rest)| manifest.slice_ref(rest))
 }

@@ -37,11 +37,15 @@ impl Framing {
         self.max_frame
     }
 
+    /// How many chunks of parity go with so many of data.
+    pub(super) fn spares(self, chunks: usize) -> usize {
+        self.loss.map_or(0, |loss| loss.spares(chunks).min(MAX_CHUNKS - chunks))
+    }
+
     /// Parity for chunks that lie back to back in `data`.
-    pub(super) fn parity(self, data: &[u8], chunk_len: usize) -> Vec<u8> {
-        let Some(loss) = self.loss else { return Vec::new() };
+    fn parity(self, data: &[u8], chunk_len: usize) -> Vec<u8> {
         let chunks: Vec<_> = data.chunks(chunk_len).collect();
-        let mut parity = vec![0; loss.spares(chunks.len()).min(MAX_CHUNKS - chunks.len()) * chunk_len];
+        let mut parity = vec![0; self.spares(chunks.len()) * chunk_len];
         erasure::encode(&chunks, &mut parity);
         parity
     }

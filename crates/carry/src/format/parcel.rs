@@ -41,18 +41,16 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// Each generation's packets, in the form that an intake takes.
-    pub(crate) fn by_generation(mut packets: Vec<Self>) -> Vec<(u8, Vec<(u8, Bytes)>)> {
-        packets.sort_by_key(|packet| packet.generation);
-        let counts: Vec<_> = packets
-            .chunk_by(|a, b| a.generation == b.generation)
-            .map(|run| (run[0].generation, run.len()))
-            .collect();
-        let mut packets = packets.into_iter().map(|Self { index, bytes, .. }| (index, bytes));
-        counts
-            .into_iter()
-            .map(|(generation, count)| (generation, packets.by_ref().take(count).collect()))
-            .collect()
+    /// Takes each generation's packets out, in the form that an intake takes.
+    pub(crate) fn by_generation(
+        packets: &mut [Self],
+    ) -> impl Iterator<Item = (u8, impl ExactSizeIterator<Item = (u8, Bytes)>)> {
+        if !packets.is_sorted_by_key(|packet| packet.generation) {
+            packets.sort_by_key(|packet| packet.generation);
+        }
+        let take = |packet: &mut Self| (packet.index, std::mem::take(&mut packet.bytes));
+        let runs = packets.chunk_by_mut(|a, b| a.generation == b.generation);
+        runs.map(move |run| (run[0].generation, run.iter_mut().map(take)))
     }
 }
 
@@ -82,7 +80,7 @@ impl Parcel {
         let label = unpacker.label()?;
         unpacker.open(&label, &label.header.peek().ok().filter(|header| header.code.k > 0)?, &mut packets);
         packets.sort_by_key(|packet| (packet.generation, packet.index));
-        Some(Self { serial, label, voucher: unpacker.take_evidence()?.voucher(), packets })
+        Some(Self { serial, label, voucher: unpacker.take_evidence()?.into_voucher(), packets })
     }
 
     /// Whether a frame is a shard of a parcel's manifest.

@@ -99,7 +99,7 @@ pub struct Gate {
     pub tallies: Tallies,
     pub calls: Calls,
     window: Window,
-    inboxes: BTreeMap<LinkId, Inbox>,
+    inboxes: BTreeMap<LinkId, Box<Inbox>>,
     pub down: BTreeSet<LinkId>,
     committed: Option<Seq>,
     lateness: Lateness,
@@ -234,11 +234,11 @@ impl Gate {
         passed: &mut Passed,
         out: &mut Outbox,
     ) -> Result<Hash, State> {
-        let hash = label.header.hash();
+        let claimed = label.header.clone().read().map_err(|_| State::Refused)?;
+        let hash = claimed.hash();
         if self.window.get(&hash).is_some() {
             return Ok(hash);
         }
-        let claimed = label.header.peek().map_err(|_| State::Refused)?;
         let (route, stale) = match self.window.standing(&claimed) {
             Standing::New(route) => (route, false),
             Standing::Stale(route) if route.stages.is_empty() && inbox.stale.take(out.now, 1) => {
@@ -253,7 +253,7 @@ impl Gate {
             }
         };
         feed_of(&route, link, label).filter(|_| inbox.forgeries.has(out.now, 1)).ok_or(State::Refused)?;
-        let header = FlightHeader::verify(label.header.clone(), &self.mesh, self.stream).ok();
+        let header = FlightHeader::verify_read(claimed, &self.mesh, self.stream).ok();
         let Some(terms) = header.and_then(|header| Terms::new(header, route.plan.clone())) else {
             inbox.forgeries.take(out.now, 1);
             out.count(Counter::Malformed, 1);
@@ -366,11 +366,13 @@ impl Gate {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        rankcast_wire::earliest(self.inboxes.values().map(Inbox::deadline).chain([self.calls.deadline()]))
+        rankcast_wire::earliest(
+            self.inboxes.values().map(|inbox| inbox.deadline()).chain([self.calls.deadline()]),
+        )
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.inboxes.values().map(Inbox::held_bytes).sum()
+        self.inboxes.values().map(|inbox| inbox.held_bytes()).sum()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The plans that a node holds, and the flights that are fresh under them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -80,7 +80,8 @@ pub struct Window {
     rotas: BTreeMap<Seniority, HeldRota>,
     /// The newest plan that no longer serves. Taking it again would let its old flights be replayed.
     retired: Option<Seniority>,
-    fresh: BTreeMap<Hash, Fresh>,
+    /// Nothing walks through it, so its order cannot show.
+    fresh: HashMap<Hash, Fresh>,
     /// Those that came in time, and those that came stale, which must not displace them.
     arrivals: [VecDeque<(Time, Hash)>; 2],
     count: FlightId,

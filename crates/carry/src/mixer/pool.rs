@@ -5,6 +5,7 @@ use rankcast_codec::{Rank, Shape};
 use rankcast_evidence::{Input, Intake, Terms, Voucher};
 use rankcast_plan::Feed;
 use rankcast_wire::Time;
+use smallvec::SmallVec;
 
 use crate::{gate::ParcelId, route::OwnStage};
 
@@ -23,7 +24,7 @@ enum Extra {
 #[derive(Debug)]
 pub struct Pool {
     /// At most one for each feed.
-    intakes: Vec<(ParcelId, Intake)>,
+    intakes: SmallVec<[(ParcelId, Intake); 1]>,
     rank: Rank,
     need: usize,
     /// Below rank n: the packets that the plan counts on from each feed. One feed's spares must not pass
@@ -53,7 +54,7 @@ impl Pool {
         Self {
             extra,
             n: shape.n,
-            intakes: Vec::new(),
+            intakes: SmallVec::new(),
             rank,
             need: stage.need.min(shape.n),
             flows: flows.filter(|_| stage.need < shape.n).collect(),
@@ -95,28 +96,29 @@ impl Pool {
         parcel: ParcelId,
         voucher: &Voucher,
         generation: u8,
-        packets: &[(u8, Bytes)],
+        mut packets: impl ExactSizeIterator<Item = (u8, Bytes)>,
         now: Time,
     ) -> usize {
         let Some(at) = self.intake(parcel, voucher, generation) else { return 0 };
-        let (mut rest, mut false_packets) = (packets, 0);
-        while !self.is_full() && !rest.is_empty() {
-            let some;
+        let mut false_packets = Vec::new();
+        while !self.is_full() && packets.len() > 0 {
             let lacking = self.need.checked_sub(self.rank.rank()).filter(|&lacking| lacking > 0);
-            (some, rest) = rest.split_at(rest.len().min(lacking.unwrap_or(usize::MAX)));
-            for ((_, packet), is_true) in some.iter().zip(self.intakes[at].1.add(some)) {
-                // A dependent packet stays too: it may be a deviation, which the decoder needs.
-                if is_true {
-                    self.rank.insert(packet);
-                    self.packets += 1;
-                } else {
-                    false_packets += 1;
-                    self.add_unvouched(packet, now);
-                }
-            }
+            self.intakes[at].1.take(
+                packets.by_ref().take(lacking.unwrap_or(usize::MAX)),
+                |packet, is_true| {
+                    // A dependent packet stays too: it may be a deviation, which the decoder needs.
+                    if is_true {
+                        self.rank.insert(packet);
+                        self.packets += 1;
+                    } else {
+                        false_packets.push(packet.clone());
+                    }
+                },
+            );
         }
+        false_packets.iter().for_each(|packet| self.add_unvouched(packet, now));
         self.note_news(now);
-        false_packets
+        false_packets.len()
     }
 
     /// Keeps a false packet, if the stage decodes.

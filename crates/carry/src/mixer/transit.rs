@@ -7,6 +7,7 @@ use rankcast_evidence::{Emitter, Flaw, Sent, Tainted, Terms};
 use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Time};
+use smallvec::SmallVec;
 
 use super::{
     Noticed,
@@ -19,7 +20,7 @@ use crate::{
     Tallies,
     dormant::Calls,
     flights::InFlight,
-    format::{Packet, Sheet},
+    format::{Evidence, Packet, Sheet},
     gate::{Arrival, ParcelId},
     generations::Generations,
     outlet::{Emitted, Outlet},
@@ -72,7 +73,7 @@ impl Transit {
         let Arrival { parcel, generations, finished, evidence, packets, .. } = arrival;
         self.progress.note(parcel.feed, generations, finished);
         if let Some(stage) = self.wanting(parcel.feed, generations) {
-            self.take(stage, parcel, evidence.map(|evidence| evidence.voucher()), packets, relay);
+            self.take(stage, parcel, evidence.map(Evidence::into_voucher), packets, relay);
         }
     }
 
@@ -88,7 +89,7 @@ impl Transit {
         stage: usize,
         parcel: ParcelId,
         voucher: Option<Bytes>,
-        packets: Vec<Packet>,
+        mut packets: Vec<Packet>,
         relay: &mut Relay,
     ) {
         let (feed, now) = (&self.route.feeds[parcel.feed], relay.out.now);
@@ -103,20 +104,20 @@ impl Transit {
             Some(Err(Flaw::False)) => None,
             Some(Err(Flaw::Conflict)) | None => return,
         };
-        let add = |(generation, packets): (u8, Vec<_>)| {
+        let mut false_packets = 0;
+        for (generation, packets) in Packet::by_generation(&mut packets) {
             let pool = self.pools[stage].get_mut(usize::from(generation)).and_then(Option::as_mut);
-            match (voucher.filter(|voucher| voucher.statement().mixed(generation).is_some()), pool) {
-                (Some(voucher), pool) => {
-                    pool.map_or(0, |pool| pool.add(parcel, voucher, generation, &packets, now))
-                }
-                (None, None) => packets.len(),
-                (None, Some(pool)) => {
-                    packets.iter().for_each(|(_, packet)| pool.add_unvouched(packet, now));
-                    packets.len()
-                }
-            }
-        };
-        let false_packets = Packet::by_generation(packets).into_iter().map(add).sum();
+            false_packets +=
+                match (voucher.filter(|voucher| voucher.statement().mixed(generation).is_some()), pool) {
+                    (Some(voucher), pool) => {
+                        pool.map_or(0, |pool| pool.add(parcel, voucher, generation, packets, now))
+                    }
+                    (None, None) => packets.len(),
+                    (None, Some(pool)) => {
+                        packets.inspect(|(_, packet)| pool.add_unvouched(packet, now)).count()
+                    }
+                };
+        }
         relay.tallies.add_false(&self.terms, feed, false_packets, relay.out);
     }
 
@@ -218,7 +219,7 @@ impl Transit {
         let mut emitter = Emitter::new(&self.terms, plan.id, &outlet.key)?;
         let (mut sheets, mut whole) = (Vec::new(), Vec::new());
         for (generation, pool) in self.open_pools(stage).filter(|(at, _)| generations.has(*at)) {
-            let (intakes, mut mixed) = (pool.intakes().collect::<Vec<_>>(), true);
+            let (intakes, mut mixed) = (pool.intakes().collect::<SmallVec<[_; 4]>>(), true);
             let decoded = self
                 .terms
                 .decodes(plan.id)
@@ -274,6 +275,10 @@ impl Transit {
 }
 
 impl InFlight for Transit {
+    fn is_over(&self) -> bool {
+        self.vetting.is_none()
+    }
+
     fn due(&self) -> Option<Time> {
         (0..self.pools.len()).flat_map(|stage| self.dues(stage)).map(|(_, due)| due).min()
     }

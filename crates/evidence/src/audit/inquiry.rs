@@ -147,7 +147,7 @@ impl Inquiries {
                 statement,
                 generation,
                 slice: feed.packets.clone(),
-                used: input.used.clone(),
+                used: input.used.to_vec(),
             };
             let holder = plan.plan.stages[usize::from(feed.parent)].node;
             self.asks.send(terms, (holder, &shunned), &want, (number, index), out);

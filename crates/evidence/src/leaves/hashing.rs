@@ -6,24 +6,25 @@ use blake2b_simd::{
 };
 use rankcast_topology::{Format, Hash};
 
-use super::{HASH, lanes};
+use super::{HASH, LANES, lanes};
 
 /// Each level hashes in a domain of its own.
 pub const LEAF: &[u8] = b"rankcast leaf";
 pub const GROUP: &[u8] = b"rankcast group";
 const ROOT: &[u8] = b"rankcast root";
 
-/// The hashes of items, one after another. Each item comes with its place in the level.
+/// Gives `take` the hashes of items, in their order and several at a time. Each item comes with its place in the level.
 pub fn hash_all<'a>(
     format: Format,
     domain: &[u8],
     items: impl Iterator<Item = (usize, &'a [u8])>,
-) -> Vec<u8> {
+    mut take: impl FnMut(&[u8]),
+) {
     match format {
-        Format::One => blake2b_all(domain, items),
+        Format::One => take(&blake2b_all(domain, items)),
         // The level above binds each hash's place, as the plan fixes the tree's shape.
         Format::Two | Format::Three | Format::Four | Format::Five => {
-            blake3_all(domain, &items.map(|(_, item)| item).collect::<Vec<_>>())
+            blake3_all(domain, items.map(|(_, item)| item), take)
         }
     }
 }
@@ -51,12 +52,16 @@ fn blake2b_all<'a>(domain: &[u8], items: impl Iterator<Item = (usize, &'a [u8])>
     hashes
 }
 
-fn blake3_all(domain: &[u8], items: &[&[u8]]) -> Vec<u8> {
-    let mut hashes = Vec::with_capacity(items.len() * HASH);
-    for run in items.chunk_by(|a, b| a.len() == b.len()) {
-        lanes::hash_each(&key(domain, run[0].len()), run, &mut hashes);
+fn blake3_all<'a>(domain: &[u8], items: impl Iterator<Item = &'a [u8]>, mut take: impl FnMut(&[u8])) {
+    let mut items = items.peekable();
+    while let Some(first) = items.next() {
+        let (mut run, mut count) = ([first; LANES], 1);
+        while let Some(item) = items.next_if(|item| count < LANES && item.len() == first.len()) {
+            run[count] = item;
+            count += 1;
+        }
+        take(lanes::hash_each(&key(domain, first.len()), &run[..count])[..count].as_flattened());
     }
-    hashes
 }
 
 /// It binds the length, which the zeros that fill an item's last block would hide.

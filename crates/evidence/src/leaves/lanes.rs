@@ -7,7 +7,7 @@
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN, hazmat::left_subtree_len, platform::Platform};
 
 /// The most inputs that any processor takes at once.
-const LANES: usize = 16;
+pub const LANES: usize = 16;
 
 // The flags of the BLAKE3 specification, section 2.2.
 const CHUNK_START: u8 = 1;
@@ -18,72 +18,73 @@ const KEYED_HASH: u8 = 16;
 
 type Values = [[u8; OUT_LEN]; LANES];
 
-/// Appends the keyed hash of each input, filled up with zeros to one or more whole blocks. The inputs are
-/// all of one length.
-pub fn hash_each(key: &[u8; 32], inputs: &[&[u8]], out: &mut Vec<u8>) {
+/// The keyed hash of each input, filled up with zeros to one or more whole blocks. There are from one to [`LANES`]
+/// inputs, all of one length.
+pub fn hash_each(key: &[u8; 32], inputs: &[&[u8]]) -> Values {
     let (platform, key) = (Platform::detect(), blake3::platform::words_from_le_bytes_32(key));
-    let mut ends = Vec::new();
-    for inputs in inputs.chunks(LANES) {
-        // One wide pass costs less than the several narrower ones that an odd count would take.
-        let width =
-            inputs.len().next_power_of_two().min(inputs.len().next_multiple_of(platform.simd_degree()));
-        let lanes = std::array::from_fn(|lane| inputs[lane.min(inputs.len() - 1)]);
-        let values = Pass { platform, key, lanes, width, ends: &mut ends }.subtree(0, inputs[0].len(), ROOT);
-        out.extend_from_slice(values[..inputs.len()].as_flattened());
-    }
+    // One wide pass costs less than the several narrower ones that an odd count would take.
+    let width = inputs.len().next_power_of_two().min(inputs.len().next_multiple_of(platform.simd_degree()));
+    let width = if width == 2 { platform.simd_degree().clamp(2, 4) } else { width };
+    Pass { platform, key, inputs, width }.subtree(0, inputs[0].len(), ROOT)
 }
 
 /// Inputs that go through the compression function side by side.
 struct Pass<'a> {
     platform: Platform,
     key: [u32; 8],
-    lanes: [&'a [u8]; LANES],
-    /// How many of the lanes are used.
+    inputs: &'a [&'a [u8]],
+    /// How many lanes are used. Those beyond the inputs repeat the last.
     width: usize,
-    /// Room for last chunks with their zeros.
-    ends: &'a mut Vec<u8>,
 }
 
 impl Pass<'_> {
     /// The chaining values of `len` bytes from `start`. `root` is the flag for the topmost node.
-    fn subtree(&mut self, start: usize, len: usize, root: u8) -> Values {
+    fn subtree(&self, start: usize, len: usize, root: u8) -> Values {
         if len <= CHUNK_LEN {
             return self.chunk(start, len, root);
         }
         let half = left_subtree_len(len as u64) as usize;
         let (left, right) = (self.subtree(start, half, 0), self.subtree(start + half, len - half, 0));
         let pairs: [_; LANES] = std::array::from_fn(|lane| [left[lane], right[lane]]);
-        self.compress::<BLOCK_LEN>(pairs.each_ref().map(|pair| pair.as_flattened()), 0, [PARENT | root, 0, 0])
+        self.compress::<BLOCK_LEN>(|lane| pairs[lane].as_flattened(), 0, [PARENT | root, 0, 0])
     }
 
-    fn chunk(&mut self, start: usize, len: usize, root: u8) -> Values {
-        let blocks = len.div_ceil(BLOCK_LEN).max(1);
-        let mut chunks = self.lanes.map(|input| &input[start..start + len]);
-        if len < blocks * BLOCK_LEN {
-            self.ends.clear();
-            self.ends.resize(self.width * blocks * BLOCK_LEN, 0);
-            for (end, chunk) in self.ends.chunks_mut(blocks * BLOCK_LEN).zip(chunks) {
-                end[..len].copy_from_slice(chunk);
-            }
-            self.ends.chunks(blocks * BLOCK_LEN).zip(&mut chunks).for_each(|(end, chunk)| *chunk = end);
-        }
-        let (counter, flags) = ((start / CHUNK_LEN) as u64, [0, CHUNK_START, CHUNK_END | root]);
+    fn chunk(&self, start: usize, len: usize, root: u8) -> Values {
         // The library takes the length as a constant.
         macro_rules! for_blocks {
             ($($blocks:literal)*) => {
-                match blocks {
-                    $($blocks => self.compress::<{ $blocks * BLOCK_LEN }>(chunks, counter, flags),)*
-                    _ => self.compress::<CHUNK_LEN>(chunks, counter, flags),
+                match len.div_ceil(BLOCK_LEN).max(1) {
+                    $($blocks => self.filled_to::<{ $blocks * BLOCK_LEN }>(start, len, root),)*
+                    _ => self.filled_to::<CHUNK_LEN>(start, len, root),
                 }
             };
         }
         for_blocks!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
     }
 
+    /// [`Pass::chunk`], for bytes that zeros bring to `LEN`.
+    #[inline(never)]
+    fn filled_to<const LEN: usize>(&self, start: usize, len: usize, root: u8) -> Values {
+        let (counter, flags) = ((start / CHUNK_LEN) as u64, [0, CHUNK_START, CHUNK_END | root]);
+        if len == LEN {
+            return self.compress::<LEN>(|lane| &self.inputs[lane][start..][..len], counter, flags);
+        }
+        let mut filled = [[0; LEN]; LANES];
+        for (filled, input) in filled.iter_mut().zip(self.inputs) {
+            filled[..len].copy_from_slice(&input[start..][..len]);
+        }
+        self.compress::<LEN>(|lane| &filled[lane], counter, flags)
+    }
+
     /// Runs `LEN` bytes of each lane through, with flags for every block, the first and the last.
-    fn compress<const LEN: usize>(&self, lanes: [&[u8]; LANES], counter: u64, flags: [u8; 3]) -> Values {
+    fn compress<'a, const LEN: usize>(
+        &self,
+        bytes: impl Fn(usize) -> &'a [u8],
+        counter: u64,
+        flags: [u8; 3],
+    ) -> Values {
         let inputs: [&[u8; LEN]; LANES] = std::array::from_fn(|lane| {
-            lanes[lane.min(self.width - 1)].try_into().expect("the inputs are of one length")
+            bytes(lane.min(self.inputs.len() - 1)).try_into().expect("the inputs are of one length")
         });
         let ([every, first, last], mut values) = (flags, Values::default());
         let (inputs, out) = (&inputs[..self.width], values.as_flattened_mut());
@@ -117,8 +118,8 @@ mod tests {
                 filled.resize(len.max(1).next_multiple_of(BLOCK_LEN), 0);
                 *blake3::keyed_hash(&key, &filled).as_bytes()
             };
-            let mut hashes = Vec::new();
-            hash_each(&key, &inputs, &mut hashes);
+            let pass = |inputs: &[&[u8]]| hash_each(&key, inputs)[..inputs.len()].concat();
+            let hashes: Vec<_> = inputs.chunks(LANES).flat_map(pass).collect();
             assert_eq!(hashes, inputs.iter().flat_map(plain).collect::<Vec<_>>(), "{len} bytes");
         }
     }

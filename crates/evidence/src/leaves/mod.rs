@@ -9,14 +9,20 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rankcast_topology::{Format, Hash};
+use smallvec::SmallVec;
 
 use self::hashing::{hash_all, root};
+pub(crate) use self::lanes::LANES;
 
 const HASH: usize = 32;
 const GROUP: usize = 8;
 
-fn groups(format: Format, first: usize, leaves: &[u8]) -> Vec<u8> {
-    hash_all(format, hashing::GROUP, (first..).zip(leaves.chunks(GROUP * HASH)))
+/// The hashes of the groups of a usual emission, which need no allocation.
+type Groups = SmallVec<[u8; 8 * HASH]>;
+
+fn append_groups(format: Format, first: usize, leaves: &[u8], to: &mut Groups) {
+    let groups = (first..).zip(leaves.chunks(GROUP * HASH));
+    hash_all(format, hashing::GROUP, groups, |hashes| to.extend_from_slice(hashes));
 }
 
 /// The root that a statement has for these packets, if they are all of an emission's for one generation.
@@ -28,17 +34,20 @@ pub fn emission_root<'a>(format: Format, packets: impl Iterator<Item = &'a [u8]>
 #[derive(Clone, Debug)]
 pub(crate) struct Tree {
     leaves: Vec<u8>,
-    groups: Vec<u8>,
+    groups: Groups,
     pub root: Hash,
 }
 
 impl Tree {
     pub fn over<'a>(format: Format, packets: impl Iterator<Item = &'a [u8]>) -> Self {
-        Self::of_leaves(format, hash_all(format, hashing::LEAF, packets.enumerate()))
+        let mut leaves = Vec::with_capacity(packets.size_hint().0 * HASH);
+        hash_all(format, hashing::LEAF, packets.enumerate(), |hashes| leaves.extend_from_slice(hashes));
+        Self::of_leaves(format, leaves)
     }
 
     pub fn of_leaves(format: Format, leaves: Vec<u8>) -> Self {
-        let groups = groups(format, 0, &leaves);
+        let mut groups = Groups::new();
+        append_groups(format, 0, &leaves, &mut groups);
         Self { root: root(format, &groups), leaves, groups }
     }
 
@@ -98,8 +107,9 @@ impl Opening {
             return None;
         }
         let leaves = layout.groups.start * HASH..(layout.groups.start + layout.leaves.len()) * HASH;
-        let opened = groups(format, layout.groups.start, &bytes[leaves.clone()]);
-        let all = [&bytes[..leaves.start], &opened, &bytes[leaves.end..]].concat();
+        let mut all = Groups::from_slice(&bytes[..leaves.start]);
+        append_groups(format, layout.groups.start, &bytes[leaves.clone()], &mut all);
+        all.extend_from_slice(&bytes[leaves.end..]);
         (root(format, &all) == *expected).then_some(Self {
             format,
             bytes,
@@ -118,9 +128,10 @@ impl Opening {
     }
 
     /// For each packet, whether the root vouches for it at its index.
-    pub fn vouches(&self, packets: &[(u8, Bytes)]) -> Vec<bool> {
+    pub fn vouches(&self, packets: &[(u8, Bytes)]) -> SmallVec<[bool; LANES]> {
         let items = packets.iter().map(|(index, packet)| (usize::from(*index), &packet[..]));
-        let actual = hash_all(self.format, hashing::LEAF, items);
+        let mut actual = SmallVec::<[u8; LANES * HASH]>::new();
+        hash_all(self.format, hashing::LEAF, items, |hashes| actual.extend_from_slice(hashes));
         let matches =
             |((index, _), leaf): (&(u8, Bytes), &[u8; HASH])| self.leaf(usize::from(*index)) == Some(leaf);
         packets.iter().zip(actual.as_chunks().0).map(matches).collect()
@@ -162,7 +173,7 @@ mod tests {
             let (true_one, longer) = (packets[20].clone(), [&packets[20][..], &[0]].concat().into());
             let tried =
                 [(20, true_one.clone()), (21, true_one.clone()), (20, true_one.slice(..1420)), (20, longer)];
-            assert_eq!(verify(format, &bytes).unwrap().vouches(&tried), [true, false, false, false]);
+            assert_eq!(verify(format, &bytes).unwrap().vouches(&tried)[..], [true, false, false, false]);
             assert!(verify(other, &bytes).is_none());
             bytes[HASH..][..2 * GROUP * HASH].rotate_left(GROUP * HASH);
             assert!(verify(format, &bytes).is_none(), "two groups changed places");

@@ -4,10 +4,14 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_plan::StageId;
-use rankcast_topology::{Hash, SecretKey, Tail, Verified};
+use rankcast_topology::{Hash, SecretKey, Tail, encode};
+use smallvec::{SmallVec, smallvec};
 
-use super::entry::{Entry, claims};
+use super::entry::{Entries, Entry, claims};
 use crate::{Claim, Copied, Input, Intake, Mixed, Statement, Terms, admissible, leaves::Tree, step::Step};
+
+/// A generation's packets, which seldom need an allocation.
+type Packets<'a> = SmallVec<[&'a [u8]; 64]>;
 
 /// Makes one stage's emission: mix each generation, then sign.
 ///
@@ -18,7 +22,7 @@ pub struct Emitter<'a> {
     terms: &'a Terms,
     stage: StageId,
     key: &'a SecretKey,
-    parents: Vec<Arc<Entry>>,
+    parents: Entries,
     made: Vec<(Mixed, Tree)>,
     /// At a stage that copies: each input's opening, with its generation.
     openings: Vec<(u8, Bytes)>,
@@ -27,15 +31,16 @@ pub struct Emitter<'a> {
 impl<'a> Emitter<'a> {
     /// An emitter, if the plan's topology gives the stage this key.
     pub fn new(terms: &'a Terms, stage: StageId, key: &'a SecretKey) -> Option<Self> {
-        let emitter = Self { terms, stage, key, parents: Vec::new(), made: Vec::new(), openings: Vec::new() };
+        let made = Vec::with_capacity(terms.header().generations.len());
+        let emitter = Self { terms, stage, key, parents: Entries::new(), made, openings: Vec::new() };
         (terms.key(stage) == Some(key.public())).then_some(emitter)
     }
 
     /// For stage 0, or one that decodes: mixes the encoder's n packets, which lie one after another in `coded`.
     pub fn mix_source(&mut self, generation: u8, coded: &[u8], out: &mut [u8], stride: usize) {
-        let packets: Vec<_> = coded.chunks_exact(coded.len() / self.terms.header().code.n()).collect();
+        let packets: Packets = coded.chunks_exact(coded.len() / self.terms.header().code.n()).collect();
         let tree = Step::new(self.terms, self.stage, generation, [].into_iter()).mix(&packets, out, stride);
-        self.made.push((Mixed { generation, inputs: Vec::new(), root: tree.root }, tree));
+        self.made.push((Mixed { generation, inputs: SmallVec::new(), root: tree.root }, tree));
     }
 
     /// For a relay: mixes every packet of `intakes`, at most one intake for each of the stage's feeds. It
@@ -44,7 +49,8 @@ impl<'a> Emitter<'a> {
     /// Returns false, and writes nothing, if no packet is left.
     pub fn mix(&mut self, generation: u8, intakes: &[&Intake], out: &mut [u8], stride: usize) -> bool {
         let feeds = self.terms.stage(self.stage).map_or(&[][..], |stage| &stage.feeds);
-        let (mut inputs, mut roots, mut packets) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut inputs, mut roots, mut packets) =
+            (SmallVec::new(), SmallVec::<[_; 4]>::new(), Packets::new());
         let most = self.terms.most_inputs(self.stage);
         for (index, feed) in (0..=u16::MAX).zip(feeds) {
             let usable = |intake: &&&Intake| {
@@ -61,7 +67,7 @@ impl<'a> Emitter<'a> {
             if room == 0 {
                 continue;
             }
-            let mut used = vec![0; intake.slots.len().div_ceil(8)];
+            let mut used: SmallVec<_> = smallvec![0; intake.slots.len().div_ceil(8)];
             for (at, packet) in intake.packets().take(room) {
                 let offset = usize::from(at - feed.packets.start);
                 used[offset / 8] |= 1 << (offset % 8);
@@ -103,33 +109,33 @@ impl<'a> Emitter<'a> {
             Statement { header: self.terms.header().hash(), stage: self.stage, parents, generations, copied };
         admissible(&statement, &claims(&self.parents), self.terms).ok()?;
 
-        let claim = Claim::own(&Verified::sign(statement, self.key), self.key.public());
-        let tip = Entry::new(claim, self.parents);
+        let tip = Entry::new(Claim::sign(statement.clone(), self.key), self.parents);
         let trail = tip.trail();
         let stages = trail.iter().map(|entry| entry.statement().stage).collect();
-        let trail = rankcast_wire::encode(&trail.iter().map(|entry| entry.signed()).collect::<Vec<_>>());
-        Some(Emission { tip, trail, stages, trees })
+        let trail = encode(&trail.iter().map(|entry| entry.signed()).collect::<SmallVec<[_; 16]>>());
+        Some(Emission { statement, hash: tip.hash(), trail, stages, trees })
     }
 }
 
-/// The evidence for one emission.
+/// The evidence for one emission. It is kept for long, so it holds its ancestors only as bytes.
 #[derive(Clone, Debug)]
 pub struct Emission {
-    tip: Arc<Entry>,
+    statement: Statement,
+    hash: Hash,
     trail: Bytes,
-    stages: Vec<StageId>,
+    stages: SmallVec<[StageId; 16]>,
     trees: Vec<Tree>,
 }
 
 impl Emission {
     /// Its statement.
     pub fn statement(&self) -> &Statement {
-        self.tip.statement()
+        &self.statement
     }
 
     /// The hash by which children cite its statement.
     pub fn hash(&self) -> Hash {
-        self.tip.hash()
+        self.hash
     }
 
     /// Its trail, as it starts each of its vouchers.
@@ -142,9 +148,9 @@ impl Emission {
         &self.stages
     }
 
-    /// About how much memory it keeps alive: the trail encoded, signed and parsed, and the trees.
+    /// About how much memory it keeps alive. The parsed statement is counted as the whole trail again.
     pub(crate) fn size(&self) -> usize {
-        4 * self.trail.len() + self.trees.iter().map(Tree::size).sum::<usize>()
+        2 * self.trail.len() + self.trees.iter().map(Tree::size).sum::<usize>()
     }
 
     /// The opening of a slice, for the statement's generation at `at`.
@@ -157,7 +163,8 @@ impl Emission {
     /// What a child needs to check one slice, for [`crate::Trail::admit`]: the trail, parents first, and
     /// then the slice's leaves for each generation.
     pub fn voucher(&self, slice: &Range<u8>) -> Bytes {
-        let mut bytes = self.trail.to_vec();
+        let mut bytes = Vec::with_capacity(self.size());
+        bytes.extend_from_slice(&self.trail);
         self.trees.iter().for_each(|tree| tree.open(slice, &mut bytes));
         bytes.into()
     }

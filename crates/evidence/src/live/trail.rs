@@ -1,16 +1,14 @@
 //! The statements that one node holds for one flight.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_plan::{Feed, StageId};
 use rankcast_topology::{Hash, LinkId, Signed};
+use smallvec::SmallVec;
 
 use super::{
-    entry::{Entry, claims},
+    entry::{Entries, Entry, claims},
     voucher::Parts,
 };
 use crate::{Claim, Proof, Statement, Terms, Voucher, admissible::fits, leaves::Opening};
@@ -27,31 +25,29 @@ pub enum Flaw {
     Conflict,
 }
 
-/// A stage and a generation.
-type Slot = (StageId, u8);
-
 /// A stage emits a generation twice at most: short of rank, and again when the rest has come.
 const EMISSIONS: usize = 2;
 
 /// Every statement admitted for one flight.
 ///
-/// Each fits the plan, so it fills slots of real ancestors. Where a slot has several variants, all are
+/// A *slot* is a stage and a generation. Each statement fits the plan, so it fills slots of real ancestors. Where a slot has several variants, all are
 /// genuine, and they number no more than two for each of their signer's links. The trail of any emission made from these
 /// statements has the same bounds.
 #[derive(Debug)]
 pub struct Trail {
     terms: Terms,
     entries: BTreeMap<Hash, Arc<Entry>>,
-    slots: BTreeMap<Slot, Vec<Arc<Entry>>>,
-    /// What each link has brought for each slot, so that no parent can use up the variants.
-    fed: BTreeMap<(Option<LinkId>, Slot), BTreeSet<Hash>>,
+    /// Each stage's statements that are not void.
+    stages: BTreeMap<StageId, Entries>,
+    /// The tips that each link has brought, so that no parent can use up the variants.
+    fed: SmallVec<[(Option<LinkId>, Arc<Entry>); 2]>,
     proof: Option<Box<Proof>>,
 }
 
 impl Trail {
     /// An empty trail.
     pub fn new(terms: Terms) -> Self {
-        Self { terms, entries: BTreeMap::new(), slots: BTreeMap::new(), fed: BTreeMap::new(), proof: None }
+        Self { terms, entries: BTreeMap::new(), stages: BTreeMap::new(), fed: SmallVec::new(), proof: None }
     }
 
     /// Checks what [`crate::Emission::voucher`] made for one of this node's feeds. It costs one signature
@@ -67,28 +63,26 @@ impl Trail {
     }
 
     fn add(&mut self, feed: &Feed, bytes: &Bytes) -> Result<Voucher, Flaw> {
-        let (signed, leaves) =
-            postcard::take_from_bytes::<Vec<Signed<Statement>>>(bytes).map_err(|_| Flaw::False)?;
+        let (signed, leaves) = Signed::take_list(bytes).ok_or(Flaw::False)?;
         let Some(trail) = self.read(&signed) else {
             self.keep(Proof::of_last(&self.terms, &signed));
             return Err(Flaw::False);
         };
         let tip = trail.last().filter(|tip| tip.statement().stage == feed.parent && tip.is_genuine());
         let tip = Arc::clone(tip.ok_or(Flaw::False)?);
-        let openings = self.open(&tip, feed, bytes.slice(bytes.len() - leaves.len()..)).ok_or(Flaw::False)?;
+        let openings = self.open(&tip, feed, leaves).ok_or(Flaw::False)?;
 
-        let spent = |slot| {
-            self.fed
-                .get(&(feed.link, slot))
-                .is_some_and(|fed| fed.len() >= EMISSIONS && !fed.contains(&tip.hash()))
-        };
-        if slots(&tip).any(spent) {
+        let brought =
+            self.fed.iter().filter(|(link, fed)| *link == feed.link && fed.statement().stage == feed.parent);
+        let brought = brought.map(|(_, fed)| fed);
+        let is_new = brought.clone().all(|fed| fed.hash() != tip.hash());
+        if is_new
+            && generations(&tip).any(|generation| covering(brought.clone(), generation).count() >= EMISSIONS)
+        {
             return Err(Flaw::Conflict);
         }
         self.merge(&trail)?;
-        for slot in slots(&tip) {
-            self.fed.entry((feed.link, slot)).or_default().insert(tip.hash());
-        }
+        self.fed.extend(is_new.then(|| (feed.link, Arc::clone(&tip))));
         Ok(Voucher(Arc::new(Parts { terms: self.terms.clone(), feed: feed.clone(), tip, openings })))
     }
 
@@ -128,11 +122,17 @@ impl Trail {
 
     /// Joins statements up, if they are exactly the last one's trail and each fits the plan.
     fn read(&self, signed: &[Signed<Statement>]) -> Option<Vec<Arc<Entry>>> {
-        let (mut read, mut tip) = (BTreeMap::new(), None);
+        // Each statement's place, and whether a later one cites it.
+        let mut places = BTreeMap::<Hash, (usize, bool)>::new();
+        let mut trail = Vec::with_capacity(signed.len());
         for signed in signed {
             let claim = Claim::read(signed.clone(), &self.terms).ok()?;
-            let parents = claim.statement().parents.iter().map(|hash| read.get(hash).cloned());
-            let parents: Vec<_> = parents.collect::<Option<_>>()?;
+            let mut parents = Entries::new();
+            for hash in &claim.statement().parents {
+                let (place, is_cited) = places.get_mut(hash)?;
+                *is_cited = true;
+                parents.push(Arc::clone(&trail[*place]));
+            }
             let entry = match self.entries.get(&claim.hash()) {
                 Some(known) => Arc::clone(known),
                 None => {
@@ -140,9 +140,11 @@ impl Trail {
                     Some(Entry::new(claim, parents)).filter(|entry| entry.depth <= self.deepest())?
                 }
             };
-            tip = Some(Arc::clone(read.entry(entry.hash()).or_insert(entry)));
+            places.insert(entry.hash(), (trail.len(), false));
+            trail.push(entry);
         }
-        Some(tip?.trail()).filter(|trail| trail.len() == signed.len())
+        trail.sort_unstable_by_key(|entry| entry.order());
+        (places.values().filter(|(_, is_cited)| *is_cited).count() + 1 == trail.len()).then_some(trail)
     }
 
     fn open(&self, tip: &Entry, feed: &Feed, bytes: Bytes) -> Option<Vec<Opening>> {
@@ -165,33 +167,40 @@ impl Trail {
 
     /// Adds a whole trail, or none of it.
     fn merge(&mut self, trail: &[Arc<Entry>]) -> Result<(), Flaw> {
-        let new: Vec<_> = trail.iter().filter(|entry| !self.entries.contains_key(&entry.hash())).collect();
-        let seated = new.iter().all(|entry| self.seat(entry, trail));
+        let seated =
+            trail.iter().all(|entry| self.entries.contains_key(&entry.hash()) || self.seat(entry, trail));
         if seated && !trail.iter().any(|entry| entry.is_void()) {
-            self.entries.extend(new.into_iter().map(|entry| (entry.hash(), Arc::clone(entry))));
+            self.entries.extend(trail.iter().map(|entry| (entry.hash(), Arc::clone(entry))));
             return Ok(());
         }
-        let entries = &self.entries;
-        self.slots
-            .values_mut()
-            .for_each(|variants| variants.retain(|held| entries.contains_key(&held.hash())));
+        for variants in self.stages.values_mut() {
+            variants.retain(|held| self.entries.contains_key(&held.hash()));
+        }
         Err(Flaw::Conflict)
     }
 
     /// Gives a statement of `trail` its slots.
     fn seat(&mut self, entry: &Arc<Entry>, trail: &[Arc<Entry>]) -> bool {
-        slots(entry).all(|slot| {
-            if let Some(rival) = self.slots.get(&slot).and_then(|variants| variants.first()).cloned() {
-                for forged in [&rival, entry].into_iter().filter(|claimant| !claimant.is_genuine()) {
-                    self.purge(forged, trail);
-                }
+        let stage = entry.statement().stage;
+        let is_first = self.stages.entry(stage).or_default().is_empty();
+        let has_room =
+            is_first || generations(entry).all(|generation| self.contest(entry, generation, trail));
+        self.stages.entry(stage).or_default().push(Arc::clone(entry));
+        has_room && !entry.is_void()
+    }
+
+    /// Holds a statement against the variants of one of its slots, and says whether it may stand beside them.
+    fn contest(&mut self, entry: &Arc<Entry>, generation: u8, trail: &[Arc<Entry>]) -> bool {
+        let stage = entry.statement().stage;
+        let rival = covering(&self.stages[&stage], generation).next().cloned();
+        if let Some(rival) = rival {
+            for forged in [&rival, entry].into_iter().filter(|claimant| !claimant.is_genuine()) {
+                self.purge(forged, trail);
             }
-            let signer = self.terms.stage(slot.0).map(|stage| stage.node);
-            let links = signer.map_or(0, |signer| self.terms.plan().mesh.neighbours(signer).len());
-            let variants = self.slots.entry(slot).or_default();
-            variants.push(Arc::clone(entry));
-            variants.len() <= EMISSIONS * links && !entry.is_void()
-        })
+        }
+        let signer = self.terms.stage(stage).map(|stage| stage.node);
+        let links = signer.map_or(0, |signer| self.terms.plan().mesh.neighbours(signer).len());
+        covering(&self.stages[&stage], generation).count() < EMISSIONS * links && !entry.is_void()
     }
 
     /// Voids a forgery and all that rests on it, and convicts whoever first signed for it.
@@ -207,11 +216,17 @@ impl Trail {
             }
         }
         self.keep(proof);
-        self.slots.values_mut().for_each(|variants| variants.retain(|held| !held.is_void()));
+        self.stages.values_mut().for_each(|variants| variants.retain(|held| !held.is_void()));
     }
 }
 
-fn slots(entry: &Entry) -> impl Iterator<Item = Slot> {
-    let statement = entry.statement();
-    statement.generations.iter().map(|mixed| (statement.stage, mixed.generation))
+fn generations(entry: &Entry) -> impl Iterator<Item = u8> {
+    entry.statement().generations.iter().map(|mixed| mixed.generation)
+}
+
+fn covering<'a>(
+    entries: impl IntoIterator<Item = &'a Arc<Entry>>,
+    generation: u8,
+) -> impl Iterator<Item = &'a Arc<Entry>> {
+    entries.into_iter().filter(move |entry| entry.statement().mixed(generation).is_some())
 }

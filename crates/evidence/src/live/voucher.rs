@@ -4,9 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rankcast_plan::Feed;
+use smallvec::SmallVec;
 
 use super::entry::Entry;
-use crate::{Statement, Terms, leaves::Opening};
+use crate::{
+    Statement, Terms,
+    leaves::{LANES, Opening},
+};
 
 /// A parent's signed statement, with its whole trail and the leaves of one feed's slice.
 /// Only [`crate::Trail::admit`] makes one. Clones are cheap.
@@ -61,18 +65,32 @@ impl Intake {
         self.voucher.statement().generations[self.at].generation
     }
 
-    /// Checks packets, each with its index in the parent's emission, and keeps the true ones. Says for each
-    /// whether it was true. Packets are hashed several at a time, so pass all that have come.
-    pub fn add(&mut self, packets: &[(u8, Bytes)]) -> Vec<bool> {
+    /// Checks packets, each with its index in the parent's emission, and keeps the true ones. It tells `judged` of
+    /// each whether it was true. Packets are hashed several at a time, so pass all that have come.
+    pub fn take(
+        &mut self,
+        mut packets: impl Iterator<Item = (u8, Bytes)>,
+        mut judged: impl FnMut(&Bytes, bool),
+    ) {
         let Parts { terms, feed, openings, .. } = &*self.voucher.0;
         let len = terms.shape(self.generation()).map(|shape| shape.packet_len());
-        let mut verdicts = openings[self.at].vouches(packets);
-        for ((index, packet), verdict) in packets.iter().zip(&mut verdicts) {
-            *verdict &= feed.packets.contains(index) && Some(packet.len()) == len;
-            if *verdict {
-                self.slots[usize::from(index - feed.packets.start)] = Some(packet.clone());
+        while let some = SmallVec::<[_; LANES]>::from_iter(packets.by_ref().take(LANES))
+            && !some.is_empty()
+        {
+            for (is_vouched, (index, packet)) in openings[self.at].vouches(&some).into_iter().zip(some) {
+                let is_true = is_vouched && feed.packets.contains(&index) && Some(packet.len()) == len;
+                judged(&packet, is_true);
+                if is_true {
+                    self.slots[usize::from(index - feed.packets.start)] = Some(packet);
+                }
             }
         }
+    }
+
+    /// [`Intake::take`], for packets that the caller keeps too. Says for each whether it was true.
+    pub fn add(&mut self, packets: &[(u8, Bytes)]) -> Vec<bool> {
+        let mut verdicts = Vec::with_capacity(packets.len());
+        self.take(packets.iter().cloned(), |_, is_true| verdicts.push(is_true));
         verdicts
     }
 

@@ -76,7 +76,7 @@ fn passing_on_enough_to_decode_is_an_offence() {
     let (feed, width) = (&grid.plan.plan.stages[B + 1].feeds[0], grid.plan.plan.stages[B].width);
     let honest = flight.variants[B][0].voucher(feed);
     let (mut rewrite, _) = Rewrite::new(&honest).unwrap();
-    rewrite.statement.generations[2].inputs[1].used = vec![0b11, 0];
+    rewrite.statement.generations[2].inputs[1].used = vec![0b11, 0].into();
     let voucher = rewrite.sign(&Sample::key("b")).voucher(&honest, width, &feed.packets);
     let mut trail = Trail::new(flight.terms.clone());
     assert_eq!(trail.admit(feed, &voucher).err(), Some(Flaw::False));

@@ -490,7 +490,7 @@ fn handle(side: &mut Side, input: Input, out: &mut Outbox) {
         (side, Input::Mesh(mesh)) => any_side!(side, it => it.set_mesh(mesh, out)),
         (Side::Source(source), Input::Committed(flight)) => source.committed(&flight, out),
         (Side::Keeper(keeper), Input::Read(ticket, flights)) => keeper.read_done(ticket, &flights, out),
-        (Side::Receiver(receiver), Input::Live(batch)) => receiver.live(batch, out),
+        (Side::Receiver(receiver), Input::Live(batch)) => receiver.live([batch], out),
         (Side::Receiver(receiver), Input::Failed(seq)) => receiver.failed(seq, out),
         (Side::Receiver(receiver), Input::Request(request)) => receiver.request(request, out),
         _ => panic!("an input for another role"),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rankcast_topology::{
-    Code, DeploymentId, Hash, NodeId, Rejected, Signable, Signed, StreamId, Topology, Verified,
+    Code, DeploymentId, Hash, NodeId, Rejected, Signable, Signed, StreamId, Topology, Unverified, Verified,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,21 +94,24 @@ impl FlightHeader {
         topology: &Topology,
         stream: StreamId,
     ) -> Result<Verified<Self>, Rejected> {
-        let claimed = signed.peek()?;
+        Self::verify_read(signed.read()?, topology, stream)
+    }
+
+    /// [`FlightHeader::verify`], for a header that has been read already.
+    pub fn verify_read(
+        claimed: Unverified<Self>,
+        topology: &Topology,
+        stream: StreamId,
+    ) -> Result<Verified<Self>, Rejected> {
+        let signer = claimed.signer;
         let ours = topology
             .streams
             .get(&stream)
             .filter(|_| claimed.deployment == topology.deployment && claimed.stream == stream);
-        let former = ours
-            .ok_or(Rejected::Signer)?
-            .former_keys
-            .iter()
-            .rev()
-            .filter(|(node, _)| *node == claimed.signer);
-        let mut keys =
-            topology.source_key(stream, claimed.signer).into_iter().chain(former.map(|&(_, key)| key));
-        let header =
-            keys.find_map(|key| signed.clone().verify(|_| Some(key)).ok()).ok_or(Rejected::Signature)?;
+        let former =
+            ours.ok_or(Rejected::Signer)?.former_keys.iter().rev().filter(|(node, _)| *node == signer);
+        let keys = topology.source_key(stream, signer).into_iter().chain(former.map(|&(_, key)| key));
+        let header = claimed.verify(keys)?;
         let sized = |generation: &GenerationInfo| {
             (1..=MAX_BATCH_BYTES).contains(&(generation.len as usize))
                 && (1..=MAX_BUNDLE_BATCHES as u64).contains(&generation.batches())
