@@ -61,40 +61,30 @@ pub(super) enum Aead {
 }
 
 impl Aead {
-    /// Encrypts `frame` into `body`, which has its length.
-    pub(super) fn seal(&self, number: u64, frame: &[u8], body: &mut [u8]) -> Tag {
-        match self {
-            Self::Gcm(key) => {
-                let (nonce, mut tag) = (Nonce::assume_unique_for_key(nonce(number)), Tag::default());
-                key.seal_out_of_place_scatter(nonce, Aad::empty(), frame, body, &[], &mut tag)
-                    .expect("the buffers have the lengths that the cipher needs");
-                tag
-            }
-            Self::X2(key) => Aegis128X2::new(key, &nonce(number)).encrypt_in_place(copy(frame, body), &[]),
-            Self::X4(key) => Aegis128X4::new(key, &nonce(number)).encrypt_in_place(copy(frame, body), &[]),
-        }
-    }
-
-    /// Decrypts `body` into `frame`, which has its length, if it is authentic.
-    pub(super) fn open(&self, number: u64, body: &[u8], tag: &Tag, frame: &mut [u8]) -> Option<()> {
+    /// Encrypts a frame where it lies.
+    pub(super) fn seal(&self, number: u64, frame: &mut [u8]) -> Tag {
         match self {
             Self::Gcm(key) => {
                 let nonce = Nonce::assume_unique_for_key(nonce(number));
-                key.open_separate_gather(nonce, Aad::empty(), body, tag, frame).ok()
+                let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), frame).ok();
+                tag.and_then(|tag| tag.as_ref().try_into().ok()).expect("a frame is within GCM's limit")
             }
-            Self::X2(key) => {
-                Aegis128X2::new(key, &nonce(number)).decrypt_in_place(copy(body, frame), tag, &[]).ok()
-            }
-            Self::X4(key) => {
-                Aegis128X4::new(key, &nonce(number)).decrypt_in_place(copy(body, frame), tag, &[]).ok()
-            }
+            Self::X2(key) => Aegis128X2::new(key, &nonce(number)).encrypt_in_place(frame, &[]),
+            Self::X4(key) => Aegis128X4::new(key, &nonce(number)).encrypt_in_place(frame, &[]),
         }
     }
-}
 
-fn copy<'a>(from: &[u8], to: &'a mut [u8]) -> &'a mut [u8] {
-    to.copy_from_slice(from);
-    to
+    /// Decrypts a frame where it lies, if it is authentic.
+    pub(super) fn open(&self, number: u64, frame: &mut [u8], tag: &Tag) -> Option<()> {
+        match self {
+            Self::Gcm(key) => {
+                let nonce = Nonce::assume_unique_for_key(nonce(number));
+                key.open_in_place_separate_tag(nonce, Aad::empty(), tag, frame).ok().map(drop)
+            }
+            Self::X2(key) => Aegis128X2::new(key, &nonce(number)).decrypt_in_place(frame, tag, &[]).ok(),
+            Self::X4(key) => Aegis128X4::new(key, &nonce(number)).decrypt_in_place(frame, tag, &[]).ok(),
+        }
+    }
 }
 
 fn nonce<const LEN: usize>(number: u64) -> [u8; LEN] {
