@@ -16,11 +16,10 @@ impl Rooms {
         Self((0..count).map(|_| std::iter::repeat_n(1_u8, len).collect()).collect())
     }
 
-    /// `len` zeros. Clearing a room brings it into the cache without reading it, which decoding into it would have to.
+    /// `len` bytes of any value.
     pub fn take(&mut self, len: usize) -> BytesMut {
         let spare = self.0.pop().filter(|spare| fits(spare, len));
         let mut room = spare.unwrap_or_else(|| BytesMut::with_capacity(len));
-        room.clear();
         room.resize(len, 0);
         room
     }
