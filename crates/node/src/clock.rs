@@ -1,17 +1,13 @@
 //! The machine's two clocks.
 
 use std::{
-    sync::{
-        Mutex,
-        atomic::{AtomicI64, Ordering::Relaxed},
-    },
+    cell::RefCell,
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rankcast_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
-
-use crate::shared::lock;
 
 /// A batch may have been published before its source's machine started. This is longer than any `valid_for`.
 const HEAD_START: Duration = Duration::from_millis(1 << 32);
@@ -33,13 +29,13 @@ pub fn wall() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
 
-/// A moment of the last second, given by the wall clock. If that has stepped since, it is now: a moment that is too
+/// A past moment, given by the wall clock. If that has stepped since, it is now: a moment that is too
 /// late makes one round trip look long, but one that is too early would pass for the path's shortest.
 pub(crate) fn recent(wall_us: u64) -> Time {
-    static STEPS: Mutex<Steps> = Mutex::new(Steps::UNKNOWN);
+    thread_local!(static STEPS: RefCell<Steps> = const { RefCell::new(Steps::UNKNOWN) });
     let steady = || nanos(ClockId::Monotonic) / 1_000;
     // The wall clock is read first, so that a pause between the two cannot make the moment too early.
-    let age = lock(&STEPS).age(wall_us, steady(), wall(), steady()).min(1_000_000);
+    let age = STEPS.with_borrow_mut(|steps| steps.age(wall_us, steady(), wall(), steady()));
     Time(now().0.saturating_sub(age))
 }
 

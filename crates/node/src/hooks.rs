@@ -17,7 +17,7 @@ pub struct Hooks {
     pub machine: Option<Box<WrapMachine>>,
     /// Wraps the node's `data/` folder.
     pub disk: Option<Box<WrapDisk>>,
-    /// Makes the shaper for what this node sends on a link, when the link is added or changed.
+    /// Makes a shaper for what one of this node's threads sends on a link, when the link is added or changed.
     pub shaper: Option<Box<MakeShaper>>,
 }
 
@@ -41,7 +41,7 @@ pub type Reading = Box<dyn FnOnce() -> Result<disk::Outcome, String> + Send>;
 /// larger than one that the shaper was given.
 pub type Wire<'a> = dyn FnMut(&[u8], usize) + 'a;
 
-/// Stands between one link and its socket, and sees every datagram that the node sends on it.
+/// Stands between one link and its socket, and sees every datagram that one thread sends on it.
 /// Times are those of [`crate::now`]. Lengths leave out the IP and UDP headers.
 pub trait Shaper: Send {
     /// How long frames should wait before they are sealed. A delay that is spent there costs no copy.

@@ -34,19 +34,6 @@ mod sizing;
 pub mod wakes;
 mod worker;
 
-/// The parts of a worker's loop that do no I/O. The simulator runs them too, and so sheds what a real node would.
-pub mod scheduling {
-    pub use crate::{
-        net::{
-            BACKLOG_BYTES,
-            backlog::{Backlog, ROUND_WORK, Run, read_round},
-            links::{Links, is_former, may_linger},
-            shelf::Read,
-        },
-        worker::{ROUND_MAIL, ticks::Ticks},
-    };
-}
-
 pub use api_config::*;
 pub use clock::{now, wall};
 pub use config::Config;

@@ -1,6 +1,7 @@
 //! What a node's threads have in common.
 
 use std::{
+    collections::BTreeMap,
     path::PathBuf,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
@@ -11,6 +12,7 @@ use std::{
     },
 };
 
+use rankcast_driver::Placement;
 use rankcast_protocol::{Input, Note};
 use rankcast_topology::{LinkId, Mesh, NodeId};
 use rankcast_wire::{Counter, Counters, Event, Lane, LinkHealth, StreamClock, Time};
@@ -21,7 +23,7 @@ use crate::{
     events::EventLog,
     mailbox::{Mail, Mailbox},
     manager::Watchdog,
-    sizing::Placement,
+    net::Sockets,
 };
 
 /// What worker 0 last saw, for handles and metrics.
@@ -32,10 +34,28 @@ pub(crate) struct View {
     pub(crate) at: Time,
 }
 
+/// The totals of one worker's lanes.
+#[derive(Default)]
+pub(crate) struct LaneTotals {
+    running: BTreeMap<Lane, Counters>,
+    ended: Counters,
+}
+
+impl LaneTotals {
+    pub(crate) fn set(&mut self, lane: Lane, totals: &Counters) {
+        self.running.entry(lane).or_default().clone_from(totals);
+    }
+
+    pub(crate) fn end(&mut self, lane: Lane) {
+        self.running.remove(&lane).inspect(|last| self.ended.merge(last));
+    }
+}
+
 pub(crate) struct Shared {
     pub(crate) node: NodeId,
     pub(crate) folder: PathBuf,
-    pub(crate) placement: Placement,
+    pub(crate) placement: Arc<Placement>,
+    pub(crate) sockets: Sockets,
     pub(crate) mailboxes: Vec<Arc<Mailbox>>,
     pub(crate) disk: DiskQueue,
     pub(crate) events: EventLog,
@@ -44,8 +64,8 @@ pub(crate) struct Shared {
     /// On a source: the clock of the stream that it last wrote.
     pub(crate) stream_clock: Mutex<StreamClock>,
     pub(crate) memos: crate::memos::Memos,
-    /// Each worker's lanes' totals.
-    pub(crate) lane_counters: Vec<Mutex<Counters>>,
+    /// By worker.
+    pub(crate) lane_totals: Vec<Mutex<LaneTotals>>,
     /// The runtime's own totals.
     pub(crate) counters: Mutex<Counters>,
     /// Each open call holds a clone, so the count of clones is the count of calls.
@@ -77,7 +97,9 @@ impl Shared {
     pub(crate) fn totals(&self) -> Counters {
         let mut totals = lock(&self.counters).clone();
         totals.add(Counter::EventsDropped, self.events.dropped());
-        self.lane_counters.iter().for_each(|worker| totals.merge(&lock(worker)));
+        for worker in self.lane_totals.iter().map(lock) {
+            worker.running.values().chain([&worker.ended]).for_each(|lane| totals.merge(lane));
+        }
         totals
     }
 

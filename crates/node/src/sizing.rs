@@ -1,11 +1,8 @@
 //! How many threads and how much socket buffer a node needs, and which thread runs which lane.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    num::NonZeroU8,
-    thread::available_parallelism,
-};
+use std::{cmp::Reverse, num::NonZeroU8, thread::available_parallelism};
 
+use rankcast_driver::{BACKLOG_BYTES, Placement};
 use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Role, Stream, StreamId};
 use rankcast_wire::Lane;
 
@@ -55,86 +52,52 @@ pub(crate) fn socket_buffer(mesh: &Mesh, node: NodeId) -> usize {
     (200_000 + load(mesh, node) * 6 / 1_000).min(64 << 20) as usize
 }
 
-/// The read buffers that a node prepares at its start: 30 ms of frames, less what is cheap to get later.
-pub(crate) fn stocked_bytes(mesh: &Mesh, node: NodeId) -> usize {
-    let takes_frames = matches!(mesh.nodes[&node].role, Role::Relay | Role::Receiver);
-    if takes_frames { (load(mesh, node) * 45 / 1_000).saturating_sub(8 << 20) as usize } else { 0 }
+/// The streams whose frames come in so fast that a pause of 50 ms would fill a usual socket buffer, busiest first.
+pub(crate) fn busy_streams(mesh: &Mesh, node: NodeId) -> Vec<StreamId> {
+    let is_busy = takes_feeds(mesh, node) && load(mesh, node) / 20 > 4 << 20;
+    let mut streams = Vec::from_iter(carried(mesh, node).filter(|_| is_busy));
+    streams.sort_by_key(|(_, stream)| Reverse(stream_load(stream)));
+    streams.into_iter().map(|(&id, _)| id).collect()
 }
 
-/// Whether a link may bring a heavy load, of which a shared buffer of `granted` bytes holds under 50 ms.
-pub(crate) fn needs_own_buffer(mesh: &Mesh, node: NodeId, link: LinkId, granted: usize) -> bool {
-    let feeds = mesh.neighbour(node, link).is_some_and(|far| matches!(far.role, Role::Source | Role::Relay));
-    let shares =
-        matches!(mesh.nodes[&node].role, Role::Relay | Role::Receiver) && mesh.neighbours(node).len() > 1;
-    feeds && shares && load(mesh, node) / 20 > (granted as u64).max(4 << 20)
+/// The read buffers that a worker prepares at its start: its share of 30 ms of frames, less what is cheap to get later.
+pub(crate) fn stocked_bytes(mesh: &Mesh, node: NodeId, placement: &Placement, worker: usize) -> usize {
+    let own = carried(mesh, node).filter(|&(&id, _)| placement.worker(Lane::Stream(id)) == worker);
+    let share =
+        own.map(|(_, stream)| stream_load(stream)).sum::<u64>() as f64 / load(mesh, node).max(1) as f64;
+    let all = (load(mesh, node) * 45 / 1_000).saturating_sub(8 << 20).min(BACKLOG_BYTES as u64);
+    if takes_feeds(mesh, node) { (all as f64 * share) as usize } else { 0 }
 }
 
-/// Which worker runs each lane. It is fixed for the life of the process, because a lane's replay
-/// windows live on its opener. Worker 0 also runs the sockets and links.
-pub(crate) struct Placement {
-    pub(crate) workers: usize,
-    pub(crate) audit: Option<usize>,
-    mesh: usize,
-    streams: [u8; 256],
-    senders: BTreeMap<LinkId, usize>,
-    /// The streams whose frames worker 0 opens for their own workers.
-    opened_first: BTreeSet<StreamId>,
+fn takes_feeds(mesh: &Mesh, node: NodeId) -> bool {
+    matches!(mesh.nodes[&node].role, Role::Relay | Role::Receiver)
 }
 
-impl Placement {
-    pub(crate) fn new(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Self {
-        let role = mesh.nodes[&node].role;
-        let threads = threads.map_or_else(|| default_threads(mesh, node, role), |n| n.get().into());
-        // Streams in use are dealt first, and worker 0 gets one last.
-        let mut order: Vec<u8> = (0..=u8::MAX).collect();
-        order.sort_by_key(|&stream| !mesh.carries(node, StreamId(stream)));
-        let mut streams = [0; 256];
-        for (stream, worker) in order.into_iter().zip((0..threads).rev().cycle()) {
-            streams[usize::from(stream)] = worker as u8;
-        }
-        // Workers that are left without a stream share the links, and send for all streams.
-        let idle = 1..threads.saturating_sub(carried(mesh, node).count());
-        // None takes more links than would keep it wholly busy, and the streams' own workers send on the rest.
-        let each = (2 * SENT_BYTES_A_THREAD / load(mesh, node).max(1)).max(1) as usize;
-        let senders =
-            outbound(mesh, node).zip(idle.clone().cycle()).take(each.saturating_mul(idle.len())).collect();
-        // A worker that may mix twice leaves its feeds' seals to worker 0, if that has the time.
-        let opens = role == Role::Relay
-            && has_second_paths(mesh)
-            && threads > carried(mesh, node).count()
-            && 2 * load(mesh, node) <= SENT_BYTES_A_THREAD;
-        let opened_first = carried(mesh, node).map(|(&stream, _)| stream).filter(|_| opens).collect();
-        // Planning and auditing take long, so they get a worker of their own.
-        let (plans, audits) = (role == Role::Source, role == Role::Receiver);
-        Self {
-            workers: threads + usize::from(plans || audits),
-            audit: audits.then_some(threads),
-            mesh: if plans { threads } else { 0 },
-            streams,
-            senders,
-            opened_first,
-        }
+/// Deals a node's lanes and links out to so many `threads`, or to as many as its declared load needs.
+pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Placement {
+    let role = mesh.nodes[&node].role;
+    let threads = threads.map_or_else(|| default_threads(mesh, node, role), |n| n.get().into());
+    // Streams in use are dealt first, and worker 0 gets one last.
+    let mut order: Vec<u8> = (0..=u8::MAX).collect();
+    order.sort_by_key(|&stream| !mesh.carries(node, StreamId(stream)));
+    let mut streams = [0; 256];
+    for (stream, worker) in order.into_iter().zip((0..threads).rev().cycle()) {
+        streams[usize::from(stream)] = worker as u8;
     }
-
-    /// The worker that seals and sends a link's frames, unless each lane's own does.
-    pub(crate) fn sender(&self, link: LinkId) -> Option<usize> {
-        self.senders.get(&link).copied()
-    }
-
-    /// The worker that opens a lane's frames, and holds its replay windows.
-    pub(crate) fn opener(&self, lane: Lane) -> usize {
-        match lane {
-            Lane::Stream(stream) if self.opened_first.contains(&stream) => 0,
-            _ => self.worker(lane),
-        }
-    }
-
-    pub(crate) fn worker(&self, lane: Lane) -> usize {
-        match lane {
-            Lane::Mesh => self.mesh,
-            Lane::Audit => self.audit.unwrap_or(0),
-            Lane::Stream(stream) => self.streams[usize::from(stream.0)].into(),
-        }
+    // Workers that are left without a stream share the links, and send for all streams.
+    let idle = 1..threads.saturating_sub(carried(mesh, node).count());
+    // None takes more links than would keep it wholly busy, and the streams' own workers send on the rest.
+    let each = (2 * SENT_BYTES_A_THREAD / load(mesh, node).max(1)).max(1) as usize;
+    let senders =
+        outbound(mesh, node).zip(idle.clone().cycle()).take(each.saturating_mul(idle.len())).collect();
+    // Planning and auditing take long, so they get a worker of their own.
+    let (plans, audits) = (role == Role::Source, role == Role::Receiver);
+    Placement {
+        workers: threads + usize::from(plans || audits),
+        audit: audits.then_some(threads),
+        mesh: if plans { threads } else { 0 },
+        streams,
+        senders,
     }
 }
 
@@ -178,8 +141,9 @@ mod tests {
         let mesh = ["x", "y", "z"].iter().fold(sample, |sample, name| sample.receiver(name, &["r"])).mesh();
         let relay = mesh.node_named("r").unwrap();
         let place = |threads| {
-            let placement = Placement::new(&mesh, relay, NonZeroU8::new(threads));
-            let senders: Vec<_> = outbound(&mesh, relay).filter_map(|link| placement.sender(link)).collect();
+            let placement = super::place(&mesh, relay, NonZeroU8::new(threads));
+            let senders: Vec<_> =
+                outbound(&mesh, relay).filter_map(|link| placement.senders.get(&link).copied()).collect();
             ([0, 1].map(|stream| placement.worker(Lane::Stream(StreamId(stream)))), senders)
         };
         assert_eq!(place(3), ([2, 1], vec![]));
@@ -193,7 +157,7 @@ mod tests {
             .fold(Sample::new().stream("s", &["r"]), |sample, name| sample.receiver(name, &["r"]));
         sample.draft.streams[0].rate = 15_000;
         let mesh = sample.mesh();
-        let placement = Placement::new(&mesh, mesh.node_named("r").unwrap(), NonZeroU8::new(3));
+        let placement = super::place(&mesh, mesh.node_named("r").unwrap(), NonZeroU8::new(3));
         assert_eq!(placement.senders.into_values().collect::<Vec<_>>(), [1, 1]);
     }
 
@@ -205,13 +169,13 @@ mod tests {
             let mesh = sample.mesh();
             let node = mesh.node_named(name).unwrap();
             let threads = NonZeroU8::new(2 + default_senders(&mesh, node) as u8);
-            let (placement, lane) = (Placement::new(&mesh, node, threads), Lane::Stream(StreamId(0)));
-            (placement.worker(lane), placement.opener(lane), placement.senders.len())
+            let (placement, lane) = (super::place(&mesh, node, threads), Lane::Stream(StreamId(0)));
+            (placement.worker(lane), placement.senders.len())
         };
-        assert_eq!(place(PlanKind::Lean, "r"), (1, 1, 0));
-        assert_eq!(place(PlanKind::NMinusOne, "r"), (2, 0, 1));
+        assert_eq!(place(PlanKind::Lean, "r"), (1, 0));
+        assert_eq!(place(PlanKind::NMinusOne, "r"), (2, 1));
         for plan in [PlanKind::Lean, PlanKind::NMinusOne] {
-            assert_eq!(place(plan, "s"), (2, 2, 4));
+            assert_eq!(place(plan, "s"), (2, 4));
         }
     }
 }

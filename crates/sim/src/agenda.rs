@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use rankcast_driver::Datagrams;
 use rankcast_topology::{Mesh, NodeId};
 use rankcast_wire::{Lane, Time, disk};
 
-use crate::{Happening, process::Datagrams};
+use crate::Happening;
 
 /// Something to do later.
 pub enum Due {

@@ -1,6 +1,6 @@
 //! The world: its machines and wires, its controls, and the loop that runs whatever is due.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
@@ -15,7 +15,7 @@ use rankcast_wire::{
 };
 
 use crate::{
-    Conditions, Wire,
+    Conditions, Placement, Wire,
     agenda::{Agenda, Due, Local},
     process::{Mail, Process},
     processor::Processor,
@@ -83,6 +83,7 @@ impl Host {
 pub struct World {
     outside: Outside,
     hosts: BTreeMap<NodeId, Host>,
+    placement: Arc<Placement>,
 }
 
 impl World {
@@ -93,7 +94,13 @@ impl World {
         Self {
             outside: Outside { factory, rng, agenda, wires, listeners, known_links },
             hosts: BTreeMap::new(),
+            placement: Arc::new(Placement::single()),
         }
+    }
+
+    /// Spreads the lanes of nodes that start from now on over several workers, which share the node's processor.
+    pub fn set_placement(&mut self, placement: Placement) {
+        self.placement = Arc::new(placement);
     }
 
     /// The true time, which starts at zero.
@@ -112,7 +119,7 @@ impl World {
                 Due::Local { node, what: Local::Wake, .. } => self.with_process(node, Process::wake),
                 Due::Local { node, what: Local::Disk(lane, start, request), .. } => {
                     let done = self.host(node).disk.apply(request);
-                    self.post(node, Mail::Disk(lane, start, done));
+                    self.post(node, lane, Mail::Disk(lane, start, vec![done]));
                 }
                 Due::Local { node, what: Local::Saved(mesh), .. }
                     if mesh.version < self.mesh(node).version => {}
@@ -155,7 +162,7 @@ impl World {
                 held_keys: Vec::new(),
                 entropy,
             };
-            let processor = Processor::new(host.cpu_share, &host.mesh);
+            let processor = (Processor::new(host.cpu_share, &host.mesh), self.placement.clone());
             host.process =
                 Some(Process::start(identity, host.keyring.clone(), host.run, processor, &mut self.outside));
         }
@@ -191,12 +198,12 @@ impl World {
     pub fn set_cpu_share(&mut self, node: NodeId, share: Option<f64>) {
         let host = self.host(node);
         host.cpu_share = share;
-        host.process.iter_mut().for_each(|process| process.processor.set_share(share, &host.mesh));
+        host.process.iter_mut().for_each(|process| process.machine.processor.set_share(share, &host.mesh));
     }
 
     /// Hands a client's request to a lane. A stopped node ignores it.
     pub fn request(&mut self, node: NodeId, lane: Lane, request: Request) {
-        self.post(node, Mail::Input(lane, Input::Request(request)));
+        self.post(node, lane, Mail::Input(lane, Input::Request(request)));
     }
 
     /// A node's disk, to copy or replace.
@@ -212,7 +219,7 @@ impl World {
     /// A node's totals over all its runs.
     pub fn counters(&self, node: NodeId) -> Counters {
         let host = &self.hosts[&node];
-        let mut total = host.process.as_ref().map(Process::counters).unwrap_or_default();
+        let mut total = host.process.as_ref().map(|it| it.machine.counters()).unwrap_or_default();
         total.merge(&host.counted);
         total
     }
@@ -220,7 +227,8 @@ impl World {
     /// What a node's work has cost over all its runs, on a whole core.
     pub fn cpu_time(&self, node: NodeId) -> Duration {
         let host = &self.hosts[&node];
-        host.cpu_time + host.process.as_ref().map(|process| process.processor.used()).unwrap_or_default()
+        host.cpu_time
+            + host.process.as_ref().map(|process| process.machine.processor.used()).unwrap_or_default()
     }
 
     /// Sets what a link does to what `from` sends. An installed node's topology must have the link.
@@ -244,8 +252,8 @@ impl World {
         }
     }
 
-    fn post(&mut self, node: NodeId, mail: Mail) {
-        self.with_process(node, |process, outside| process.post(mail, outside));
+    fn post(&mut self, node: NodeId, lane: Lane, mail: Mail) {
+        self.with_process(node, |process, outside| process.post(lane, mail, outside));
     }
 
     fn adopt(&mut self, node: NodeId, mesh: Mesh) {
@@ -257,8 +265,8 @@ impl World {
             host.load_keys();
         }
         host.mesh = mesh.clone();
-        let key = Box::new(host.key.clone());
-        self.post(node, Mail::Saved(mesh, key));
+        let key = host.key.clone();
+        self.with_process(node, |process, outside| process.adopt(mesh, key, outside));
     }
 
     /// Lays the node's missing wires, with the topology's delay and no faults.

@@ -20,7 +20,13 @@ use rankcast_wire::{
     disk::{Done, Op, Request},
 };
 
-use crate::{Disk, Reading, folder::CLOCKS, mailbox::Mail, memos, shared::Shared};
+use crate::{
+    Disk, Reading,
+    folder::CLOCKS,
+    mailbox::{DriverMail, Mail},
+    memos,
+    shared::Shared,
+};
 
 /// The most that waits to be written. Lanes keep far below it.
 const QUEUED_BYTES: usize = 512 << 20;
@@ -116,6 +122,6 @@ pub(crate) fn run(shared: &Shared, jobs: Receiver<Job>, mut disk: Box<dyn Disk>)
 
 fn answer(shared: &Shared, lane: Lane, start: u64, done: Vec<Done>) {
     if !done.is_empty() {
-        shared.mailbox(lane).post(Mail::Disk(lane, start, done));
+        shared.mailbox(lane).post(Mail::Driver(DriverMail::Disk(lane, start, done)));
     }
 }

@@ -1,6 +1,6 @@
 //! Tries each link for real: its port, a handshake, and datagrams of its full MTU both ways.
 
-use std::{sync::Arc, thread::sleep, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, thread::sleep, time::Duration};
 
 use rankcast_link::{Event, FullSize, Keyring, Link, Terms};
 
@@ -30,12 +30,12 @@ pub(super) fn probe(folder: &Folder) -> Vec<Finding> {
     let (mut findings, mut sockets, mut probes) = (Vec::new(), Vec::new(), Vec::new());
     let subject = |terms: &Terms| format!("link {}", mesh.link_name(terms.link));
     for terms in Terms::all(mesh, *node) {
-        let socket = Socket::find_or_bind(&mut sockets, terms.near)
-            .map_err(Error::listen(terms.near, subject(&terms)));
+        let socket =
+            find_or_bind(&mut sockets, terms.near).map_err(Error::listen(terms.near, subject(&terms)));
         match socket.and_then(|socket| Ok((socket, folder::random()?))) {
             Ok((socket, seed)) => {
                 let link = Link::new(clock::now(), terms, &keys, *seed);
-                probes.push(Probe { outlet: Outlet::new(&link, socket, None), link, refusal: None });
+                probes.push(Probe { outlet: Outlet::new(&link, socket, Vec::new()), link, refusal: None });
             }
             Err(error) => findings.push(finding(Verdict::Fault, subject(&terms), error)),
         }
@@ -45,9 +45,16 @@ pub(super) fn probe(folder: &Folder) -> Vec<Finding> {
     for mut probe in probes {
         let (verdict, detail) = probe.verdict();
         findings.push(finding(verdict, subject(probe.link.terms()), detail));
-        probe.outlet.close(&mut probe.link);
+        probe.link.close(clock::now()).inspect(|farewell| probe.outlet.wire(farewell, farewell.len()));
     }
     findings
+}
+
+fn find_or_bind(sockets: &mut Vec<Arc<Socket>>, address: SocketAddr) -> io::Result<Arc<Socket>> {
+    match sockets.iter().find(|socket| socket.address == address) {
+        Some(socket) => Ok(socket.clone()),
+        None => Ok(sockets.push_mut(Arc::new(Socket::bind(address)?)).clone()),
+    }
 }
 
 fn buffers(socket: &Socket, needed: usize) -> Finding {
@@ -87,7 +94,11 @@ impl Probe {
     }
 
     fn advance(&mut self, buffer: &mut Vec<u8>) {
-        self.outlet.advance(&mut self.link, buffer);
+        let now = clock::now();
+        self.link.advance(now);
+        while let Some(segment) = self.link.transmit(now, buffer) {
+            self.outlet.wire(buffer, segment);
+        }
         while let Some(event) = self.link.event() {
             if let Event::Refused(cause) = event {
                 self.refusal = Some(cause);

@@ -14,7 +14,7 @@ use crate::{
     certificate::Certificate,
     clock,
     folder::{KEY, NEXT_KEY, PREVIOUS_KEY},
-    sizing::Placement,
+    sizing,
 };
 
 /// How a check came out, best first.
@@ -73,7 +73,7 @@ pub fn examine(path: &Path) -> Vec<Finding> {
 
 fn configuration(Folder { config, mesh, node, .. }: &Folder) -> Finding {
     let role = format!("{:?}", mesh.nodes[node].role).to_lowercase();
-    let workers = Placement::new(mesh, *node, config.threads).workers;
+    let workers = sizing::place(mesh, *node, config.threads).workers;
     let detail =
         format!("{role} {}, topology version {}, worker threads: {workers}", config.name, mesh.version);
     finding(Verdict::Good, "configuration", detail)

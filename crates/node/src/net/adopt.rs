@@ -6,10 +6,14 @@ use std::{
     sync::mpsc::{self, Receiver, Sender, SyncSender},
 };
 
+use rankcast_driver::LinkMail;
 use rankcast_topology::{Mesh, SecretKey};
 
 use super::Net;
-use crate::{clock, disk::topology::Save, folder::Keys, mailbox::Mail, shared::lock, worker::Worker};
+use crate::{
+    disk::topology::Save,
+    mailbox::{Mail, NetMail},
+};
 
 /// How many beats of upkeep a version waits to be saved: 0.25 to 0.5 s. Beats, unlike time, stand still in a pause.
 const WAIT_BEATS: u32 = 2;
@@ -47,28 +51,36 @@ impl Saving {
 }
 
 impl Net {
-    pub(super) fn saved(&mut self, mesh: Mesh, key: Option<SecretKey>, local: &mut Worker) {
-        self.saving.unsaved.pop_front();
-        self.saving.read_keys();
-        let mesh = if mesh.version < self.mesh.version { self.mesh.clone() } else { mesh };
-        self.adopt(mesh, key, local);
-    }
-
-    /// Takes up a key that could not be read when the topology that lists it came.
-    pub(super) fn keys_read(&mut self, keys: Keys, local: &mut Worker) {
-        self.keys = keys;
-        self.show_keys();
-        if self.new_key(&self.mesh, None).is_some() {
-            self.adopt(self.newest(), None, local);
+    /// Returns what to put in force, if anything.
+    pub(crate) fn take(&mut self, mail: NetMail) -> Option<LinkMail> {
+        match mail {
+            NetMail::Adopt(mesh) => {
+                self.saving.save_topology(mesh);
+                self.saving.read_keys();
+                None
+            }
+            NetMail::Saved(mesh, key) => {
+                self.saving.unsaved.pop_front();
+                self.saving.read_keys();
+                let mesh = if mesh.version < self.mesh.version { self.mesh.clone() } else { mesh };
+                self.adopt(mesh, key.map(|key| *key))
+            }
+            NetMail::Overdue => self.adopt(self.newest(), None),
+            // A key may not have been readable when the topology that lists it came.
+            NetMail::Keys(keys) => {
+                self.keys = *keys;
+                self.show_keys();
+                self.new_key(&self.mesh, None).and_then(|_| self.adopt(self.newest(), None))
+            }
         }
     }
 
     /// At each beat of upkeep.
-    pub(super) fn watch_saving(&mut self, local: &mut Worker) {
+    pub(super) fn watch_saving(&mut self) {
         self.saving.unsaved.iter_mut().for_each(|(_, beats)| *beats = beats.saturating_add(1));
         let Some(&(_, waited)) = self.saving.unsaved.front() else { return };
         if waited >= WAIT_BEATS {
-            self.adopt(self.newest(), None, local);
+            self.shared.mailboxes[0].post(Mail::Net(NetMail::Overdue));
         }
         if waited >= ALARM_BEATS {
             let version = self.mesh.version;
@@ -91,37 +103,20 @@ impl Net {
         saved.into_iter().chain(self.keys.iter()).find(|key| key.public() == listed).cloned()
     }
 
-    fn adopt(&mut self, mesh: Mesh, saved: Option<SecretKey>, local: &mut Worker) {
+    fn adopt(&mut self, mesh: Mesh, saved: Option<SecretKey>) -> Option<LinkMail> {
         let key = self.new_key(&mesh, saved.as_ref());
         if mesh.version <= self.mesh.version && key.is_none() {
-            return;
-        }
-        // Lanes must not take what a replaced key has sealed for the work of its successor.
-        let far_key = |mesh: &Mesh, link| mesh.far_key(self.shared.node, link);
-        for &link in self.links.keys().filter(|&&link| far_key(&mesh, link) != far_key(&self.mesh, link)) {
-            self.broadcast(local, || Mail::Down(link));
+            return None;
         }
         self.mesh = mesh;
-        if let Some(key) = key {
+        if let Some(key) = &key {
             // Saving is what makes it the folder's current key.
             if saved.is_none_or(|saved| saved.public() != key.public()) {
                 self.saving.save_topology(self.newest());
             }
-            self.key = key;
+            self.key = key.clone();
             self.show_keys();
-            // The lanes start afresh, and neighbours learn that from the link going down.
-            for link in self.links.keys().copied().collect::<Vec<_>>() {
-                self.links.entry(link).and_modify(|slot| slot.close(&mut self.buffer));
-                self.dispatch(link, local);
-            }
         }
-        // Other workers get the topology before any request that a handle sends on seeing it.
-        let adopt = || Mail::Adopt(self.mesh.clone(), Box::new(self.key.clone()));
-        self.shared.mailboxes[1..].iter().for_each(|mailbox| mailbox.post(adopt()));
-        lock(&self.shared.view).mesh = self.mesh.clone();
-        local.take(adopt());
-        self.known.follow(&self.mesh, clock::now());
-        self.rewire(local);
-        self.links.values_mut().filter(|slot| slot.lingers).for_each(|slot| slot.greet(&self.known));
+        Some(LinkMail::Topology(self.mesh.clone(), key.map(Box::new)))
     }
 }

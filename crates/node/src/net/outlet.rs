@@ -1,12 +1,12 @@
 //! Where any thread puts a link's datagrams on the wire.
 
 use std::{
-    net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use nix::errno::Errno;
+use rankcast_driver::Route;
 use rankcast_link::{Gate, Link};
 use rankcast_wire::Time;
 
@@ -14,62 +14,27 @@ use super::Socket;
 use crate::{Shaper, clock, shared::lock};
 
 pub(crate) struct Outlet {
-    pub(crate) gate: Arc<Gate>,
+    pub(super) gate: Arc<Gate>,
+    pub(super) route: Route,
     /// The link's own, or the shared one if the process has no descriptor to spare.
     socket: Arc<Socket>,
-    far: SocketAddr,
     dscp: u8,
-    shaper: Option<Mutex<Box<dyn Shaper>>>,
+    /// None, or one for each worker, so that no worker waits for another's system call.
+    shapers: Vec<Mutex<Box<dyn Shaper>>>,
     errors: Mutex<Option<(u64, Errno)>>,
 }
 
 impl Outlet {
-    pub(crate) fn new(link: &Link, socket: Arc<Socket>, shaper: Option<Box<dyn Shaper>>) -> Self {
-        let (gate, far, dscp) = (link.gate().clone(), link.terms().far, link.terms().dscp);
-        let socket = socket.sender().map_or(socket, Arc::new);
-        Self { gate, socket, far, dscp, shaper: shaper.map(Mutex::new), errors: Mutex::default() }
+    pub(crate) fn new(link: &Link, socket: Arc<Socket>, shapers: Vec<Box<dyn Shaper>>) -> Self {
+        let (gate, route, dscp) = (link.gate().clone(), Route::of(link.terms()), link.terms().dscp);
+        let (socket, shapers) =
+            (socket.sender().map_or(socket, Arc::new), shapers.into_iter().map(Mutex::new).collect());
+        Self { gate, route, socket, dscp, shapers, errors: Mutex::default() }
     }
 
-    /// How long frames wait before they are sealed.
-    pub(crate) fn lead(&self) -> Duration {
-        self.shaper.as_ref().map_or(Duration::ZERO, |shaper| lock(shaper).lead())
-    }
-
-    /// Sends a batch. The caller then watches the deadline that [`Outlet::release`] returns.
-    pub(crate) fn send(&self, now: Time, waited: Duration, batch: &mut [u8], segment: usize) {
-        match &self.shaper {
-            Some(shaper) => lock(shaper)
-                .send(now, waited, batch, segment, &mut |batch, segment| self.wire(batch, segment)),
-            None => self.wire(batch, segment),
-        }
-    }
-
-    /// Sends what the shaper has held until now, and returns when it will have more.
-    pub(crate) fn release(&self, now: Time) -> Option<Time> {
-        let mut shaper = lock(self.shaper.as_ref()?);
-        if shaper.deadline()? <= now {
-            shaper.release(now, &mut |batch, segment| self.wire(batch, segment));
-        }
-        shaper.deadline()
-    }
-
-    /// Advances the link and sends what it has. Returns the same as [`Outlet::release`].
-    pub(crate) fn advance(&self, link: &mut Link, buffer: &mut Vec<u8>) -> Option<Time> {
-        let now = clock::now();
-        link.advance(now);
-        while let Some(segment) = link.transmit(now, buffer) {
-            self.send(now, Duration::ZERO, buffer, segment);
-        }
-        self.release(now)
-    }
-
-    /// Ends the link's session, and tells the neighbour.
-    pub(crate) fn close(&self, link: &mut Link) {
-        let now = clock::now();
-        if let Some(mut farewell) = link.close(now) {
-            let len = farewell.len();
-            self.send(now, Duration::ZERO, &mut farewell, len);
-        }
+    /// How long a worker's frames wait before they are sealed.
+    pub(crate) fn lead(&self, worker: usize) -> Duration {
+        self.shapers.get(worker).map_or(Duration::ZERO, |shaper| lock(shaper).lead())
     }
 
     /// How many sends failed since the last call, and why the last one did.
@@ -77,10 +42,53 @@ impl Outlet {
         lock(&self.errors).take()
     }
 
-    fn wire(&self, batch: &[u8], segment: usize) {
-        if let Err(error) = self.socket.send(self.far, self.dscp, batch, segment) {
+    /// Sends a batch, past any shaper.
+    pub(crate) fn wire(&self, batch: &[u8], segment: usize) {
+        if let Err(error) = self.socket.send(self.route.far, self.dscp, batch, segment) {
             let mut errors = lock(&self.errors);
             *errors = Some((errors.map_or(1, |(count, _)| count + 1), error));
         }
+    }
+}
+
+/// The outlets at which one worker's shapers hold datagrams, each with when it next lets some go.
+#[derive(Default)]
+pub(crate) struct Held(Vec<(Time, Arc<Outlet>)>);
+
+impl Held {
+    /// Sends a batch by way of the worker's shaper, if the link has one.
+    pub(crate) fn send(
+        &mut self,
+        worker: usize,
+        outlet: &Arc<Outlet>,
+        waited: Duration,
+        batch: &mut [u8],
+        segment: usize,
+    ) {
+        let Some(mut shaper) = outlet.shapers.get(worker).map(lock) else {
+            return outlet.wire(batch, segment);
+        };
+        shaper.send(clock::now(), waited, batch, segment, &mut |batch, segment| outlet.wire(batch, segment));
+        self.0.retain(|(_, other)| !Arc::ptr_eq(other, outlet));
+        self.0.extend(shaper.deadline().map(|at| (at, outlet.clone())));
+    }
+
+    /// Sends what has been held until now.
+    pub(crate) fn release(&mut self, worker: usize) {
+        if self.0.is_empty() {
+            return;
+        }
+        let now = clock::now();
+        self.0.retain_mut(|(at, outlet)| {
+            now < *at || {
+                let mut shaper = lock(&outlet.shapers[worker]);
+                shaper.release(now, &mut |batch, segment| outlet.wire(batch, segment));
+                shaper.deadline().map(|next| *at = next).is_some()
+            }
+        });
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        self.0.iter().map(|&(at, _)| at).min()
     }
 }

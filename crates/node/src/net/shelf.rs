@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use rankcast_driver::Read;
 
 use super::READ_BYTES;
 use crate::shared::lock;
@@ -29,15 +30,6 @@ pub(super) struct Shelf {
     /// Where the next read goes.
     pub(super) buffer: Box<[u8]>,
     stock: Arc<Stock>,
-}
-
-/// Datagrams end to end. The last may be shorter than the others.
-#[derive(Clone)]
-pub struct Read {
-    /// The datagrams.
-    pub bytes: Bytes,
-    /// The memory that they hold on to.
-    pub(crate) held: usize,
 }
 
 struct Loan {
@@ -62,13 +54,6 @@ impl Shelf {
         let mut bytes = Bytes::from_owner(Loan { buffer, stock: Arc::clone(&self.stock) });
         bytes.truncate(len);
         Read { bytes, held: READ_BYTES }
-    }
-}
-
-impl Read {
-    /// A copy, which holds on to nothing more.
-    pub fn copy(bytes: &[u8]) -> Self {
-        Self { bytes: Bytes::copy_from_slice(bytes), held: bytes.len() }
     }
 }
 

@@ -4,20 +4,19 @@ use std::{
     io::{self, IoSlice, IoSliceMut},
     net::{SocketAddr, TcpListener, UdpSocket},
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
 
 use nix::{
     errno::Errno,
+    libc::sock_fprog,
     sys::socket::{
         ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
-        sockopt::{ReceiveTimestamp, RxqOvfl, UdpGroSegment},
+        sockopt::{AttachReusePortCbpf, ReceiveTimestamp, RxqOvfl, UdpGroSegment},
     },
     sys::time::{TimeVal, TimeValLike},
 };
+use rankcast_driver::Route;
 use rankcast_wire::Time;
 use rustix::{
     net::{
@@ -27,6 +26,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
+use super::Steering;
 use crate::clock;
 
 /// Asked of the kernel, which may cap it. Only what is queued takes memory.
@@ -59,12 +59,25 @@ pub(crate) struct Batch<'a> {
 }
 
 impl Socket {
-    /// The socket with this address, which is added to `sockets` if it is new.
-    pub(crate) fn find_or_bind(sockets: &mut Vec<Arc<Self>>, address: SocketAddr) -> io::Result<Arc<Self>> {
-        if let Some(socket) = sockets.iter().find(|socket| (socket.address, socket.only) == (address, None)) {
-            return Ok(socket.clone());
+    /// The first socket at an address. It fails if any other has the address.
+    pub(crate) fn bind(address: SocketAddr) -> io::Result<Self> {
+        Self::new(UdpSocket::bind(address)?, address, None)
+    }
+
+    /// Makes this first socket the head of a group, and returns the others in it. Linux lets only the same user join.
+    pub(super) fn steer(&self, steering: &Steering) -> io::Result<Vec<Self>> {
+        let sibling = |_| {
+            let udp = UdpSocket::from(unbound(self.address, SocketType::DGRAM)?);
+            [&self.udp, &udp].into_iter().try_for_each(|udp| sockopt::set_socket_reuseport(udp, true))?;
+            rustix::net::bind(&udp, &self.address)?;
+            Self::new(udp, self.address, None)?.spare()
+        };
+        let others = (1..steering.readers.len()).map(sibling).collect::<io::Result<Vec<_>>>()?;
+        if !others.is_empty() {
+            let (len, filter) = (steering.program.len() as u16, steering.program.as_ptr().cast_mut());
+            setsockopt(&self.udp, AttachReusePortCbpf, &sock_fprog { len, filter })?;
         }
-        Ok(sockets.push_mut(Arc::new(Self::new(UdpSocket::bind(address)?, address, None)?)).clone())
+        Ok(others)
     }
 
     /// A second socket at this address, which takes what `far` sends into a buffer of its own.
@@ -80,12 +93,16 @@ impl Socket {
     }
 
     /// A second socket at this address, which only sends. The kernel charges an interface's queue to the sender's
-    /// buffer, so links that shared one would all stall behind the slowest. Half of the descriptors stay for other uses.
+    /// buffer, so links that shared one would all stall behind the slowest.
     pub(crate) fn sender(&self) -> io::Result<Self> {
         // It takes only what comes from its own address, which is nothing.
-        let sender = self.branch(self.address)?;
+        self.branch(self.address)?.spare()
+    }
+
+    /// Refuses a socket that the node can do without, so that half of the descriptors stay for other uses.
+    fn spare(self) -> io::Result<Self> {
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
-        if sender.udp.as_raw_fd() as u64 > most { Err(Errno::EMFILE.into()) } else { Ok(sender) }
+        if self.udp.as_raw_fd() as u64 > most { Err(Errno::EMFILE.into()) } else { Ok(self) }
     }
 
     fn new(udp: UdpSocket, address: SocketAddr, only: Option<SocketAddr>) -> io::Result<Self> {
@@ -107,7 +124,7 @@ impl Socket {
     }
 
     /// Whether a link with these addresses can use it.
-    pub(crate) fn serves(&self, near: SocketAddr, far: SocketAddr) -> bool {
+    pub(crate) fn serves(&self, Route { near, far }: Route) -> bool {
         self.address == near && self.only.is_none_or(|only| only == far)
     }
 
@@ -218,6 +235,39 @@ mod tests {
                 .is_some_and(|batch| (sent..sent + wait).contains(&batch.reached))
         });
         assert!(stamped);
+    }
+
+    #[test]
+    fn frames_reach_the_socket_of_their_streams_worker_and_all_else_the_first() {
+        let mut placement = rankcast_driver::Placement::single();
+        placement.streams[1..].fill(1);
+        placement.streams[7] = 2;
+        let steering = Steering::new(&placement, &[rankcast_topology::StreamId(3)]);
+        assert_eq!(steering.readers, [0, 1, 2]);
+        let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (udp, neighbour, suspect) = (bind(), bind(), bind());
+        let address = udp.local_addr().unwrap();
+        let mut sockets = vec![Socket::new(udp, address, None).unwrap()];
+        sockets.extend(sockets[0].steer(&steering).unwrap());
+        sockets.push(sockets[0].branch(suspect.local_addr().unwrap()).unwrap());
+        let _sender = sockets[0].sender().unwrap();
+        let cases: [(_, &[u8], usize); _] = [
+            (&neighbour, b"\0\0 a stream on worker 0", 0),
+            (&neighbour, b"\0\x03 a busy stream", 1),
+            (&neighbour, b"\0\xff the last stream", 1),
+            (&neighbour, b"\0\x07", 2),
+            (&neighbour, b"\x01\x07 no stream", 0),
+            (&neighbour, b"\x40\x07 QUIC", 0),
+            (&neighbour, b"\0", 0),
+            (&suspect, b"\0\x07", 3),
+        ];
+        for (from, datagram, socket) in cases {
+            from.send_to(datagram, address).unwrap();
+            sockets[socket].udp.set_nonblocking(false).unwrap();
+            sockets[socket].udp.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+            assert_eq!(sockets[socket].receive(&mut [0; 64]).unwrap().unwrap().bytes, datagram);
+        }
+        assert_eq!(Socket::bind(address).err().map(|error| error.kind()), Some(io::ErrorKind::AddrInUse));
     }
 
     #[test]

@@ -2,21 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rankcast_protocol::Input;
 use rankcast_topology::LinkId;
-use rankcast_wire::{Counter, Lane, Time};
+use rankcast_wire::{Counter, LinkHealth, Time};
 
-use super::{Net, advice, links::is_former};
-use crate::{
-    Folder,
-    certificate::Certificate,
-    clock,
-    mailbox::{Class, Mail},
-    shared::lock,
-    worker::Worker,
-};
+use super::{Net, advice};
+use crate::{Folder, certificate::Certificate, clock, shared::lock};
 
-const EVERY: Duration = Duration::from_millis(250);
 /// A lasting fault is reported again this often.
 const REMIND: Duration = Duration::from_secs(300);
 /// Handshakes fail for a moment whenever a topology with a new key is spreading.
@@ -24,7 +15,6 @@ const REFUSALS_BEFORE_ALARM: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Upkeep {
-    pub(super) at: Time,
     alarmed: BTreeMap<(&'static str, Option<LinkId>), Time>,
     refusals: BTreeMap<LinkId, u32>,
     /// What to do about a socket whose buffer is too small, which lasts until a restart.
@@ -40,19 +30,11 @@ impl Upkeep {
 }
 
 impl Net {
-    pub(super) fn keep_up(&mut self, now: Time, local: &mut Worker) {
-        self.upkeep.at = now.next_beat(EVERY, self.shared.node);
-        let mut failed = Vec::new();
-        for (&id, slot) in &mut self.links {
-            self.shared.count(Counter::FramesShed, slot.outlet.gate.take_shed());
-            self.shared.count(Counter::MessagesDropped, slot.link.take_skipped());
-            failed.extend(slot.outlet.take_errors().filter(|_| !is_former(id)).map(|errors| (id, errors)));
-            if slot.is_up() {
-                self.known.note_up(id, now);
-            }
-        }
-        self.watch_saving(local);
-        for (link, (count, error)) in failed {
+    pub(super) fn keep_up(&mut self, links: &[(LinkId, bool, LinkHealth)]) {
+        self.watch_saving();
+        self.report_failure();
+        let failed = self.outlets.iter().filter_map(|(link, outlet)| Some((*link, outlet.take_errors()?)));
+        for (link, (count, error)) in Vec::from_iter(failed) {
             self.shared.count(Counter::SendErrors, count);
             self.alarm("send_error", Some(link), advice::send_error(error));
         }
@@ -61,28 +43,24 @@ impl Net {
         if let Some((_, advice)) = troubles.max() {
             self.alarm("certificate", None, advice);
         }
-        self.publish(now);
-        let links = lock(&self.shared.view).links.iter().map(|&(link, _, health)| (link, health)).collect();
-        let health = Input::Health { links, counters: Box::new(self.shared.totals()) };
-        self.offer(Lane::Mesh, Mail::Input(Lane::Mesh, health), Class::Notes, 1 << 10, local);
         if let Some(watchdog) = self.shared.watchdog.get() {
             watchdog.feed();
         }
+        let mut view = lock(&self.shared.view);
+        (view.links, view.at) = (links.to_vec(), clock::now());
     }
 
-    pub(super) fn publish(&self, now: Time) {
-        let current = self.links.iter().filter(|(id, _)| self.mesh.links.contains_key(id));
-        let links = current.map(|(&id, slot)| (id, slot.is_up(), slot.link.health())).collect();
-        let mut view = lock(&self.shared.view);
-        (view.links, view.at) = (links, now);
+    pub(super) fn report_failure(&mut self) {
+        if let Some(error) = self.failure.take() {
+            self.alarm("cannot_listen", None, error.to_string());
+        }
     }
 
     pub(super) fn report_state(&mut self, link: LinkId, up: bool) {
         self.upkeep.refusals.remove(&link);
-        self.shared.count(Counter::LinkDowns, (!up).into());
         let state = if up { "up" } else { "down" };
         self.shared.events.log("link", format!("link {} is {state}", self.mesh.link_name(link)));
-        self.publish(clock::now());
+        lock(&self.shared.view).links.iter_mut().filter(|it| it.0 == link).for_each(|it| it.1 = up);
     }
 
     pub(super) fn report_refusal(&mut self, link: LinkId, cause: &str) {
@@ -98,12 +76,6 @@ impl Net {
     pub(super) fn report_small_buffer(&mut self) {
         if let Some(advice) = self.upkeep.small_buffer.clone() {
             self.alarm("socket_buffer", None, advice);
-        }
-    }
-
-    pub(super) fn report_narrow(&mut self, link: LinkId) {
-        if let Some(slot) = self.links.get(&link) {
-            self.alarm("path_mtu", Some(link), advice::narrow(slot.link.terms().mtu));
         }
     }
 

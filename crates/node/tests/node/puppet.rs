@@ -111,6 +111,8 @@ pub struct Seen {
     pub credit: u32,
     pub unsubscribed: bool,
     pub deadline: Option<Time>,
+    /// How long the lane takes over each run of frames, which it then does not keep.
+    pub labour: Option<Duration>,
     orders: Vec<Action>,
 }
 
@@ -128,6 +130,10 @@ impl Machine for Strings {
                 seen.deadline = None;
             }
             Input::Link { link, up } => seen.links.entry(link).or_default().push(up),
+            Input::Frames { .. } if let Some(labour) = seen.labour => {
+                drop(lanes);
+                std::thread::sleep(labour);
+            }
             Input::Frames { link, frames } => {
                 seen.frames.extend(frames.into_iter().map(|frame| (link, frame)))
             }

@@ -28,7 +28,7 @@ fn frames_and_messages_reach_their_lanes_with_any_number_of_threads() {
 }
 
 #[test]
-fn a_relay_under_n_minus_one_gets_the_frames_that_worker_0_opens() {
+fn a_relay_under_n_minus_one_gets_every_frame() {
     let site = Site::with(|sample| sample.draft.plan = PlanKind::NMinusOne);
     let ([r, x], link) = (["r", "x"].map(|name| site.start(name, 3)), site.link("r--x"));
     x.reaches(&r, STREAM, link);
@@ -222,11 +222,11 @@ fn events_are_stamped_and_written_at_once() {
     eventually("the event", || site.events("x").contains(r#","node":"x","event":"named","relay":"r""#));
 }
 
-#[test]
-fn what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link() {
-    for (threads, counter) in [(1, Counter::Overflowed), (2, Counter::FramesShed)] {
+/// Has `overwhelm` make a receiver drop frames, which it is given the means to send.
+fn own_drops_are_counted(counter: Counter, overwhelm: impl Fn(&Puppet, &dyn Fn(usize))) {
+    for threads in [1, 2] {
         // Nothing is sent, and so nothing dropped, once the session has ended. On a link that is declared this long, it
-        // outlasts the stall and 8 s of a busy machine.
+        // outlasts a stall and 8 s of a busy machine.
         let site = Site::with(|sample| {
             let link = sample.draft.links.iter_mut().find(|link| link.ends == ["r", "x"]).unwrap();
             link.delay_ms = 2000.0;
@@ -235,24 +235,7 @@ fn what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link() {
         r.reaches(&x, STREAM, link);
         let send =
             |frames| r.act(STREAM, [Action::Frames { link, frames: vec![vec![0; 1_400].into(); frames] }]);
-        let (resume, stall) = mpsc::sync_channel::<()>(0);
-        x.node
-            .handle()
-            .request(STREAM, |ticket| Request::Status { ticket }, move |_| stall.iter().for_each(drop))
-            .unwrap();
-        // This returns once the stall has begun.
-        resume.send(()).unwrap();
-        if threads == 1 {
-            // More than the largest socket buffer. The kernel tells of its drops only after the stall.
-            (0..100).for_each(|_| send(1_000));
-        } else {
-            // No fixed number fills the worker's queue, as a busy machine drops any share of them at the socket.
-            eventually("a full queue", || {
-                send(1_000);
-                x.node.handle().counters()[counter] > 0
-            });
-        }
-        drop(resume);
+        overwhelm(&x, &send);
         let until = now() + Duration::from_millis(600);
         eventually("the count", || {
             send(1);
@@ -260,6 +243,34 @@ fn what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link() {
         });
         assert_eq!(x.node.handle().links()[0].2.lost, 0);
     }
+}
+
+#[test]
+fn what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link() {
+    own_drops_are_counted(Counter::Overflowed, |x, send| {
+        let (resume, stall) = mpsc::sync_channel::<()>(0);
+        x.node
+            .handle()
+            .request(STREAM, |ticket| Request::Status { ticket }, move |_| stall.iter().for_each(drop))
+            .unwrap();
+        // This returns once the stall has begun.
+        resume.send(()).unwrap();
+        // More than the largest socket buffer. The kernel tells of its drops only after the stall.
+        (0..100).for_each(|_| send(1_000));
+    });
+}
+
+#[test]
+fn what_a_slow_node_sheds_is_counted_and_not_blamed_on_the_link() {
+    own_drops_are_counted(Counter::FramesShed, |x, send| {
+        x.seen(STREAM, |seen| seen.labour = Some(Duration::from_millis(20)));
+        // No fixed number fills the backlog, as a busy machine drops any share of them at the socket.
+        eventually("a full backlog", || {
+            send(1_000);
+            x.node.handle().counters()[Counter::FramesShed] > 0
+        });
+        x.seen(STREAM, |seen| seen.labour = None);
+    });
 }
 
 #[test]

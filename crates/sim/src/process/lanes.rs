@@ -1,42 +1,23 @@
-//! A process's lanes: handing them inputs, and carrying out what they ask.
+//! What a lane's work costs, and its disk and clients.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use rankcast_protocol::{Input, Machine, Output, lanes};
-use rankcast_topology::{Mesh, SecretKey};
+use rankcast_protocol::{Input, Output};
 use rankcast_wire::{
-    Action, Counter, Counters, Entropy, Lane, MAX_MESSAGE_BYTES, Time,
+    Action, Counter, Counters, Lane, MAX_MESSAGE_BYTES, Time,
     api::{Answer, Delivery, Request},
     disk,
 };
 
-use super::{Mail, Process};
+use super::Machine;
 use crate::{
     Happening, WALL_START,
     agenda::Local,
     processor::{COUNTED, Cost},
     world::Outside,
 };
-
-pub(super) struct Running {
-    /// Tells this start of the lane from earlier ones, whose disk results may still come.
-    pub start: u64,
-    machine: Box<dyn Machine>,
-    out: Output,
-    deadline: Option<Time>,
-}
-
-impl Running {
-    pub fn deadline(&self) -> Option<Time> {
-        self.deadline
-    }
-
-    pub fn counters(&self) -> &Counters {
-        &self.out.io.counters
-    }
-}
 
 fn total(parts: &[Bytes]) -> usize {
     parts.iter().map(Bytes::len).sum()
@@ -62,91 +43,52 @@ fn verified(counters: &Counters) -> u64 {
     counters[Counter::Timed] + counters[Counter::RepairsServed]
 }
 
-impl Process {
-    pub(super) fn start_lanes(&mut self, outside: &mut Outside) {
-        for lane in lanes(&self.identity.mesh, self.identity.node) {
-            if self.lanes.contains_key(&lane) {
-                continue;
-            }
-            self.lanes_started += 1;
-            let (start, machine) = (self.lanes_started, (outside.factory)(&self.identity, lane));
-            let mut out = Output::new(lane);
-            out.io.entropy = Entropy::seeded(self.identity.seed(&format!("entropy of lane {start}")));
-            self.lanes.insert(lane, Running { start, machine, out, deadline: None });
-            self.input(lane, Input::Tick, outside);
-            for link in self.net.links_up() {
-                self.input(lane, Input::Link { link, up: true }, outside);
-            }
-        }
-    }
-
-    /// Most machines hold their key for life, so a new key starts their lanes afresh.
-    pub(super) fn adopt(&mut self, mesh: Mesh, key: SecretKey, rekeyed: bool, outside: &mut Outside) {
-        let wanted = lanes(&mesh, self.identity.node);
-        let restarts = |lane| rekeyed && !rankcast_protocol::outlives_key(&self.identity, lane);
-        for (_, ended) in self.lanes.extract_if(.., |lane, _| restarts(*lane) || !wanted.contains(lane)) {
-            self.counted.merge(ended.counters());
-        }
-        if rekeyed {
-            self.tell_lanes(&Input::Key(Box::new(key.clone())), outside);
-        }
-        self.identity.entropy = outside.rng.random();
-        (self.identity.mesh, self.identity.key) = (mesh.clone(), key);
-        self.tell_lanes(&Input::Topology(mesh), outside);
-        self.start_lanes(outside);
-    }
-
-    pub(super) fn tell_lanes(&mut self, input: &Input, outside: &mut Outside) {
-        for lane in self.lanes.keys().copied().collect::<Vec<_>>() {
-            self.input(lane, input.clone(), outside);
-        }
-    }
-
-    pub(super) fn tick(&mut self, outside: &mut Outside) {
-        let now = self.now();
-        let due = self.lanes.iter().filter(|(_, running)| running.deadline.is_some_and(|at| at <= now));
-        for lane in due.map(|(&lane, _)| lane).collect::<Vec<_>>() {
-            self.input(lane, Input::Tick, outside);
-        }
-    }
-
-    pub(super) fn input(&mut self, lane: Lane, input: Input, outside: &mut Outside) {
-        let (now, began) = (self.now(), self.processor.at());
-        let Some(Running { start, machine, out, deadline }) = self.lanes.get_mut(&lane) else { return };
+impl Machine {
+    /// Has a lane take an input, for as long as that takes.
+    pub(super) fn handle(
+        &mut self,
+        lane: &mut dyn rankcast_protocol::Machine,
+        input: Input,
+        out: &mut Output,
+    ) {
+        (out.io.now, out.io.wall) = (self.now(), WALL_START + self.processor.at().0);
         let (cost, bytes) = weigh(&input);
         self.processor.spend(cost, 1, bytes);
-        let before = COUNTED.map(|(counter, _)| out.io.counters[counter]);
-        let verified_before = verified(&out.io.counters);
-        (out.io.now, out.io.wall) = (now, WALL_START + began.0);
-        machine.handle(input, out);
-        *deadline = machine.deadline();
-        for ((counter, cost), before) in COUNTED.into_iter().zip(before) {
-            self.processor.spend(cost, (out.io.counters[counter] - before) as usize, 0);
+        lane.handle(input, out);
+        let (before, after) = (&mut **self.lane_counters.entry(out.io.lane).or_default(), &out.io.counters);
+        for (counter, cost) in COUNTED {
+            self.processor.spend(cost, (after[counter] - before[counter]) as usize, 0);
         }
         // Batches that come out of one input are of one flight, and share a signature.
-        self.processor.spend(Cost::VERIFY, usize::from(verified(&out.io.counters) > verified_before), 0);
-        self.mail.extend(out.notes.drain(..).map(|(lane, note)| Mail::Input(lane, Input::Note(note))));
-        let start = *start;
-        for action in std::mem::take(&mut out.io.actions) {
-            self.act((lane, start), action, began, outside);
+        self.processor.spend(Cost::VERIFY, usize::from(verified(after) > verified(before)), 0);
+        before.clone_from(after);
+        out.io.actions.iter().for_each(|action| self.check_size(action));
+    }
+
+    fn check_size(&self, action: &Action) {
+        match action {
+            Action::Frames { link, frames } => {
+                let room = self.mesh.links.get(link).map_or(usize::MAX, |link| link.max_frame());
+                assert!(frames.iter().all(|frame| frame.len() <= room), "a frame is too long for its link");
+            }
+            Action::Message { topic, bytes, .. } => {
+                assert!(bytes.len() <= MAX_MESSAGE_BYTES, "a {topic:?} message is too long");
+            }
+            _ => {}
         }
     }
 
     /// Clients and operators hear at the time that the lane `began` its work, which is when the ages that it gave held.
-    fn act(&mut self, (from, start): (Lane, u64), action: Action, began: Time, outside: &mut Outside) {
-        let node = self.identity.node;
+    pub(super) fn act(
+        &mut self,
+        (from, start): (Lane, u64),
+        action: Action,
+        began: Time,
+        outside: &mut Outside,
+    ) {
+        let node = self.node;
         match action {
-            Action::Frames { link, frames } => {
-                let room = self.identity.mesh.links.get(&link).map_or(usize::MAX, |link| link.max_frame());
-                assert!(frames.iter().all(|frame| frame.len() <= room), "a frame is too long for its link");
-                self.processor.spend(Cost::OUTPUT, 1, total(&frames));
-                self.send_frames(link, from, frames, outside);
-            }
-            Action::Message { link, lane, topic, bytes } => {
-                assert!(bytes.len() <= MAX_MESSAGE_BYTES, "a {topic:?} message is too long");
-                self.processor.spend(Cost::OUTPUT, 1, bytes.len());
-                self.send_message(link, lane, topic, bytes);
-            }
+            Action::Frames { .. } | Action::Message { .. } => unreachable!("the driver has sent them"),
             Action::Disk(request) => {
                 let (written, synced) = match &request.op {
                     disk::Op::Append { parts, .. } => (total(parts), false),

@@ -41,7 +41,7 @@ pub fn may_linger(lane: Lane, topic: Topic, bytes: &[u8]) -> bool {
 }
 
 /// One node's present and former links.
-pub struct Links {
+pub struct Known {
     node: NodeId,
     mesh: Mesh,
     /// Oldest first.
@@ -49,7 +49,7 @@ pub struct Links {
     search: Search,
     next_slot: u32,
     settle_at: Time,
-    /// When [`Links::plan`] next has something to change.
+    /// When [`Known::plan`] next has something to change.
     due: Time,
 }
 
@@ -99,8 +99,8 @@ impl Plan {
     }
 }
 
-impl Links {
-    /// Starts from what an earlier run [saved](Links::to_bytes), under whichever version.
+impl Known {
+    /// Starts from what an earlier run [saved](Known::to_bytes), under whichever version.
     pub fn new(node: NodeId, mesh: &Mesh, saved: &[u8]) -> Self {
         let (former, search, settle_at, due) = Default::default();
         let mut links =
@@ -128,7 +128,7 @@ impl Links {
         }
     }
 
-    /// When the next [`Links::plan`] is due.
+    /// When the next [`Known::plan`] is due.
     pub fn deadline(&self) -> Time {
         self.due
     }
@@ -264,7 +264,7 @@ mod tests {
         let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
         let mut mesh = sample.mesh();
         let node = mesh.node_named("x").unwrap();
-        let (mut links, mut ids) = (Links::new(node, &mesh, &[]), Vec::new());
+        let (mut links, mut ids) = (Known::new(node, &mesh, &[]), Vec::new());
         for round in 0..2 * MAX_FORMER_IDS as u32 {
             ids.push(mesh.neighbours(node)[0].link);
             sample.draft.links.last_mut().unwrap().name += "x";

@@ -1,0 +1,156 @@
+//! A worker's ends of the links that are up.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rankcast_link::{Channel, MAX_BATCH_BYTES};
+use rankcast_topology::LinkId;
+use rankcast_wire::{Lane, Time, earliest};
+
+use crate::{Host, LinkMail, Mail, Route, Run, Work, mail::Up};
+
+/// After a pause this long in a worker's frames, their link may have gone over to the slow watch of an idle one.
+const PAUSE: Duration = Duration::from_millis(500);
+
+thread_local! {
+    /// Where frames are sealed. A simulator's thousands of workers share one.
+    static BUFFER: RefCell<Box<[u8; MAX_BATCH_BYTES]>> =
+        RefCell::new(vec![0; MAX_BATCH_BYTES].try_into().expect("it has that length"));
+}
+
+pub(crate) struct Ports<O> {
+    up: BTreeMap<LinkId, Box<Port<O>>>,
+    routes: BTreeMap<Route, LinkId>,
+    /// The ports that hold frames, each with when it next lets some go.
+    timers: Vec<(Time, LinkId)>,
+}
+
+struct Port<O> {
+    link: Up<O>,
+    channel: Channel,
+    waiting: VecDeque<Waiting>,
+    /// When frames last came or went.
+    used: Time,
+}
+
+/// Frames that wait out a [`Host::lead`].
+struct Waiting {
+    due: Time,
+    lead: Duration,
+    lane: Lane,
+    frames: Vec<Bytes>,
+}
+
+impl<O> Ports<O> {
+    pub fn new() -> Self {
+        Self { up: BTreeMap::new(), routes: BTreeMap::new(), timers: Vec::new() }
+    }
+
+    pub fn up(&mut self, id: LinkId, link: Up<O>) {
+        self.routes.insert(link.route, id);
+        let channel = Channel::new(link.session.clone(), link.gate.clone());
+        self.up.insert(id, Box::new(Port { used: link.since, link, channel, waiting: VecDeque::new() }));
+    }
+
+    /// Returns whether it was up.
+    pub fn down(&mut self, link: LinkId) -> bool {
+        self.timers.retain(|&(_, other)| other != link);
+        self.up.remove(&link).inspect(|port| _ = self.routes.remove(&port.link.route)).is_some()
+    }
+
+    pub fn is_up(&self, link: LinkId) -> bool {
+        self.up.contains_key(&link)
+    }
+
+    /// The link on a route, unless its session has ended, of which the news may still be in the mail.
+    pub fn in_session(&self, route: Route) -> Option<LinkId> {
+        let link = *self.routes.get(&route)?;
+        (!self.up.get(&link)?.link.session.has_ended()).then_some(link)
+    }
+
+    pub fn links(&self) -> Vec<LinkId> {
+        self.up.keys().copied().collect()
+    }
+
+    pub fn excuse_loss(&self, link: LinkId, datagrams: u64) {
+        self.up.get(&link).inspect(|port| port.link.gate.excuse_loss(datagrams));
+    }
+
+    /// The frames in a run, unless it is of no session that is up.
+    pub fn open(&mut self, lane: Lane, run: Run, host: &mut dyn Host<O>) -> Option<Vec<Bytes>> {
+        let port = self.up.get_mut(&run.link).filter(|port| port.link.since <= run.began)?;
+        let (now, mut frames) = (host.now(), Vec::with_capacity(run.count() as usize));
+        for read in run.reads {
+            host.spend(Work::Seal, read.bytes.len().div_ceil(run.segment), read.bytes.len());
+            port.channel.open(now, lane, &read.bytes, run.segment, &mut frames);
+        }
+        if !frames.is_empty() {
+            port.note_use(run.link, now, host);
+        }
+        Some(frames)
+    }
+
+    pub fn send(&mut self, link: LinkId, lane: Lane, frames: Vec<Bytes>, host: &mut dyn Host<O>) {
+        let Some(port) = self.up.get_mut(&link) else { return };
+        let now = host.now();
+        if let Some(frames) = port.link.gate.offer(now, lane, frames) {
+            let lead = host.lead(&port.link.outlet);
+            port.waiting.push_back(Waiting { due: now + lead, lead, lane, frames });
+        }
+        port.note_use(link, now, host);
+        self.timers.retain(|&(_, other)| other != link);
+        self.timers.extend(port.release(now, host).map(|at| (at, link)));
+    }
+
+    /// Sends the frames whose time has come.
+    pub fn release(&mut self, host: &mut dyn Host<O>) {
+        if self.timers.is_empty() {
+            return;
+        }
+        let mut now = host.now();
+        self.timers.retain_mut(|(at, link)| {
+            let Some(port) = (*at <= now).then(|| self.up.get_mut(link)).flatten() else { return true };
+            let next = port.release(now, host);
+            // One flight's copies fall due microseconds apart.
+            now = host.now();
+            next.map(|next| *at = next).is_some()
+        });
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.timers.iter().map(|&(at, _)| at).min()
+    }
+}
+
+impl<O> Port<O> {
+    fn note_use(&mut self, link: LinkId, now: Time, host: &mut dyn Host<O>) {
+        if now.since(std::mem::replace(&mut self.used, now)) > PAUSE {
+            host.post(0, Mail::Links(LinkMail::Busy(link)));
+        }
+    }
+
+    fn seal(&mut self, waited: Duration, lane: Lane, frames: &[Bytes], host: &mut dyn Host<O>) {
+        BUFFER.with_borrow_mut(|buffer| {
+            self.channel.seal(lane, frames, buffer, |batch, segment| {
+                host.spend(Work::Seal, batch.len().div_ceil(segment), batch.len());
+                host.send(&self.link.outlet, waited, batch, segment);
+            });
+        });
+    }
+
+    /// Sends what may go by `now`, and returns when more may.
+    fn release(&mut self, now: Time, host: &mut dyn Host<O>) -> Option<Time> {
+        while let Some(Waiting { lead, lane, frames, .. }) = self.waiting.pop_front_if(|next| next.due <= now)
+        {
+            self.seal(lead, lane, &frames, host);
+        }
+        while let Some((lane, frames)) = self.link.gate.release(now) {
+            self.seal(Duration::ZERO, lane, &frames, host);
+        }
+        earliest([self.waiting.front().map(|next| next.due), self.link.gate.deadline()])
+    }
+}

@@ -1,0 +1,127 @@
+//! What every worker does with datagrams and mail.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rankcast_link::{Kind, runs};
+use rankcast_protocol::Input;
+use rankcast_topology::LinkId;
+use rankcast_wire::{Counter, Identity, Lane, Topic};
+
+use crate::{
+    BACKLOG_BYTES, Class, Datagrams, Host, LinkMail, Mail, Message, Placement, Run, backlog::Backlog,
+    lanes::Running, ports::Ports,
+};
+
+pub(crate) struct Worker<O> {
+    pub index: usize,
+    pub placement: Arc<Placement>,
+    pub identity: Identity,
+    pub backlog: Backlog,
+    pub ports: Ports<O>,
+    pub lanes: BTreeMap<Lane, Running>,
+    /// Worker 0's own messages, which its links take before they do anything else.
+    pub outgoing: Vec<Message>,
+}
+
+impl<O: Clone> Worker<O> {
+    pub fn new(index: usize, placement: Arc<Placement>, identity: Identity) -> Self {
+        let role = identity.mesh.nodes[&identity.node].role;
+        let frames = if index == 0 { BACKLOG_BYTES } else { Class::Frames.budget(role) };
+        let backlog = Backlog::new(frames, Class::Messages.budget(role));
+        let (lanes, outgoing) = Default::default();
+        Self { index, placement, identity, backlog, ports: Ports::new(), lanes, outgoing }
+    }
+
+    pub fn runs(&self, lane: Lane) -> bool {
+        self.placement.worker(lane) == self.index
+    }
+
+    /// For a worker other than 0: queues its own frames, and leaves the rest of a read to worker 0. Receive offload may have
+    /// joined others' datagrams to them, and frames can overtake the news of their session.
+    pub fn claim(&mut self, datagrams: Datagrams, host: &mut dyn Host<O>) {
+        let Datagrams { route, read, segment, reached } = datagrams;
+        let link = self.ports.in_session(route);
+        for (kind, bytes) in runs(&read.bytes, segment) {
+            let read = read.part(bytes);
+            if let (Some(link), Kind::Frames(lane)) = (link, kind)
+                && self.runs(lane)
+            {
+                self.queue(Run::new(link, kind, read, segment, reached), host);
+                continue;
+            }
+            let (weight, rest) = (read.held, Box::new(Datagrams { route, read, segment, reached }));
+            let count = rest.count();
+            if !host.offer(0, Mail::Links(LinkMail::Unclaimed(rest)), Class::Frames, weight) {
+                self.shed(link, count, host);
+            }
+        }
+    }
+
+    fn queue(&mut self, run: Run, host: &mut dyn Host<O>) {
+        if let Err(run) = self.backlog.offer(run) {
+            self.shed(Some(run.link), run.count(), host);
+        }
+    }
+
+    fn shed(&self, link: Option<LinkId>, datagrams: u64, host: &mut dyn Host<O>) {
+        host.count(Counter::FramesShed, datagrams);
+        link.into_iter().for_each(|link| self.ports.excuse_loss(link, datagrams));
+    }
+
+    /// Gives a lane the frames in a run.
+    pub fn open(&mut self, run: Run, host: &mut dyn Host<O>) {
+        let (link, count) = (run.link, run.count());
+        let lane = run.lane().filter(|lane| self.lanes.contains_key(lane));
+        match lane.and_then(|lane| Some((lane, self.ports.open(lane, run, host)?))) {
+            None => host.count(Counter::Stray, count),
+            Some((_, frames)) if frames.is_empty() => {}
+            Some((lane, frames)) => {
+                self.input(lane, Input::Frames { link, frames }, host);
+                // Through a backlog, earlier flights must leave while later ones are worked on.
+                self.ports.release(host);
+            }
+        }
+    }
+
+    /// Gives a lane a message.
+    pub fn hear(&mut self, Message { link, lane, topic, bytes }: Message, host: &mut dyn Host<O>) {
+        if self.ports.is_up(link) {
+            self.input(lane, Input::Message { link, topic, bytes }, host);
+        }
+    }
+
+    pub fn take(&mut self, mail: Mail<O>, host: &mut dyn Host<O>) {
+        match mail {
+            Mail::Input(lane, input) => self.input(lane, input, host),
+            Mail::Disk(lane, start, done) => {
+                if self.lanes.get(&lane).is_some_and(|running| running.start == start) {
+                    done.into_iter().for_each(|done| self.input(lane, Input::Disk(done), host));
+                }
+            }
+            Mail::Links(_) => debug_assert!(false, "only worker 0 has the links"),
+            Mail::Sealed(run) => self.queue(run, host),
+            Mail::Frames(link, lane, frames) => self.ports.send(link, lane, frames, host),
+            // On worker 0 it has waited its turn already, as datagrams.
+            Mail::Message(message) if self.index == 0 || self.backlog.is_empty() => self.hear(message, host),
+            Mail::Message(message) => {
+                let queued = self.backlog.offer_message(message);
+                host.count(Counter::MessagesDropped, (!queued).into());
+            }
+            Mail::Lingering(link, bytes) => {
+                self.input(Lane::Mesh, Input::Message { link, topic: Topic::Gossip, bytes }, host);
+            }
+            Mail::Up(link, up) => {
+                self.ports.up(link, *up);
+                self.tell_all(&Input::Link { link, up: true }, host);
+            }
+            Mail::Down(link) => {
+                // No message may outlast its session: the next one can be with another key.
+                self.backlog.take_messages(link).into_iter().for_each(|message| self.hear(message, host));
+                if self.ports.down(link) {
+                    self.tell_all(&Input::Link { link, up: false }, host);
+                }
+            }
+            Mail::Adopt(mesh, key) => self.adopt(mesh, *key, host),
+        }
+    }
+}

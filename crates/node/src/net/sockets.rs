@@ -1,0 +1,123 @@
+//! All the sockets that a node reads. Worker 0 changes them, and each worker keeps a list of its own.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use rankcast_link::MAX_BATCH_DATAGRAMS;
+use rankcast_wire::{Counter, Time};
+
+use super::{
+    Outlet, Socket, Steering,
+    drops::{Causes, Ledger},
+};
+use crate::shared::{Shared, lock};
+
+/// Sockets are added to trace damage only up to this many, as each is polled in every round.
+const MOST_SOCKETS: usize = 128;
+
+pub(crate) struct Sockets {
+    steering: Steering,
+    open: Mutex<Open>,
+    /// Counts the changes to the open sockets.
+    version: AtomicU64,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Open {
+    /// Each with the worker that reads it. The first at an address heads its group.
+    sockets: Vec<(usize, Arc<Socket>)>,
+    /// The links that they serve.
+    links: Vec<Arc<Outlet>>,
+}
+
+impl Sockets {
+    pub(crate) fn new(steering: Steering) -> Self {
+        Self { steering, open: Mutex::default(), version: 0.into(), ledger: Mutex::new(Ledger::new()) }
+    }
+
+    /// A worker's sockets, unless they are still those of the `version` that it has.
+    pub(super) fn changed(&self, worker: usize, version: &mut u64) -> Option<Vec<Arc<Socket>>> {
+        let newest = self.version.load(SeqCst);
+        (std::mem::replace(version, newest) != newest).then(|| {
+            let open = lock(&self.open);
+            open.sockets.iter().filter(|(reader, _)| *reader == worker).map(|(_, it)| it.clone()).collect()
+        })
+    }
+
+    /// The first socket at an address.
+    pub(super) fn find(&self, address: SocketAddr) -> Option<Arc<Socket>> {
+        lock(&self.open).sockets.iter().map(|(_, it)| it).find(|it| it.address == address).cloned()
+    }
+
+    /// The same, after binding its group if the address is new.
+    pub(super) fn bind(&self, address: SocketAddr, shared: &Shared) -> io::Result<Arc<Socket>> {
+        if let Some(first) = self.find(address) {
+            return Ok(first);
+        }
+        let first = Arc::new(Socket::bind(address)?);
+        let others = first.steer(&self.steering).unwrap_or_else(|error| {
+            shared.events.log("link", format!("one thread reads all that comes to {address}: {error}"));
+            Vec::new()
+        });
+        let group = [first.clone()].into_iter().chain(others.into_iter().map(Arc::new));
+        lock(&self.open).sockets.extend(self.steering.readers.iter().copied().zip(group));
+        Ok(first)
+    }
+
+    /// Closes the sockets that none of these links uses, and has the workers take up the rest.
+    pub(super) fn keep_for(&self, links: Vec<Arc<Outlet>>, shared: &Shared) {
+        let mut open = lock(&self.open);
+        open.sockets.retain(|(_, socket)| links.iter().any(|link| socket.serves(link.route)));
+        open.links = links;
+        self.announce(shared);
+    }
+
+    fn announce(&self, shared: &Shared) {
+        self.version.fetch_add(1, SeqCst);
+        shared.mailboxes.iter().for_each(|mailbox| mailbox.ring());
+    }
+
+    /// Puts what the kernel has dropped at some sockets down to this node or to its links.
+    pub(super) fn explain_drops(&self, drops: Vec<(Arc<Socket>, u64)>, now: Time, shared: &Shared) {
+        let mut ledger = lock(&self.ledger);
+        ledger.enter(now, Causes::read());
+        for (socket, dropped) in drops {
+            let Causes { overflowed, damaged } = ledger.claim(dropped);
+            shared.count(Counter::Overflowed, overflowed);
+            shared.count(Counter::BadChecksums, damaged);
+            let links =
+                Vec::from_iter(lock(&self.open).links.iter().filter(|it| socket.serves(it.route)).cloned());
+            for link in links {
+                link.gate.excuse_loss(overflowed * MAX_BATCH_DATAGRAMS as u64);
+                if socket.only.is_some() {
+                    link.gate.count_damage(damaged);
+                } else if damaged > 0 && link.gate.has_lost() {
+                    self.branch(&link, shared);
+                }
+            }
+        }
+    }
+
+    /// The kernel does not say who sent a damaged datagram, but a socket that reads one link does. Worker 0 reads it.
+    fn branch(&self, link: &Outlet, shared: &Shared) {
+        let (sockets, far) = (&mut lock(&self.open).sockets, link.route.far);
+        let mut serving = sockets.iter().map(|(_, it)| it).filter(|it| it.serves(link.route));
+        let (Some(first), has_one) = (serving.next(), serving.any(|it| it.only.is_some())) else { return };
+        if has_one || sockets.iter().filter(|&&(reader, _)| reader == 0).count() >= MOST_SOCKETS {
+            return;
+        }
+        // It fails while there is no route to the neighbour. The shared sockets then serve the link.
+        match first.branch(far) {
+            Ok(branch) => sockets.push((0, Arc::new(branch))),
+            Err(error) => return shared.events.log("link", format!("no own socket for {far}: {error}")),
+        }
+        self.announce(shared);
+    }
+}
