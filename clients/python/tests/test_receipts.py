@@ -3,7 +3,7 @@
 import pytest
 from conftest import Mesh
 
-from rankcast import Batch, Oldest, Publisher, Refused, Subscriber, Unconfirmed
+from rankcast import Batch, Oldest, Publisher, Refused, Reply, Subscriber, Unconfirmed
 
 
 def test_a_wait_lists_who_lacks_the_batch_and_can_be_taken_up_again(mesh: Mesh) -> None:
@@ -32,3 +32,21 @@ def test_a_batch_is_taken_once_its_consumer_acknowledges_it(mesh: Mesh) -> None:
             receipt.wait("receiver-1", taken_by="c", timeout=0.5)
         subscriber.ack(batch.position)
         receipt.wait("receiver-1", taken_by="c", timeout=50)
+
+
+def test_a_reply_reaches_the_publisher_and_the_first_one_stands(mesh: Mesh) -> None:
+    with (
+        Publisher("dispatch", [mesh / "source-1"]) as publisher,
+        Subscriber([mesh / "receiver-1"], [Oldest("north")], consumer="c") as subscriber,
+    ):
+        receipt = publisher.send(b"open")
+        batch = next(event for event in subscriber if isinstance(event, Batch))
+        with pytest.raises(Refused, match="4096 bytes"):
+            subscriber.reply(batch, bytes(4097))
+        subscriber.reply(batch, bytes(4096))
+        subscriber.reply(batch, b"again")
+        expected = [Reply("receiver-1", "c", bytes(4096))]
+        assert receipt.replies("receiver-1", timeout=50) == expected
+        with pytest.raises(Unconfirmed) as failure:
+            receipt.replies(timeout=2)
+        assert (failure.value.lacking, failure.value.replies) == (["receiver-2"], expected)

@@ -48,6 +48,7 @@ pub use endpoint::Endpoint;
 pub use error::Error;
 pub use event::{Batch, Event, GapCause, Kind, State};
 pub use position::{Position, Start};
+pub use proto::Reply;
 pub use publisher::{Committed, MAX_BATCH_BYTES, Publisher, PublisherBuilder, Receipt};
-pub use subscriber::{Consumer, Subscriber};
+pub use subscriber::{Consumer, MAX_REPLY_BYTES, Subscriber};
 pub use tls::Tls;

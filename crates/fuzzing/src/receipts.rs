@@ -15,7 +15,7 @@ use rankcast_wire::{
     Action, Epoch, Extent, History, Identity, Lane, Outbox, Time,
     api::{Answer, Reply, Request},
     decode, encode,
-    receipt::{Receipt, Run, Wait},
+    receipt::{self, Receipt, Run, Wait},
 };
 
 const STREAM: StreamId = StreamId(0);
@@ -46,6 +46,7 @@ fn waiting(out: &mut Outbox) -> (Tally, Bytes) {
         seq: 9,
         who: MESH.receivers(STREAM).collect(),
         taken_by: None,
+        replies: true,
         timeout: Duration::from_secs(1),
     };
     tally.request(Request::Wait { ticket: 0, wait }, out);
@@ -59,7 +60,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let Some(Message::Query(query)) = decode(&message) else { panic!("it is a query") };
     let query = query.peek().expect("the writer made it");
     let receipt = Receipt { runs: vec![Run { seqs: 1..10, history: HISTORY }], next: 10 };
-    let contents = Contents { receipts: vec![(None, receipt)] };
+    let contents = Contents {
+        receipts: vec![(None, receipt)],
+        replies: vec![receipt::Reply { seq: 9, consumer: "c".into(), payload: "done".into() }],
+    };
     let letter = encode(&(0_u8, &contents));
     let appeal = Appeal {
         deployment: MESH.deployment,

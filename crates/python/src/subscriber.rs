@@ -49,6 +49,11 @@ impl Subscriber {
         self.consumer().and_then(|consumer| consumer.ack(&position)).map_err(|error| exception(py, &error))
     }
 
+    fn reply(&self, stream: String, seq: u64, payload: &[u8]) -> PyResult<Wait> {
+        let (consumer, payload) = (self.consumer(), payload.to_vec());
+        Wait::new(async move { consumer?.reply(&stream, seq, payload.into()).await })
+    }
+
     fn flush(&self) -> PyResult<Wait> {
         let consumer = self.consumer();
         Wait::new(async { consumer?.flush().await })

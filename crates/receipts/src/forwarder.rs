@@ -158,8 +158,12 @@ impl Forwarder {
                 out,
             ),
             Mail::Letters(letters) => {
-                for way in Vec::from_iter(self.queries.ways().iter().copied().filter(|&way| way != link)) {
-                    letters.iter().for_each(|letter| self.gather(way, letter.clone(), out));
+                let ways = Vec::from_iter(self.queries.ways().iter().copied().filter(|&way| way != link));
+                for (rank, way) in ways.into_iter().enumerate() {
+                    letters
+                        .iter()
+                        .filter(|it| it.forks || rank == 0)
+                        .for_each(|letter| self.gather(way, letter.clone(), out));
                 }
             }
         }
@@ -186,7 +190,7 @@ impl Forwarder {
         }
     }
 
-    fn shares(&mut self) -> Shares {
+    pub(crate) fn shares(&mut self) -> Shares {
         *self.shares.get_or_insert_with(|| Shares::new(&self.mesh, self.stream))
     }
 }

@@ -5,7 +5,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use constant_time_eq::constant_time_eq_16;
 use rankcast_topology::{DeploymentId, NodeId, PublicKey, Signable, Signed, StreamId};
-use rankcast_wire::{Epoch, Identity, Seq, decode, encode, receipt::Receipt};
+use rankcast_wire::{
+    Epoch, Identity, Seq, decode, encode,
+    receipt::{Receipt, Reply},
+};
 use serde::{Deserialize, Serialize};
 
 /// Twice what a forwarder gathers before it sends.
@@ -43,6 +46,8 @@ pub struct Query {
     pub anchor: Seq,
     /// The consumers whose acknowledgements it wants too.
     pub consumers: Vec<String>,
+    /// It wants the replies to the batches from this number on.
+    pub replies_from: Option<Seq>,
     /// What is overdue.
     pub reminders: Vec<Reminder>,
 }
@@ -56,6 +61,8 @@ impl Signable for Query {
 pub struct Need {
     /// The consumer whose receipt counts, if not the receiver's own.
     pub taken_by: Option<String>,
+    /// Whether it needs a reply too.
+    pub reply: bool,
 }
 
 /// Says that some receivers have not been heard to have some batches.
@@ -63,7 +70,7 @@ pub struct Need {
 pub struct Reminder {
     /// What they owe.
     pub need: Need,
-    /// They owe it for the first and the last of these, and perhaps for those between.
+    /// They owe it for the first and the last of these, and if it is a reply, for all between.
     pub seqs: Range<Seq>,
     /// Their ids.
     pub who: Vec<Range<u32>>,
@@ -74,6 +81,8 @@ pub struct Reminder {
 pub struct Contents {
     /// Its own receipt, and its consumers' under their names.
     pub receipts: Vec<(Option<String>, Receipt)>,
+    /// Each counts only with a receipt for its batch.
+    pub replies: Vec<Reply>,
 }
 
 /// [`Contents`] under a tag.
@@ -83,6 +92,8 @@ pub struct Letter {
     pub from: NodeId,
     /// A count, so that a repeat is not taken for a copy, and the contents.
     pub body: Bytes,
+    /// Whether each node passes it on by both of its ways back. A large one first tries the quicker alone.
+    pub forks: bool,
     /// The start of a keyed BLAKE3 hash of the writer's epoch and the body.
     pub tag: [u8; 16],
 }
@@ -124,7 +135,7 @@ impl LetterKey {
 
     /// Puts a tag on a body.
     pub fn seal(&self, from: NodeId, epoch: Epoch, body: Bytes) -> Letter {
-        Letter { from, tag: self.tag(epoch, &body), body }
+        Letter { from, forks: true, tag: self.tag(epoch, &body), body }
     }
 
     pub(crate) fn write(&self, from: NodeId, epoch: Epoch, count: u8, contents: &Contents) -> Letter {

@@ -47,6 +47,16 @@ impl Shares {
         Budget::new((self.rate * receivers as f64).min(1e6), BURST * receivers)
     }
 
+    /// What a receiver allows itself of those for replies. The rest is for its receipts, and slack.
+    pub fn own_replies(self) -> Budget {
+        Budget::new(self.rate / 2.0, BURST / 4)
+    }
+
+    /// Of so many steps a second, how many a token of receipts must take to stay within three eighths of a share.
+    pub fn least_steps(self, steps_a_second: f64) -> u64 {
+        (steps_a_second / (0.375 * self.rate)).ceil() as u64
+    }
+
     /// What a forwarder takes of one receiver's appeals.
     pub fn appeals(self) -> Budget {
         Budget::new(self.rate * APPEALS_PART, BURST)

@@ -80,7 +80,9 @@ impl Access {
             "Publish" | "GetOutcome" | "GetLastRequest" | "CheckSent" | "Wait" | "AwaitWriter" => {
                 Grant::Publish
             }
-            "Subscribe" | "Consume" | "Acknowledge" | "GetTies" | "GetConsumer" => Grant::Subscribe,
+            "Subscribe" | "Consume" | "Acknowledge" | "SendReply" | "GetTies" | "GetConsumer" => {
+                Grant::Subscribe
+            }
             _ => Grant::Operate,
         };
         if identities(call).into_iter().any(|identity| self.0.contains(&(identity, grant))) {

@@ -151,6 +151,12 @@ impl Rankcast for Calls {
         consumers::acknowledge(&self.node, &owner, request.into_inner()).await.map(Response::new)
     }
 
+    async fn send_reply(&self, request: Request<proto::SendReplyRequest>) -> Reply<proto::ReplyTaken> {
+        let owner = caller(&request)?.clone();
+        consumers::reply(&self.node, &owner, request.into_inner()).await?;
+        Ok(Response::new(proto::ReplyTaken {}))
+    }
+
     async fn get_consumer(&self, request: Request<proto::ConsumerName>) -> Reply<proto::Consumer> {
         consumers::get(&self.node, &request.get_ref().name).map(Response::new)
     }

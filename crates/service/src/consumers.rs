@@ -11,9 +11,19 @@ use rankcast_node::{
     consumers::{Consumer, Consumers, Hold, Holder, Position, Refusal, Sent},
 };
 use rankcast_topology::Role;
+use rankcast_wire::{
+    Lane,
+    api::{Answer, Request},
+    receipt::{MAX_REPLY_BYTES, Reply},
+};
 use tonic::{Code, Status};
 
-use crate::access::Identity;
+use crate::{
+    access::Identity,
+    lanes::{ask, failure},
+};
+
+const _: () = assert!(rankcast_client::MAX_REPLY_BYTES == MAX_REPLY_BYTES);
 
 /// A subscription's part as a consumer.
 pub struct Consuming {
@@ -124,6 +134,26 @@ pub async fn acknowledge(
         consumers.sync().await.map_err(Status::unavailable)?;
     }
     Ok(write_consumer(consumer))
+}
+
+pub async fn reply(node: &Handle, owner: &Identity, request: proto::SendReplyRequest) -> Result<(), Status> {
+    let proto::SendReplyRequest { holder, stream, seq, payload } = request;
+    let (consumers, holder, mesh) = (consumers(node)?, read_holder(holder, owner)?, node.mesh());
+    let lane = mesh.stream_named(&stream).filter(|&id| mesh.carries(node.node(), id)).map(Lane::Stream);
+    let lane =
+        lane.ok_or_else(|| Status::failed_precondition("this receiver takes no stream of that name"))?;
+    if payload.len() > MAX_REPLY_BYTES {
+        return Err(Status::invalid_argument(format!("a reply holds {MAX_REPLY_BYTES} bytes at most")));
+    }
+    consumers.may_reply(&holder, &stream, seq).map_err(status)?;
+    // A copy, or it would keep its connection's whole buffer.
+    let reply = Reply { seq, consumer: holder.name.to_lowercase(), payload: payload.to_vec().into() };
+    match ask(node, lane, |ticket| Request::Reply { ticket, reply: reply.clone() }).await? {
+        Answer::Replied(taken) => {
+            taken.map(|()| consumers.replied(lane, reply)).map_err(Status::already_exists)
+        }
+        other => Err(failure(other)),
+    }
 }
 
 pub fn get(node: &Handle, name: &str) -> Result<proto::Consumer, Status> {

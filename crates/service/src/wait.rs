@@ -9,7 +9,7 @@ use rankcast_topology::{Format, Mesh, StreamId};
 use rankcast_wire::{
     Lane,
     api::{Answer, Request},
-    receipt::{NEEDS_FORMAT_5, Wait, Waited},
+    receipt::{NEEDS_FORMAT_5, Reply, Wait, Waited},
 };
 use tonic::{Status, Streaming};
 
@@ -49,6 +49,7 @@ fn read(
     let taken_by = request.taken_by.as_deref().map(consumers::key).transpose();
     let wait = Wait {
         seq: request.seq,
+        replies: request.replies,
         who: names.resolve(mesh, stream, &request.who)?,
         taken_by: taken_by.map_err(|refusal| refusal.to_string())?,
         timeout: Duration::from_millis(request.timeout_ms.into()).min(LONGEST),
@@ -58,7 +59,7 @@ fn read(
 
 async fn answer(node: &Handle, (stream, wait): (StreamId, Wait)) -> Result<Waited, Failure> {
     if wait.seq == 0 {
-        return Ok(Waited { lacking: wait.who.to_vec() });
+        return Ok(Waited { lacking: wait.who.to_vec(), replies: Vec::new() });
     }
     let status = match ask(node, Lane::Stream(stream), |ticket| Request::Wait { ticket, wait }).await {
         Ok(Answer::Waited(waited)) => return waited.map_err(|reason| Failure { reason, retry: false }),
@@ -69,11 +70,17 @@ async fn answer(node: &Handle, (stream, wait): (StreamId, Wait)) -> Result<Waite
 }
 
 fn write(mesh: &Mesh, id: u64, waited: Result<Waited, Failure>) -> proto::WaitReply {
+    let reply = |(node, Reply { consumer, payload, .. })| proto::Reply {
+        receiver: mesh.node_name(node),
+        consumer,
+        payload,
+    };
     match waited {
-        Ok(Waited { lacking }) => proto::WaitReply {
+        Ok(Waited { lacking, replies }) => proto::WaitReply {
             id,
             confirmed: lacking.is_empty(),
             lacking: lacking.into_iter().map(|node| mesh.node_name(node)).collect(),
+            replies: replies.into_iter().map(reply).collect(),
             failure: None,
         },
         Err(failure) => proto::WaitReply { id, failure: Some(failure), ..Default::default() },

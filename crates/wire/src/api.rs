@@ -31,6 +31,8 @@ pub enum Request {
     Taken { consumer: String, receipt: Option<crate::receipt::Receipt> },
     /// To a source: asks in which term it writes, if any. The reply waits until that is not the `known` one.
     Term { ticket: Ticket, known: Option<Term> },
+    /// To a receiver: holds a consumer's reply for the writer.
+    Reply { ticket: Ticket, reply: crate::receipt::Reply },
     /// To a receiver: starts a subscription that may be handed `credit` batches. A `timely` one skips those that have
     /// outlived the retention time, and any other gets all that the log still keeps.
     Subscribe { ticket: Ticket, from: Start, credit: u32, timely: bool },
@@ -156,6 +158,8 @@ pub enum Answer {
     Waited(Result<crate::receipt::Waited, String>),
     /// The term in which the source writes, if it does.
     Term(Option<Term>),
+    /// Answers [`Request::Reply`], or says why it will never be taken.
+    Replied(Result<(), String>),
     /// A subscription's next event.
     Delivery(Delivery),
     /// The history of a subscription's position after the beginning or gap that comes next, if it has one.

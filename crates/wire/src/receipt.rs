@@ -1,7 +1,8 @@
-//! Who has which batches, and the question that a publisher asks about that.
+//! Who has which batches, what they answer, and the question that a publisher asks about that.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use rankcast_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,11 @@ use crate::{History, Seq};
 /// The refusal at an earlier topology format, whose nodes may know nothing of the way back.
 pub const NEEDS_FORMAT_5: &str =
     "receipts need `format = 5` in the topology: raise that once every node runs release 0.5.0";
+
+/// The largest reply.
+pub const MAX_REPLY_BYTES: usize = 4096;
+/// The longest name of a consumer.
+pub const MAX_CONSUMER_BYTES: usize = 64;
 
 /// Consecutive batches, each of which follows the one before by its hash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +42,29 @@ impl Receipt {
     }
 }
 
+/// A consumer's answer to a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The batch.
+    pub seq: Seq,
+    /// The consumer's name, in lower case.
+    pub consumer: String,
+    /// It may be empty.
+    pub payload: Bytes,
+}
+
+impl Reply {
+    /// Whether it is within its limits.
+    pub fn is_valid(&self) -> bool {
+        self.payload.len() <= MAX_REPLY_BYTES && self.consumer.len() <= MAX_CONSUMER_BYTES
+    }
+
+    /// About the memory that it takes in a map.
+    pub fn weight(&self) -> usize {
+        self.payload.len() + self.consumer.len() + 3 * size_of::<Self>()
+    }
+}
+
 /// Asks the writer to answer once some receivers have a committed batch.
 #[derive(Clone, Debug)]
 pub struct Wait {
@@ -45,6 +74,8 @@ pub struct Wait {
     pub who: Arc<[NodeId]>,
     /// The consumer, in lower case, whose acknowledgement counts in place of each receiver's own receipt.
     pub taken_by: Option<String>,
+    /// Whether each must have replied too.
+    pub replies: bool,
     /// When to answer anyway.
     pub timeout: Duration,
 }
@@ -54,4 +85,6 @@ pub struct Wait {
 pub struct Waited {
     /// The receivers that have not confirmed.
     pub lacking: Vec<NodeId>,
+    /// Those of all others, if they were asked for. A wait ends early once it has a megabyte of them.
+    pub replies: Vec<(NodeId, Reply)>,
 }

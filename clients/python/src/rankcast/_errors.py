@@ -1,5 +1,7 @@
 """Why a call failed."""
 
+from ._events import Reply
+
 
 class Error(Exception):
     """Any failure that this package reports."""
@@ -24,9 +26,11 @@ class Unknown(Error):
 class Unconfirmed(Error):
     """The time ran out. The batch is committed, so the receivers that are `lacking` may yet get it."""
 
-    def __init__(self, seq: int | None, lacking: list[str]) -> None:
-        super().__init__(seq, lacking)
+    def __init__(self, seq: int | None, lacking: list[str], replies: list[Reply]) -> None:
+        super().__init__(seq, lacking, replies)
         self.seq, self.lacking = seq, lacking
+        self.replies = replies
+        """The others' replies, if those were waited for."""
 
     def __str__(self) -> str:
         return f"batch {self.seq} is not confirmed by {', '.join(self.lacking)}"

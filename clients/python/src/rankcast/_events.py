@@ -84,6 +84,15 @@ class Batch:
         return not self.stale and self.age is not None and self.age <= max_age
 
 
+@dataclass(frozen=True, slots=True)
+class Reply:
+    """A consumer's answer to a batch. Only the holder of the receiver's key can have sent it."""
+
+    receiver: str
+    consumer: str
+    payload: bytes
+
+
 class GapCause(enum.Enum):
     """Why numbers are skipped."""
 

@@ -9,6 +9,7 @@ from functools import partial
 
 from . import _native
 from ._errors import Error, Unconfirmed, Unknown
+from ._events import Reply
 from ._owner import Owner
 from ._threads import Cue, shielded
 from ._waiting import log, log_warnings, wait
@@ -74,10 +75,22 @@ class Receipt(Future[int | None]):
         With `taken_by`, that consumer must have read it at each of them, and acknowledged it. `timeout` after
         the commit it raises `Unconfirmed`, which lists who lacks it. It may then be called again.
         """
+        self._await(who, taken_by, False, timeout)
+
+    def replies(
+        self, who: str | Iterable[str] = "all", *, taken_by: str | None = None, timeout: float = 10
+    ) -> list[Reply]:
+        """Like `wait`, but each receiver must reply. It returns one reply from each."""
+        return self._await(who, taken_by, True, timeout)
+
+    def _await(self, who: str | Iterable[str], taken_by: str | None, replies: bool, timeout: float) -> list[Reply]:
         seq = self.result()
         self._owner.check_threads()
-        if lacking := wait(self._confirmer.wait, seq, names(who), taken_by, timeout):
-            raise Unconfirmed(seq, lacking)
+        lacking, fields = wait(self._confirmer.wait, seq, names(who), taken_by, replies, timeout)
+        answers = [Reply(*each) for each in fields]
+        if lacking:
+            raise Unconfirmed(seq, lacking, answers)
+        return answers
 
     def done(self) -> bool:
         return self._state == "FINISHED"

@@ -6,7 +6,7 @@ from typing import Self
 from . import _native
 from ._endpoint import Endpoint, all_to_native
 from ._errors import Error
-from ._events import Event, Position, Start
+from ._events import Batch, Event, Position, Start
 from ._owner import Owner
 from ._waiting import log, log_warnings, wait
 
@@ -72,6 +72,12 @@ class Subscriber:
         nothing, and any thread may call it."""
         self._owner.check_threads()
         self._subscriber.ack(position)
+
+    def reply(self, batch: Batch, payload: bytes) -> None:
+        """Answers a batch with up to 4,096 bytes, for its publisher. Call it before `ack`. It returns once the
+        receiver holds the reply, and fails after 10 s. A receiver's first reply to a batch stands."""
+        self._owner.check_threads()
+        wait(self._subscriber.reply, batch.stream, batch.seq, payload)
 
     def flush(self) -> None:
         """Waits until what has been acknowledged is on a receiver's disk. The end of a `with` does this. If

@@ -18,7 +18,7 @@ use tokio::{
 };
 pub use wait::{Unconfirmed, Wait};
 
-use crate::{Endpoint, Error, proto};
+use crate::{Endpoint, Error, Reply, proto};
 
 /// A wait is asked for in slices, each for those who still lack the batch. So what one writer has heard is not lost with
 /// it, and one that hangs is soon noticed. Slices double, so that a dead receiver costs little.
@@ -52,22 +52,58 @@ impl Confirmer {
 
     /// The receivers that a wait is for. Call it before you send, and a misspelt name costs no batch.
     pub async fn check(&self, wait: &Wait) -> Result<Vec<String>, Error> {
-        Ok(self.ask(0, wait).await?.lacking)
+        Ok(self.ask(0, wait, None).await?.lacking)
     }
 
     /// Returns once each of the receivers has the batch of this number.
     pub async fn wait(&self, seq: u64, wait: &Wait) -> Result<(), Unconfirmed> {
-        let proto::WaitReply { confirmed, lacking, .. } = self.ask(seq, wait).await?;
+        let proto::WaitReply { confirmed, lacking, .. } = self.ask(seq, wait, None).await?;
         if confirmed { Ok(()) } else { Err(Unconfirmed::Lacking { seq, receivers: lacking }) }
     }
 
+    /// Returns one reply from each of the receivers.
+    pub async fn replies(&self, seq: u64, wait: &Wait) -> Result<Vec<Reply>, Unconfirmed> {
+        let mut replies = Vec::new();
+        match self.each_reply(seq, wait, |reply| replies.push(reply)).await {
+            Err(Unconfirmed::Unanswered { receivers, .. }) => {
+                Err(Unconfirmed::Unanswered { seq, receivers, replies })
+            }
+            other => other.map(|()| replies),
+        }
+    }
+
+    /// Like [`replies`](Self::replies), but each is handed over within 2 s, however long the last one takes.
+    pub async fn each_reply(
+        &self,
+        seq: u64,
+        wait: &Wait,
+        mut take: impl FnMut(Reply) + Send,
+    ) -> Result<(), Unconfirmed> {
+        let proto::WaitReply { confirmed, lacking, .. } = self.ask(seq, wait, Some(&mut take)).await?;
+        if confirmed {
+            Ok(())
+        } else {
+            Err(Unconfirmed::Unanswered { seq, receivers: lacking, replies: Vec::new() })
+        }
+    }
+
     /// How the wait stands once it is over.
-    async fn ask(&self, seq: u64, wait: &Wait) -> Result<proto::WaitReply, Error> {
+    async fn ask(
+        &self,
+        seq: u64,
+        wait: &Wait,
+        mut take: Option<&mut (dyn FnMut(Reply) + Send)>,
+    ) -> Result<proto::WaitReply, Error> {
         let Sources { stream, lines, writer } = &*self.0;
         if lines.is_empty() {
             return Err(Error::Refused("list at least one node".into()));
         }
-        let mut request = proto::WaitRequest { stream: stream.clone(), seq, ..wait.request.clone() };
+        let mut request = proto::WaitRequest {
+            stream: stream.clone(),
+            seq,
+            replies: take.is_some(),
+            ..wait.request.clone()
+        };
         let mut standing = Err(Error::Unavailable("no source has said in time who has the batch".into()));
         let ((answers, mut answered), mut slice, began) =
             (mpsc::unbounded_channel(), FIRST_SLICE, Instant::now());
@@ -91,7 +127,8 @@ impl Confirmer {
             match answer {
                 Ok(reply) => {
                     writer.store(source, Relaxed);
-                    let reply = merge(standing.ok(), reply);
+                    let mut reply = merge(standing.ok(), reply);
+                    take.iter_mut().for_each(|take| reply.replies.drain(..).for_each(take));
                     if reply.confirmed || seq == 0 || now >= due {
                         return Ok(reply);
                     }
@@ -116,11 +153,12 @@ impl Confirmer {
     }
 }
 
-/// Two sources' answers may overlap, and come in either order.
+/// Two sources' answers may overlap, and come in either order. Only a receiver that still lacked is heard, so none is twice.
 fn merge(earlier: Option<proto::WaitReply>, mut reply: proto::WaitReply) -> proto::WaitReply {
     if let Some(earlier) = earlier {
         let lacked = std::collections::HashSet::<_>::from_iter(earlier.lacking);
         reply.lacking.retain(|receiver| lacked.contains(receiver));
+        reply.replies.retain(|reply| lacked.contains(&reply.receiver));
         reply.confirmed = reply.lacking.is_empty();
     }
     reply

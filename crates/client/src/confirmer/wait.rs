@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Error, proto};
+use crate::{Error, Reply, proto};
 
 /// Whose receipts to wait for, and for how long.
 #[derive(Clone, Debug)]
@@ -46,6 +46,16 @@ pub enum Unconfirmed {
         seq: u64,
         /// Those that have not confirmed it.
         receivers: Vec<String>,
+    },
+    /// The time ran out before all had replied.
+    #[error("batch {seq} is not answered by {}", receivers.join(", "))]
+    Unanswered {
+        /// The batch's number, for another wait.
+        seq: u64,
+        /// Those that have not replied.
+        receivers: Vec<String>,
+        /// The others' replies, unless they have been handed over already.
+        replies: Vec<Reply>,
     },
     /// The batch failed, the wait was refused, or no writer answered in time.
     #[error(transparent)]

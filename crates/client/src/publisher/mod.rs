@@ -253,6 +253,12 @@ impl Receipt {
         let seq = self.await?.number()?;
         confirmer.wait(seq, &wait).await.map(|()| seq)
     }
+
+    /// Waits until the batch is committed, and then for one reply from each of the receivers.
+    pub async fn replies(self, wait: Wait) -> Result<Vec<crate::Reply>, Unconfirmed> {
+        let confirmer = self.confirmer.clone();
+        confirmer.replies(self.await?.number()?, &wait).await
+    }
 }
 
 impl Future for Receipt {

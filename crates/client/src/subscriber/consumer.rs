@@ -8,6 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use bytes::Bytes;
 use tokio::{
     sync::{OnceCell, watch},
     task::JoinSet,
@@ -29,6 +30,13 @@ const REPEAT: Duration = Duration::from_secs(5);
 const TO_FOLLOW: Duration = Duration::from_secs(1);
 /// How long it waits for any: less than a service manager's patience with a stop.
 const TO_ANSWER: Duration = Duration::from_secs(4);
+/// How long a reply waits for its receiver: as long as a publisher does by default.
+const TO_REPLY: Duration = Duration::from_secs(10);
+/// A batch can be answered until its stream has changed receivers so many times.
+const ORIGINS: usize = 16;
+
+/// The largest reply.
+pub const MAX_REPLY_BYTES: usize = 4096;
 
 /// Acknowledges for a [`Subscriber`](crate::Subscriber), from any task or thread. Clones share their state.
 #[derive(Clone)]
@@ -53,6 +61,8 @@ struct Stream {
     position: Position,
     /// The first number that the application has not had, once it has had the beginning.
     returned: Option<u64>,
+    /// From which number on batches have come from which receiver.
+    origins: Vec<(u64, usize)>,
 }
 
 impl Consumer {
@@ -85,6 +95,45 @@ impl Consumer {
         Ok(())
     }
 
+    /// Answers a batch, for its publisher. Call it before you acknowledge the batch. It returns once the receiver that
+    /// delivered the batch holds the reply, and fails after 10 s. A receiver's first reply to a batch stands.
+    pub async fn reply(&self, stream: &str, seq: u64, payload: Bytes) -> Result<(), Error> {
+        if payload.len() > MAX_REPLY_BYTES {
+            return Err(Error::Refused(format!("a reply holds {MAX_REPLY_BYTES} bytes at most")));
+        }
+        let origin = self
+            .streams
+            .borrow()
+            .iter()
+            .find(|it| it.position.stream == stream)
+            .and_then(|it| it.origin(seq));
+        let receiver = origin.ok_or_else(|| {
+            Error::Refused(format!("the subscriber has not returned batch {seq} of stream {stream}"))
+        })?;
+        let request =
+            proto::SendReplyRequest { holder: Some(self.run.holder()), stream: stream.into(), seq, payload };
+        let (due, mut cause) =
+            (Instant::now() + TO_REPLY, "the receiver has not taken the reply in time".to_owned());
+        while Instant::now() < due {
+            let send = async {
+                self.run
+                    .client(receiver)
+                    .await?
+                    .0
+                    .send_reply(request.clone())
+                    .await
+                    .map_err(|it| self.run.failed(it))
+            };
+            match timeout_at(due, send).await {
+                Ok(Err(Error::Unavailable(latest))) => cause = latest,
+                Ok(sent) => return sent.map(drop),
+                Err(_) => break,
+            }
+            sleep(RETRY).await;
+        }
+        Err(Error::Unavailable(cause))
+    }
+
     /// Waits until all that has been acknowledged is on a receiver's disk, and gives the other receivers a second more.
     /// Call it before you exit. If it fails, as it does after 4 s, the next start may repeat batches.
     pub async fn flush(&self) -> Result<(), Error> {
@@ -110,11 +159,12 @@ impl Consumer {
 
     /// Notes where a stream has begun.
     pub(super) fn begin(&self, position: Position) {
-        self.streams.send_modify(|streams| streams.push(Stream { position, returned: None }));
+        self.streams
+            .send_modify(|streams| streams.push(Stream { position, returned: None, origins: Vec::new() }));
     }
 
     /// Notes that the application has had an event. A beginning then counts as acknowledged.
-    pub(super) fn returned(&self, Event { stream, kind }: &Event) {
+    pub(super) fn returned(&self, Event { stream, kind }: &Event, receiver: usize) {
         let next = match kind {
             Kind::Begin(position) => position.next,
             Kind::Batch(batch) => batch.seq + 1,
@@ -123,7 +173,15 @@ impl Consumer {
         };
         self.streams.send_if_modified(|streams| {
             let stream = streams.iter_mut().find(|it| it.position.stream == *stream);
-            stream.is_some_and(|stream| stream.returned.replace(next).is_none())
+            stream.is_some_and(|stream| {
+                if matches!(kind, Kind::Batch(_))
+                    && stream.origins.last().is_none_or(|last| last.1 != receiver)
+                {
+                    stream.origins.drain(..usize::from(stream.origins.len() == ORIGINS));
+                    stream.origins.push((next - 1, receiver));
+                }
+                stream.returned.replace(next).is_none()
+            })
         });
         self.run.tasks.call_once(|| {
             for receiver in 0..self.run.receivers.len() {
@@ -179,6 +237,11 @@ impl Consumer {
 }
 
 impl Stream {
+    fn origin(&self, seq: u64) -> Option<usize> {
+        let origin = self.origins.iter().rfind(|(first, _)| *first <= seq && Some(seq) < self.returned);
+        origin.map(|&(_, receiver)| receiver)
+    }
+
     fn has_returned(&self, position: &Position) -> bool {
         (&self.position.deployment, &self.position.stream) == (&position.deployment, &position.stream)
             && self.returned >= Some(position.next)
@@ -202,15 +265,19 @@ impl Run {
         }
     }
 
+    /// It connects again by itself.
+    async fn client(&self, receiver: usize) -> Result<Client, Error> {
+        let (endpoint, client) = &self.receivers[receiver];
+        client.get_or_try_init(|| Client::connect(endpoint)).await.cloned()
+    }
+
     async fn tell(
         &self,
         receiver: usize,
         positions: Vec<Position>,
         sync: bool,
     ) -> Result<proto::Consumer, Error> {
-        let (endpoint, client) = &self.receivers[receiver];
-        // It connects again by itself.
-        let mut client = client.get_or_try_init(|| Client::connect(endpoint)).await?.0.clone();
+        let mut client = self.client(receiver).await?.0;
         let request = proto::AcknowledgeRequest { holder: Some(self.holder()), positions, sync };
         Ok(client.acknowledge(request).await.map_err(|status| self.failed(status))?.into_inner())
     }

@@ -10,7 +10,7 @@ mod standings;
 
 use std::{future::poll_fn, task::Poll, time::Duration};
 
-pub use self::consumer::Consumer;
+pub use self::consumer::{Consumer, MAX_REPLY_BYTES};
 use self::{
     cursor::Cursor,
     reading::{Reading, Step},
@@ -97,6 +97,17 @@ impl Subscriber {
         self.positions().filter(|it| consumer.has_returned(it)).try_for_each(|it| consumer.ack(it))
     }
 
+    /// See [`Consumer::reply`].
+    pub fn reply(
+        &self,
+        stream: &str,
+        seq: u64,
+        payload: bytes::Bytes,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let (consumer, stream) = (self.require_name().cloned(), stream.to_owned());
+        async move { consumer?.reply(&stream, seq, payload).await }
+    }
+
     /// See [`Consumer::flush`].
     pub fn flush(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let consumer = self.require_name().cloned();
@@ -158,7 +169,8 @@ impl Subscriber {
                     if matches!(event.kind, Kind::Batch(_)) {
                         self.as_of = self.readings[index].as_of;
                     }
-                    self.consumer.iter().for_each(|consumer| consumer.returned(&event));
+                    let receiver = self.readings[index].receivers.place();
+                    self.consumer.iter().for_each(|consumer| consumer.returned(&event, receiver));
                     // It goes last next time, so that a busy one starves no other.
                     self.readings[index..].rotate_left(1);
                     return Ok(event);

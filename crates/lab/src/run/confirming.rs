@@ -15,7 +15,7 @@ pub async fn follow(confirmer: Confirmer, seq: u64, tell: impl Fn(Vec<String>)) 
                 tell(receivers);
             }
             Err(Unconfirmed::Lacking { .. } | Unconfirmed::Failed(Error::Unavailable(_))) => {}
-            Err(Unconfirmed::Failed(_)) => return,
+            Err(_) => return,
         }
     }
 }

@@ -75,8 +75,13 @@ impl Confirming {
             && self.asked.len() < OPEN
             && let Some((_, batch)) = self.unasked.pop_first()
         {
-            let wait =
-                Wait { seq: batch.seq, who: batch.lacking.clone(), taken_by: None, timeout: CONFIRM_SLICE };
+            let wait = Wait {
+                seq: batch.seq,
+                who: batch.lacking.clone(),
+                taken_by: None,
+                replies: false,
+                timeout: CONFIRM_SLICE,
+            };
             self.ticket += 1;
             self.asked.insert(self.ticket, (now, batch));
             world.request(

@@ -13,7 +13,7 @@ use super::handed::Handed;
 const MAX_NAMES: usize = 1024;
 /// Sixteen streams for each name. Every save writes them all, which is about 2 MB.
 const MAX_POSITIONS: usize = 16 * MAX_NAMES;
-const MAX_NAME_BYTES: usize = 64;
+const MAX_NAME_BYTES: usize = rankcast_wire::receipt::MAX_CONSUMER_BYTES;
 /// A client may bring the position of a stream that this node has yet to hear of.
 const MAX_STREAM_BYTES: usize = 256;
 
@@ -184,16 +184,14 @@ impl Table {
 
     pub fn acknowledge(&mut self, holder: &Holder, positions: Vec<Position>) -> Result<Consumer, Refusal> {
         self.claim(holder, |table, name| {
-            let calls = &table.entries[name].calls;
-            for Position { stream, next, .. } in &positions {
-                let key = stream.to_lowercase();
-                if calls.values().filter_map(|call| call.sent.get(&key)).max().is_some_and(|sent| sent < next)
-                {
-                    return Err(Refusal::NotSent { stream: stream.clone(), next: *next });
-                }
-            }
+            positions.iter().try_for_each(|it| table.entries[name].check_sent(&it.stream, it.next))?;
             table.store(name, positions)
         })
+    }
+
+    pub fn may_reply(&mut self, holder: &Holder, stream: &str, seq: Seq) -> Result<(), Refusal> {
+        self.claim(holder, |table, name| table.entries[name].check_sent(stream, seq.saturating_add(1)))
+            .map(drop)
     }
 
     pub fn open(
@@ -311,6 +309,14 @@ impl Table {
 }
 
 impl Entry {
+    fn check_sent(&self, stream: &str, next: Seq) -> Result<(), Refusal> {
+        let key = stream.to_lowercase();
+        match self.calls.values().filter_map(|call| call.sent.get(&key)).max() {
+            Some(&sent) if sent < next => Err(Refusal::NotSent { stream: stream.into(), next }),
+            _ => Ok(()),
+        }
+    }
+
     fn view(&self, name: &str) -> Consumer {
         let positions = self.positions.values().cloned().collect();
         Consumer {

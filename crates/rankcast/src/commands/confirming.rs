@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, anyhow};
-use rankcast_client::{Confirmer, Error, Publisher, Unconfirmed, Wait};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use rankcast_client::{Confirmer, Error, Publisher, Reply, Unconfirmed, Wait};
+use serde_json::json;
+use tokio::sync::mpsc::UnboundedSender;
 
 #[derive(clap::Args)]
 pub struct WaitArgs {
@@ -15,12 +18,17 @@ pub struct WaitArgs {
     /// Wait instead until this consumer has acknowledged each batch at each of them [default WHO: all]
     #[arg(long, value_name = "CONSUMER")]
     taken_by: Option<String>,
+    /// Wait for each one's reply, and print only those, as lines of JSON [default WHO: all]
+    // Off by default, as it needs a consumer that replies at each of them. See journal/replies.md.
+    #[arg(long)]
+    pub replies: bool,
 }
 
 /// A job's waiting.
 pub struct Confirming {
     confirmer: Confirmer,
     wait: Wait,
+    replies: bool,
 }
 
 impl Confirming {
@@ -30,20 +38,32 @@ impl Confirming {
         timeout: Duration,
         publisher: &Publisher,
     ) -> Result<Option<Self>, Error> {
-        if args.wait.is_empty() && args.taken_by.is_none() {
+        if args.wait.is_empty() && args.taken_by.is_none() && !args.replies {
             return Ok(None);
         }
         let wait = if args.wait.is_empty() { Wait::all() } else { Wait::of(&args.wait) };
         let (confirmer, wait) =
             (publisher.confirmer().clone(), args.taken_by.iter().fold(wait, Wait::taken_by).timeout(timeout));
         confirmer.check(&wait).await?;
-        Ok(Some(Self { confirmer, wait }))
+        Ok(Some(Self { confirmer, wait, replies: args.replies }))
     }
 
-    pub async fn wait(&self, seq: Option<u64>) -> Result<u64, Unconfirmed> {
+    /// Waits for one batch, and sends a line for each reply.
+    pub async fn wait(&self, seq: Option<u64>, lines: &UnboundedSender<String>) -> Result<u64, Unconfirmed> {
         let seq = rankcast_client::Committed { seq }.number()?;
-        self.confirmer.wait(seq, &self.wait).await.map(|()| seq)
+        if self.replies {
+            self.confirmer.each_reply(seq, &self.wait, |reply| _ = lines.send(to_json(seq, &reply))).await?;
+        } else {
+            self.confirmer.wait(seq, &self.wait).await?;
+        }
+        Ok(seq)
     }
+}
+
+fn to_json(seq: u64, Reply { receiver, consumer, payload }: &Reply) -> String {
+    let (text, payload) = (str::from_utf8(payload).ok(), BASE64_STANDARD.encode(payload));
+    json!({"seq": seq, "receiver": receiver, "consumer": consumer, "payload": payload, "text": text})
+        .to_string()
 }
 
 /// The waits of a job that failed.
@@ -61,7 +81,7 @@ impl Shortfall {
             return self.first = Some(failure);
         }
         self.later += 1;
-        if let Unconfirmed::Lacking { receivers, .. } = failure {
+        if let Unconfirmed::Lacking { receivers, .. } | Unconfirmed::Unanswered { receivers, .. } = failure {
             self.lacking.extend(receivers);
         }
     }

@@ -19,10 +19,9 @@ use bytes::Bytes;
 use clap::value_parser;
 use futures_util::{
     FutureExt, StreamExt,
-    future::Either,
-    stream::{self, FuturesOrdered},
+    stream::{self, FusedStream, FuturesOrdered},
 };
-use rankcast_client::{Endpoint, Error, MAX_BATCH_BYTES, Publisher, Receipt, clock};
+use rankcast_client::{Endpoint, Error, MAX_BATCH_BYTES, Publisher, Receipt, Unconfirmed, clock};
 use rustix::fs::{Mode, OFlags};
 use tokio::sync::{Notify, mpsc};
 
@@ -147,7 +146,8 @@ pub fn run(args: Args) -> Result<()> {
         };
         let mut out =
             Printer { out: BufWriter::new(Blocking(io::stdout())), printed: Ok(()), failed: &must_end };
-        let reporting = report(sent, confirming.as_ref(), &id, args.quiet, &mut out, &account);
+        let reporting =
+            report(sent, confirming.as_ref(), &id, args.quiet || args.wait.replies, &mut out, &account);
         let (sent, shortfall) = tokio::try_join!(sending, reporting)?;
         shortfall
             .into_result()
@@ -273,6 +273,13 @@ async fn skip_sent(publisher: &Publisher, input: &mut mpsc::Receiver<Result<Batc
     Ok(())
 }
 
+enum News {
+    /// The next batch's number, unless the last has been sent.
+    Committed(Option<Result<Option<u64>>>),
+    Waited(Result<u64, Unconfirmed>),
+    Reply(String),
+}
+
 /// Prints each batch's number as it is committed, and again as it is confirmed. One that is not ends the sending.
 async fn report(
     mut sent: mpsc::Receiver<Receipt>,
@@ -284,33 +291,36 @@ async fn report(
 ) -> Result<Shortfall> {
     let receipts = stream::poll_fn(|context| sent.poll_recv(context));
     let mut commits = std::pin::pin!(receipts.then(|receipt| committed(receipt, id, account)).fuse());
+    let (lines, mut replies) = mpsc::unbounded_channel();
     let (mut waits, mut shortfall) = (FuturesOrdered::new(), Shortfall::default());
-    loop {
-        let has_room = waits.len() < UNREPORTED;
+    while !(commits.is_terminated() && waits.is_empty() && replies.is_empty()) {
+        let takes_more = waits.len() < UNREPORTED && !commits.is_terminated();
         let next = async {
             tokio::select! {
-                Some(seq) = commits.next(), if has_room => Some(Either::Left(seq)),
-                Some(waited) = waits.next() => Some(Either::Right(waited)),
-                else => None,
+                biased;
+                Some(line) = replies.recv() => News::Reply(line),
+                Some(waited) = waits.next() => News::Waited(waited),
+                seq = commits.next(), if takes_more => News::Committed(seq),
             }
         };
         match out.flush_if_idle(next).await {
-            Some(Either::Left(seq)) => {
+            News::Reply(line) => out.attempt(|out| writeln!(out, "{line}")),
+            News::Committed(None) => {}
+            News::Committed(Some(seq)) => {
                 let seq = seq?;
-                waits.extend(confirming.map(|confirming| confirming.wait(seq)));
+                waits.extend(confirming.map(|confirming| confirming.wait(seq, &lines)));
                 match seq {
                     _ if quiet => {}
                     Some(seq) => out.attempt(|out| writeln!(out, "committed {seq}")),
                     None => out.attempt(|out| writeln!(out, "committed")),
                 }
             }
-            Some(Either::Right(Ok(_))) if quiet => {}
-            Some(Either::Right(Ok(seq))) => out.attempt(|out| writeln!(out, "confirmed {seq}")),
-            Some(Either::Right(Err(failure))) => {
+            News::Waited(Ok(_)) if quiet => {}
+            News::Waited(Ok(seq)) => out.attempt(|out| writeln!(out, "confirmed {seq}")),
+            News::Waited(Err(failure)) => {
                 shortfall.add(failure);
                 out.failed.notify_one();
             }
-            None => break,
         }
     }
     out.attempt(Write::flush);

@@ -18,6 +18,7 @@ mod outcomes;
 mod pipes;
 mod ports;
 mod receipts;
+mod replies;
 mod reshaping;
 mod retiring;
 mod revoking;

@@ -48,6 +48,8 @@ impl Received {
             }
             self.0.remove(&first);
         }
+        // A generation comes whole, so a run that starts within it is of another history.
+        self.0.extract_if(seq..run.end, |_, _| true).for_each(drop);
         if let Some(&after) = self.0.get(&run.end).filter(|after| after.follows == run.history) {
             self.0.remove(&run.end);
             run = Chain { follows: run.follows, ..after };

@@ -2,6 +2,7 @@
 
 mod commits;
 mod keys;
+mod replies;
 mod waits;
 
 use std::{
@@ -67,6 +68,8 @@ struct Term {
     needs: BTreeMap<Need, Time>,
     /// The last query's serial, and when it was sent.
     queried: (u64, Time),
+    /// Its [`Query::replies_from`].
+    replies_from: Option<Seq>,
     /// Whether that one lacks any of the needs.
     has_news: bool,
     review: Option<Time>,
@@ -91,10 +94,19 @@ impl Tally {
         if let (None, Some(epoch)) = (&self.term, epoch)
             && let Some(Log { extent, history }) = log()
         {
-            let (waits, needs, queried, has_news, review) = Default::default();
+            let (waits, needs, queried, replies_from, has_news, review) = Default::default();
             let commits = Commits::new(extent.next, history, out.now);
-            self.term =
-                Some(Term { epoch, voids: extent.voids, commits, waits, needs, queried, has_news, review });
+            self.term = Some(Term {
+                epoch,
+                voids: extent.voids,
+                commits,
+                waits,
+                needs,
+                queried,
+                replies_from,
+                has_news,
+                review,
+            });
         }
     }
 
@@ -120,8 +132,8 @@ impl Tally {
 impl Term {
     /// Returns the answer if the wait cannot begin.
     fn wait(&mut self, ticket: Ticket, wait: Wait, out: &mut Outbox) -> Option<Answer> {
-        let (Wait { seq, who, taken_by, timeout }, now) = (wait, out.now);
-        let need = Need { taken_by };
+        let (Wait { seq, who, taken_by, replies, timeout }, now) = (wait, out.now);
+        let need = Need { taken_by, reply: replies };
         let is_new = !self.needs.contains_key(&need);
         if !(1..self.commits.next()).contains(&seq) {
             // A later writer may have.
@@ -135,7 +147,7 @@ impl Term {
                 "a stream's publishers may wait for {MAX_CONSUMERS} consumers' names at a time"
             ))));
         }
-        if is_new {
+        if is_new || replies && self.replies_from.is_none_or(|from| seq < from) {
             (self.has_news, self.review) = (true, earliest([self.review, Some(self.queried.1 + LEAST_GAP)]));
         }
         self.needs.insert(need.clone(), now + LINGER);
@@ -143,11 +155,14 @@ impl Term {
         None
     }
 
-    fn read(&mut self, from: NodeId, contents: &Contents, out: &mut Outbox) {
+    fn read(&mut self, from: NodeId, contents: &Contents, receivers: u64, out: &mut Outbox) {
         for (name, receipt) in &contents.receipts {
             for run in receipt.runs.iter().filter(|run| self.commits.vouches_for(run)) {
                 self.waits.confirm(from, name, run.seqs.start..run.seqs.end.min(receipt.next), out);
             }
+        }
+        for reply in contents.replies.iter().filter(|_| self.replies_from.is_some()) {
+            self.waits.reply(from, reply.clone(), receivers, out);
         }
     }
 
@@ -161,6 +176,10 @@ impl Term {
         self.needs.retain(|need, until| now < *until || open.contains(need));
         let consumers = self.consumers();
         self.waits.retain_consumers(&consumers);
+        self.replies_from = self.waits.first_for_replies().or(self.replies_from);
+        if self.replies_from.take_if(|_| self.needs.keys().all(|need| !need.reply)).is_some() {
+            self.waits.forget_replies();
+        }
         self.review = (!self.needs.is_empty()).then_some(now + OVERDUE);
         self.review?;
         let is_overdue = |seq| now.since(self.commits.time_of(seq)) >= OVERDUE;
@@ -180,6 +199,7 @@ impl Term {
             number: (self.epoch, self.queried.0),
             anchor: self.commits.anchor(),
             consumers,
+            replies_from: self.replies_from,
             reminders,
         })
     }
@@ -187,10 +207,13 @@ impl Term {
 
 impl Part for Tally {
     fn message(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) {
+        let receivers = self.forwarder.shares().receivers;
         match (self.forwarder.admit(link, bytes, out), &mut self.term) {
             (None, _) => {}
             (Some(mail), None) => self.forwarder.pass_on(link, mail, out),
-            (Some(Mail::Appeal(appeal)), Some(term)) => term.read(appeal.from, &appeal.contents, out),
+            (Some(Mail::Appeal(appeal)), Some(term)) => {
+                term.read(appeal.from, &appeal.contents, receivers, out)
+            }
             (Some(Mail::Letters(letters)), Some(term)) => {
                 out.count(Counter::Letters, letters.len() as u64);
                 for letter in letters {
@@ -199,7 +222,7 @@ impl Part for Tally {
                         .get(&self.me, self.stream, letter.from)
                         .and_then(|key| key.read(&letter, term.epoch))
                     {
-                        Some(contents) => term.read(letter.from, &contents, out),
+                        Some(contents) => term.read(letter.from, &contents, receivers, out),
                         None => out.count(Counter::Malformed, 1),
                     }
                 }

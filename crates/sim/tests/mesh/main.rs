@@ -13,6 +13,7 @@ mod put_back;
 mod rebuilt;
 mod receipts;
 mod reinstating;
+mod replies;
 mod revoking;
 mod rewiring;
 mod rig;

@@ -25,6 +25,7 @@ pub fn wait_for(rig: &Rig, seq: Seq, who: &[&str]) -> Wait {
         seq,
         who: who.iter().map(|name| rig.id(name)).collect(),
         taken_by: None,
+        replies: false,
         timeout: Duration::from_secs(3),
     }
 }
@@ -113,7 +114,7 @@ fn relays_that_drop_garble_or_drown_letters_hide_no_receipt() {
 
 fn claim_everything(history: u64) -> Bytes {
     let receipt = Receipt { runs: vec![Run { seqs: 1..21, history }], next: 21 };
-    encode(&(0_u8, Contents { receipts: vec![(None, receipt)] }))
+    encode(&(0_u8, Contents { receipts: vec![(None, receipt)], replies: Vec::new() }))
 }
 
 #[test]

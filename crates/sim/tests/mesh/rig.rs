@@ -37,7 +37,7 @@ pub struct Rig {
     /// When each batch was offered.
     offered: Vec<Time>,
     /// When each receiver got each batch.
-    delivered: BTreeMap<NodeId, Vec<Time>>,
+    pub delivered: BTreeMap<NodeId, Vec<Time>>,
     pub answer: Option<Answer>,
 }
 
@@ -125,6 +125,7 @@ impl Rig {
                     | Answer::History(_)
                     | Answer::Lease(_)
                     | Answer::Ties(_)
+                    | Answer::Replied(_)
                     | Answer::Outcome(_) => {}
                     answer => self.answer = Some(answer),
                 },

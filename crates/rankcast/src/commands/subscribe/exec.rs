@@ -2,13 +2,14 @@
 
 use std::{
     fs::File,
+    io::{self, Read},
     os::unix::{fs::FileExt, process::CommandExt},
-    process::Command,
+    process::{Command, Stdio},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
 use anyhow::{Context, Result, ensure};
-use rankcast_client::{Event, Kind};
+use rankcast_client::{Event, Kind, MAX_REPLY_BYTES};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::sink::{Flags, Record, Sink};
@@ -24,7 +25,7 @@ impl Sink for Exec {
     }
 
     fn write(&self, records: &[Record], flags: &Flags) -> Result<()> {
-        for Record { event, .. } in records.iter().take_while(|_| !flags.is_stopped()) {
+        for Record { event, replier, .. } in records.iter().take_while(|_| !flags.is_stopped()) {
             let Event { stream, kind: Kind::Batch(batch) } = event else { continue };
             // It is whole before the command starts. A pipe would end short if this process were killed.
             let input = File::from(memfd_create("batch", MemfdFlags::CLOEXEC)?);
@@ -39,11 +40,24 @@ impl Sink for Exec {
                 ("RANKCAST_AGE_US", batch.age.map(|age| age.as_micros().to_string()).unwrap_or_default()),
                 ("RANKCAST_STALE", u8::from(batch.stale).to_string()),
             ]);
-            let (status, seq) = (command.status().context("cannot run /bin/sh")?, batch.seq);
+            command.stdout(if replier.is_some() { Stdio::piped() } else { Stdio::inherit() });
+            let (mut child, mut output) = (command.spawn().context("cannot run /bin/sh")?, Vec::new());
+            if let Some(mut pipe) = child.stdout.take() {
+                pipe.by_ref().take(MAX_REPLY_BYTES as u64 + 1).read_to_end(&mut output)?;
+                io::copy(&mut pipe, &mut io::sink())?;
+            }
+            let (status, seq) = (child.wait()?, batch.seq);
             ensure!(
                 status.success(),
                 "batch {seq} of stream {stream} is not acknowledged, as the command ended with {status}"
             );
+            // The command has acted, so it must not run again for want of a reply.
+            if let Some(consumer) = replier
+                && let Err(error) =
+                    tokio::runtime::Handle::current().block_on(consumer.reply(stream, seq, output.into()))
+            {
+                tracing::warn!("batch {seq} of stream {stream} is acknowledged without its reply: {error}");
+            }
             self.succeeded.fetch_add(1, SeqCst);
         }
         Ok(())

@@ -80,7 +80,7 @@ pub fn notice(kind: &Kind) -> String {
     }
 }
 
-fn to_json(Record { event: Event { stream, kind }, as_of }: &Record) -> Value {
+fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Value {
     let base64 = |bytes: &[u8]| (!bytes.is_empty()).then(|| BASE64_STANDARD.encode(bytes));
     match kind {
         Kind::Begin(position) => {

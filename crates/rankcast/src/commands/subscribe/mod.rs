@@ -71,6 +71,10 @@ pub struct Args {
     /// batch, and any other ends the run
     #[arg(long, value_name = "CMD", conflicts_with = "out")]
     exec: Option<String>,
+    /// Send what the command prints, up to 4,096 bytes, to the batch's publisher
+    // Off by default, as the output would leave the substation. Turn it on for `publish --replies`. See journal/replies.md.
+    #[arg(long, requires_all = ["exec", "consumer"])]
+    reply: bool,
     /// Keep each batch's signed header, for `rankcast verify`. Needs --out or --format json
     // On, a third party can check each batch later. Off by default, as the receiver has checked it, and a
     // header adds bytes to each. Turn it on for an archive. The gain was not measured, and has no journal

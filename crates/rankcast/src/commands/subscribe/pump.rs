@@ -139,7 +139,8 @@ impl<'a> Pump<'a> {
             self.must_save = true;
         }
         if is_wanted || self.args.format == Format::Json {
-            let record = Record { event, as_of: self.subscriber.as_of() };
+            let replier = self.subscriber.consumer().filter(|_| self.args.reply).cloned();
+            let record = Record { event, as_of: self.subscriber.as_of(), replier };
             (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
             self.group.0.push(record);
         } else {

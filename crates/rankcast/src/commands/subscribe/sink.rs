@@ -9,13 +9,15 @@ use std::{
 };
 
 use anyhow::Result;
-use rankcast_client::{Event, Kind};
+use rankcast_client::{Consumer, Event, Kind};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 /// A batch, or under `--format json` any event, and when its age held.
 pub struct Record {
     pub event: Event,
     pub as_of: Duration,
+    /// Who answers it, if anyone.
+    pub replier: Option<Consumer>,
 }
 
 impl Record {
