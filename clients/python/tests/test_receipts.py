@@ -3,7 +3,7 @@
 import pytest
 from conftest import Mesh
 
-from rankcast import Batch, Oldest, Publisher, Refused, Reply, Subscriber, Unconfirmed
+from rankcast import Batch, Gap, NotSent, Oldest, Passed, Publisher, Refused, Reply, Subscriber, Unconfirmed
 
 
 def test_a_wait_lists_who_lacks_the_batch_and_can_be_taken_up_again(mesh: Mesh) -> None:
@@ -50,3 +50,17 @@ def test_a_reply_reaches_the_publisher_and_the_first_one_stands(mesh: Mesh) -> N
         with pytest.raises(Unconfirmed) as failure:
             receipt.replies(timeout=2)
         assert (failure.value.lacking, failure.value.replies) == (["receiver-2"], expected)
+
+
+def test_an_addressed_batch_is_passed_over_elsewhere_and_all_means_its_addressees(mesh: Mesh) -> None:
+    mesh.kill("receiver-2")
+    with Publisher("dispatch", [mesh / "source-1"]) as publisher:
+        with pytest.raises(NotSent, match="nobody"):
+            publisher.send(b"for nobody", to=[])
+        publisher.send(b"for one", to="receiver-1").wait("all", timeout=50)
+        publisher.send(b"for all").result()
+    mesh.start("receiver-2")
+    for passed, kind in (False, Batch), (True, Passed):
+        with Subscriber([mesh / "receiver-2"], [Oldest("north")], passed=passed) as subscriber:
+            first = next(event for event in subscriber if isinstance(event, Batch | Gap | Passed))
+            assert (type(first), first.position.next) == (kind, 2 if passed else 3)

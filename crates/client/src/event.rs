@@ -28,6 +28,8 @@ pub enum Kind {
     NewConsumer,
     /// The next batch.
     Batch(Batch),
+    /// These batches are for other receivers. It comes only if [asked for](crate::Subscriber::passed).
+    Passed(Range<u64>),
     /// These numbers will never come.
     Gap {
         /// The numbers.
@@ -95,6 +97,7 @@ impl Event {
             event::Kind::Begin(position) => Kind::Begin(position),
             event::Kind::NewConsumer(_) => Kind::NewConsumer,
             event::Kind::Batch(batch) => Kind::Batch(Batch::read(batch, clock)),
+            event::Kind::Passed(passed) => Kind::Passed(passed.first..passed.next),
             event::Kind::Gap(gap) => {
                 let cause = match gap.cause() {
                     _ if gap.first == gap.next => GapCause::Unvouched,

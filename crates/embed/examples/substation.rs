@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use rankcast_embed::{Delivery, Error, Receiver, Start, StreamState};
+use rankcast_embed::{Delivery, Error, GapCause, Receiver, Start, StreamState};
 
 /// A publisher need not set `valid_for`, so the substation has a limit of its own.
 const MAX_AGE: Duration = Duration::from_secs(10);
@@ -43,6 +43,7 @@ fn act(delivery: Delivery) -> Option<u64> {
             println!("command {} ({} bytes, age {age:?}) {verdict}", batch.seq(), batch.payload().len());
             return Some(batch.seq() + 1);
         }
+        Delivery::Gap { seqs, cause: GapCause::Passed, .. } => return Some(seqs.end),
         Delivery::Gap { seqs, cause, .. } => {
             println!("commands {seqs:?} will never come ({cause:?}): ask for the full state");
             return Some(seqs.end);

@@ -133,6 +133,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let request = |id: Option<&str>, numbers: &[u64], size| {
         let publisher = |id: &str| Some(proto::Publisher { stream: "s".into(), id: id.into() });
         let offer = |&request| Offer {
+            to: Vec::new(),
             request,
             payload: vec![0xee; size].into(),
             valid_for_ms: Some(5),

@@ -98,6 +98,7 @@ impl Publisher {
         &self,
         payload: &[u8],
         valid_for: Option<Bound<'_, PyAny>>,
+        to: Option<Vec<String>>,
         receipt: Py<PyAny>,
     ) -> PyResult<Wait> {
         let (made, valid_for) = (clock::now(), valid_for.as_ref().map(seconds).transpose()?);
@@ -108,7 +109,7 @@ impl Publisher {
                 {
                     let state = &mut *lock(&shared.state);
                     let publisher = state.publisher.as_mut().ok_or_else(|| Error::NotSent(CLOSED.into()))?;
-                    let sending = pin!(publisher.send_made(payload.clone(), valid_for, made));
+                    let sending = pin!(publisher.send_made_to(to.clone(), payload.clone(), valid_for, made));
                     if let Poll::Ready(sent) = sending.poll(&mut Context::from_waker(Waker::noop())) {
                         let sent = sent?;
                         state.last_request = sent.request;

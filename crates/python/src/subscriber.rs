@@ -28,12 +28,13 @@ impl Subscriber {
 #[pymethods]
 impl Subscriber {
     #[new]
-    #[pyo3(signature = (receivers, starts, *, headers, timely, consumer))]
+    #[pyo3(signature = (receivers, starts, *, headers, timely, passed, consumer))]
     fn new(
         receivers: Vec<Endpoint>,
         starts: Vec<Bound<'_, PyAny>>,
         headers: bool,
         timely: bool,
+        passed: bool,
         consumer: Option<String>,
     ) -> PyResult<Self> {
         let starts = starts.iter().map(to_start).collect::<PyResult<Vec<_>>>()?;
@@ -41,7 +42,10 @@ impl Subscriber {
         let subscriber = rankcast_client::Subscriber::new(receivers.into_iter().map(|node| node.0), starts);
         let subscriber = consumer.into_iter().fold(subscriber, rankcast_client::Subscriber::named);
         let consumer = Owned::new(subscriber.consumer().cloned().into())?;
-        Ok(Self(Closable::new(Mutex::new(subscriber.headers(headers).timely(timely)))?, consumer))
+        Ok(Self(
+            Closable::new(Mutex::new(subscriber.headers(headers).timely(timely).passed(passed)))?,
+            consumer,
+        ))
     }
 
     fn ack(&self, position: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -102,6 +106,11 @@ impl<'py> IntoPyObject<'py> for Event {
         Ok(match self.event.kind {
             Kind::Begin(at) => record!(py, "Begin" { stream: stream, position: from_position(py, &at)? }),
             Kind::NewConsumer => record!(py, "NewConsumer" { stream: stream }),
+            Kind::Passed(seqs) => record!(py, "Passed" {
+                stream: stream,
+                position: from_position(py, &self.after)?,
+                seqs: named!(py, "range").call1((seqs.start, seqs.end))?,
+            }),
             Kind::Batch(batch) => record!(py, "Batch" {
                 stream: stream,
                 position: from_position(py, &self.after)?,

@@ -80,7 +80,14 @@ impl Consuming {
         {
             let next = match kind {
                 Some(event::Kind::Batch(batch)) => {
-                    sent.entry(stream).or_default().add_batch(batch.seq, batch.history);
+                    sent.entry(stream).or_default().add(batch.seq..batch.seq + 1, batch.history);
+                    continue;
+                }
+                &Some(
+                    event::Kind::Passed(proto::Passed { first, next, history })
+                    | event::Kind::Gap(proto::Gap { first, next, history, passed: true, .. }),
+                ) => {
+                    sent.entry(stream).or_default().add(first..next, history);
                     continue;
                 }
                 Some(event::Kind::Gap(gap)) => gap.next,

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use rankcast_client::proto::{self, outcome};
 use rankcast_node::{Handle, now};
+use rankcast_topology::StreamId;
 use rankcast_wire::{
     Lane, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
     api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
@@ -16,6 +17,7 @@ use crate::{
     bundle::bundled,
     calls::Requests,
     connection::Connection,
+    directory::Names,
     lanes::{ask, failure, own_stream, submit},
     progress::{Owed, Replies, with_progress},
     sessions::{Session, Sessions},
@@ -106,8 +108,9 @@ async fn answer(
         ..Default::default()
     };
 
+    let mut names = Names::default();
     let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
-        let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering));
+        let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering, &mut names));
         async { Ok(outcome?.await) }
     });
     let replies = bundled(outcomes.buffered(MAX_OUTSTANDING))
@@ -157,7 +160,7 @@ pub async fn check_sent(
 /// One publisher at its stream's source.
 pub struct Publisher {
     node: Handle,
-    lane: Lane,
+    stream: StreamId,
     pub id: String,
     /// The caller named no stream, and may mean one that this source has left.
     is_ambiguous: bool,
@@ -173,7 +176,7 @@ impl Publisher {
         let own = own_stream(node, &stream)?;
         let is_ambiguous =
             stream.is_empty() && node.mesh().streams_left_by(node.node()).any(|left| left != own);
-        Ok(Self { node: node.clone(), lane: Lane::Stream(own), id, is_ambiguous })
+        Ok(Self { node: node.clone(), stream: own, id, is_ambiguous })
     }
 
     pub async fn last_request(&self) -> Result<proto::LastRequest, Status> {
@@ -185,7 +188,9 @@ impl Publisher {
 
     async fn numbering(&self) -> Result<Numbering, Status> {
         let publisher = self.id.clone();
-        match ask(&self.node, self.lane, |ticket| Request::LastRequest { ticket, publisher }).await? {
+        match ask(&self.node, Lane::Stream(self.stream), |ticket| Request::LastRequest { ticket, publisher })
+            .await?
+        {
             Answer::LastRequest(numbering) => Ok(numbering),
             Answer::Forgotten(reason) => Err(Status::failed_precondition(reason)),
             other => Err(failure(other)),
@@ -197,7 +202,13 @@ impl Publisher {
             return Ok(to_proto(request, Outcome::Unknown { reason: AMBIGUOUS.into() }));
         }
         let publisher = self.id.clone();
-        match ask(&self.node, self.lane, |ticket| Request::Outcome { ticket, publisher, request }).await? {
+        match ask(&self.node, Lane::Stream(self.stream), |ticket| Request::Outcome {
+            ticket,
+            publisher,
+            request,
+        })
+        .await?
+        {
             Answer::Outcome(outcome) => Ok(to_proto(request, outcome)),
             other => Err(failure(other)),
         }
@@ -210,9 +221,13 @@ impl Publisher {
         offer: proto::Offer,
         resumes: bool,
         opened: Numbering,
+        names: &mut Names,
     ) -> impl Future<Output = proto::Outcome> + use<> {
-        let proto::Offer { request, payload, valid_for_ms, made_us } = offer;
+        let proto::Offer { request, payload, valid_for_ms, made_us, to } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
+            let to = names
+                .addressees(&self.node, self.stream, &to)
+                .map_err(|reason| Outcome::NotSent { reason, retry: false })?;
             let (epoch, made) = (
                 Some(opened.term.epoch),
                 Some(made_us.map_or_else(|| self.node.stream_clock().at(now()), Time)),
@@ -225,10 +240,10 @@ impl Publisher {
                 epoch,
                 valid_for_ms,
                 made,
-                to: Default::default(),
+                to,
                 payload,
             };
-            submit(&self.node, self.lane, |ticket| Request::Publish { ticket, publish })
+            submit(&self.node, Lane::Stream(self.stream), |ticket| Request::Publish { ticket, publish })
                 .map_err(|cause| Outcome::NotSent { reason: cause.to_string(), retry: true })
         });
         async move {
@@ -246,7 +261,7 @@ impl Publisher {
 }
 
 fn last_request(Numbering { last, next, forgotten_below, .. }: Numbering) -> proto::LastRequest {
-    proto::LastRequest { request: last, next, forgotten_below }
+    proto::LastRequest { request: last, next, forgotten_below, addresses: true }
 }
 
 fn check(request: u64, size: usize) -> Result<(), Outcome> {

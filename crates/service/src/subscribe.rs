@@ -68,6 +68,7 @@ pub async fn open(
         ties,
         headers: first.headers,
         all_gaps: first.all_gaps,
+        passed: first.passed,
         forked: None,
         owed,
     };
@@ -85,6 +86,7 @@ struct Call {
     ties: Option<ClientTies>,
     headers: bool,
     all_gaps: bool,
+    passed: bool,
     /// What ends the call, once the events before it have been sent.
     forked: Option<Status>,
     /// Whether a request waits for a reply.
@@ -122,6 +124,14 @@ impl Call {
                     )));
                     context.waker().wake_by_ref();
                     break;
+                }
+                Poll::Ready(Ok(Event {
+                    stream,
+                    delivery: Delivery::Gap { seqs, cause: GapCause::Passed, .. },
+                })) if self.passed => {
+                    let passed =
+                        proto::Passed { first: seqs.start, next: seqs.end, history: self.feed.history() };
+                    proto::Event { stream: stream.to_string(), kind: Some(event::Kind::Passed(passed)) }
                 }
                 Poll::Ready(Ok(event)) => {
                     to_proto(event, &self.feed, as_of_us, self.headers, self.ties.is_some())
@@ -273,10 +283,10 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: boo
             header: if headers { batch.attestation() } else { Default::default() },
         }),
         Delivery::Gap { seqs, cause, notice } => {
-            let diverged = cause == GapCause::Diverged;
+            let (diverged, passed) = (cause == GapCause::Diverged, cause == GapCause::Passed);
             // Clients of release 0.4.0 end on any other cause.
             let cause = match cause {
-                GapCause::Expired | GapCause::Unvouched => gap::Cause::Expired,
+                GapCause::Expired | GapCause::Unvouched | GapCause::Passed => gap::Cause::Expired,
                 GapCause::LogRestarted | GapCause::Diverged => gap::Cause::LogRestarted,
             };
             event::Kind::Gap(proto::Gap {
@@ -286,6 +296,7 @@ fn to_proto(event: Event, feed: &Feed, as_of_us: u64, headers: bool, stamps: boo
                 notice,
                 history,
                 diverged,
+                passed,
             })
         }
         Delivery::State(state) => event::Kind::State(match state {

@@ -220,6 +220,8 @@ pub enum GapCause {
     /// No number is skipped, but the position came with no history. So nothing shows that what the subscriber took before
     /// it is what the log holds.
     Unvouched,
+    /// They are addressed to other receivers. Nothing is lost, and there is no notice.
+    Passed,
 }
 
 /// How current a subscription is.

@@ -93,6 +93,16 @@ class Reply:
     payload: bytes
 
 
+@dataclass(frozen=True, slots=True)
+class Passed:
+    """Batches that are for other receivers. It comes only to a subscriber that asks for it."""
+
+    stream: str
+    position: Position
+    """Where to resume after them."""
+    seqs: range
+
+
 class GapCause(enum.Enum):
     """Why numbers are skipped."""
 
@@ -135,4 +145,4 @@ class StateChange:
     state: State
 
 
-Event: TypeAlias = Begin | NewConsumer | Batch | Gap | StateChange
+Event: TypeAlias = Begin | NewConsumer | Batch | Passed | Gap | StateChange

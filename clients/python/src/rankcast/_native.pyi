@@ -47,12 +47,20 @@ class Publisher:
     def confirmer(self) -> Confirmer: ...
     def outcomes(self) -> Outcomes: ...
     def skip_sent(self, batches: Sequence[bytes]) -> _Wait[object]: ...
-    def send(self, payload: bytes, valid_for: float | None, receipt: Receipt) -> _Wait[int]: ...
+    def send(
+        self, payload: bytes, valid_for: float | None, to: list[str] | None, receipt: Receipt
+    ) -> _Wait[int]: ...
     def close(self) -> None: ...
 
 class Confirmer:
     def wait(
-        self, seq: int | None, who: list[str], taken_by: str | None, replies: bool, timeout: float
+        self,
+        seq: int | None,
+        who: list[str],
+        to: list[str],
+        taken_by: str | None,
+        replies: bool,
+        timeout: float,
     ) -> _Wait[tuple[list[str], list[tuple[str, str, bytes]]]]: ...
 
 class Outcomes:
@@ -66,6 +74,7 @@ class Subscriber:
         *,
         headers: bool,
         timely: bool,
+        passed: bool,
         consumer: str | None,
     ) -> None: ...
     def ack(self, position: Position) -> None: ...

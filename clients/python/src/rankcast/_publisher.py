@@ -8,7 +8,7 @@ from . import _native
 from ._endpoint import Endpoint, all_to_native
 from ._errors import NotSent, Unknown
 from ._owner import Owner
-from ._receipt import Receipt, Settler
+from ._receipt import Receipt, Settler, names
 from ._threads import shielded
 from ._waiting import wait
 
@@ -65,14 +65,18 @@ class Publisher:
         wait(self._publisher.skip_sent, batches[:sent])
         return batches[sent:]
 
-    def send(self, payload: bytes, *, valid_for: float | None = None) -> Receipt:
+    def send(
+        self, payload: bytes, *, valid_for: float | None = None, to: str | Iterable[str] | None = None
+    ) -> Receipt:
         """Queues a batch, waiting while the window is full.
 
-        Its age runs from now, and past `valid_for` subscribers see it as stale.
+        Its age runs from now, and past `valid_for` subscribers see it as stale. If it is addressed `to`
+        some receivers and groups, subscribers at others pass it over.
         """
         self._owner.check_threads(NotSent)
-        receipt = Receipt(self._owner, self._confirmer)
-        receipt.request = wait(self._publisher.send, payload, valid_for, receipt)
+        addressees = None if to is None else names(to)
+        receipt = Receipt(self._owner, self._confirmer, addressees)
+        receipt.request = wait(self._publisher.send, payload, valid_for, addressees, receipt)
         return receipt
 
     def close(self) -> None:

@@ -57,7 +57,7 @@ class Receipt(Future[int | None]):
     # `Future` takes its lock in Python, where a signal's handler may leave it held, or wait while it is. The
     # receipt could then never be settled. So these methods take none: each leaves a note, then looks again.
 
-    def __init__(self, owner: Owner, confirmer: _native.Confirmer) -> None:
+    def __init__(self, owner: Owner, confirmer: _native.Confirmer, to: list[str] | None) -> None:
         # What `Future` would set up, at a third of the cost, and already running, so it cannot be cancelled.
         self._state, self._result, self._exception = "RUNNING", None, None
         self._waiters = []
@@ -65,13 +65,14 @@ class Receipt(Future[int | None]):
         self._condition = threading.RLock()  # type: ignore[assignment]
         self._cues: list[Cue] = []
         self._owner = owner
-        self._confirmer = confirmer
+        self._confirmer, self._to = confirmer, to
 
     def wait(
         self, who: str | Iterable[str] = "all", *, taken_by: str | None = None, timeout: float = 10
     ) -> None:
         """Returns once the batch is committed, and the receivers and groups in `who` have it.
 
+        "all" means its addressees, if it has any.
         With `taken_by`, that consumer must have read it at each of them, and acknowledged it. `timeout` after
         the commit it raises `Unconfirmed`, which lists who lacks it. It may then be called again.
         """
@@ -83,10 +84,14 @@ class Receipt(Future[int | None]):
         """Like `wait`, but each receiver must reply. It returns one reply from each."""
         return self._await(who, taken_by, True, timeout)
 
-    def _await(self, who: str | Iterable[str], taken_by: str | None, replies: bool, timeout: float) -> list[Reply]:
+    def _await(
+        self, who: str | Iterable[str], taken_by: str | None, replies: bool, timeout: float
+    ) -> list[Reply]:
         seq = self.result()
         self._owner.check_threads()
-        lacking, fields = wait(self._confirmer.wait, seq, names(who), taken_by, replies, timeout)
+        lacking, fields = wait(
+            self._confirmer.wait, seq, names(who), self._to or [], taken_by, replies, timeout
+        )
         answers = [Reply(*each) for each in fields]
         if lacking:
             raise Unconfirmed(seq, lacking, answers)

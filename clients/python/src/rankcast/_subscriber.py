@@ -39,6 +39,7 @@ class Subscriber:
         *,
         headers: bool = False,
         timely: bool = False,
+        passed: bool = False,
         consumer: str | None = None,
     ) -> None:
         # `headers` is off by default, as the receiver has checked each batch, and a header adds bytes to
@@ -46,12 +47,14 @@ class Subscriber:
         # has no journal entry.
         # `timely` is current sooner after a long outage. It is off by default, as it gives up batches. Turn
         # it on where only recent commands matter. See journal/complete-or-timely.md.
+        # `passed` shows batches that are for other receivers as `Passed`. It is off by default, as there is
+        # nothing to act on. Turn it on to save your own position past them. See journal/addresses.md.
         starts = list(starts)
         if len({start.stream for start in starts}) < len(starts):
             raise ValueError("give each stream one start")
         self._owner = Owner()
         self._subscriber = _native.Subscriber(
-            all_to_native(receivers), starts, headers=headers, timely=timely, consumer=consumer
+            all_to_native(receivers), starts, headers=headers, timely=timely, passed=passed, consumer=consumer
         )
         self._must_flush = consumer is not None
         wait(self._subscriber.begin)
@@ -74,8 +77,8 @@ class Subscriber:
         self._subscriber.ack(position)
 
     def reply(self, batch: Batch, payload: bytes) -> None:
-        """Answers a batch with up to 4,096 bytes, for its publisher. Call it before `ack`. It returns once the
-        receiver holds the reply, and fails after 10 s. A receiver's first reply to a batch stands."""
+        """Answers a batch with up to 4,096 bytes, for its publisher. Call it before `ack`. It returns once
+        the receiver holds the reply, and fails after 10 s. A receiver's first reply to a batch stands."""
         self._owner.check_threads()
         wait(self._subscriber.reply, batch.stream, batch.seq, payload)
 

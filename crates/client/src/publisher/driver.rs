@@ -92,7 +92,8 @@ impl Driver {
                 Err(error) => self.back_off(error).await?,
             }
         };
-        let (proto::LastRequest { request, next, forgotten_below }, id) = (call.opened, &self.publisher.id);
+        let (proto::LastRequest { request, next, forgotten_below, .. }, id) =
+            (call.opened, &self.publisher.id);
         if self.offered.front().is_none_or(|oldest| oldest.in_doubt == 0) {
             self.least_seq = next;
         } else if self.least_seq < forgotten_below {

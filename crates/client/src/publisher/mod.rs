@@ -68,12 +68,13 @@ impl PublisherBuilder {
         let call = driver.open().await?;
         let (last_request, source) = (call.opened.request, driver.sources.current()?.clone());
         let forgotten_below = if self.is_new { 0 } else { call.opened.forgotten_below };
-        let (name, instance) = (driver.publisher.clone(), driver.instance);
+        let (name, instance, addresses) = (driver.publisher.clone(), driver.instance, call.opened.addresses);
         tokio::spawn(driver.run(call, Arc::clone(&ended)));
         let window = Arc::new(Semaphore::new(self.window));
         let confirmer = Confirmer::new(&name.stream, sources);
         Ok(Publisher {
             confirmer,
+            addresses,
             queue,
             window,
             last_request,
@@ -93,6 +94,8 @@ impl PublisherBuilder {
 #[derive(Debug)]
 pub struct Publisher {
     confirmer: Confirmer,
+    /// Whether its sources know addresses.
+    addresses: bool,
     queue: mpsc::UnboundedSender<Pending>,
     window: Arc<Semaphore>,
     last_request: u64,
@@ -188,8 +191,29 @@ impl Publisher {
     }
 
     /// Like [`send`](Self::send), for a batch that has waited since it was `made`, on [`clock::now`].
-    pub async fn send_made(
+    pub fn send_made(
         &mut self,
+        payload: Bytes,
+        valid_for: Option<Duration>,
+        made: Duration,
+    ) -> impl Future<Output = Result<Receipt, Error>> {
+        self.send_made_to(None, payload, valid_for, made)
+    }
+
+    /// Like [`send`](Self::send), for these receivers and groups alone. Subscribers at others pass the batch over.
+    pub fn send_to(
+        &mut self,
+        to: impl IntoIterator<Item = impl Into<String>>,
+        payload: Bytes,
+        valid_for: Option<Duration>,
+    ) -> impl Future<Output = Result<Receipt, Error>> {
+        self.send_made_to(Some(to.into_iter().map(Into::into).collect()), payload, valid_for, clock::now())
+    }
+
+    /// Both [`send_made`](Self::send_made) and, unless `to` is `None`, [`send_to`](Self::send_to).
+    pub async fn send_made_to(
+        &mut self,
+        to: Option<Vec<String>>,
         payload: Bytes,
         valid_for: Option<Duration>,
         made: Duration,
@@ -200,16 +224,23 @@ impl Publisher {
                 "it has {size} bytes, and a batch holds 1 to {MAX_BATCH_BYTES}"
             )));
         }
+        let to = match to {
+            Some(to) if to.is_empty() => return Err(Error::NotSent("it is addressed to nobody".into())),
+            Some(_) if !self.addresses => {
+                return Err(Error::NotSent("the source knows no addresses; upgrade it".into()));
+            }
+            to => to.unwrap_or_default(),
+        };
         let slot = Arc::clone(&self.window).acquire_owned().await.expect("the window is never closed");
         let request = self.last_request + 1;
         let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();
-        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None };
+        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to: to.clone() };
         if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, slot }).is_err() {
             return Err(Error::NotSent(self.ended.get().map_or(RUNTIME_STOPPED, String::as_str).into()));
         }
         self.last_request = request;
-        Ok(Receipt { request, outcome: receipt, confirmer: self.confirmer.clone() })
+        Ok(Receipt { request, outcome: receipt, confirmer: self.confirmer.clone(), to })
     }
 }
 
@@ -244,19 +275,20 @@ pub struct Receipt {
     pub request: u64,
     outcome: oneshot::Receiver<Result<Committed, Error>>,
     confirmer: Confirmer,
+    to: Vec<String>,
 }
 
 impl Receipt {
     /// Waits until the batch is committed, and then until the receivers have it. Returns its number.
     pub async fn wait(self, wait: Wait) -> Result<u64, Unconfirmed> {
-        let confirmer = self.confirmer.clone();
+        let (confirmer, wait) = (self.confirmer.clone(), wait.for_batch_to(&self.to));
         let seq = self.await?.number()?;
         confirmer.wait(seq, &wait).await.map(|()| seq)
     }
 
     /// Waits until the batch is committed, and then for one reply from each of the receivers.
     pub async fn replies(self, wait: Wait) -> Result<Vec<crate::Reply>, Unconfirmed> {
-        let confirmer = self.confirmer.clone();
+        let (confirmer, wait) = (self.confirmer.clone(), wait.for_batch_to(&self.to));
         confirmer.replies(self.await?.number()?, &wait).await
     }
 }

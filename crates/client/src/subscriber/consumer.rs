@@ -1,6 +1,7 @@
 //! A subscriber's name, and the acknowledgements that it sends to every listed receiver.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc, Once, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -34,6 +35,8 @@ const TO_ANSWER: Duration = Duration::from_secs(4);
 const TO_REPLY: Duration = Duration::from_secs(10);
 /// A batch can be answered until its stream has changed receivers so many times.
 const ORIGINS: usize = 16;
+/// A program may read so many runs of others' batches ahead of its acknowledgements, which then still pass each.
+const PASSED_RUNS: usize = 4096;
 
 /// The largest reply.
 pub const MAX_REPLY_BYTES: usize = 4096;
@@ -63,6 +66,8 @@ struct Stream {
     returned: Option<u64>,
     /// From which number on batches have come from which receiver.
     origins: Vec<(u64, usize)>,
+    /// The runs of batches beyond `position` that were for others: each one's first number, and the position after it.
+    passed: VecDeque<(u64, Position)>,
 }
 
 impl Consumer {
@@ -87,12 +92,23 @@ impl Consumer {
             return Err(Error::Refused(format!("the subscriber has not reached {position}")));
         }
         self.streams.send_if_modified(|streams| {
-            let mut kept = streams.iter_mut().map(|stream| &mut stream.position);
-            let moved =
-                kept.find(|it| it.stream == position.stream && it.next <= position.next && *it != position);
-            moved.map(|kept| (kept.next, kept.last) = (position.next, position.last)).is_some()
+            let stream = streams.iter_mut().find(|it| it.position.stream == position.stream);
+            stream.is_some_and(|stream| stream.acknowledge(position))
         });
         Ok(())
+    }
+
+    /// Batches that are for others need no acknowledgement of their own. The receivers hear of it at the next repeat.
+    pub(super) fn pass(&self, first: u64, after: &Position) {
+        self.streams.send_if_modified(|streams| {
+            for stream in streams.iter_mut().filter(|it| it.position.stream == after.stream) {
+                let joined = stream.passed.pop_back_if(|(_, earlier)| earlier.next == first);
+                stream.passed.drain(..usize::from(stream.passed.len() == PASSED_RUNS));
+                stream.passed.push_back((joined.map_or(first, |(first, _)| first), after.clone()));
+                stream.acknowledge(&stream.position.clone());
+            }
+            false
+        });
     }
 
     /// Answers a batch, for its publisher. Call it before you acknowledge the batch. It returns once the receiver that
@@ -159,8 +175,9 @@ impl Consumer {
 
     /// Notes where a stream has begun.
     pub(super) fn begin(&self, position: Position) {
-        self.streams
-            .send_modify(|streams| streams.push(Stream { position, returned: None, origins: Vec::new() }));
+        self.streams.send_modify(|streams| {
+            streams.push(Stream { position, returned: None, origins: Vec::new(), passed: VecDeque::new() })
+        });
     }
 
     /// Notes that the application has had an event. A beginning then counts as acknowledged.
@@ -168,7 +185,7 @@ impl Consumer {
         let next = match kind {
             Kind::Begin(position) => position.next,
             Kind::Batch(batch) => batch.seq + 1,
-            Kind::Gap { seqs, .. } => seqs.end,
+            Kind::Gap { seqs, .. } | Kind::Passed(seqs) => seqs.end,
             _ => return,
         };
         self.streams.send_if_modified(|streams| {
@@ -237,6 +254,18 @@ impl Consumer {
 }
 
 impl Stream {
+    /// Returns whether the position has moved.
+    fn acknowledge(&mut self, position: &Position) -> bool {
+        let reached = self.passed.partition_point(|(first, _)| *first <= position.next);
+        let passed = self.passed.drain(..reached).next_back().filter(|(_, after)| position.next < after.next);
+        let (kept, position) = (&mut self.position, passed.as_ref().map_or(position, |(_, after)| after));
+        let moves = kept.next <= position.next && kept != position;
+        if moves {
+            (kept.next, kept.last) = (position.next, position.last);
+        }
+        moves
+    }
+
     fn origin(&self, seq: u64) -> Option<usize> {
         let origin = self.origins.iter().rfind(|(first, _)| *first <= seq && Some(seq) < self.returned);
         origin.map(|&(_, receiver)| receiver)

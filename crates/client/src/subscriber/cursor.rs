@@ -59,7 +59,7 @@ impl Cursor {
             (Kind::Batch(batch), Start::At(at)) if batch.seq == at.next => {
                 (at.next, at.last) = (batch.seq + 1, last(batch.seq))
             }
-            (Kind::Gap { seqs, .. }, Start::At(at)) if seqs.start == at.next => {
+            (Kind::Gap { seqs, .. } | Kind::Passed(seqs), Start::At(at)) if seqs.start == at.next => {
                 (at.next, at.last) = (seqs.end, last(seqs.end - 1))
             }
             _ => return Err(Error::unexpected("an event out of order")),

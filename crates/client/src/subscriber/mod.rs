@@ -34,6 +34,7 @@ pub struct Subscriber {
     readings: Vec<Reading>,
     as_of: Duration,
     consumer: Option<Consumer>,
+    shows_passed: bool,
 }
 
 impl Subscriber {
@@ -45,7 +46,7 @@ impl Subscriber {
     ) -> Self {
         let cursors = starts.into_iter().enumerate().map(|(place, start)| Cursor::new(place, start));
         let readings = vec![Reading::new(Rotation::new(receivers), cursors.collect())];
-        Self { readings, as_of: clock::boot_time(), consumer: None }
+        Self { readings, as_of: clock::boot_time(), consumer: None, shows_passed: false }
     }
 
     /// Adds streams that its receivers may not take. They have a call of their own, and are silent while that is refused.
@@ -74,6 +75,14 @@ impl Subscriber {
     pub fn timely(mut self, timely: bool) -> Self {
         self.readings.iter_mut().for_each(|reading| reading.timely = timely);
         self
+    }
+
+    /// Sets whether batches that are for other receivers show as [`Kind::Passed`]. Positions move past them either way.
+    // Off by default, as there is nothing to act on. Turn it on to save your own position past them, or a restart after
+    // they have expired begins with a gap. See journal/addresses.md.
+    #[must_use]
+    pub fn passed(self, shows_passed: bool) -> Self {
+        Self { shows_passed, ..self }
     }
 
     /// Reads as the consumer of this name, and ends any other program that does. Each stream resumes after the last
@@ -171,9 +180,16 @@ impl Subscriber {
                     }
                     let receiver = self.readings[index].receivers.place();
                     self.consumer.iter().for_each(|consumer| consumer.returned(&event, receiver));
+                    if let (Kind::Passed(seqs), Some(consumer)) = (&event.kind, &self.consumer) {
+                        self.positions()
+                            .filter(|it| it.stream == event.stream)
+                            .for_each(|after| consumer.pass(seqs.start, after));
+                    }
                     // It goes last next time, so that a busy one starves no other.
                     self.readings[index..].rotate_left(1);
-                    return Ok(event);
+                    if self.shows_passed || !matches!(event.kind, Kind::Passed(_)) {
+                        return Ok(event);
+                    }
                 }
             }
         }

@@ -154,6 +154,7 @@ impl Reading {
             headers: self.headers,
             timely: self.timely,
             all_gaps: true,
+            passed: true,
             wait_for_missing: self.several && self.accepted,
             ..Default::default()
         };
@@ -197,6 +198,7 @@ impl Reading {
                 (self.as_of, history) = (clock::boot_time(), batch.history)
             }
             Some(proto::event::Kind::Gap(gap)) => history = gap.history,
+            Some(proto::event::Kind::Passed(passed)) => history = passed.history,
             _ => {}
         }
         let mut event = Event::read(event, clock::now())?;

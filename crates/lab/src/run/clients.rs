@@ -226,7 +226,7 @@ fn got(kind: &Kind) -> Got {
             Got::Voided { first: seqs.start, next: seqs.end }
         }
         Kind::Gap { cause: GapCause::Unvouched, .. } => Got::Unvouched,
-        Kind::NewConsumer => unreachable!("the lab's subscribers have no names"),
+        Kind::NewConsumer | Kind::Passed(_) => unreachable!("the lab's subscribers ask for neither"),
         Kind::State(State::Live) => Got::Live,
         Kind::State(State::Behind) => Got::Behind,
         Kind::State(State::Silent) => Got::Silent,

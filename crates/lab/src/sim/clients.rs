@@ -403,6 +403,9 @@ pub fn got(delivery: &Delivery) -> Got {
         Delivery::Gap { seqs, cause: GapCause::LogRestarted | GapCause::Diverged, .. } => {
             Got::Voided { first: seqs.start, next: seqs.end }
         }
+        Delivery::Gap { cause: GapCause::Passed, .. } => {
+            Got::Broken { cause: "it passed a batch that was for all".into() }
+        }
         Delivery::Gap { cause: GapCause::Unvouched, .. } => Got::Unvouched,
         Delivery::State(StreamState::Live) => Got::Live,
         Delivery::State(StreamState::Behind) => Got::Behind,

@@ -19,10 +19,11 @@ pub struct Sent {
 }
 
 impl Sent {
-    /// Adds the next batch.
-    pub fn add_batch(&mut self, seq: Seq, history: History) {
-        let first = self.runs.pop_if(|last| last.seqs.end == seq).map_or(seq, |last| last.seqs.start);
-        self.next = seq + 1;
+    /// Adds the next batches, which may have been for others.
+    pub fn add(&mut self, seqs: std::ops::Range<Seq>, history: History) {
+        let first =
+            self.runs.pop_if(|last| last.seqs.end == seqs.start).map_or(seqs.start, |last| last.seqs.start);
+        self.next = seqs.end;
         self.runs.push(Run { seqs: first..self.next, history });
     }
 }
@@ -85,7 +86,7 @@ mod tests {
 
     fn sent(seqs: std::ops::Range<Seq>) -> Sent {
         let mut sent = Sent::default();
-        seqs.for_each(|seq| sent.add_batch(seq, seq));
+        seqs.for_each(|seq| sent.add(seq..seq + 1, seq));
         sent
     }
 

@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
+use rankcast_topology::NodeId;
 use rankcast_wire::{
     Batch, History, Outbox, Seq, Ties, Time,
     api::{Answer, Delivery, GapCause, Reply, StreamState, Ticket},
@@ -37,6 +38,8 @@ pub(super) struct Cursor {
     history: History,
     /// Whether its client has yet to be told that nothing before `position` is vouched for.
     unvouched: bool,
+    /// Within an advance: the batches from here to `position` were for others, and its client has yet to be told.
+    passed: Option<Seq>,
     /// Which of the batches that expire before it has them are the receiver's loss.
     pub owed: Owed,
     /// Whether the stream has given numbers below `position` to other batches than its client got.
@@ -83,6 +86,7 @@ impl Cursor {
             position,
             history,
             unvouched: false,
+            passed: None,
             owed: Owed::default(),
             forked: false,
             timely: false,
@@ -116,9 +120,10 @@ impl Cursor {
         self.begin(out);
     }
 
-    /// Delivers what it can, and returns the gaps that it passed.
+    /// Delivers what it can of what is for `me`, and returns the gaps that it met.
     pub fn advance(
         &mut self,
+        me: NodeId,
         store: &Store,
         fetcher: &Fetcher<Seq>,
         horizon: &Horizon,
@@ -159,10 +164,17 @@ impl Cursor {
                 .and_then(|it| it.batch(self.position))
             {
                 self.compare(batch.follows());
-                if !self.forked {
+                if self.forked {
+                    break;
+                } else if batch.is_for(me) {
+                    self.tell_passed(out);
                     self.deliver(batch, out);
+                } else {
+                    self.passed.get_or_insert(self.position);
+                    self.step_past(batch.history(), out.now);
                 }
             } else if let Some((end, cause, head)) = horizon.gap(self.position, self.timely) {
+                self.tell_passed(out);
                 // What is on its way is worth waiting for, even though it has expired.
                 let from = self.floor.clamp(self.position, end);
                 let awaited = fetcher.first_wanted(from..end).filter(|_| cause == GapCause::Expired);
@@ -187,6 +199,7 @@ impl Cursor {
                 break;
             }
         }
+        self.tell_passed(out);
         self.pace.note(self.credit == 0, out.now);
         self.report(horizon.next, silent, out);
         gaps
@@ -215,9 +228,21 @@ impl Cursor {
         if let Ok(age) = dated {
             let history = batch.history();
             self.send(Delivery::Batch { stale: batch.is_stale(age), batch, age }, out);
-            (self.credit, self.run) = (self.credit - 1, self.run + 1);
-            self.pace.took();
-            self.move_to(self.position + 1, history, out.now);
+            self.credit -= 1;
+            self.step_past(history, out.now);
+        }
+    }
+
+    fn step_past(&mut self, history: History, now: Time) {
+        self.run += 1;
+        self.pace.took();
+        self.move_to(self.position + 1, history, now);
+    }
+
+    fn tell_passed(&mut self, out: &mut Outbox) {
+        if let Some(first) = self.passed.take() {
+            let (seqs, cause) = (first..self.position, GapCause::Passed);
+            self.send_with_history(Delivery::Gap { seqs, cause, notice: Bytes::new() }, out);
         }
     }
 
@@ -316,7 +341,7 @@ mod tests {
         let (mut clock, mut out) = (Clock::default(), Outbox::new(Lane::Mesh));
         out.now = Time(now_ms * 1000);
         clock.heard(Time(signed_ms * 1000));
-        cursor.advance(&Store::default(), &Fetcher::new(), &Horizon::new(), &clock, &mut out);
+        cursor.advance(NodeId(0), &Store::default(), &Fetcher::new(), &Horizon::new(), &clock, &mut out);
         let said = |action| match action {
             Action::Reply(Reply { answer: Answer::Lease(until), .. }) => format!("until {}", until.0 / 1000),
             Action::Reply(Reply { answer: Answer::Delivery(Delivery::State(state)), .. }) => {

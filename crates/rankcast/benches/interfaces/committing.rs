@@ -60,6 +60,7 @@ fn plain(runtime: &Runtime, grid: &Path, payload: &Bytes, count: usize, window: 
             while offered < count.min(committed + window) {
                 offered += 1;
                 let offer = proto::Offer {
+                    to: Vec::new(),
                     made_us: None,
                     request: last + offered as u64,
                     payload: payload.clone(),

@@ -1,4 +1,4 @@
-//! What `rankcast publish` waits for once a batch is committed.
+//! Whom `rankcast publish` addresses, and what it waits for once a batch is committed.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,7 +10,11 @@ use tokio::sync::mpsc::UnboundedSender;
 
 #[derive(clap::Args)]
 pub struct WaitArgs {
-    /// Succeed only once these receivers have each batch: all, or receivers and groups with commas between
+    /// Address each batch to these receivers and groups, with commas between. Subscribers at others pass it over
+    #[arg(long, value_name = "WHO", value_delimiter = ',')]
+    pub to: Vec<String>,
+    /// Succeed only once these receivers have each batch: all, or receivers and groups with commas between. With --to, all
+    /// means the addressees
     // On, the exit status says whether a command has arrived. Off by default, as one receiver that is away would fail
     // every job. Turn it on for commands. See journal/receipts.md.
     #[arg(long, value_name = "WHO", value_delimiter = ',')]
@@ -42,8 +46,10 @@ impl Confirming {
             return Ok(None);
         }
         let wait = if args.wait.is_empty() { Wait::all() } else { Wait::of(&args.wait) };
-        let (confirmer, wait) =
-            (publisher.confirmer().clone(), args.taken_by.iter().fold(wait, Wait::taken_by).timeout(timeout));
+        let (confirmer, wait) = (
+            publisher.confirmer().clone(),
+            args.taken_by.iter().fold(wait, Wait::taken_by).timeout(timeout).for_batch_to(&args.to),
+        );
         confirmer.check(&wait).await?;
         Ok(Some(Self { confirmer, wait, replies: args.replies }))
     }

@@ -141,7 +141,7 @@ pub fn run(args: Args) -> Result<()> {
                 biased;
                 () = stop => Err(anyhow!(INTERRUPTED)),
                 () = must_end.notified() => Ok(()),
-                end = send(publisher, input, receipts, args.valid_for, &account, &stopped) => end,
+                end = send(publisher, input, receipts, &args, &account, &stopped) => end,
             })
         };
         let mut out =
@@ -246,7 +246,7 @@ async fn send(
     mut publisher: Publisher,
     mut input: mpsc::Receiver<Result<Batch>>,
     receipts: mpsc::Sender<Receipt>,
-    valid_for: Option<Duration>,
+    args: &Args,
     account: &Account,
     stopped: &AtomicBool,
 ) -> Result<()> {
@@ -254,7 +254,8 @@ async fn send(
         let place = receipts.reserve().await?;
         // The same signal may have ended a pipe's writer within this batch.
         ensure!(!stopped.load(SeqCst), INTERRUPTED);
-        place.send(publisher.send_made(payload, valid_for, made).await?);
+        let to = Some(args.wait.to.clone()).filter(|to| !to.is_empty());
+        place.send(publisher.send_made_to(to, payload, args.valid_for, made).await?);
         account.offered.fetch_add(1, SeqCst);
     }
     Ok(())

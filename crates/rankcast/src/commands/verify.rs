@@ -59,6 +59,11 @@ pub fn run(args: Args) -> Result<()> {
         let stream = mesh.stream_name(header.stream);
         println!("verified: batch {seq} of stream {stream}, {} bytes", payload.len());
         println!("  publisher  {:?}, request {}", info.publisher, info.request);
+        if !info.to.is_everyone() {
+            let addressees =
+                mesh.nodes.iter().filter(|&(&id, _)| info.to.contains(id)).map(|(_, it)| it.name.as_str());
+            println!("  to         {}", Vec::from_iter(addressees).join(", "));
+        }
     }
     // The formatter stops at the year 9999.
     let sent = UNIX_EPOCH + Duration::from_micros(header.wall).min(Duration::from_secs(253_402_300_799));

@@ -1,6 +1,7 @@
 //! The commands and the client API, against real processes.
 
 mod access;
+mod addresses;
 mod ages;
 mod clients;
 mod consumers;

@@ -56,6 +56,7 @@ fn text_ending(payload: &[u8]) -> Option<&'static str> {
 pub fn notice(kind: &Kind) -> String {
     match kind {
         Kind::Batch(batch) => format!("batch {} is stale, and was left out", batch.seq),
+        Kind::Passed(seqs) => format!("numbers {} to {} are for other receivers", seqs.start, seqs.end - 1),
         Kind::Begin(position) => format!("begins at {position}"),
         Kind::NewConsumer => {
             "the consumer is new here. If it has run before, its position was lost, and this start \
@@ -85,6 +86,9 @@ fn to_json(Record { event: Event { stream, kind }, as_of, .. }: &Record) -> Valu
     match kind {
         Kind::Begin(position) => {
             json!({"event": "begin", "stream": stream, "position": position.to_string()})
+        }
+        Kind::Passed(seqs) => {
+            json!({"event": "passed", "stream": stream, "first": seqs.start, "next": seqs.end})
         }
         Kind::NewConsumer => json!({"event": "new_consumer", "stream": stream}),
         Kind::Batch(batch) => json!({

@@ -137,7 +137,7 @@ pub fn run(args: Args) -> Result<()> {
         let [starts, others] = [streams, others].map(|streams| -> Result<Vec<_>> {
             streams.into_iter().map(|stream| start(stream, file.as_ref(), from)).collect()
         });
-        let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.headers);
+        let subscriber = Subscriber::new(receivers, starts?).also(others?).headers(args.headers).passed(true);
         let subscriber = args.consumer.iter().fold(subscriber.timely(args.timely), Subscriber::named);
         Pump::new(&args, subscriber, sink, file, flags).run(stop).await
     })

@@ -130,7 +130,7 @@ impl<'a> Pump<'a> {
             batch.stale = !batch.is_fresh(max_age);
         }
         let is_kept = self.args.position.is_some() || self.args.consumer.is_some();
-        let moves = is_kept && matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. });
+        let moves = is_kept && matches!(event.kind, Kind::Batch(_) | Kind::Gap { .. } | Kind::Passed(_));
         let after = self.subscriber.positions().find(|it| moves && it.stream == event.stream).cloned();
         let is_wanted = matches!(&event.kind, Kind::Batch(it) if self.args.stale || !it.stale);
         // A crash before the first save would let `--from now` skip all until the restart.
@@ -143,7 +143,7 @@ impl<'a> Pump<'a> {
             let record = Record { event, as_of: self.subscriber.as_of(), replier };
             (self.records, self.group.1) = (self.records + 1, self.group.1 + record.size());
             self.group.0.push(record);
-        } else {
+        } else if !matches!(event.kind, Kind::Passed(_)) {
             // Nobody need be reading notices, but a gap or a silence must not pass untold otherwise.
             match writeln!(anstream::stderr(), "{}: {}", event.stream, format::notice(&event.kind)) {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}

@@ -1,0 +1,95 @@
+//! `publish --to`, and what subscribers elsewhere see of such a batch.
+
+use rankcast_client::{
+    Kind, Start, Subscriber,
+    proto::{self, event, rankcast_client::RankcastClient},
+};
+use tokio_stream::StreamExt;
+
+use crate::{
+    grid::Grid,
+    outcomes::channel,
+    receipts::{failure, with_a_group},
+};
+
+/// Publishes `a`, `b` for `receiver-1` alone, `c`, and `d` and `e` for it alone.
+fn mixed() -> Grid {
+    let grid = Grid::running();
+    for (words, to) in
+        [("a", "all"), ("b", "receiver-1"), ("c", "receiver-1,receiver-2"), ("d\ne", "receiver-1")]
+    {
+        grid.pipe(&format!("publish source-1 --format lines --timeout 50s --to {to}"), words.as_bytes());
+    }
+    grid
+}
+
+#[test]
+fn a_batch_reaches_only_the_subscribers_of_those_who_were_its_addressees() {
+    let mut grid = with_a_group();
+    assert!(failure(&grid, "--to east,west").contains("not sent: no receiver or group is named \"west\""));
+    assert!(failure(&grid, "--to=").contains("not sent"));
+    grid.kill("receiver-2");
+    grid.pipe("publish source-1 --timeout 50s --to east --wait all", b"a");
+    grid.start("receiver-2");
+    grid.edit("topology.toml", "name = \"receiver-2\"\n", "name = \"receiver-2\"\ngroups = ['east']\n");
+    grid.ok("topology apply --yes --wait 50s");
+    grid.pipe("publish source-1 --timeout 50s --to east", b"b");
+    grid.delivers("receiver-1", "a b");
+    grid.delivers("receiver-2", "b");
+    grid.ok("subscribe receiver-1 --from oldest --count 1 --out saved --headers");
+    assert!(grid.ok("verify saved/north-00000000000000000001.batch").contains("to         receiver-1\n"));
+}
+
+#[tokio::test]
+async fn a_consumers_position_moves_past_others_batches_but_never_past_its_own_unacknowledged() {
+    let grid = mixed();
+    let mut subscriber = Subscriber::new(grid.endpoints(["receiver-2"]), [Start::Oldest("north".into())])
+        .named("c")
+        .passed(true);
+    let mut after_own = Vec::new();
+    while subscriber.positions().all(|position| position.next < 6) {
+        if let Kind::Batch(_) = subscriber.next().await.unwrap().kind {
+            after_own.extend(subscriber.positions().cloned());
+        }
+    }
+    for (position, resumes_at) in after_own.iter().zip(["/north/3\n", "/north/6\n"]) {
+        subscriber.consumer().unwrap().ack(position).unwrap();
+        subscriber.flush().await.unwrap();
+        assert!(grid.ok("consumers list receiver-2").ends_with(resumes_at));
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_know_passed_gets_a_gap_that_it_can_read() {
+    let grid = mixed();
+    for passed in [false, true] {
+        let first = proto::SubscribeRequest {
+            starts: vec![Start::Oldest("north".into()).into()],
+            passed,
+            ..Default::default()
+        };
+        let mut client = RankcastClient::new(channel(&grid, "receiver-2/api.sock").await);
+        let mut replies = client
+            .subscribe(tokio_stream::once(first).chain(tokio_stream::pending()))
+            .await
+            .unwrap()
+            .into_inner();
+        let mut next = 1;
+        while next < 6 {
+            for event in replies.message().await.unwrap().unwrap().events {
+                let seqs = match event.kind.unwrap() {
+                    event::Kind::Batch(batch) if [1, 3].contains(&batch.seq) => batch.seq..batch.seq + 1,
+                    event::Kind::Passed(it) if passed && it.history != 0 => it.first..it.next,
+                    event::Kind::Gap(it)
+                        if !passed && it.passed && it.cause() == proto::gap::Cause::Expired =>
+                    {
+                        it.first..it.next
+                    }
+                    event::Kind::Begin(_) | event::Kind::State(_) => continue,
+                    other => panic!("{other:?}"),
+                };
+                assert_eq!(std::mem::replace(&mut next, seqs.end), seqs.start);
+            }
+        }
+    }
+}
