@@ -89,8 +89,9 @@ impl Writer {
     /// Whether a quorum answers it, and it has a relay.
     fn is_fit(&self, now: Time) -> bool {
         let confirmed = self.lead().and_then(|lead| lead.pipeline.confirmed);
-        let patience =
-            SILENCE + 3 * self.group.longest_round_trip() + self.group.slowest_crossing(MOST_AHEAD_BYTES);
+        let patience = self.lead().map_or(SILENCE, |lead| lead.pipeline.patience())
+            + 3 * self.group.longest_round_trip()
+            + self.group.slowest_crossing(MOST_AHEAD_BYTES);
         now.since(confirmed.unwrap_or(self.candidacy.claimed_at)) < patience
             && !self.belonging.lacks_own_relay(now)
     }
@@ -111,10 +112,13 @@ impl Writer {
             Standby::Invited { since, replaces: named, turn } => (since, (named == replaces).then_some(turn)),
             Standby::Succeeding { since, replaces: named } => (since, (named == replaces).then_some(now)),
         };
-        let own = Fence { epoch: self.candidacy.claimed, source: Some(self.group.me) };
+        // A keeper that has granted any of its attempts invites nobody, and still counts.
+        let is_own = |fence: Fence| {
+            fence.source == Some(self.group.me) && (opening..=self.candidacy.claimed).contains(&fence.epoch)
+        };
         let is_invited = self
             .reports
-            .present(now, |keeper, report| self.reports.invites(keeper) || report.state.fence == own);
+            .present(now, |keeper, report| self.reports.invites(keeper) || is_own(report.state.fence));
         // Keepers that have only just come within reach may have been out of the writer's too.
         let first_turn = || (since + SILENCE).max(now + self.delay(replaces, now));
         self.failover.standby = match is_invited.then(|| turn.unwrap_or_else(first_turn)) {

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use rankcast_topology::Link;
 use rankcast_wire::Time;
 
-use crate::group::{BEAT, Group, is_uncapped};
+use crate::group::{BEAT, Group, SILENCE, is_uncapped};
 
 /// How far, beyond its link's round trip, a mark may overtake frames.
 const OVERTAKING: Duration = Duration::from_millis(10);
@@ -33,6 +33,12 @@ pub struct Follower {
     pub grace: Duration,
     /// The last entry that went as a message, until it is synced.
     posted: Option<u64>,
+    /// Since when some such entry has been unsynced.
+    posted_since: Time,
+    /// How far it has synced, and when that last rose or nothing was posted.
+    pub synced: (u64, Time),
+    /// When a capped link will have carried what was posted, at the soonest. A keeper that copies from its peers syncs it before.
+    pub link_free: Time,
     /// When the committed bytes sent so far are paid for.
     paced: Time,
     /// The entries that went as frames and that no mark has asked after, and when each must have arrived.
@@ -51,6 +57,12 @@ impl Follower {
         self.framed = is_uncapped(link) && now >= self.rewound + self.rest;
         self.grace = 2 * link.delay + OVERTAKING;
         self.posted.take_if(|posted| *posted <= synced);
+        if self.posted.is_none() {
+            self.posted_since = now;
+        }
+        if self.posted.is_none() || synced != self.synced.0 {
+            self.synced = (synced, now);
+        }
         while self.airborne.pop_front_if(|(entry, _)| *entry <= synced).is_some() {}
     }
 
@@ -60,8 +72,9 @@ impl Follower {
         self.airborne.push_back((self.sent, now + self.grace));
     }
 
-    /// The next entry has gone as a message.
-    pub fn posted(&mut self) {
+    /// The next entry has gone as a message, which holds its link for so long.
+    pub fn posted(&mut self, crossing: Duration, now: Time) {
+        self.link_free = self.link_free.max(now) + crossing;
         self.sent += 1;
         self.posted = Some(self.sent);
     }
@@ -81,6 +94,13 @@ impl Follower {
     /// A mark that overtook a message would make that look lost.
     pub fn takes_hurried_marks(&self) -> bool {
         self.framed && self.posted.is_none()
+    }
+
+    /// Whether a mark would wait behind messages that move. If they do not, only a mark behind them can show a loss.
+    pub fn is_queueing(&self, round_trip: Duration, now: Time) -> bool {
+        self.posted.is_some()
+            && now.since(self.posted_since) > BEAT
+            && now.since(self.synced.1) < SILENCE + 2 * round_trip
     }
 
     /// Whether it may be sent so many committed bytes now. A whole window at once would hold up commits.

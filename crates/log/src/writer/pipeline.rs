@@ -21,7 +21,7 @@ use super::{
 use crate::{
     entry::{Body, Entry, salt},
     epoch::Position,
-    group::{Group, SILENCE},
+    group::{BEAT, Group, SILENCE},
     message::{Bequest, Echo, Mark, Message, Report},
     pieces::MAX_WINDOW,
 };
@@ -36,7 +36,11 @@ const MAX_POSTED: u64 = 16 << 20;
 const LEAST_SYNCING: Duration = Duration::from_millis(100);
 /// How much of a capped link's time may be queued, beyond its round trip. Marks wait behind that and one more batch,
 /// and a writer needs an echo each second. With less, a slow sync would leave the link idle.
-const MOST_QUEUE: Duration = Duration::from_millis(200);
+pub const MOST_QUEUE: Duration = Duration::from_millis(200);
+/// Marks pass a capped link's queue as frames if it carries this much in a beat, of which their copies take a twentieth.
+const OVERTAKING_ROOM: u64 = 5000;
+/// An echo that takes longer has waited for an outage or a pause, and says nothing of the next.
+const LONGEST_ECHO: Duration = SILENCE.saturating_mul(2);
 
 /// The writer's end of the log.
 pub struct Pipeline {
@@ -70,6 +74,8 @@ pub struct Pipeline {
     pub next: Option<Seq>,
     /// When the latest mark that a quorum has echoed was sent.
     pub confirmed: Option<Time>,
+    /// How long that has lately taken, smoothed.
+    pub echo_time: Duration,
     /// When it last committed an entry, or had none to commit.
     pub progressed: Time,
 }
@@ -84,11 +90,16 @@ fn window(group: &Group, sync_time: Duration) -> u64 {
     (syncing + group.declared_bytes(2 * group.longest_round_trip())).min(MAX_WINDOW)
 }
 
+/// The bytes that the link to a keeper carries in so long, if it is capped.
+fn carried(keeper: NodeId, span: Duration, group: &Group) -> Option<u64> {
+    let (near, _) = group.mesh.links.get(&group.link_to(keeper)?)?.seen_from(group.me)?;
+    Some((near.capacity? as f64 / 8.0 * span.as_secs_f64()) as u64)
+}
+
 /// The bytes a second of the link to a keeper, if it is capped and so many `unsynced` fill it.
 fn full_link(keeper: NodeId, unsynced: u64, group: &Group) -> Option<u64> {
-    let (near, _) = group.mesh.links.get(&group.link_to(keeper)?)?.seen_from(group.me)?;
-    let room = near.capacity? as f64 / 8.0 * (MOST_QUEUE + group.round_trip(keeper)).as_secs_f64();
-    near.capacity.map(|bits| bits / 8).filter(|_| unsynced >= room as u64)
+    let room = carried(keeper, MOST_QUEUE + group.round_trip(keeper), group)?;
+    carried(keeper, Duration::from_secs(1), group).filter(|_| unsynced >= room)
 }
 
 impl Pipeline {
@@ -120,6 +131,7 @@ impl Pipeline {
             committed: adopted.index,
             next: None,
             confirmed: None,
+            echo_time: Duration::ZERO,
             progressed: Time(0),
         };
         pipeline.enact(charter);
@@ -130,6 +142,11 @@ impl Pipeline {
     pub fn enact(&mut self, charter: Arc<Charter>) {
         (self.electorate.charter, self.chartered) = (charter.clone(), self.tip() + 1);
         self.push(Body::Charter(self.numbered, charter), self.history(), self.numbered, None);
+    }
+
+    /// How old its last confirmation may be while its keepers are sound. The next one takes as long again after a loss.
+    pub fn patience(&self) -> Duration {
+        SILENCE + 2 * self.echo_time
     }
 
     /// Whether its latest charter, and so its opening, is committed.
@@ -267,9 +284,19 @@ impl Pipeline {
                 follower.review(link, synced, out.now);
                 // Flights are no use to a keeper until it has the log that this epoch continues.
                 let last = if synced > self.adopted.index { self.tip() } else { self.adopted.index + 1 };
-                let limit =
-                    self.bytes_upto(synced) + if follower.framed { window } else { window.min(MAX_POSTED) };
-                while follower.sent < last && self.bytes_upto(follower.sent) < limit {
+                // More than keeps a capped link busy would only hold up the messages behind it. Loss costs round trips.
+                let resends = 2 + (link.loss * 40.0) as u32;
+                let busy = MOST_QUEUE + 3 * self.sync_time + resends * group.round_trip(keeper);
+                let most = if follower.framed {
+                    window
+                } else {
+                    carried(keeper, busy, group).unwrap_or(window).min(MAX_POSTED)
+                };
+                let limit = self.bytes_upto(synced) + window.min(most);
+                while follower.sent < last
+                    && self.bytes_upto(follower.sent) < limit
+                    && follower.link_free <= out.now + MOST_QUEUE
+                {
                     let held = &mut self.held[(follower.sent - self.dropped) as usize];
                     if follower.framed && held.is_urgent() {
                         out.frames(id, held.pieces(group));
@@ -277,7 +304,9 @@ impl Pipeline {
                     } else if held.committed.is_none() || follower.may_catch_up(held.bytes(), group, out.now)
                     {
                         out.send_bytes(id, Topic::Log, held.message());
-                        follower.posted();
+                        let speed = carried(keeper, Duration::from_secs(1), group).unwrap_or(u64::MAX);
+                        follower
+                            .posted(Duration::from_micros(held.bytes() * 1_000_000 / speed.max(1)), out.now);
                     } else {
                         break;
                     }
@@ -311,12 +340,16 @@ impl Pipeline {
             let commit = Some(self.position(index)).filter(|at| at.epoch == self.epoch);
             let history = self.history_at(index).unwrap_or_default().entries;
             let sightings = group.sightings.tell(&[keeper], Some(&self.electorate.charter), out.now);
-            let sent = self.position(follower.landed(out.now));
+            let overtakes = follower.is_queueing(group.round_trip(keeper), out.now)
+                && carried(keeper, BEAT, group).is_some_and(|bytes| bytes >= OVERTAKING_ROOM);
+            let sent = self.position(if overtakes { follower.synced.0 } else { follower.landed(out.now) });
             let mark = Message::Mark(
                 Mark { epoch: self.epoch, beat: out.now, sent, commit, history, sightings, oldest, due },
                 bequest.clone(),
             );
-            if hurry && follower.takes_hurried_marks() {
+            if overtakes {
+                group.hurry(keeper, &mark, out);
+            } else if hurry && follower.takes_hurried_marks() {
                 group.hurry(keeper, &mark, out);
                 self.marks_due = self.marks_due.max(Some(out.now + follower.grace));
             } else {
@@ -375,8 +408,11 @@ impl Pipeline {
             reports.reached(&self.electorate, out.now, ours).unwrap_or(0)
         };
         let (stored, committed) = (reached(|report| report.state.tip), reached(|report| report.state.commit));
-        self.confirmed =
-            self.confirmed.max(reports.reached(&self.electorate, out.now, |_, report| echoed(report)));
+        let confirmed = reports.reached(&self.electorate, out.now, |_, report| echoed(report));
+        if let Some(sent) = confirmed.filter(|_| confirmed > self.confirmed) {
+            self.echo_time = (3 * self.echo_time + out.now.since(sent).min(LONGEST_ECHO)) / 4;
+            self.confirmed = confirmed;
+        }
         if stored > self.stored {
             let quickest =
                 reports.reached(&self.electorate, out.now, |_, report| Some(Reverse(report.sync_time)));

@@ -76,6 +76,20 @@ fn a_claim_that_is_held_up_until_the_writer_is_back_deposes_nobody() {
 }
 
 #[test]
+fn a_standby_whose_first_promises_are_lost_wins_its_next_claim() {
+    for millis in 100..160 {
+        let (world, _) = &mut automatic(3);
+        world.kill(SOURCE);
+        world.run(ms(millis));
+        world.cut = world.keepers().into_iter().map(|keeper| (keeper, STANDBY)).collect();
+        world.run(ms(20));
+        world.cut.clear();
+        world.run(ms(1000));
+        assert!(epoch(world, STANDBY).is_some_and(|epoch| epoch <= 3), "after {millis} ms");
+    }
+}
+
+#[test]
 fn no_pattern_of_cuts_halts_a_source_that_has_a_quorum_or_makes_two_duel() {
     let pairs =
         Vec::from_iter(keepers::<3>().into_iter().flat_map(|keeper| [(SOURCE, keeper), (STANDBY, keeper)]));

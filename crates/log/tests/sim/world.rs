@@ -54,6 +54,8 @@ pub struct Host {
     pub paused_until: Time,
     /// How many parts in a million its clock gains.
     pub fast_ppm: u64,
+    /// When its clock last stood still.
+    frozen: std::ops::Range<Time>,
     run: u64,
     started: Time,
     /// When its disk has done all that it was asked. Setting it makes the disk hang.
@@ -163,6 +165,7 @@ impl World {
             process: None,
             paused_until: Time(0),
             fast_ppm: 0,
+            frozen: Time(0)..Time(0),
             run: 0,
             started: Time(0),
             disk_free: Time(0),
@@ -418,6 +421,7 @@ impl World {
     /// Stops a host's clock for a while, as a pause of its virtual machine does.
     pub fn freeze(&mut self, host: usize, span: Duration) {
         self.hosts[host].paused_until = self.now + span;
+        self.hosts[host].frozen = self.now..self.now + span;
         self.run(span - ms(1));
         self.hosts[host].started = self.hosts[host].started + span;
     }
@@ -538,12 +542,25 @@ impl World {
         self.writer(host).inspect(|writer| writer.check_invariants());
         self.keeper(host).inspect(|keeper| keeper.check_invariants());
         self.resent += out.counters[Counter::Resent];
-        released.iter().for_each(|flight| self.checker.released(flight, self.now));
+        for flight in &released {
+            self.checker.released(flight, self.acknowledged_at(host, flight.header().epoch));
+        }
         served.iter().flat_map(|served| &served.flights).for_each(|flight| self.checker.saw(flight));
         if let Some(extent) = self.extent(host) {
             self.checker.expired(extent.oldest, self.now);
         }
         std::mem::take(&mut out.actions).into_iter().for_each(|action| self.act(host, action));
+    }
+
+    /// A writer that is replaced while its clock stands still may answer what it had under way when it wakes. It cannot
+    /// tell, and might as well have stopped between its last check and its answer. So that answer dates from the stop.
+    fn acknowledged_at(&self, host: usize, epoch: u64) -> Time {
+        let frozen = &self.hosts[host].frozen;
+        let replaces = |(at, event): &(Time, Event)| {
+            frozen.contains(at) && matches!(event, Event::Takeover { epoch: later, .. } if *later > epoch)
+        };
+        let has_just_woken = self.now < frozen.end + RETENTION / 8;
+        if has_just_woken && self.takeovers.iter().any(replaces) { frozen.start } else { self.now }
     }
 
     /// The hosts that get what `host` sends on a link now.
