@@ -67,8 +67,13 @@ impl Rescue {
                 hindmost.map(|it| (it.owner, horizon.lag(it.position))).filter(|&(_, lag)| lag > halfway);
             let is_past_help =
                 |owner| cursors.iter().any(|it| it.owner == owner && it.position < horizon.oldest());
+            // Without the feed even a current subscription wants batches, and may do so at every look.
+            let foremost = cursors.iter().map(|it| it.position).max();
+            let trails = |owner| cursors.iter().any(|it| it.owner == owner && Some(it.position) < foremost);
             self.state = match (self.state, at_risk) {
-                (State::Rescuing(owner), _) if fetcher.wanted(owner) > 0 && !is_past_help(owner) => {
+                (State::Rescuing(owner), _)
+                    if fetcher.wanted(owner) > 0 && trails(owner) && !is_past_help(owner) =>
+                {
                     self.state
                 }
                 (State::Watching(watched, before), Some((owner, lag)))

@@ -27,8 +27,6 @@ use crate::{
 
 const CREDIT: u32 = 64;
 const DISK_READ: Duration = Duration::from_millis(1);
-/// A source needs a few round trips to near keepers to win an epoch.
-const CLAIMING: Duration = Duration::from_millis(10);
 /// How often the writer and the keepers are told of the log while nothing else happens.
 const BACKGROUND: Duration = Duration::from_millis(100);
 
@@ -386,9 +384,7 @@ impl World {
 
     fn tell_of_log(&mut self, id: NodeId, Node { side, out, .. }: &mut Node) {
         match side {
-            Side::Source(source)
-                if id == self.log.writer && !self.halted && out.now >= Time(0) + CLAIMING =>
-            {
+            Side::Source(source) if id == self.log.writer && !self.halted => {
                 self.log.expire(self.now);
                 let writing = Writing {
                     epoch: self.log.epoch,
