@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use rankcast_wire::{Seq, Time, earliest};
+use rankcast_wire::{Epoch, Seq, Time, earliest};
 
 /// How long a batch may trail a later one before anything is known of the path.
 const REORDER_GRACE: Duration = Duration::from_millis(20);
@@ -73,6 +73,8 @@ pub(super) struct Ripening {
     announced: Holes,
     /// How far the log is.
     distance: Duration,
+    /// That of the latest writer that has been heard.
+    epoch: Epoch,
 }
 
 impl Ripening {
@@ -80,6 +82,15 @@ impl Ripening {
     pub fn announce(&mut self, news: Range<Seq>, distance: Duration, now: Time) {
         self.announced.push(news, now);
         self.distance = distance;
+    }
+
+    /// A writer's head ends at `next`. If it is that writer's first, what an earlier one has left unsent will never come live.
+    pub fn note_writer(&mut self, epoch: Epoch, next: Seq, now: Time) {
+        if (1..epoch).contains(&self.epoch) && next > self.front.max(1) {
+            self.overtaken.push(self.front..next, now);
+            self.front = next;
+        }
+        self.epoch = self.epoch.max(epoch);
     }
 
     /// A generation has arrived, `live` or by repair.
