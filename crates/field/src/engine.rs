@@ -1,6 +1,6 @@
 //! The choice of instruction set, and the entry to each kernel.
 
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 use crate::kernels::{element, eliminate, planes, product, syndromes};
 use crate::lanes::naive::Naive;
@@ -70,12 +70,18 @@ macro_rules! kernels {
     )*};
 }
 
+static BEST: OnceLock<Engine> = OnceLock::new();
+
 impl Engine {
-    /// The fastest engine on this processor, picked once.
+    /// The fastest engine on this processor, picked once, unless another was [forced](Self::force).
     pub fn best() -> Self {
-        static BEST: LazyLock<Engine> =
-            LazyLock::new(|| Engine::available().next().unwrap_or(Engine(Kind::Naive)));
-        *BEST
+        *BEST.get_or_init(|| Engine::available().next().unwrap_or(Engine(Kind::Naive)))
+    }
+
+    /// Makes this the process's engine, to measure what a lesser processor would cost. It is too late once
+    /// [`Engine::best`] has been called.
+    pub fn force(self) {
+        BEST.get_or_init(|| self);
     }
 
     /// Every engine that this processor can run, fastest first.
