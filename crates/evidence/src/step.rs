@@ -2,8 +2,12 @@
 
 use rankcast_plan::{Stage, StageId};
 use rankcast_topology::{Format, Hash};
+use smallvec::SmallVec;
 
 use crate::{Input, Terms, copy, leaves::Tree};
+
+/// A step's inputs, which seldom need an allocation.
+pub(crate) type Packets<'a> = SmallVec<[&'a [u8]; 64]>;
 
 /// One stage's random coefficients for one generation.
 pub(crate) struct Step {

@@ -18,7 +18,7 @@ pub(crate) use frame::{Frame, Head, Kind};
 pub(crate) use manifest::Evidence;
 pub(crate) use notice::Signal;
 pub use pack::Framing;
-pub(crate) use pack::{Packed, Sheet, pack};
+pub(crate) use pack::{Draft, Packed, Sheet, pack};
 pub use parcel::{Label, Packet, Parcel};
 pub(crate) use request::FrameSet;
 pub(crate) use serial::{Newest, Serials};

@@ -71,22 +71,40 @@ pub struct Sheet {
     bytes: Bytes,
 }
 
-impl Sheet {
+/// A [`Sheet`] that waits for its emission's serial.
+#[derive(Debug)]
+pub struct Draft {
+    packet_len: usize,
+    bytes: Vec<u8>,
+}
+
+impl Draft {
     /// Has `write` put `width` packets into a buffer, at the stride that it is given.
-    pub fn new(
-        serial: u32,
-        generation: u8,
-        (width, packet_len): (u8, usize),
-        write: impl FnOnce(&mut [u8], usize),
-    ) -> Self {
+    pub fn new<T>((width, packet_len): (u8, usize), write: impl FnOnce(&mut [u8], usize) -> T) -> (Self, T) {
         let stride = FRAME_HEAD_BYTES + packet_len;
         let mut bytes = vec![0; usize::from(width) * stride];
-        write(bytes.get_mut(FRAME_HEAD_BYTES..).unwrap_or_default(), stride);
-        for (index, frame) in (0..width).zip(bytes.chunks_mut(stride)) {
+        let written = write(bytes.get_mut(FRAME_HEAD_BYTES..).unwrap_or_default(), stride);
+        (Self { packet_len, bytes }, written)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn number(self, serial: u32, generation: u8) -> Sheet {
+        let Self { packet_len, mut bytes } = self;
+        for (frame, index) in bytes.chunks_mut(FRAME_HEAD_BYTES + packet_len).zip(0..=u8::MAX) {
             let head = Head { kind: Kind::Packets, generation, index, serial };
             frame[..FRAME_HEAD_BYTES].copy_from_slice(&head.bytes());
         }
-        Self { generation, packet_len, bytes: bytes.into() }
+        Sheet { generation, packet_len, bytes: bytes.into() }
+    }
+}
+
+impl Sheet {
+    /// [`Draft::new`], for an emission that has its serial.
+    pub fn new(serial: u32, generation: u8, size: (u8, usize), write: impl FnOnce(&mut [u8], usize)) -> Self {
+        Draft::new(size, write).0.number(serial, generation)
     }
 
     /// The buffer from the first packet on, and the stride.

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use rankcast_codec::{Rank, Shape};
-use rankcast_evidence::{Input, Intake, Terms, Voucher};
+use rankcast_evidence::{Input, Intake, Mix, Terms, Voucher};
 use rankcast_plan::Feed;
 use rankcast_wire::Time;
 use smallvec::SmallVec;
 
-use crate::{gate::ParcelId, route::OwnStage};
+use crate::{format::Draft, gate::ParcelId, route::OwnStage};
 
 /// What a pool keeps beside the packets that the plan counts on.
 #[derive(Debug)]
@@ -25,6 +25,8 @@ enum Extra {
 pub struct Pool {
     /// At most one for each feed.
     intakes: SmallVec<[(ParcelId, Intake); 1]>,
+    /// What it has made of them ahead of its emission.
+    mixed: Option<(Draft, Mix)>,
     rank: Rank,
     need: usize,
     /// Below rank n: the packets that the plan counts on from each feed. One feed's spares must not pass
@@ -55,6 +57,7 @@ impl Pool {
             extra,
             n: shape.n,
             intakes: SmallVec::new(),
+            mixed: None,
             rank,
             need: stage.need.min(shape.n),
             flows: flows.filter(|_| stage.need < shape.n).collect(),
@@ -69,7 +72,7 @@ impl Pool {
     pub fn is_ready(&self) -> bool {
         let brought = |&(feed, flow): &(usize, usize)| {
             let intakes = self.intakes.iter().filter(|(parcel, _)| parcel.feed == feed);
-            intakes.flat_map(|(_, intake)| intake.packets()).count() >= flow
+            intakes.map(|(_, intake)| intake.count()).sum::<usize>() >= flow
         };
         self.rank.is_full() || self.rank.rank() >= self.need && self.flows.iter().all(brought)
     }
@@ -171,6 +174,7 @@ impl Pool {
         let before = self.intakes.len();
         self.intakes.retain(|(parcel, intake)| keep(*parcel, intake));
         if self.intakes.len() < before {
+            self.mixed = None;
             self.rank.clear();
             let packets = self.intakes.iter().flat_map(|(_, intake)| intake.packets());
             self.packets = packets.map(|(_, packet)| self.rank.insert(packet)).count();
@@ -185,7 +189,26 @@ impl Pool {
         self.rank.rank() + self.unvouched().len()
     }
 
-    pub fn intakes(&self) -> impl Iterator<Item = &Intake> {
+    /// Mixes now if it can, while the packets are in the cache, and lets go of them. With several parents it waits, as one's
+    /// trail may yet prove forged, and the others' packets would be needed again.
+    pub fn mix_early(&mut self, terms: &Terms, stage: &OwnStage, generation: u8) {
+        if self.mixed.is_none() && self.intakes.len() == 1 && self.is_full() && !terms.decodes(stage.id) {
+            self.mixed = self.mix(terms, stage, generation);
+            self.intakes[0].1.release();
+        }
+    }
+
+    /// Its packets for an emission.
+    pub fn mix(&mut self, terms: &Terms, stage: &OwnStage, generation: u8) -> Option<(Draft, Mix)> {
+        self.mixed.take().or_else(|| {
+            let intakes = SmallVec::<[_; 4]>::from_iter(self.intakes());
+            let mix = |out: &mut [u8], stride| Mix::new(terms, (stage.id, generation), &intakes, out, stride);
+            let (draft, mix) = Draft::new((stage.width, self.packet_len), mix);
+            Some((draft, mix?))
+        })
+    }
+
+    fn intakes(&self) -> impl Iterator<Item = &Intake> {
         self.intakes.iter().map(|(_, intake)| intake)
     }
 
@@ -201,7 +224,8 @@ impl Pool {
     }
 
     pub fn held_bytes(&self) -> usize {
-        (self.packets + self.unvouched().len()) * self.packet_len
+        let unmixed = (self.packets + self.unvouched().len()) * self.packet_len;
+        self.mixed.as_ref().map_or(unmixed, |(draft, _)| draft.held_bytes())
     }
 }
 

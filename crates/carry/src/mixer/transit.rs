@@ -7,7 +7,6 @@ use rankcast_evidence::{Emitter, Flaw, Sent, Tainted, Terms};
 use rankcast_plan::Feed;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Time};
-use smallvec::SmallVec;
 
 use super::{
     Noticed,
@@ -109,8 +108,11 @@ impl Transit {
             let pool = self.pools[stage].get_mut(usize::from(generation)).and_then(Option::as_mut);
             false_packets +=
                 match (voucher.filter(|voucher| voucher.statement().mixed(generation).is_some()), pool) {
-                    (Some(voucher), pool) => {
-                        pool.map_or(0, |pool| pool.add(parcel, voucher, generation, packets, now))
+                    (Some(_), None) => 0,
+                    (Some(voucher), Some(pool)) => {
+                        let false_packets = pool.add(parcel, voucher, generation, packets, now);
+                        pool.mix_early(&self.terms, &self.route.stages[stage], generation);
+                        false_packets
                     }
                     (None, None) => packets.len(),
                     (None, Some(pool)) => {
@@ -208,7 +210,7 @@ impl Transit {
 
     /// Returns the emission, and those of its generations that were decoded.
     fn mix(
-        &self,
+        &mut self,
         stage: usize,
         generations: Generations,
         relay: &mut Relay,
@@ -217,22 +219,27 @@ impl Transit {
         let (plan, serial) =
             (&self.route.stages[stage], outlet.serials.next(self.route.plan.plan.turn.place, stage));
         let mut emitter = Emitter::new(&self.terms, plan.id, &outlet.key)?;
-        let (mut sheets, mut whole) = (Vec::new(), Vec::new());
-        for (generation, pool) in self.open_pools(stage).filter(|(at, _)| generations.has(*at)) {
-            let (intakes, mut mixed) = (pool.intakes().collect::<SmallVec<[_; 4]>>(), true);
-            let decoded = self
-                .terms
-                .decodes(plan.id)
-                .then(|| decoding.decode(&self.terms, generation, pool, out))
-                .flatten();
-            let sheet = Sheet::new(serial, generation, (plan.width, pool.packet_len()), |packets, stride| {
-                match &decoded {
-                    Some(decoded) => emitter.mix_source(generation, decoded.coded, packets, stride),
-                    None => mixed = emitter.mix(generation, &intakes, packets, stride),
+        let (mut sheets, mut whole) = (Vec::with_capacity(self.pools[stage].len()), Vec::new());
+        for generation in generations.iter() {
+            let Some(pool) = &mut self.pools[stage][usize::from(generation)] else { continue };
+            let decoded =
+                self.terms.decodes(plan.id).then(|| decoding.decode(&self.terms, generation, pool, out));
+            let Some(Decoded { batch, rank, coded }) = decoded.flatten() else {
+                if let Some((draft, mix)) = pool.mix(&self.terms, plan, generation)
+                    && emitter.add(mix)
+                {
+                    sheets.push(draft.number(serial, generation));
                 }
-            });
-            sheets.extend(mixed.then_some(sheet));
-            let Some(Decoded { batch, rank, .. }) = decoded else { continue };
+                continue;
+            };
+            sheets.push(Sheet::new(
+                serial,
+                generation,
+                (plan.width, pool.packet_len()),
+                |packets, stride| {
+                    emitter.mix_source(generation, coded, packets, stride);
+                },
+            ));
             whole.push(generation);
             if let Some(vetting) = self.vetting.as_ref().filter(|_| rank > 0) {
                 let (terms, trails) = (self.terms.clone(), vetting.admitted().to_vec());

@@ -5,13 +5,14 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use rankcast_plan::StageId;
 use rankcast_topology::{Hash, SecretKey, Tail, encode};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::entry::{Entries, Entry, claims};
-use crate::{Claim, Copied, Input, Intake, Mixed, Statement, Terms, admissible, leaves::Tree, step::Step};
-
-/// A generation's packets, which seldom need an allocation.
-type Packets<'a> = SmallVec<[&'a [u8]; 64]>;
+use crate::{
+    Claim, Copied, Input, Intake, Mix, Mixed, Statement, Terms, Voucher, admissible,
+    leaves::Tree,
+    step::{Packets, Step},
+};
 
 /// Makes one stage's emission: mix each generation, then sign.
 ///
@@ -43,47 +44,23 @@ impl<'a> Emitter<'a> {
         self.made.push((Mixed { generation, inputs: SmallVec::new(), root: tree.root }, tree));
     }
 
-    /// For a relay: mixes every packet of `intakes`, at most one intake for each of the stage's feeds. It
-    /// passes over any that is for another flight, stage or generation, or whose trail has proved forged.
-    /// A stage that must copy does that instead, and one that should have decoded leaves out those beyond its limit.
-    /// Returns false, and writes nothing, if no packet is left.
+    /// For a relay: makes a [`Mix`] and adds it.
     pub fn mix(&mut self, generation: u8, intakes: &[&Intake], out: &mut [u8], stride: usize) -> bool {
-        let feeds = self.terms.stage(self.stage).map_or(&[][..], |stage| &stage.feeds);
-        let (mut inputs, mut roots, mut packets) =
-            (SmallVec::new(), SmallVec::<[_; 4]>::new(), Packets::new());
-        let most = self.terms.most_inputs(self.stage);
-        for (index, feed) in (0..=u16::MAX).zip(feeds) {
-            let usable = |intake: &&&Intake| {
-                let voucher = &intake.voucher.0;
-                voucher.feed == *feed
-                    && voucher.terms.header().hash() == self.terms.header().hash()
-                    && !intake.is_void()
-                    && intake.generation() == generation
-                    && intake.packets().next().is_some()
-            };
-            let Some(intake) = intakes.iter().find(usable) else { continue };
-            // Each later feed is left room for one, so that every parent's trail goes on.
-            let room = (most - packets.len()).saturating_sub(feeds.len() - usize::from(index) - 1);
-            if room == 0 {
-                continue;
-            }
-            let mut used: SmallVec<_> = smallvec![0; intake.slots.len().div_ceil(8)];
-            for (at, packet) in intake.packets().take(room) {
-                let offset = usize::from(at - feed.packets.start);
-                used[offset / 8] |= 1 << (offset % 8);
-                packets.push(&packet[..]);
-            }
-            inputs.push(Input { feed: index, parent: self.cite(&intake.voucher.0.tip), used });
-            roots.push(intake.voucher.statement().generations[intake.at].root);
-            if self.terms.copies(self.stage) {
-                self.openings.push((generation, intake.voucher.0.openings[intake.at].bytes().clone()));
-            }
-        }
-        if packets.is_empty() {
+        Mix::new(self.terms, (self.stage, generation), intakes, out, stride).is_some_and(|mix| self.add(mix))
+    }
+
+    /// Takes a mix, and says so, unless it is for another flight or stage, or a trail of its has since proved forged.
+    pub fn add(&mut self, Mix { stage, generation, inputs, tree }: Mix) -> bool {
+        if stage != self.stage || !inputs.iter().all(|(_, voucher, _)| voucher.stands_under(self.terms)) {
             return false;
         }
-        let step = Step::new(self.terms, self.stage, generation, inputs.iter().zip(roots));
-        let tree = step.mix(&packets, out, stride);
+        let cite = |(input, Voucher(voucher), at): (Input, Voucher, usize)| {
+            if self.terms.copies(stage) {
+                self.openings.push((generation, voucher.openings[at].bytes().clone()));
+            }
+            Input { parent: self.cite(&voucher.tip), ..input }
+        };
+        let inputs = inputs.into_iter().map(cite).collect();
         self.made.push((Mixed { generation, inputs, root: tree.root }, tree));
         true
     }

@@ -2,9 +2,11 @@
 
 mod emitter;
 pub(crate) mod entry;
+mod mix;
 mod trail;
 mod voucher;
 
 pub use emitter::{Emission, Emitter};
+pub use mix::Mix;
 pub use trail::{Flaw, Trail};
 pub use voucher::{Intake, Voucher};

@@ -31,6 +31,11 @@ impl Voucher {
     pub fn statement(&self) -> &Statement {
         self.0.tip.statement()
     }
+
+    /// Whether it is for this flight, and its trail has not proved forged.
+    pub(crate) fn stands_under(&self, terms: &Terms) -> bool {
+        self.0.terms.header().hash() == terms.header().hash() && !self.0.tip.is_void()
+    }
 }
 
 /// The packets of one feed and generation that match their parent's root. Nothing else is ever mixed.
@@ -40,14 +45,15 @@ pub struct Intake {
     /// The generation's place in the parent's statement.
     pub(crate) at: usize,
     /// One for each packet of the feed's slice.
-    pub(crate) slots: Vec<Option<Bytes>>,
+    slots: Vec<Option<Bytes>>,
+    count: usize,
 }
 
 impl Intake {
     /// An empty intake, if the voucher covers the generation.
     pub fn new(voucher: &Voucher, generation: u8) -> Option<Self> {
         let at = voucher.statement().generations.iter().position(|mixed| mixed.generation == generation)?;
-        Some(Self { voucher: voucher.clone(), at, slots: vec![None; voucher.0.feed.packets.len()] })
+        Some(Self { voucher: voucher.clone(), at, slots: Vec::new(), count: 0 })
     }
 
     /// The voucher.
@@ -74,6 +80,7 @@ impl Intake {
     ) {
         let Parts { terms, feed, openings, .. } = &*self.voucher.0;
         let len = terms.shape(self.generation()).map(|shape| shape.packet_len());
+        self.slots.resize_with(feed.packets.len(), || None);
         while let some = SmallVec::<[_; LANES]>::from_iter(packets.by_ref().take(LANES))
             && !some.is_empty()
         {
@@ -81,7 +88,8 @@ impl Intake {
                 let is_true = is_vouched && feed.packets.contains(&index) && Some(packet.len()) == len;
                 judged(&packet, is_true);
                 if is_true {
-                    self.slots[usize::from(index - feed.packets.start)] = Some(packet);
+                    let slot = &mut self.slots[usize::from(index - feed.packets.start)];
+                    self.count += usize::from(slot.replace(packet).is_none());
                 }
             }
         }
@@ -92,6 +100,16 @@ impl Intake {
         let mut verdicts = Vec::with_capacity(packets.len());
         self.take(packets.iter().cloned(), |_, is_true| verdicts.push(is_true));
         verdicts
+    }
+
+    /// How many true packets it has had.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Lets go of its packets, once they have been mixed for good.
+    pub fn release(&mut self) {
+        self.slots = Vec::new();
     }
 
     /// The packets kept, with their indices, in rising order.
