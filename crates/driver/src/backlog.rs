@@ -7,12 +7,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
 use rankcast_link::Kind;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Lane, Time};
 
-use crate::Message;
+use crate::{Message, Read};
 
 /// What may wait for worker 0, where the links' own datagrams wait too: 37 ms of the full load.
 pub const BACKLOG_BYTES: usize = 32 << 20;
@@ -36,27 +35,6 @@ pub(crate) fn read_round(read: impl FnMut() -> Option<usize>) -> bool {
         work += len + DATAGRAM_WORK;
         work < ROUND_READ
     })
-}
-
-/// Datagrams end to end. The last may be shorter than the others.
-#[derive(Clone)]
-pub struct Read {
-    /// The datagrams.
-    pub bytes: Bytes,
-    /// The memory that they hold on to.
-    pub held: usize,
-}
-
-impl Read {
-    /// A copy, which holds on to nothing more.
-    pub fn copy(bytes: &[u8]) -> Self {
-        Self { bytes: Bytes::copy_from_slice(bytes), held: bytes.len() }
-    }
-
-    /// Some of its bytes. A part is copied, as it would hold on to the whole.
-    pub(crate) fn part(&self, bytes: &[u8]) -> Self {
-        if bytes.len() == self.bytes.len() { self.clone() } else { Self::copy(bytes) }
-    }
 }
 
 /// One link's datagrams of one kind, from one or more reads.

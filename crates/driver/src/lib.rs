@@ -18,13 +18,15 @@ mod links;
 mod mail;
 mod placement;
 mod ports;
+mod read;
 mod round;
 mod ticks;
 mod worker;
 
-pub use backlog::{BACKLOG_BYTES, Read, Run};
+pub use backlog::{BACKLOG_BYTES, Run};
 pub use host::{Datagrams, Host, Report, Route, Started, Work};
 pub use links::is_former;
 pub use mail::{Class, LinkMail, Mail, Message};
 pub use placement::Placement;
+pub use read::{Buffer, Read};
 pub use round::Driver;

@@ -86,7 +86,7 @@ impl<O> Ports<O> {
         let (now, mut frames) = (host.now(), Vec::with_capacity(run.count() as usize));
         for read in run.reads {
             host.spend(Work::Seal, read.bytes.len().div_ceil(run.segment), read.bytes.len());
-            port.channel.open(now, lane, &read.bytes, run.segment, &mut frames);
+            port.channel.open_in_place(now, lane, read.bytes, run.segment, &mut frames);
         }
         if !frames.is_empty() {
             port.note_use(run.link, now, host);

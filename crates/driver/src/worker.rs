@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rankcast_link::{Kind, runs};
+use rankcast_link::Kind;
 use rankcast_protocol::Input;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Identity, Lane, Topic};
@@ -41,8 +41,7 @@ impl<O: Clone> Worker<O> {
     pub fn claim(&mut self, datagrams: Datagrams, host: &mut dyn Host<O>) {
         let Datagrams { route, read, segment, reached } = datagrams;
         let link = self.ports.in_session(route);
-        for (kind, bytes) in runs(&read.bytes, segment) {
-            let read = read.part(bytes);
+        for (kind, read) in read.into_runs(segment) {
             if let (Some(link), Kind::Frames(lane)) = (link, kind)
                 && self.runs(lane)
             {

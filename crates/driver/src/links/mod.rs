@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub use known::is_former;
 use known::{Known, may_linger};
-use rankcast_link::{Event, Kind, Link, runs};
+use rankcast_link::{Event, Kind, Link};
 use rankcast_protocol::Input;
 use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Counter, Identity, Lane, LinkHealth, Time, Topic};
@@ -75,24 +75,24 @@ impl<O: Clone> Links<O> {
             self.known.note_stray(route.near, route.far, reached);
             return host.count(Counter::Stray, datagrams.count());
         };
-        for (kind, bytes) in runs(&read.bytes, segment) {
-            let run = || Run::new(link, kind, read.part(bytes), segment, reached);
+        for (kind, read) in datagrams.read.into_runs(segment) {
+            let count = read.bytes.len().div_ceil(segment) as u64;
+            let run = |read| Run::new(link, kind, read, segment, reached);
             let taken = match kind {
                 _ if local.backlog.is_passed_by(kind) => {
-                    self.hear(link, reached, bytes.chunks(segment), local, host);
+                    self.hear(link, reached, read.bytes.chunks(segment), local, host);
                     true
                 }
                 Kind::Frames(lane) if !local.runs(lane) => {
-                    let run = run();
+                    let run = run(read);
                     let weight = run.weight();
                     offer(lane, Mail::Sealed(run), Class::Frames, weight, local, host)
                 }
-                _ => local.backlog.offer(run()).is_ok(),
+                _ => local.backlog.offer(run(read)).is_ok(),
             };
             if !taken {
-                let shed = bytes.len().div_ceil(segment) as u64;
-                host.count(Counter::FramesShed, shed);
-                self.slots[&link].link.gate().excuse_loss(shed);
+                host.count(Counter::FramesShed, count);
+                self.slots[&link].link.gate().excuse_loss(count);
             }
         }
     }

@@ -1,16 +1,16 @@
 //! The buffers that sockets are read into.
 //!
-//! A large read is not copied: its buffer is lent to whichever worker opens the seals, and then comes
+//! A large read is not copied: its buffer is lent to the frames that are opened in it, and then comes
 //! back. A busy node stocks up at its start, because a page that is new to the process costs more than
 //! decoding it does, so a node that fell behind into new memory would only fall further.
 
 use std::{
     mem,
+    ops::{Deref, DerefMut},
     sync::{Arc, Mutex},
 };
 
-use bytes::Bytes;
-use rankcast_driver::Read;
+use rankcast_driver::{Buffer, Read};
 
 use super::READ_BYTES;
 use crate::shared::lock;
@@ -34,6 +34,7 @@ pub(super) struct Shelf {
 
 struct Loan {
     buffer: Box<[u8]>,
+    len: usize,
     stock: Arc<Stock>,
 }
 
@@ -51,9 +52,10 @@ impl Shelf {
             return Read::copy(&self.buffer[..len]);
         }
         let buffer = mem::replace(&mut self.buffer, self.stock.take());
-        let mut bytes = Bytes::from_owner(Loan { buffer, stock: Arc::clone(&self.stock) });
-        bytes.truncate(len);
-        Read { bytes, held: READ_BYTES }
+        Read {
+            bytes: Buffer::Lent(Box::new(Loan { buffer, len, stock: Arc::clone(&self.stock) })),
+            held: READ_BYTES,
+        }
     }
 }
 
@@ -64,9 +66,17 @@ impl Stock {
     }
 }
 
-impl AsRef<[u8]> for Loan {
-    fn as_ref(&self) -> &[u8] {
-        &self.buffer
+impl Deref for Loan {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.buffer[..self.len]
+    }
+}
+
+impl DerefMut for Loan {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.buffer[..self.len]
     }
 }
 
