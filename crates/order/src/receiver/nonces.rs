@@ -1,22 +1,24 @@
 //! Draws nonces for fresh heads, and decides when the clocks need tying again.
 //!
-//! Every receiver needs a tie each second. So neighbours time their nonces to reach the source together, at
-//! their group's phase of its clock's second. They then share messages on the way, a poll and a signature.
+//! Every receiver needs a tie to each stream each second, and waking for it costs more than the work. So all draw their
+//! nonces as a second of the wall clock begins. Where those clocks agree, nonces share wake-ups, messages, digests, a poll
+//! and a signature. Nothing else rests on that.
 
 use std::time::Duration;
 
-use rankcast_topology::{NodeId, Role};
 use rankcast_wire::{Entropy, Time};
 
 use crate::{
-    Head, Nonce,
+    Nonce,
     fetch::ASK_LIFE,
-    heads::timing::{MAX_SHIFT, RENEWAL},
-    routes::Routes,
+    heads::{
+        as_leaf,
+        timing::{MAX_SHIFT, RENEWAL},
+    },
 };
 
-/// The receivers that share a phase. Two groups' nonces fit in one head, and in a link's burst.
-const GROUP: usize = 32;
+/// A nonce is late if it takes this much more than twice as long as the one before. Busy nodes alone add less.
+const LATE: Duration = Duration::from_millis(20);
 /// Ties are sought for this long after the source or a keeper was heard, which spans a lost heartbeat.
 const SOUGHT_FOR: Duration = Duration::from_secs(3);
 const MAX_OPEN: usize = 8;
@@ -37,25 +39,14 @@ pub(super) struct Nonces {
     drawn: u64,
     next_tie: Time,
     sought_until: Time,
-    /// How far into each second of the source's clock its nonces should arrive.
-    phase: Duration,
+    /// How long the latest answer took.
+    took: Option<Duration>,
 }
 
 impl Nonces {
     pub fn new(secret: [u8; 32]) -> Self {
-        let (open, drawn, next_tie, sought_until, phase) = Default::default();
-        Self { secret, open, drawn, next_tie, sought_until, phase }
-    }
-
-    /// Finds this receiver's group, among those that have the same relays or the next in the topology.
-    pub fn size(&mut self, routes: &Routes) {
-        let mesh = &routes.mesh;
-        let place = |node: NodeId| (mesh.neighbours(node).iter().map(|uplink| uplink.node).min(), node);
-        let receivers = mesh.nodes.iter().filter(|(_, node)| node.role == Role::Receiver);
-        let places: Vec<_> = receivers.map(|(&id, _)| place(id)).collect();
-        let own = place(routes.node);
-        let group = places.iter().filter(|&&other| other < own).count() / GROUP;
-        self.phase = RENEWAL * group as u32 / (places.len() / GROUP + 1) as u32;
+        let (open, drawn, next_tie, sought_until, took) = Default::default();
+        Self { secret, open, drawn, next_tie, sought_until, took }
     }
 
     /// The number of the next nonce.
@@ -69,8 +60,8 @@ impl Nonces {
     }
 
     /// A new nonce, unless too many are open.
-    pub fn draw(&mut self, entropy: &mut Entropy, now: Time) -> Option<Nonce> {
-        self.next_tie = now + RENEWAL;
+    pub fn draw(&mut self, entropy: &mut Entropy, now: Time, wall: u64) -> Option<Nonce> {
+        self.next_tie = now + renewal(wall);
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
             return None;
@@ -81,21 +72,21 @@ impl Nonces {
             .update(&entropy.draw().to_le_bytes())
             .finalize_xof()
             .fill(&mut nonce);
+        let nonce = as_leaf(nonce);
         self.open.push(Drawn { nonce, number: self.drawn, at: now });
         self.drawn += 1;
         Some(nonce)
     }
 
-    /// The latest nonce that a head answers.
-    pub fn answered(&mut self, head: &Head) -> Option<Drawn> {
-        let drawn = self.open.extract_if(.., |drawn| head.nonces.contains(&drawn.nonce)).last()?;
-        if let Some(reading) = head.clock.filter(|_| drawn.number + 1 == self.drawn) {
-            // From this arrival to a phase about a second later. A nonce that was late brings the next one
-            // forward, so that it is answered before the last quick tie lapses.
-            let (period, phase) = (RENEWAL.as_micros() as u64, self.phase.as_micros() as u64);
-            let wait = period / 4 + (phase + 7 * period / 4 - reading.time.0 % period) % period;
-            let wait = Duration::from_micros(wait).clamp(RENEWAL - 2 * MAX_SHIFT, RENEWAL + MAX_SHIFT);
-            self.next_tie = drawn.at + wait;
+    /// The latest of the nonces that a head answers.
+    pub fn answered(&mut self, nonces: &[Nonce], now: Time) -> Option<Drawn> {
+        let drawn = self.open.extract_if(.., |drawn| nonces.contains(&drawn.nonce)).last()?;
+        let took = now.since(drawn.at);
+        // A nonce that was late brings the next one forward, so that it is answered before the last quick tie lapses.
+        if self.took.replace(took).is_some_and(|last| took > 2 * last + LATE)
+            && drawn.number + 1 == self.drawn
+        {
+            self.next_tie = self.next_tie.min(drawn.at + (RENEWAL - 2 * MAX_SHIFT));
         }
         Some(drawn)
     }
@@ -111,5 +102,15 @@ impl Nonces {
     /// When a nonce is next due. However slow the answers are, that is once a second.
     pub fn deadline(&self) -> Option<Time> {
         Some(self.next_tie).filter(|&due| due < self.sought_until)
+    }
+}
+
+/// About a second, which ends as near to the start of one of the wall clock's as it may.
+fn renewal(wall: u64) -> Duration {
+    let past = Duration::from_micros(wall % RENEWAL.as_micros() as u64);
+    if 3 * past < 2 * RENEWAL {
+        RENEWAL - past.min(2 * MAX_SHIFT)
+    } else {
+        RENEWAL + (RENEWAL - past).min(MAX_SHIFT)
     }
 }
