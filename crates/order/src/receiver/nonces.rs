@@ -1,15 +1,15 @@
 //! Draws nonces for fresh heads, and decides when the clocks need tying again.
 //!
 //! Every receiver needs a tie to each stream each second, and waking for it costs more than the work. So all draw their
-//! nonces as a second of the wall clock begins. Where those clocks agree, nonces share wake-ups, messages, digests, a poll
-//! and a signature. Nothing else rests on that.
+//! nonces as a second of the wall clock begins, and those share wake-ups, messages, digests, polls and signatures. A receiver
+//! whose wall clock is not its source's aims at the start of the stream clock's second instead, with others like it.
 
 use std::time::Duration;
 
 use rankcast_wire::{Entropy, Time};
 
 use crate::{
-    Nonce,
+    Head, Nonce,
     fetch::ASK_LIFE,
     heads::{
         as_leaf,
@@ -30,6 +30,8 @@ pub(super) struct Drawn {
     /// How many were drawn before it.
     pub number: u64,
     pub at: Time,
+    /// The wall clock then, if it agreed with the source's.
+    wall: Option<u64>,
 }
 
 /// A receiver's nonces.
@@ -39,14 +41,16 @@ pub(super) struct Nonces {
     drawn: u64,
     next_tie: Time,
     sought_until: Time,
+    /// The source's wall clock at its latest heartbeat.
+    sources_wall: Option<u64>,
     /// How long the latest answer took.
     took: Option<Duration>,
 }
 
 impl Nonces {
     pub fn new(secret: [u8; 32]) -> Self {
-        let (open, drawn, next_tie, sought_until, took) = Default::default();
-        Self { secret, open, drawn, next_tie, sought_until, took }
+        let (open, drawn, next_tie, sought_until, sources_wall, took) = Default::default();
+        Self { secret, open, drawn, next_tie, sought_until, sources_wall, took }
     }
 
     /// The number of the next nonce.
@@ -61,7 +65,7 @@ impl Nonces {
 
     /// A new nonce, unless too many are open.
     pub fn draw(&mut self, entropy: &mut Entropy, now: Time, wall: u64) -> Option<Nonce> {
-        self.next_tie = now + renewal(wall);
+        self.next_tie = now + RENEWAL;
         self.open.retain(|drawn| now < drawn.at + ASK_LIFE);
         if self.open.len() >= MAX_OPEN {
             return None;
@@ -72,23 +76,35 @@ impl Nonces {
             .update(&entropy.draw().to_le_bytes())
             .finalize_xof()
             .fill(&mut nonce);
+        let since_beat = self.sources_wall.and_then(|beat| wall.checked_sub(beat)).map(Duration::from_micros);
+        let wall = since_beat.filter(|&since| since < SOUGHT_FOR).and(Some(wall));
         let nonce = as_leaf(nonce);
-        self.open.push(Drawn { nonce, number: self.drawn, at: now });
+        self.open.push(Drawn { nonce, number: self.drawn, at: now, wall });
         self.drawn += 1;
         Some(nonce)
     }
 
     /// The latest of the nonces that a head answers.
-    pub fn answered(&mut self, nonces: &[Nonce], now: Time) -> Option<Drawn> {
+    pub fn answered(&mut self, head: &Head, nonces: &[Nonce], now: Time) -> Option<Drawn> {
         let drawn = self.open.extract_if(.., |drawn| nonces.contains(&drawn.nonce)).last()?;
-        let took = now.since(drawn.at);
-        // A nonce that was late brings the next one forward, so that it is answered before the last quick tie lapses.
-        if self.took.replace(took).is_some_and(|last| took > 2 * last + LATE)
-            && drawn.number + 1 == self.drawn
-        {
-            self.next_tie = self.next_tie.min(drawn.at + (RENEWAL - 2 * MAX_SHIFT));
+        if let Some(reading) = head.clock.filter(|_| drawn.number + 1 == self.drawn) {
+            // To the start of a second, about a second later. A nonce that was late brings the next one forward, so that
+            // it is answered before the last quick tie lapses.
+            let took = now.since(drawn.at);
+            let was_late = self.took.replace(took).is_some_and(|last| took > 2 * last + LATE);
+            let wait = match drawn.wall {
+                Some(_) if was_late => Duration::ZERO,
+                Some(wall) => to_next_second(wall),
+                None => to_next_second(reading.time.0),
+            };
+            self.next_tie = drawn.at + wait.clamp(RENEWAL - 2 * MAX_SHIFT, RENEWAL + MAX_SHIFT);
         }
         Some(drawn)
+    }
+
+    /// The source has signed a heartbeat. Its serial is nearly always its wall clock.
+    pub fn heard_source(&mut self, head: &Head) {
+        self.sources_wall = Some(head.serial);
     }
 
     /// Something signed has come. If it shows that a tie is `urgent`, that is due at once.
@@ -105,12 +121,8 @@ impl Nonces {
     }
 }
 
-/// About a second, which ends as near to the start of one of the wall clock's as it may.
-fn renewal(wall: u64) -> Duration {
-    let past = Duration::from_micros(wall % RENEWAL.as_micros() as u64);
-    if 3 * past < 2 * RENEWAL {
-        RENEWAL - past.min(2 * MAX_SHIFT)
-    } else {
-        RENEWAL + (RENEWAL - past).min(MAX_SHIFT)
-    }
+/// From a clock's reading in microseconds to the start of a second, if that is at least a quarter of one away.
+fn to_next_second(reading: u64) -> Duration {
+    let period = RENEWAL.as_micros() as u64;
+    Duration::from_micros(period / 4 + (7 * period / 4 - reading % period) % period)
 }

@@ -80,6 +80,22 @@ fn a_stop_of_all_keepers_that_a_relay_hides_counts_across_a_boot_of_the_source()
     assert_no_age_is_too_low(&mut world);
 }
 
+/// No nonce makes the source poll during the stop, so nothing of its clock outlives it.
+#[test]
+#[should_panic(expected = "known bug: an age is too low")]
+fn a_stop_of_all_keepers_between_two_polls_counts_across_a_boot_of_the_source() {
+    let mut world = World::new(&chain(), 1);
+    ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
+    world.run(secs(8));
+    KEEPERS.iter().for_each(|keeper| world.stop(keeper, ms(900)));
+    world.run(ms(890));
+    world.publish(1, 100);
+    world.start("s");
+    world.run(secs(3));
+    world.start("x");
+    assert_no_age_is_too_low(&mut world);
+}
+
 #[test]
 fn a_stop_of_the_source_counts_although_a_poll_was_on_its_way_after_a_boot() {
     for booted in ["s-k1", "s"] {
