@@ -103,7 +103,7 @@ impl Garbler {
 
 impl Machine for Garbler {
     fn handle(&mut self, input: Input, out: &mut Output) {
-        self.plans.extend(plan_in(&input));
+        self.plans.extend(plan_in(&input, &self.plans));
         if let Input::Frames { link, .. } = input
             && self.me.mesh.nodes[&self.me.node].role == Role::Receiver
             && self.feed_off.take(out.io.now, 1)
@@ -124,10 +124,10 @@ impl Machine for Garbler {
     }
 }
 
-pub fn plan_in(input: &Input) -> Option<Signed<Plan>> {
+pub fn plan_in(input: &Input, held: &[Signed<Plan>]) -> Option<Signed<Plan>> {
     let Input::Message { topic: Topic::Plan, bytes, .. } = input else { return None };
-    let PlanMessage::Plan(plan) = decode(bytes)? else { return None };
-    Some(plan)
+    let held = |hash| held.iter().find(|plan| plan.hash() == hash)?.peek().ok();
+    Some(decode::<PlanMessage>(bytes)?.plan(held)?.signed().clone())
 }
 
 /// The running mesh. It panics as soon as a batch is wrong or out of order, or an honest relay is named.

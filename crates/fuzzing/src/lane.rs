@@ -62,6 +62,14 @@ fn rare(input: &Input, sender: NodeId) -> Option<Input> {
         Topic::Head if let Some(HeadMessage::Beat { head, .. }) = decode(bytes) => {
             encode(&HeadMessage::Ahead(head))
         }
+        Topic::Head if let Some(HeadMessage::Fresh(head)) = decode(bytes) => {
+            let nonces = head.peek().ok()?.nonces;
+            encode(&HeadMessage::Branches(head, vec![nonces]))
+        }
+        Topic::Gossip if let Some(MeshMessage::Call(_)) = decode(bytes) => {
+            let (delta, signature) = (mesh.signed().delta_from(mesh.signed()), mesh.signed().signature());
+            encode(&MeshMessage::TopologyChange { base: mesh.hash(), delta, signature })
+        }
         Topic::Repair if let Some(RepairMessage::Batches { header, .. }) = decode(bytes) => {
             encode(&RepairMessage::Lost(header.peek().ok()?.seqs().collect()))
         }

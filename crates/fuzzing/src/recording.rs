@@ -138,7 +138,10 @@ fn record() -> Recording {
 
     let tapes = tapes.lock().expect("no lane has panicked").clone();
     let mut plans: Vec<_> =
-        tapes.iter().flat_map(|tape| &tape.inputs).filter_map(|(.., input)| plan_in(input)).collect();
+        tapes.iter().flat_map(|tape| &tape.inputs).fold(Vec::new(), |mut plans, (.., input)| {
+            plans.extend(plan_in(input, &plans));
+            plans
+        });
     plans.sort_by_key(Signed::hash);
     plans.dedup_by_key(|plan| plan.hash());
     let mut files =

@@ -7,6 +7,7 @@
 mod conditions;
 mod contain;
 mod dealer;
+mod delta;
 mod division;
 mod flow;
 #[cfg(feature = "generate")]

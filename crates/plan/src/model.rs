@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use rankcast_topology::{
-    Hash, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Tail, Topology, Verified,
+    Hash, LinkId, Mesh, NodeId, PublicKey, Rejected, Signable, Signed, StreamId, Tail, Topology, Verified,
     or_default_at_end,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -196,10 +196,14 @@ impl Feed {
 impl Plan {
     /// Accepts a plan that one of the stream's sources signed for this topology.
     pub fn verify(signed: Signed<Self>, topology: &Verified<Topology>) -> Result<Verified<Self>, Rejected> {
-        signed.verify(|plan| {
-            let source = plan.stages.first()?.node;
-            topology.source_key(plan.stream, source).filter(|_| plan.topology == topology.hash())
-        })
+        signed.verify(|plan| plan.signer(topology))
+    }
+
+    /// The key that must have signed it, if it is for this topology.
+    pub fn signer(&self, topology: &Verified<Topology>) -> Option<PublicKey> {
+        topology
+            .source_key(self.stream, self.stages.first()?.node)
+            .filter(|_| self.topology == topology.hash())
     }
 
     /// The most batches that a flight should hold. A larger one would stay on the fullest link so long that

@@ -2,6 +2,7 @@
 
 mod compile;
 mod decoding;
+mod delta;
 mod dismissal;
 pub mod draft;
 mod era;
@@ -24,6 +25,7 @@ pub mod text;
 mod validate;
 
 pub use decoding::take_decoded;
+pub use delta::Delta;
 pub use dismissal::{Dismissal, Dismissed};
 pub use draft::Draft;
 pub use era::Turnover;

@@ -6,7 +6,7 @@ use std::{marker::PhantomData, ops::Deref, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Hash, PublicKey, SecretKey, Signature, take_decoded};
+use crate::{Delta, Hash, PublicKey, SecretKey, Signature, take_decoded};
 
 /// A kind of value that gets signed.
 pub trait Signable: Serialize + DeserializeOwned {
@@ -76,6 +76,21 @@ impl<T: Signable> Signed<T> {
         Ok(Unverified { value, digest, hash: hash_with(&digest, &self.signature), signed: self })
     }
 
+    /// The signature, unchecked.
+    pub fn signature(&self) -> Signature {
+        self.signature
+    }
+
+    /// What makes this value of `base`.
+    pub fn delta_from(&self, base: &Self) -> Delta {
+        Delta::between(&base.body, &self.body)
+    }
+
+    /// The value that a delta makes of this one.
+    pub fn changed_by(&self, delta: &Delta, signature: Signature) -> Option<Self> {
+        Some(Self { body: delta.apply(&self.body)?.into(), signature, kind: PhantomData })
+    }
+
     /// The list that `bytes` start with, and the bytes after it. Its items share their memory.
     pub fn take_list(bytes: &Bytes) -> Option<(Vec<Self>, Bytes)> {
         let (list, rest) = postcard::take_from_bytes::<Vec<(&[u8], Signature)>>(bytes).ok()?;
@@ -94,6 +109,18 @@ pub struct Unverified<T> {
 }
 
 impl<T: Signable> Unverified<T> {
+    /// A value that is said to have this signature.
+    pub fn new(value: T, signature: Signature) -> Self {
+        let body = encode(&value);
+        let digest = digest::<T>(&body);
+        Self {
+            value,
+            signed: Signed { body, signature, kind: PhantomData },
+            digest,
+            hash: hash_with(&digest, &signature),
+        }
+    }
+
     /// Signs a value, which is then like any that has been read.
     pub fn sign(value: T, key: &SecretKey) -> Self {
         let body = encode(&value);

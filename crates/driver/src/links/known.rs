@@ -37,7 +37,10 @@ pub fn is_former(slot: LinkId) -> bool {
 /// Whether a lingering link may carry a message.
 pub fn may_linger(lane: Lane, topic: Topic, bytes: &[u8]) -> bool {
     (lane, topic) == (Lane::Mesh, Topic::Gossip)
-        && matches!(decode(bytes), Some(Message::Hello { .. } | Message::Topology(_)))
+        && matches!(
+            decode(bytes),
+            Some(Message::Hello { .. } | Message::Topology(_) | Message::TopologyChange { .. })
+        )
 }
 
 /// One node's present and former links.

@@ -95,12 +95,13 @@ impl Relay {
             Input::Link { link, up: false } => _ = self.up.remove(link),
             Input::Topology(mesh) => self.me.mesh = mesh.clone(),
             Input::Message { topic: Topic::Plan, bytes, .. } => {
-                let Some(PlanMessage::Plan(signed)) = decode(bytes) else { return };
-                let hash = signed.hash();
-                if let Some(plan) =
-                    signed.peek().ok().filter(|_| self.plans.iter().all(|held| held.0 != hash))
-                {
-                    self.plans.push_front((hash, signed, plan));
+                let held = |hash| self.plans.iter().find(|held| held.0 == hash).map(|held| held.2.clone());
+                let Some(plan) = decode(bytes).and_then(|message: PlanMessage| message.plan(held)) else {
+                    return;
+                };
+                let hash = plan.hash();
+                if self.plans.iter().all(|held| held.0 != hash) {
+                    self.plans.push_front((hash, plan.signed().clone(), Plan::clone(&plan)));
                     self.plans.truncate(PLANS_KEPT);
                 }
             }

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A nonce is late if it takes this much more than twice as long as the one before. Busy nodes alone add less.
-const LATE: Duration = Duration::from_millis(20);
+const LATE: Duration = Duration::from_millis(100);
 /// Ties are sought for this long after the source or a keeper was heard, which spans a lost heartbeat.
 const SOUGHT_FOR: Duration = Duration::from_secs(3);
 const MAX_OPEN: usize = 8;
@@ -93,11 +93,11 @@ impl Nonces {
             let took = now.since(drawn.at);
             let was_late = self.took.replace(took).is_some_and(|last| took > 2 * last + LATE);
             let wait = match drawn.wall {
-                Some(_) if was_late => Duration::ZERO,
-                Some(wall) => to_next_second(wall),
-                None => to_next_second(reading.time.0),
+                Some(_) if was_late => RENEWAL - MAX_SHIFT,
+                Some(wall) => to_next_second(wall, MAX_SHIFT + Duration::from_micros(1)),
+                None => to_next_second(reading.time.0, RENEWAL / 4).max(RENEWAL - 2 * MAX_SHIFT),
             };
-            self.next_tie = drawn.at + wait.clamp(RENEWAL - 2 * MAX_SHIFT, RENEWAL + MAX_SHIFT);
+            self.next_tie = drawn.at + wait.min(RENEWAL + MAX_SHIFT);
         }
         Some(drawn)
     }
@@ -121,8 +121,8 @@ impl Nonces {
     }
 }
 
-/// From a clock's reading in microseconds to the start of a second, if that is at least a quarter of one away.
-fn to_next_second(reading: u64) -> Duration {
-    let period = RENEWAL.as_micros() as u64;
-    Duration::from_micros(period / 4 + (7 * period / 4 - reading % period) % period)
+/// From a clock's reading in microseconds to the start of the first second that is at least so far `ahead`.
+fn to_next_second(reading: u64, ahead: Duration) -> Duration {
+    let [period, ahead] = [RENEWAL, ahead].map(|span| span.as_micros() as u64);
+    Duration::from_micros(ahead + (2 * period - ahead - reading % period) % period)
 }

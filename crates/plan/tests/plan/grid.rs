@@ -7,7 +7,7 @@ use rankcast_plan::{
     Conditions, Planner,
     generate::{Counts, generate},
 };
-use rankcast_topology::PlanKind;
+use rankcast_topology::{PlanKind, Sample, StreamId, Verified};
 
 use crate::{
     judge::assert_sound,
@@ -55,4 +55,33 @@ fn plans_for_the_grid_are_sound_and_repeatable() {
             assert_eq!(most.plans, plan_stream(&mesh, most.plans[0].stream, &Conditions::default()).plans);
         }
     }
+}
+
+/// The median bytes of the deltas that follow relays' deaths, one after another. Each must give its plan back.
+fn usual_delta(relays: usize) -> usize {
+    let (mesh, key) = (generated((1, relays, relays * 900 / 160), 1).mesh(), Sample::key("source1"));
+    let (planner, source) = (Planner::new(&mesh), mesh.node_named("source1").unwrap());
+    let mut conditions = Conditions::default();
+    let plan =
+        |conditions: &_| Verified::sign(planner.plan(StreamId(0), source, conditions).plans.remove(0), &key);
+    let (mut last, mut sizes) = (plan(&conditions), Vec::new());
+    for number in 1..=15 {
+        let dead = mesh.node_named(&format!("relay{}", 10 * number)).unwrap();
+        conditions
+            .down
+            .extend(mesh.neighbours(dead).iter().flat_map(|far| [(far.link, far.node), (far.link, dead)]));
+        let next = plan(&conditions);
+        let delta = next.delta_from(&last);
+        assert_eq!(last.changed_by(&delta, next.signed().signature()).unwrap().signed(), next.signed());
+        sizes.push(postcard::to_stdvec(&delta).unwrap().len());
+        last = next;
+    }
+    sizes.sort_unstable();
+    println!("{relays} relays: a plan takes {} B, and deltas {sizes:?}", last.signed().size());
+    sizes[sizes.len() / 2]
+}
+
+#[test]
+fn what_a_relays_death_changes_in_a_plan_usually_fits_a_datagram_whatever_the_meshs_size() {
+    assert!([160, 1600].map(usual_delta).iter().all(|&bytes| bytes < 1200));
 }

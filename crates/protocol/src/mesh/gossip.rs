@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, collections::BTreeSet, time::Duration};
 
-use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Verified, take_decoded};
+use rankcast_topology::{Hash, LinkId, NodeId, PublicKey, Role, Signed, Topology, Verified, take_decoded};
 use rankcast_wire::{Budget, Counter, Event, Outbox, Topic, decode, encode};
 use serde::de::DeserializeOwned;
 
@@ -87,11 +87,14 @@ impl MeshLane {
                     self.budget(link, Account::Other).charge(out.io.now, sent);
                 }
             }
-            Message::Topology(signed) => match self.versions.offer(&self.me.mesh, signed, &mut out.io) {
-                Offer::Newer(mesh) => self.adopt(mesh, out),
-                Offer::Fork(cause) => self.report_fork(link, &cause, &mut out.io),
-                Offer::Same | Offer::Refused(_) => {}
-            },
+            Message::Topology(signed) => self.take_topology(link, signed, out),
+            // One whose base has been replaced is not needed: the hello that told of that brings whatever is still missing.
+            Message::TopologyChange { base, delta, signature } => {
+                let work = HEAVY + work(self.me.mesh.signed().size());
+                if base == self.me.mesh.hash() && self.afford(link, work, &out.io) {
+                    self.take_topology(link, self.me.mesh.signed().changed_by(&delta, signature)?, out);
+                }
+            }
             Message::Report(signed) => {
                 self.board.offer(&self.me.mesh, link, signed, &mut out.io).ok()?;
                 self.review_soon(out.io.now);
@@ -116,6 +119,14 @@ impl MeshLane {
             },
         }
         Some(())
+    }
+
+    fn take_topology(&mut self, link: LinkId, signed: Signed<Topology>, out: &mut Output) {
+        match self.versions.offer(&self.me.mesh, signed, &mut out.io) {
+            Offer::Newer(mesh) => self.adopt(mesh, out),
+            Offer::Fork(cause) => self.report_fork(link, &cause, &mut out.io),
+            Offer::Same | Offer::Refused(_) => {}
+        }
     }
 
     /// A receiver keeps no such report, since it would never hear of the next.
@@ -143,7 +154,7 @@ impl MeshLane {
         let mesh = self.me.mesh.clone();
         match version.cmp(&mesh.version) {
             Ordering::Less if self.afford(link, HEAVY, out) => {
-                self.versions.update(&mesh, version, link, out)
+                self.versions.update(&mesh, (version, hash), link, out)
             }
             Ordering::Greater => self.hello(link, out),
             Ordering::Equal if hash != mesh.hash() => {

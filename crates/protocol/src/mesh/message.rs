@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankcast_plan::Plan;
-use rankcast_topology::{Hash, NodeId, PublicKey, Signed, Topology};
+use rankcast_topology::{Delta, Hash, NodeId, PublicKey, Signature, Signed, Topology};
 use serde::{Deserialize, Serialize};
 
 use super::{calls::Call, progress::Progress, report::Report};
@@ -37,4 +37,10 @@ pub enum Message {
     Call(Signed<Call>),
     /// A starved relay's report, for a receiver to take to its other uplinks.
     Excuse(Signed<Report>),
+    /// A topology, for a neighbour that holds the one before it, which has format 5 or a later one.
+    TopologyChange {
+        base: Hash,
+        delta: Delta,
+        signature: Signature,
+    },
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankcast_plan::{Conditions, Feed, Plan, Planner, Unserved};
-use rankcast_topology::{Hash, Mesh, NodeId, Role, StreamId};
+use rankcast_topology::{Format, Hash, Mesh, NodeId, Role, StreamId};
 use rankcast_wire::{Budget, Event, Identity, LinkFault, Outbox, Time};
 
 use super::{
@@ -23,6 +23,12 @@ const CALM_SPACING: Duration = Duration::from_secs(2);
 /// each loss brings more plans. So after a few in a row, a source sends this many copies a second.
 const COPIES_PER_SECOND: f64 = 500.0;
 const PLANS_IN_A_ROW: u64 = 4;
+/// From topology format 5 only changes travel, which do not grow with the mesh. A rota then counts as this many copies at
+/// most, which is what [`CALM_SPACING`] earns.
+const MOST_COPIES: usize = 1000;
+/// And plans around links that are down have a budget of their own, each second and in a row. It is spent only by
+/// hurried plans, and outlasts a rolling restart, which takes a relay about a second.
+const MENDS: (f64, u64) = (3.0, 12);
 /// How often one node's word can hurry a plan, each second and in a row. An honest node's links flap
 /// less than this, and a liar must not use up the plans that true breakages need.
 const HURRIES: (f64, u64) = (0.05, 8);
@@ -61,6 +67,7 @@ pub struct Steer {
     planner: Option<Planner>,
     /// Counts copies of plans.
     flood: Budget,
+    mends: Budget,
     /// The copies that the last flood took.
     copies: u64,
     /// The directions that their receiving ends call broken, and why.
@@ -92,6 +99,7 @@ impl Steer {
             unserved: BTreeMap::new(),
             planner: None,
             flood: Budget::new(COPIES_PER_SECOND, 0),
+            mends: Budget::new(MENDS.0, MENDS.1),
             copies: 0,
             complaints: BTreeSet::new(),
             hurries: BTreeMap::new(),
@@ -122,15 +130,25 @@ impl Steer {
                 let mut flood = self.flood;
                 flood.credit(reserve * self.copies);
                 // A conviction takes a proof and comes once, and the liar's errors cost more than a plan.
-                let afforded = if conditions.quarantined.is_subset(&planned.quarantined) {
-                    flood.holds_at(0)
-                } else {
+                let afforded = if !conditions.quarantined.is_subset(&planned.quarantined) {
                     now
+                } else if self.is_mend(mesh, &conditions) {
+                    self.mends.holds_at(1)
+                } else {
+                    flood.holds_at(0)
                 };
                 (now + GATHER).max(*at + spacing).max(afforded)
             }
         };
         self.wanted = Some((conditions, self.deadline().map_or(due, |earlier| earlier.min(due))));
+    }
+
+    /// Whether a plan for these conditions draws on [`MENDS`]. A new topology may have removed links too.
+    fn is_mend(&self, mesh: &Mesh, conditions: &Conditions) -> bool {
+        let has_lost_links = |(topology, planned, _): &(Hash, Conditions, Time)| {
+            *topology != mesh.hash() || self.hurried && !conditions.down.is_subset(&planned.down)
+        };
+        mesh.format >= Format::Five && self.planned.as_ref().is_some_and(has_lost_links)
     }
 
     fn hear_complaints(&mut self, mesh: &Mesh, board: &Board, now: Time) {
@@ -161,6 +179,7 @@ impl Steer {
         self.planner.take_if(|planner| planner.mesh().hash() != me.mesh.hash());
         let planner = self.planner.get_or_insert_with(|| Planner::new(&me.mesh));
         let planning = planner.plan(self.stream, me.node, &conditions);
+        let is_mend = self.is_mend(&me.mesh, &conditions);
         let last = self.planned.replace((me.mesh.hash(), conditions, out.now));
         let hurried = std::mem::take(&mut self.hurried);
         self.note_unserved(planning.unserved, out.now);
@@ -168,11 +187,16 @@ impl Steer {
         if self.rota == planning.plans {
             return None;
         }
-        self.streak =
-            last.filter(|(.., at)| hurried && out.now.since(*at) < STREAK.0).map_or(0, |_| self.streak + 1);
-        let doublings = (self.streak + 1).saturating_sub(PLANS_IN_A_ROW).min(STREAK.1);
-        self.copies = (me.mesh.links.len() * planning.plans.len()) as u64;
-        self.flood.charge(out.now, self.copies << doublings);
+        let copies = me.mesh.links.len() * planning.plans.len();
+        self.copies = if me.mesh.format >= Format::Five { copies.min(MOST_COPIES) } else { copies } as u64;
+        if is_mend {
+            self.mends.charge(out.now, 1);
+        } else {
+            let goes_on = last.is_some_and(|(.., at)| hurried && out.now.since(at) < STREAK.0);
+            self.streak = if goes_on { self.streak + 1 } else { 0 };
+            let doublings = (self.streak + 1).saturating_sub(PLANS_IN_A_ROW).min(STREAK.1);
+            self.flood.charge(out.now, self.copies << doublings);
+        }
         self.rota = planning.plans;
         self.inputs.retain(|_, ended| out.now.since(*ended.get_or_insert(out.now)) < AFTERMATH);
         for stage in self.rota.iter().flat_map(|plan| &plan.stages) {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rankcast_carry::Tallies;
 use rankcast_plan::Plan;
-use rankcast_topology::{LinkId, Mesh, NodeId, Sample, Signed, StreamId, Verified};
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, Sample, Signed, StreamId, Verified};
 use rankcast_wire::{Action, Identity, Lane, Outbox, Time, Topic, decode, encode};
 
 use super::{
@@ -30,7 +30,12 @@ fn ms(millis: u64) -> Time {
 
 /// The relays `a` and `b`, with `x0` to `x499` on both: over a thousand links.
 fn wide() -> Mesh {
-    let relays = Sample::new().stream("s", &["a", "b"]);
+    wide_at(Format::NEWEST)
+}
+
+fn wide_at(format: Format) -> Mesh {
+    let mut relays = Sample::new().stream("s", &["a", "b"]);
+    relays.draft.format = Some(format);
     (0..500).fold(relays, |sample, n| sample.receiver(&format!("x{n}"), &["a", "b"])).mesh()
 }
 
@@ -69,8 +74,8 @@ struct Source {
 }
 
 impl Source {
-    fn new() -> Self {
-        let (me, out) = (identity(&wide(), "s"), Outbox::new(Lane::Mesh));
+    fn new(format: Format) -> Self {
+        let (me, out) = (identity(&wide_at(format), "s"), Outbox::new(Lane::Mesh));
         let mut this = Self {
             me,
             steer: Steer::new(STREAM),
@@ -115,8 +120,27 @@ impl Source {
 }
 
 #[test]
-fn the_first_breakages_are_planned_around_at_once_and_a_streak_of_them_ever_more_slowly() {
-    let mut source = Source::new();
+fn the_hundredth_breakage_is_planned_around_as_quickly_as_the_first() {
+    let mut source = Source::new(Format::NEWEST);
+    for receiver in 0..100 {
+        source.lose(receiver);
+        assert_eq!([source.run(20), source.run(480)], [1, 0], "breakage {receiver}");
+    }
+}
+
+#[test]
+fn a_storm_of_breakages_shares_three_plans_a_second() {
+    let mut source = Source::new(Format::NEWEST);
+    let lose = |receiver| {
+        source.lose(receiver);
+        source.run(50)
+    };
+    assert!(matches!((0..200).map(lose).sum(), 30..=42_usize));
+}
+
+#[test]
+fn while_plans_travel_whole_a_streak_of_breakages_is_planned_around_ever_more_slowly() {
+    let mut source = Source::new(Format::Four);
     assert_eq!(source.crumble(0..3), 3);
     source.crumble(3..40);
     // The budget alone would allow a plan every two seconds.
@@ -125,7 +149,7 @@ fn the_first_breakages_are_planned_around_at_once_and_a_streak_of_them_ever_more
 
 #[test]
 fn a_conviction_is_planned_around_at_once_when_the_budget_for_plans_is_spent() {
-    let mut source = Source::new();
+    let mut source = Source::new(Format::Four);
     source.crumble(0..20);
     let next = (20..).find(|&receiver| source.crumble(receiver..receiver + 1) == 1).unwrap();
     assert_eq!(source.crumble(next + 1..next + 2), 0);
@@ -135,7 +159,7 @@ fn a_conviction_is_planned_around_at_once_when_the_budget_for_plans_is_spent() {
 
 #[test]
 fn a_fault_that_leaves_the_plan_as_it_is_floods_nothing() {
-    let mut source = Source::new();
+    let mut source = Source::new(Format::NEWEST);
     let keeper = identity(&source.me.mesh, "s-k1");
     source.board.publish(&keeper, down(&uplinks(&keeper)[1..]), source.out.now);
     assert_eq!(source.run(10_000), 0);

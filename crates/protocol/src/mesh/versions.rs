@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::{Format, LinkId, Mesh, Rejected, Signed, Topology, all_operators};
+use rankcast_topology::{Delta, Format, Hash, LinkId, Mesh, Rejected, Signed, Topology, all_operators};
 use rankcast_wire::{Outbox, Topic, decode, encode};
 
 use super::{message::Message, store};
@@ -14,6 +14,8 @@ pub const FILE_PREFIX: &str = "operators-";
 #[derive(Default)]
 pub struct Versions {
     handovers: BTreeMap<u64, Signed<Topology>>,
+    /// The hashes of the topology before the one in force and of that one, and what changed between them.
+    change: Option<([Hash; 2], Delta)>,
 }
 
 /// What an offered topology is to the one in force.
@@ -59,6 +61,8 @@ impl Versions {
                     store::save(format!("{FILE_PREFIX}{}", next.version), encode(next.signed()), out);
                     self.handovers.insert(next.version, next.signed().clone());
                 }
+                let delta = || ([current.hash(), next.hash()], next.signed().delta_from(current.signed()));
+                self.change = (current.format >= Format::Five).then(delta);
                 Offer::Newer(next)
             }
         }
@@ -70,8 +74,13 @@ impl Versions {
         Some(())
     }
 
-    /// Brings a neighbour up from version `theirs`.
-    pub fn update(&self, current: &Mesh, theirs: u64, link: LinkId, out: &mut Outbox) {
+    /// Brings a neighbour up from version `theirs`, whose hash is `base`.
+    pub fn update(&self, current: &Mesh, (theirs, base): (u64, Hash), link: LinkId, out: &mut Outbox) {
+        if let Some((_, delta)) = self.change.as_ref().filter(|(hashes, _)| *hashes == [base, current.hash()])
+        {
+            let (delta, signature) = (delta.clone(), current.signed().signature());
+            return out.send(link, Topic::Gossip, &Message::TopologyChange { base, delta, signature });
+        }
         let between =
             self.handovers.iter().filter(|&(&version, _)| theirs < version && version < current.version);
         for signed in between.map(|(_, signed)| signed).chain([current.signed()]) {

@@ -1,14 +1,17 @@
-//! A stream's recent plans, flooded from its source.
+//! A stream's recent plans, flooded from its source. From topology format 5 each travels as a change to one before it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
+use bytes::Bytes;
 use rankcast_carry::MissingPlan;
 use rankcast_evidence::Proof;
 use rankcast_plan::{BoundPlan, Plan, Turn};
-use rankcast_topology::{Hash, LinkId, Mesh, Neighbour, NodeId, Role, Signed, StreamId};
+use rankcast_topology::{
+    Delta, Format, Hash, LinkId, Mesh, Neighbour, NodeId, Role, Signature, Signed, StreamId, Unverified,
+};
 use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Time, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +34,42 @@ const ON_ITS_WAY: Duration = Duration::from_secs(3);
 pub enum Message {
     Plan(Signed<Plan>),
     Want(Hash),
+    Change(Change),
+    /// Answers a change whose base the sender lacks.
+    WantWhole(Hash),
+}
+
+/// A signed plan, for a neighbour that holds an earlier one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Change {
+    hash: Hash,
+    base: Hash,
+    delta: Delta,
+    signature: Signature,
+}
+
+impl Message {
+    /// The plan that it brings to a node which has `held` these.
+    pub fn plan(self, held: impl FnOnce(Hash) -> Option<Plan>) -> Option<Unverified<Plan>> {
+        match self {
+            Self::Plan(signed) => signed.read().ok(),
+            Self::Change(change) => change.applied_to(&held(change.base)?),
+            Self::Want(_) | Self::WantWhole(_) => None,
+        }
+    }
+}
+
+impl Change {
+    fn applied_to(&self, base: &Plan) -> Option<Unverified<Plan>> {
+        base.changed_by(&self.delta, self.signature).filter(|plan| plan.hash() == self.hash)
+    }
+}
+
+/// How a plan travels. The greater serves whoever the lesser would.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Form {
+    Change,
+    Whole,
 }
 
 pub struct Plans {
@@ -40,11 +79,11 @@ pub struct Plans {
     meshes: VecDeque<Mesh>,
     /// Newest first.
     held: VecDeque<BoundPlan>,
-    /// From each link, the latest rota's worth of plans for a topology that has not come yet.
-    early: BTreeMap<LinkId, Vec<Signed<Plan>>>,
+    /// From each link, the latest rota's worth of messages with plans for a topology that has not come yet.
+    early: BTreeMap<LinkId, Vec<Bytes>>,
     budgets: BTreeMap<LinkId, Budget>,
-    /// When each plan was lately sent over each link.
-    sent: BTreeMap<(LinkId, Hash), Time>,
+    /// When and how each plan was lately sent over each link.
+    sent: BTreeMap<(LinkId, Hash), (Time, Form)>,
 }
 
 impl Plans {
@@ -82,13 +121,30 @@ impl Plans {
         self.meshes.iter().find(|mesh| mesh.hash() == hash)
     }
 
+    /// Keeps and floods a plan that this node has signed.
+    pub fn publish(&mut self, bound: BoundPlan, out: &mut Outbox) {
+        let plan = &bound.plan;
+        let same_turn = self.held.iter().find(|held| held.plan.turn.place == plan.turn.place);
+        let base = same_turn.or(self.held.front()).filter(|_| bound.mesh.format >= Format::Five);
+        let change = base.and_then(|BoundPlan { plan: base, .. }| {
+            let (delta, signature) = (plan.delta_from(base), plan.signed().signature());
+            let change = Change { hash: plan.hash(), base: base.hash(), delta, signature };
+            change.applied_to(base).map(|_| change)
+        });
+        self.add(bound, None, change, out);
+    }
+
     /// Keeps a plan, and passes it on if none is newer.
-    pub fn add(&mut self, bound: BoundPlan, from: Option<LinkId>, out: &mut Outbox) {
+    fn add(&mut self, bound: BoundPlan, from: Option<LinkId>, change: Option<Change>, out: &mut Outbox) {
         let at = self.held.partition_point(|held| held.plan.number > bound.plan.number);
         if at == 0 {
             let links = self.meshes[0].neighbours(self.node).iter().map(|neighbour| neighbour.link);
             let links = links.filter(|&link| Some(link) != from && self.feeds(link)).collect();
-            self.send(links, &bound, out);
+            let change = change.map(|change| encode(&Message::Change(change)));
+            match change.filter(|change| change.len() < bound.plan.signed().size()) {
+                Some(change) => self.send_as(Form::Change, change, links, bound.plan.hash(), out),
+                None => self.send(links, &bound, out),
+            }
         }
         self.held.insert(at, bound);
         if let Some(oldest) = self.oldest_kept() {
@@ -109,16 +165,40 @@ impl Plans {
             return None;
         }
         self.budget(link).charge(out.now, (bytes.len() / BYTES_PER_TOKEN) as u64);
+        self.take(link, bytes, out)
+    }
+
+    fn take(&mut self, link: LinkId, bytes: &[u8], out: &mut Outbox) -> Option<BoundPlan> {
         match decode(bytes) {
             Some(Message::Plan(signed)) => return self.offer(link, signed, out),
-            Some(Message::Want(hash)) => {
-                let bound = self.get(hash)?.clone();
-                self.budget(link).charge(out.now, (bound.plan.signed().size() / BYTES_PER_TOKEN) as u64);
-                self.send(vec![link], &bound, out);
-            }
+            Some(Message::Change(change)) => return self.change(link, change, out),
+            Some(Message::Want(hash)) => self.answer(link, hash, Form::Change, out),
+            Some(Message::WantWhole(hash)) => self.answer(link, hash, Form::Whole, out),
             None => out.count(Counter::Malformed, 1),
         }
         None
+    }
+
+    /// Sends a plan whole, unless it is on its way in a form that `serves` the asker.
+    fn answer(&mut self, link: LinkId, hash: Hash, serves: Form, out: &mut Outbox) {
+        if let Some(bound) =
+            self.get(hash).filter(|_| !self.is_on_its_way((link, hash), serves, out.now)).cloned()
+        {
+            self.budget(link).charge(out.now, (bound.plan.signed().size() / BYTES_PER_TOKEN) as u64);
+            self.send(vec![link], &bound, out);
+        }
+    }
+
+    fn change(&mut self, link: LinkId, change: Change, out: &mut Outbox) -> Option<BoundPlan> {
+        if self.get(change.hash).is_some() {
+            return None;
+        }
+        let Some(base) = self.get(change.base).map(|base| base.plan.clone()) else {
+            out.send(link, Topic::Plan, &Message::WantWhole(change.hash));
+            return None;
+        };
+        self.budget(link).charge(out.now, (base.signed().size() / BYTES_PER_TOKEN) as u64);
+        self.judge(link, change.applied_to(&base), Some(change), out)
     }
 
     pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
@@ -136,15 +216,26 @@ impl Plans {
         self.meshes.push_front(mesh);
         self.meshes.truncate(TOPOLOGIES_KEPT);
         let early = std::mem::take(&mut self.early).into_iter();
-        let early = early.flat_map(|(link, plans)| plans.into_iter().rev().map(move |signed| (link, signed)));
-        early.filter_map(|(link, signed)| self.offer(link, signed, out)).collect()
+        let early = early.flat_map(|(link, plans)| plans.into_iter().rev().map(move |bytes| (link, bytes)));
+        early.filter_map(|(link, bytes)| self.take(link, &bytes, out)).collect()
     }
 
     fn offer(&mut self, link: LinkId, signed: Signed<Plan>, out: &mut Outbox) -> Option<BoundPlan> {
         if self.get(signed.hash()).is_some() {
             return None;
         }
-        let Some(claimed) = signed.peek().ok().filter(|plan| plan.stream == self.stream) else {
+        self.judge(link, signed.read().ok(), None, out)
+    }
+
+    /// Takes a plan that is new here, with the change that it came as, if it did.
+    fn judge(
+        &mut self,
+        link: LinkId,
+        claimed: Option<Unverified<Plan>>,
+        change: Option<Change>,
+        out: &mut Outbox,
+    ) -> Option<BoundPlan> {
+        let Some(claimed) = claimed.filter(|plan| plan.stream == self.stream) else {
             out.count(Counter::Malformed, 1);
             return None;
         };
@@ -155,35 +246,46 @@ impl Plans {
         }
         let Some(mesh) = self.mesh(claimed.topology).cloned() else {
             let early = self.early.entry(link).or_default();
-            early.insert(0, signed);
+            early.insert(
+                0,
+                encode(&change.map_or_else(|| Message::Plan(claimed.signed().clone()), Message::Change)),
+            );
             early.truncate(Turn::MOST);
-            while early.iter().map(Signed::size).sum::<usize>() > EARLY_BYTES {
+            while early.iter().map(Bytes::len).sum::<usize>() > EARLY_BYTES {
                 early.pop();
             }
             return None;
         };
+        let signer = claimed.signer(&mesh);
         // A key that the newest topology has dropped must not sign new plans under an older one.
         let current = |plan: &Plan| {
             let source = plan.stages[0].node;
             self.meshes[0].source_key(self.stream, source) == mesh.key(source)
         };
-        let plan = Plan::verify(signed, &mesh).inspect_err(|_| out.count(Counter::Malformed, 1)).ok();
+        let plan =
+            claimed.verify(|plan| plan.signer(&mesh)).inspect_err(|_| out.count(Counter::Malformed, 1)).ok();
         let bound = BoundPlan { plan: plan.filter(|plan| current(plan))?, mesh };
-        self.add(bound.clone(), Some(link), out);
+        self.add(bound.clone(), Some(link), change, out);
         Some(bound)
     }
 
     fn send(&mut self, links: Vec<LinkId>, bound: &BoundPlan, out: &mut Outbox) {
-        self.sent.retain(|_, &mut at| out.now.since(at) < ON_ITS_WAY);
-        let mut message = None;
+        let message = encode(&Message::Plan(bound.plan.signed().clone()));
+        self.send_as(Form::Whole, message, links, bound.plan.hash(), out);
+    }
+
+    fn send_as(&mut self, form: Form, message: Bytes, links: Vec<LinkId>, hash: Hash, out: &mut Outbox) {
+        self.sent.retain(|_, &mut (at, _)| out.now.since(at) < ON_ITS_WAY);
         for link in links {
-            if let Entry::Vacant(unsent) = self.sent.entry((link, bound.plan.hash())) {
-                unsent.insert(out.now);
-                let message =
-                    message.get_or_insert_with(|| encode(&Message::Plan(bound.plan.signed().clone())));
+            if !self.is_on_its_way((link, hash), form, out.now) {
+                self.sent.insert((link, hash), (out.now, form));
                 out.send_bytes(link, Topic::Plan, message.clone());
             }
         }
+    }
+
+    fn is_on_its_way(&self, copy: (LinkId, Hash), least: Form, now: Time) -> bool {
+        self.sent.get(&copy).is_some_and(|&(at, form)| now.since(at) < ON_ITS_WAY && form >= least)
     }
 
     /// Whether plans flow from this node over a link.
@@ -204,6 +306,7 @@ impl Plans {
 mod tests {
     use rankcast_plan::{Conditions, Planner};
     use rankcast_topology::{Sample, Verified};
+    use rankcast_wire::Action;
 
     use super::*;
 
@@ -222,7 +325,7 @@ mod tests {
             entropy: [0; 32],
         };
         let (mut plans, mut out) = (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))));
-        plans.add(BoundPlan { plan, mesh }, None, &mut out);
+        plans.publish(BoundPlan { plan, mesh }, &mut out);
         plans.message(link, &want, &mut out);
         assert_eq!(out.actions.len(), 1);
         plans.link(link, true, &mut out);
@@ -230,6 +333,53 @@ mod tests {
         out.now = out.now + ON_ITS_WAY;
         plans.message(link, &want, &mut out);
         assert_eq!(out.actions.len(), 3);
+    }
+
+    /// Hands a lane what its neighbour has sent, and returns the bytes that took.
+    fn carry(from: &mut Outbox, link: LinkId, (plans, out): &mut (Plans, Outbox)) -> usize {
+        let take = |action| match action {
+            Action::Message { link: on, bytes, .. } if on == link => {
+                plans.message(link, &bytes, out);
+                bytes.len()
+            }
+            _ => 0,
+        };
+        from.actions.drain(..).map(take).sum()
+    }
+
+    #[test]
+    fn a_plan_travels_as_a_change_and_whole_to_a_node_that_has_missed_its_base() {
+        let sample = Sample::new().stream("s", &["r"]);
+        let mesh = (0..100).fold(sample, |sample, at| sample.receiver(&format!("x{at}"), &["r"])).mesh();
+        let [mut source, mut relay] = ["s", "r"].map(|name| {
+            let (node, key) = (mesh.node_named(name).unwrap(), Sample::key(name));
+            let me = Identity { node, key, mesh: mesh.clone(), held_keys: Vec::new(), entropy: [0; 32] };
+            (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))))
+        });
+        let draft =
+            Planner::new(&mesh).plan(StreamId(0), source.0.node, &Conditions::default()).plans.remove(0);
+        let link = draft.stages[1].feeds[0].link.unwrap();
+        let publish = |(plans, out): &mut (Plans, Outbox), count, signer| {
+            let plan = Verified::sign(Plan { number: (1, count), ..draft.clone() }, &Sample::key(signer));
+            plans.publish(BoundPlan { plan: plan.clone(), mesh: mesh.clone() }, out);
+            plan.hash()
+        };
+        publish(&mut source, 1, "s");
+        assert!(carry(&mut source.1, link, &mut relay) > 1000);
+        let second = publish(&mut source, 2, "s");
+        assert!(carry(&mut source.1, link, &mut relay) < 200 && relay.0.get(second).is_some());
+
+        publish(&mut source, 3, "s");
+        source.1.actions.clear();
+        let fourth = publish(&mut source, 4, "s");
+        carry(&mut source.1, link, &mut relay);
+        carry(&mut relay.1, link, &mut source);
+        carry(&mut source.1, link, &mut relay);
+        assert!(relay.0.get(fourth).is_some());
+
+        let forged = publish(&mut source, 5, "x0");
+        carry(&mut source.1, link, &mut relay);
+        assert!(relay.0.get(forged).is_none() && relay.1.counters[Counter::Malformed] == 1);
     }
 
     #[test]
@@ -254,7 +404,7 @@ mod tests {
             let message = encode(&Message::Plan(forged.signed().clone()));
             plans.message(mesh.neighbours(receiver)[0].link, &message, &mut out);
         }
-        let held: usize = plans.early.values().flatten().map(Signed::size).sum();
+        let held: usize = plans.early.values().flatten().map(Bytes::len).sum();
         assert!((1..600_000).contains(&held), "{held} B");
     }
 }

@@ -80,7 +80,7 @@ impl Source {
             let plan =
                 Verified::sign(Plan { number: (epoch, self.plans_signed), ..draft.clone() }, &self.me.key);
             signed.push((plan.hash(), plan.turn));
-            self.plans.add(BoundPlan { plan, mesh: self.me.mesh.clone() }, None, out);
+            self.plans.publish(BoundPlan { plan, mesh: self.me.mesh.clone() }, out);
         }
         if let Some(dealer) = Dealer::new(signed) {
             self.writer.set_plan(dealer, out);
