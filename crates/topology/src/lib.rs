@@ -19,6 +19,7 @@ mod moves;
 mod rewiring;
 #[cfg(feature = "sample")]
 mod sample;
+mod search;
 mod signed;
 mod tagged;
 pub mod text;
@@ -43,6 +44,7 @@ pub use model::{
 pub use rewiring::{KnownLinks, Wiring};
 #[cfg(feature = "sample")]
 pub use sample::Sample;
+pub use search::{Way, Ways};
 pub use signed::{Rejected, Signable, Signed, Unverified, Verified, encode};
 pub use tagged::{Tagged, Tail, or_default_at_end};
 pub use validate::{MAX_HOPS, MAX_PROOF_BYTES};

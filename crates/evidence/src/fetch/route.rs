@@ -39,9 +39,11 @@ impl Router {
         }
         let best = |shunned: &BTreeSet<NodeId>| {
             let penalty = |link| SLACK * unanswered.get(&link).copied().unwrap_or(0);
-            let ways = ways(mesh, to, shunned, |node| node == from, penalty);
-            let step = |node: NodeId| ways.get(&node).map(|way| (way.link, way.next));
-            let path: Vec<_> = std::iter::successors(step(from), |&(_, node)| step(node)).collect();
+            let ways = mesh.search([to], Some(from), |_, cost: Duration, far| {
+                let is_open = far.node == from || far.role == Role::Relay && !shunned.contains(&far.node);
+                is_open.then(|| cost + HOP + far.delay + penalty(far.link))
+            });
+            let path = Vec::from_iter(ways.back_from(from));
             (1..=MAX_HOPS).contains(&path.len()).then_some(path)
         };
         let mut paths = Vec::from_iter(best(shunned));
@@ -79,11 +81,14 @@ pub(crate) fn patience(mesh: &Mesh, links: &[LinkId]) -> Duration {
 
 /// The longest round trip between a relay and a receiver, if it has to go round any one of the relay's neighbours.
 pub(super) fn longest_round_trip(mesh: &Mesh, relay: NodeId) -> Duration {
-    let is_receiver = |node| mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Receiver);
     let suspects = mesh.neighbours(relay).iter().filter(|far| far.role == Role::Relay).map(|far| far.node);
     let farthest = |suspect: Option<NodeId>| {
-        let ways = ways(mesh, relay, &suspect.into_iter().collect(), is_receiver, |_| Duration::ZERO);
-        ways.into_iter().filter(|&(node, _)| is_receiver(node)).map(|(_, way)| way.cost).max()
+        let ways = mesh.search([relay], None, |_, (cost, _): (Duration, bool), far| {
+            let is_receiver = far.role == Role::Receiver;
+            let is_open = is_receiver || far.role == Role::Relay && Some(far.node) != suspect;
+            is_open.then(|| (cost + HOP + far.delay, is_receiver))
+        });
+        ways.costs().filter_map(|(cost, to_receiver)| to_receiver.then_some(cost)).max()
     };
     2 * suspects.map(Some).chain([None]).filter_map(farthest).max().unwrap_or_default()
 }
@@ -100,38 +105,4 @@ pub(super) fn is_route(mesh: &Mesh, links: &[LinkId]) -> bool {
         (role(far) == Some(Role::Relay) && seen.insert(far)).then_some(far)
     };
     links.len() <= MAX_HOPS && auditor.and_then(|auditor| links.iter().try_fold(auditor, step)).is_some()
-}
-
-/// A node's best way to a relay: its cost, and its first step.
-struct Way {
-    cost: Duration,
-    link: LinkId,
-    next: NodeId,
-}
-
-/// Dijkstra's search from a relay, through other relays, as far as the nodes that are `wanted`.
-fn ways(
-    mesh: &Mesh,
-    to: NodeId,
-    shunned: &BTreeSet<NodeId>,
-    wanted: impl Fn(NodeId) -> bool,
-    penalty: impl Fn(LinkId) -> Duration,
-) -> BTreeMap<NodeId, Way> {
-    let (mut ways, mut reached) = (BTreeMap::<_, Way>::new(), BTreeSet::from([(Duration::ZERO, to)]));
-    while let Some((cost, next)) = reached.pop_first() {
-        for far in mesh.neighbours(next).iter().filter(|far| far.node != to) {
-            let open = far.role == Role::Relay && !shunned.contains(&far.node);
-            if !open && !wanted(far.node) {
-                continue;
-            }
-            let cost = cost + HOP + mesh.links[&far.link].delay + penalty(far.link);
-            if ways.get(&far.node).is_none_or(|known| cost < known.cost) {
-                if let Some(worse) = ways.insert(far.node, Way { cost, link: far.link, next }) {
-                    reached.remove(&(worse.cost, far.node));
-                }
-                reached.extend(open.then_some((cost, far.node)));
-            }
-        }
-    }
-    ways
 }

@@ -1,10 +1,6 @@
 //! How long nonces may take, by the topology's delays, which no relay can stretch.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
-    time::Duration,
-};
+use std::time::Duration;
 
 use rankcast_topology::{NodeId, Role};
 
@@ -22,19 +18,15 @@ pub(crate) const MAX_SHIFT: Duration = Duration::from_millis(100);
 /// so it is longer there.
 pub(crate) fn tie_life(routes: &Routes) -> Duration {
     let sources = routes.declared().map_or(&[][..], |stream| &stream.sources);
-    let (mut reached, mut furthest) = (BTreeSet::new(), Duration::ZERO);
-    let mut ways = BinaryHeap::from([Reverse((Duration::ZERO, routes.node))]);
-    while let Some(Reverse((delay, node))) = ways.pop() {
-        let passes_on =
-            node == routes.node || routes.mesh.nodes.get(&node).is_some_and(|node| node.role == Role::Relay);
-        if sources.contains(&node) && reached.insert(node) {
-            let keepers = keepers_delays(node, routes);
-            furthest = furthest.max(delay + keepers.get(keepers.len() / 2).copied().unwrap_or_default());
-        } else if passes_on && reached.insert(node) {
-            let onward = routes.mesh.neighbours(node).iter();
-            ways.extend(onward.map(|next| Reverse((delay + routes.mesh.links[&next.link].delay, next.node))));
-        }
-    }
+    let ways = routes.mesh.search([routes.node], None, |node, delay: Duration, far| {
+        let is_open = matches!(far.role, Role::Relay | Role::Source);
+        (is_open && !sources.contains(&node)).then(|| delay + far.delay)
+    });
+    let through = |&source| {
+        let keepers = keepers_delays(source, routes);
+        Some(ways.to(source)?.cost + keepers.get(keepers.len() / 2).copied().unwrap_or_default())
+    };
+    let furthest = sources.iter().filter_map(through).max().unwrap_or_default();
     // A quarter more than the round trip to a source and on to most of its keepers, for queues.
     TIE_LIFE.max(RENEWAL + MAX_SHIFT + 2 * furthest * 5 / 4)
 }
@@ -43,7 +35,7 @@ pub(crate) fn tie_life(routes: &Routes) -> Duration {
 pub(super) fn keepers_delays(signer: NodeId, routes: &Routes) -> Vec<Duration> {
     let keepers = routes.declared().map_or(&[][..], |stream| &stream.keepers);
     let links = |keeper| routes.mesh.neighbours(signer).iter().filter(move |far| far.node == keeper);
-    let delay = |&keeper| links(keeper).map(|far| routes.mesh.links[&far.link].delay).min();
+    let delay = |&keeper| links(keeper).map(|far| far.delay).min();
     let mut delays = Vec::from_iter(keepers.iter().filter_map(delay));
     delays.sort_unstable();
     delays

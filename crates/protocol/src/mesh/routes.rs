@@ -1,11 +1,8 @@
 //! The way to each monitor. Flooding every node's progress would cost the square of the mesh's size.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, BinaryHeap},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use rankcast_topology::{LinkId, Mesh, NodeId, Role};
+use rankcast_topology::{LinkId, Mesh, NodeId, Role, Ways};
 
 /// How many hops a path through a named relay counts as.
 const NAMED_HOPS: u32 = 100;
@@ -28,10 +25,10 @@ impl Routes {
         let links = |monitor| {
             let distances = distances(mesh, monitor, down, named);
             // Only relays forward, so any other node may use any of its uplinks without making a loop.
-            let own = distances.get(&me).filter(|_| relay).map(|(own, _)| own);
+            let own = distances.to(me).filter(|_| relay).map(|own| own.cost.0);
             let nearer = mesh.neighbours(me).iter().filter_map(|far| {
                 let (distance, _) =
-                    distances.get(&far.node).filter(|(distance, _)| own.is_none_or(|own| distance < own))?;
+                    distances.to(far.node).filter(|way| own.is_none_or(|own| way.cost.0 < own))?.cost;
                 Some((far.link, distance.0))
             });
             nearer.collect()
@@ -72,9 +69,7 @@ fn detours(
     named: &BTreeSet<NodeId>,
 ) -> Vec<Vec<LinkId>> {
     let way = |shunned: &BTreeSet<NodeId>| -> (Vec<LinkId>, BTreeSet<NodeId>) {
-        let distances = distances(mesh, monitor, down, shunned);
-        let step = |node| distances.get(&node)?.1;
-        std::iter::successors(step(me), |&(_, node)| step(node)).unzip()
+        distances(mesh, monitor, down, shunned).back_from(me).unzip()
     };
     let (_, shortest) = way(named);
     let mut shunned = named | &shortest;
@@ -92,31 +87,20 @@ fn detours(
     [links].into_iter().chain(further).collect()
 }
 
-/// A link that leads nearer to a monitor, and the node at its far end.
-type Step = Option<(LinkId, NodeId)>;
-
-/// From the monitor to itself and to each relay that may reach it.
-fn distances(
-    mesh: &Mesh,
+/// From the monitor to itself and to each relay that may reach it. The lower last link breaks a tie.
+fn distances<'a>(
+    mesh: &'a Mesh,
     monitor: NodeId,
     down: &BTreeSet<LinkId>,
     named: &BTreeSet<NodeId>,
-) -> BTreeMap<NodeId, (Distance, Step)> {
-    let mut distances = BTreeMap::new();
-    let mut heap = BinaryHeap::from([Reverse(((0, 0), monitor, None))]);
-    while let Some(Reverse(((downs, hops), node, step))) = heap.pop() {
-        if distances.contains_key(&node) {
-            continue;
+) -> Ways<'a, (Distance, Option<LinkId>)> {
+    mesh.search([monitor], None, |node, ((downs, hops), _), far| {
+        if far.role != Role::Relay {
+            return None;
         }
-        distances.insert(node, ((downs, hops), step));
-        for far in mesh.neighbours(node).iter().filter(|far| far.role == Role::Relay) {
-            let is_down = down.contains(&far.link);
-            // A monitor's own links are never held down, so their reports are true.
-            if !(is_down && node == monitor) {
-                let hops = hops + if named.contains(&far.node) { NAMED_HOPS } else { 1 };
-                heap.push(Reverse(((downs + u32::from(is_down), hops), far.node, Some((far.link, node)))));
-            }
-        }
-    }
-    distances
+        let is_down = down.contains(&far.link);
+        let hops = hops + if named.contains(&far.node) { NAMED_HOPS } else { 1 };
+        // A monitor's own links are never held down, so their reports are true.
+        (!(is_down && node == monitor)).then_some(((downs + u32::from(is_down), hops), Some(far.link)))
+    })
 }

@@ -262,8 +262,7 @@ impl Plans {
             let source = plan.stages[0].node;
             self.meshes[0].source_key(self.stream, source) == mesh.key(source)
         };
-        let plan =
-            claimed.verify(|plan| plan.signer(&mesh)).inspect_err(|_| out.count(Counter::Malformed, 1)).ok();
+        let plan = claimed.verify(signer).inspect_err(|_| out.count(Counter::Malformed, 1)).ok();
         let bound = BoundPlan { plan: plan.filter(|plan| current(plan))?, mesh };
         self.add(bound.clone(), Some(link), change, out);
         Some(bound)
