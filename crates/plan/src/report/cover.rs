@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::{LinkId, NodeId, PlanKind, StreamId, Topology};
 
+use super::dominators::Dominators;
 use crate::{
     Conditions,
     division::Division,
@@ -47,14 +48,30 @@ pub fn coverage(topology: &Topology) -> BTreeMap<(StreamId, NodeId), Cover> {
 
 pub(super) fn covers(ground: &Ground, rota: &Rota) -> BTreeMap<NodeId, Cover> {
     let mut search = Search::new(ground, |_| 0);
+    let trees = [ground.k, 1].map(|least| Dominators::new(ground, least));
     let cover = |&receiver: &Vertex| {
         let cover = match rota.unserved.get(&receiver) {
             Some(cut) => Cover::Unserved { cut: ground.graph.links(cut.iter().copied()) },
-            None => weak_points(ground, &mut search, receiver),
+            None => by_paths(ground, &trees, receiver)
+                .unwrap_or_else(|| weak_points(ground, &mut search, receiver)),
         };
         (ground.graph.nodes[receiver], cover)
     };
     ground.receivers.iter().map(cover).collect()
+}
+
+/// A receiver hangs on whatever lies on all its paths, and on nothing that a path of rank k avoids. Unless it needs narrow
+/// links together, those are the same.
+fn by_paths(ground: &Ground, [wide, all]: &[Dominators; 2], receiver: Vertex) -> Option<Cover> {
+    let (relays, ways) = wide.of(receiver).filter(|vital| all.of(receiver).as_ref() == Some(vital))?;
+    Some(hanging_on(
+        relays.into_iter().map(|relay| ground.graph.nodes[relay]).collect(),
+        ground.graph.links(ways),
+    ))
+}
+
+fn hanging_on(relays: Vec<NodeId>, links: Vec<LinkId>) -> Cover {
+    if relays.is_empty() && links.is_empty() { Cover::NMinusOne } else { Cover::Hanging { relays, links } }
 }
 
 fn weak_points(ground: &Ground, search: &mut Search, receiver: Vertex) -> Cover {
@@ -79,6 +96,44 @@ fn weak_points(ground: &Ground, search: &mut Search, receiver: Vertex) -> Cover 
     let relays: BTreeSet<_> =
         used.iter().map(|&way| graph.ways[way].head).filter(|&head| head != receiver).collect();
     let relays = relays.into_iter().filter(|&relay| vital(graph.inbound[relay].clone()));
-    let relays: Vec<_> = relays.map(|relay| graph.nodes[relay]).collect();
-    if relays.is_empty() && links.is_empty() { Cover::NMinusOne } else { Cover::Hanging { relays, links } }
+    hanging_on(relays.map(|relay| graph.nodes[relay]).collect(), links)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use rankcast_topology::{Sample, draft::Capacity};
+
+    use super::*;
+
+    #[test]
+    fn where_paths_settle_a_cover_flows_find_the_same() {
+        let (mut rng, mut settled) = (ChaCha8Rng::seed_from_u64(1), 0);
+        for _ in 0..40 {
+            let mut sample = Sample::new().stream("s", &["r0", "r1"]);
+            for at in 2..12 {
+                let (relay, earlier) =
+                    (format!("r{at}"), [(); 2].map(|()| format!("r{}", rng.random_range(0..at))));
+                sample = BTreeSet::from(earlier.clone())
+                    .iter()
+                    .fold(sample, |sample, far| sample.link(far, &relay));
+                sample = sample.receiver(&format!("x{at}"), &[&relay[..], &earlier[0]][..1 + at % 2]);
+            }
+            for link in sample.draft.links.iter_mut().filter(|link| link.ends[0].starts_with('r')) {
+                link.capacity_mbit = rng.random_bool(0.2).then_some(Capacity::Both(700.0));
+            }
+            let mesh = sample.mesh();
+            let (division, source) = (Division::new(&mesh, 1.0), mesh.node_named("s").unwrap());
+            let ground = division.ground(&mesh, StreamId(0), source, &Conditions::default()).unwrap();
+            let trees = [ground.k, 1].map(|least| Dominators::new(&ground, least));
+            for &receiver in &ground.receivers {
+                if let Some(cover) = by_paths(&ground, &trees, receiver) {
+                    assert_eq!(cover, weak_points(&ground, &mut Search::new(&ground, |_| 0), receiver));
+                    settled += 1;
+                }
+            }
+        }
+        assert!((100..400).contains(&settled), "{settled} of 400");
+    }
 }
