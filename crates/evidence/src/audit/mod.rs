@@ -2,6 +2,7 @@
 
 mod asks;
 mod case;
+mod crowds;
 mod entry_links;
 mod inquiry;
 mod job;
