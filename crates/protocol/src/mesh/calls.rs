@@ -1,10 +1,7 @@
 //! Monitors' calls, which flood the mesh. Each node quotes the newest in its progress, which dates that by the
 //! monitor's own clock. A node's own numbers cannot: they go back with its clock and its disk.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rankcast_topology::{DeploymentId, LinkId, Mesh, NodeId, Rejected, Role, Signable, Signed, Verified};
 use rankcast_wire::{Budget, Identity, Outbox, Time, Topic, encode};
@@ -12,20 +9,20 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     message::Message,
-    progress::{Progress, QUIET},
+    progress::{Progress, period, unheard_after},
 };
 
-/// Half of the time after which a node is unheard, so that one whose numbers went back is heard again within it.
-const PERIOD: Duration = Duration::from_secs(4);
-/// How long a word that quotes a call may be new. That leaves room for one lost call, and a slow mesh.
-const CURRENT_FOR: Duration = Duration::from_secs(10);
+/// In periods of progress: half of the time after which a node is unheard, so that one whose numbers went back is heard again within it.
+const CALL_EVERY: u32 = 2;
+/// For how many periods a word that quotes a call may be new. That leaves room for one lost call, and a slow mesh.
+const CURRENT_FOR: u32 = 5;
 /// A word that quotes an older call than these is long past being heard.
 const REMEMBERED: usize = 16;
 /// How many of one monitor's calls a relay passes on, each second and at once: several times what it needs.
 const PASSED: (f64, u64) = (1.0, 8);
 /// A way has failed when this many calls in a row say so. One may have left before the first word could take it.
 const TRIAL: u64 = 2;
-/// Nearly twice the nodes of the largest mesh, and 4 KB.
+/// These take 4 KB on every link.
 const MOST_UNHEARD: usize = 2000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,7 +75,7 @@ impl Calls {
             return;
         }
         let number = self.held.get(&me.node).map_or(0, |last| last.number.saturating_add(1)).max(out.wall);
-        let listened = out.now.since(*self.began.get_or_insert(out.now)) >= QUIET;
+        let listened = out.now.since(*self.began.get_or_insert(out.now)) >= unheard_after(&me.mesh);
         let nodes = me.mesh.nodes.keys().copied();
         let unheard = nodes.filter(|&node| listened && !is_heard(node)).take(MOST_UNHEARD).collect();
         let call = Call { deployment: me.mesh.deployment, monitor: me.node, number, unheard };
@@ -88,7 +85,7 @@ impl Calls {
         self.renewed = out.now;
         self.made.truncate(REMEMBERED - 1);
         self.made.push_front((number, out.now));
-        self.due = out.now + PERIOD;
+        self.due = out.now + CALL_EVERY * period(&me.mesh);
     }
 
     /// Takes a neighbour's copy of a call.
@@ -167,11 +164,12 @@ impl Calls {
     pub fn said_by(&mut self, me: &Identity, progress: &Progress, now: Time) -> Time {
         let Some(began) = self.deadline(me).and(self.began) else { return now };
         let (call, run, clock) = (quoted(progress, me.node), progress.number.0, progress.clock);
-        let by_call = self.made.iter().find(|&&(number, _)| number == call).map(|&(_, at)| at + CURRENT_FOR);
+        let current_for = CURRENT_FOR * period(&me.mesh);
+        let by_call = self.made.iter().find(|&&(number, _)| number == call).map(|&(_, at)| at + current_for);
         let last = self.dated.get(&progress.node).filter(|last| last.run == run);
         let by_clock = last.map(|last| last.at + clock.since(last.clock).min(now.since(last.at)));
         let Some(at) = by_call.max(by_clock).map(|at| now.min(at)) else {
-            return now.min(began + CURRENT_FOR);
+            return now.min(began + current_for);
         };
         self.dated.insert(progress.node, Dated { run, clock, at });
         at

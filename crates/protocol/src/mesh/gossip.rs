@@ -167,11 +167,19 @@ impl MeshLane {
             for &(relay, key) in named {
                 // The answer comes after the newer topology, which may be the first to list the key.
                 let listed = version > mesh.version || mesh.key(relay) == Some(key);
-                if listed && !self.docket.is_settled(key) && self.afford(link, 10, out) {
-                    out.send(link, Topic::Gossip, &Message::WantProof { relay, topology: mesh.hash() });
+                if listed
+                    && !self.docket.is_settled(key)
+                    && self.afford(link, 10, out)
+                    && self.offers.add((relay, key), link, out.now)
+                {
+                    self.ask_for_proof(relay, link, out);
                 }
             }
         }
+    }
+
+    pub(super) fn ask_for_proof(&self, relay: NodeId, link: LinkId, out: &mut Outbox) {
+        out.send(link, Topic::Gossip, &Message::WantProof { relay, topology: self.me.mesh.hash() });
     }
 
     fn report_fork(&mut self, link: LinkId, cause: &str, out: &mut Outbox) {
@@ -300,6 +308,9 @@ impl MeshLane {
     }
 
     fn budget(&mut self, link: LinkId, account: Account) -> &mut Budget {
-        self.budgets.entry((link, account)).or_insert(Budget::new(WORK_PER_SECOND, WORK_BURST))
+        // When every node has news, one link may bring both copies of each word, in each of the shortest periods.
+        let words = if account == Account::Progress { 2 * self.me.mesh.nodes.len() as u64 } else { 0 };
+        let fresh = Budget::new(WORK_PER_SECOND.max(words as f64), WORK_BURST.max(2 * words));
+        self.budgets.entry((link, account)).or_insert(fresh)
     }
 }

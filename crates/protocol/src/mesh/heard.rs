@@ -7,7 +7,7 @@ use rankcast_wire::{Event, Standing, State, Time};
 
 use super::{
     missed,
-    progress::{ALARM_SHOWN, PERIOD, Progress, QUIET, TOPOLOGY_HASH, alarm_counter, is_word},
+    progress::{ALARM_SHOWN, PERIOD, Progress, TOPOLOGY_HASH, alarm_counter, is_word, unheard_after},
 };
 use crate::status::{Log, NodeStatus};
 
@@ -48,8 +48,8 @@ impl Heard {
         Self { progress, before, at, alarms }
     }
 
-    pub fn is_current(&self, now: Time) -> bool {
-        now.since(self.at) <= QUIET
+    pub fn is_current(&self, mesh: &Mesh, now: Time) -> bool {
+        now.since(self.at) <= unheard_after(mesh)
     }
 
     fn rates(&self) -> BTreeMap<String, f32> {
@@ -94,7 +94,7 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
         name: mesh.node_name(node),
         role,
         heard_ms_ago: silence.map(|silence| silence.as_millis() as u64),
-        unheard: !heard.is_some_and(|heard| heard.is_current(now)),
+        unheard: !heard.is_some_and(|heard| heard.is_current(mesh, now)),
         version: heard.map(|heard| heard.progress.version),
         streams: streams.map(|(id, standing)| (mesh.stream_name(id), standing)).collect(),
         missed: missed.unwrap_or(0),

@@ -85,8 +85,8 @@ impl Overview {
         self.heard.insert(progress.node, Heard::new(progress, last, at));
     }
 
-    pub fn hears(&self, node: NodeId, now: Time) -> bool {
-        self.heard.get(&node).is_some_and(|heard| heard.is_current(now))
+    pub fn hears(&self, mesh: &Mesh, node: NodeId, now: Time) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.is_current(mesh, now))
     }
 
     /// Remembers a relay that a receiver could not verify.

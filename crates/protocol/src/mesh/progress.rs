@@ -17,8 +17,13 @@ pub const RUN_FILE: &str = "run-number";
 pub const NEWEST_FORMAT: &str = "newest_format";
 /// Travels in the same way, and tells topologies of one version apart.
 pub const TOPOLOGY_HASH: &str = "topology_hash";
+/// How often a node speaks in a mesh of up to [`BRISK_NODES`], and in any mesh while it has news.
 pub const PERIOD: Duration = Duration::from_secs(2);
-/// A node, or one of its streams, that has said nothing for four periods is not believed any longer.
+/// In a larger mesh, nodes without news speak less often, so that monitors and the relays near them carry no more.
+const BRISK_NODES: u32 = 1200;
+/// So many first words count as news, since links that have yet to come up may lose them.
+const FIRST_WORDS: u64 = 4;
+/// A stream's lane that has said nothing for four periods is not believed any longer.
 pub const QUIET: Duration = PERIOD.saturating_mul(4);
 pub const MAX_BYTES: usize = 32 << 10;
 pub const MAX_SIGHTINGS: usize = 8;
@@ -88,6 +93,17 @@ impl Progress {
             && self.events.len() <= MAX_EVENTS
             && self.events.iter().all(|(_, json)| json.len() <= MAX_EVENT_BYTES)
     }
+}
+
+/// How often a node without news speaks. Monitors from before topology format 5 expect the shortest period.
+pub fn period(mesh: &Mesh) -> Duration {
+    let nodes = if mesh.format >= Format::Five { mesh.nodes.len() as u32 } else { 0 };
+    PERIOD * nodes.max(BRISK_NODES) / BRISK_NODES
+}
+
+/// A node that has said nothing for this long is unheard.
+pub fn unheard_after(mesh: &Mesh) -> Duration {
+    4 * period(mesh)
 }
 
 /// The first 48 bits of a topology's hash, which every reader of JSON holds exactly.
@@ -181,6 +197,13 @@ impl Teller {
         }
     }
 
+    /// Takes a lane's word. A new state is news, but may change again at any time, so it hurries nothing.
+    pub fn standing(&mut self, stream: StreamId, standing: Standing, now: Time) {
+        if self.streams.insert(stream, (standing, now)).is_none_or(|(old, _)| old.state != standing.state) {
+            self.due = self.due.min(now + PERIOD);
+        }
+    }
+
     pub fn sighting(&mut self, sighting: Sighting, now: Time) {
         if self.sightings.len() == MAX_SIGHTINGS {
             self.sightings.remove(0);
@@ -207,7 +230,15 @@ impl Teller {
         if out.now < self.due {
             return None;
         }
-        self.due = out.now + PERIOD;
+        let has_news = self.told < FIRST_WORDS
+            || !self.sightings.is_empty()
+            || self.events.iter().any(|event| event.repeats > 0);
+        self.due = out.now + if has_news { PERIOD } else { period(&me.mesh) };
+        // Nodes that started together must not go on speaking together.
+        if self.told == FIRST_WORDS {
+            self.due =
+                self.due.min(out.now + PERIOD + (period(&me.mesh) - PERIOD) * (me.node.0 % 1000) / 1000);
+        }
         self.told += 1;
         // A count alone would go back with a restored memory snapshot, and monitors would ignore the node.
         self.number.1 = (self.number.1 + 1).max(out.wall.saturating_sub(self.number.0) / 1000);

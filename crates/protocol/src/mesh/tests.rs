@@ -12,6 +12,7 @@ use super::{
     MeshLane,
     board::Board,
     message::Message,
+    progress::Teller,
     report::{Finding, Findings, Report},
     steer::Steer,
     watch::Watch,
@@ -237,4 +238,22 @@ fn a_late_word_on_a_stream_that_the_node_has_left_is_not_passed_on() {
         said(&mut source, Input::Note(Note::Standing(stream, standing)), 1000);
     }
     assert_eq!(Vec::from_iter(source.teller.streams.into_keys()), [STREAM]);
+}
+
+#[test]
+fn a_mesh_of_twice_the_size_sends_its_monitors_no_more_words_and_its_news_as_soon() {
+    for receivers in [1200, 2400] {
+        let relay = Sample::new().stream("s", &["a"]);
+        let mesh = (0..receivers).fold(relay, |sample, n| sample.receiver(&format!("x{n}"), &["a"])).mesh();
+        let (me, mut teller, mut out) = (identity(&mesh, "x0"), Teller::default(), Outbox::new(Lane::Mesh));
+        let mut gap = Duration::ZERO;
+        for _ in 0..10 {
+            out.now = teller.deadline();
+            teller.tell(&me, std::iter::empty(), &mut out).unwrap();
+            gap = teller.deadline().since(out.now);
+        }
+        assert!(matches!((mesh.nodes.len() as f64 / gap.as_secs_f64()) as u64, 590..=600), "{gap:?}");
+        teller.standing(STREAM, Standing { state: State::Silent, newest: 0, lag: 0 }, out.now);
+        assert_eq!(teller.deadline(), out.now + Duration::from_secs(2));
+    }
 }
