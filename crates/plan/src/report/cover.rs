@@ -123,6 +123,7 @@ mod tests {
             for link in sample.draft.links.iter_mut().filter(|link| link.ends[0].starts_with('r')) {
                 link.capacity_mbit = rng.random_bool(0.2).then_some(Capacity::Both(700.0));
             }
+            (sample.draft.streams[0].rate, sample.draft.streams[0].batch_bytes) = (2000, 48_000);
             let mesh = sample.mesh();
             let (division, source) = (Division::new(&mesh, 1.0), mesh.node_named("s").unwrap());
             let ground = division.ground(&mesh, StreamId(0), source, &Conditions::default()).unwrap();
