@@ -15,7 +15,7 @@ use rankcast_embed::{Delivery, Feed};
 use rankcast_node::{Folder, Handle};
 use tokio::runtime::Runtime;
 
-use crate::{STAND_IN, new_grid, noise, plain_stub, rankcast, row, stand_in};
+use crate::{STAND_IN, committing, new_grid, noise, plain_stub, rankcast, row, stand_in};
 
 const COUNT: usize = 20_000;
 
@@ -41,13 +41,26 @@ pub fn run(runtime: &Runtime) {
     };
     rates("subscribe, embedded", &|payload| timed(|| read_embedded(&embedded.handle(), payload)));
     rates("subscribe, plain gRPC", &|payload| timed(|| runtime.block_on(read_plain(grid, payload))));
-    rates("subscribe, Rust client", &|payload| timed(|| runtime.block_on(read_client(grid, payload))));
+    rates("subscribe, Rust client", &|payload| {
+        timed(|| runtime.block_on(read_client(&grid.join("receiver-1"), payload)))
+    });
+    rates("subscribe, Rust client by gRPC", &|payload| {
+        timed(|| runtime.block_on(read_client(&grid.join("receiver-1/api.sock"), payload)))
+    });
     rates("subscribe, command line", &|payload| timed(|| read_command(grid, payload)));
     rates("consume, plain gRPC", &|payload| timed(|| runtime.block_on(consume_plain(grid, payload))));
     rates("consume, Rust client", &|payload| timed(|| runtime.block_on(consume_client(grid, payload))));
     rates("consume, --out", &|payload| consume_command(grid, payload, "--out"));
     rates("consume, --exec", &|payload| consume_command(grid, payload, "--exec"));
-    rates("publish, Rust client", &|payload| timed(|| runtime.block_on(write_client(grid, payload))));
+    rates("publish, Rust client", &|payload| {
+        timed(|| runtime.block_on(write_client(&grid.join("source-1"), payload)))
+    });
+    rates("publish, Rust client by gRPC", &|payload| {
+        timed(|| runtime.block_on(write_client(&grid.join("source-1/api.sock"), payload)))
+    });
+    rates("publish, plain gRPC", &|payload| {
+        committing::plain(runtime, grid, payload, COUNT, committing::WINDOW)
+    });
     rates("publish, command line", &|payload| timed(|| write_command(grid, payload)));
     if let Some(python) = env::var_os("PYTHON") {
         rates("subscribe, Python", &|_| in_python(Command::new(&python), "receiver-1", None, grid));
@@ -90,9 +103,8 @@ async fn read_plain(grid: &Path, payload: &Bytes) {
     }
 }
 
-async fn read_client(grid: &Path, payload: &Bytes) {
-    let mut subscriber =
-        Subscriber::new([Endpoint::local(grid.join("receiver-1"))], [Start::Now("north".into())]);
+async fn read_client(node: &Path, payload: &Bytes) {
+    let mut subscriber = Subscriber::new([Endpoint::local(node)], [Start::Now("north".into())]);
     for _ in 0..=COUNT {
         if let Kind::Batch(batch) = subscriber.next().await.unwrap().kind {
             assert!(batch.payload == payload);
@@ -157,9 +169,9 @@ async fn consume_client(grid: &Path, payload: &Bytes) {
     subscriber.flush().await.unwrap();
 }
 
-/// A file or a process for each batch is slow, so this takes a tenth of them, and scales the time.
+/// A file or a process for each batch is slow, so this takes a fiftieth of them, and scales the time.
 fn consume_command(grid: &Path, payload: &Bytes, output: &str) -> Duration {
-    let (name, count) = (new_name(), COUNT / 10);
+    let (name, count) = (new_name(), COUNT / 50);
     let mut command =
         rankcast(grid, &format!("subscribe receiver-1 --consumer {name} --count {count} {output}"));
     command.arg(if output == "--out" { name.clone() } else { format!("cmp - {}", stand_in::PAYLOAD) });
@@ -171,12 +183,11 @@ fn consume_command(grid: &Path, payload: &Bytes, output: &str) -> Duration {
         );
         fs::remove_dir_all(grid.join(&name)).unwrap();
     }
-    took * 10
+    took * 50
 }
 
-async fn write_client(grid: &Path, payload: &Bytes) {
-    let mut publisher =
-        Publisher::builder("bench", [Endpoint::local(grid.join("source-1"))]).open().await.unwrap();
+async fn write_client(node: &Path, payload: &Bytes) {
+    let mut publisher = Publisher::builder("bench", [Endpoint::local(node)]).open().await.unwrap();
     for _ in 1..COUNT {
         publisher.send(payload.clone(), None).await.unwrap();
     }

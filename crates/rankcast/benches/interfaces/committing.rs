@@ -18,8 +18,8 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use crate::{Running, new_grid, noise, plain_stub, rankcast, row};
 
-/// As many batches as the Rust client and the service let await their outcome.
-const WINDOW: usize = 256;
+/// As many batches as the service lets await their outcome at any rate.
+pub const WINDOW: usize = 256;
 
 /// Publishes `count` copies of a batch, of which `window` may await their outcome, and says how long that took.
 type Interface = fn(&Runtime, &Path, &Bytes, usize, usize) -> Duration;
@@ -45,7 +45,7 @@ pub fn run(runtime: &Runtime) {
 }
 
 /// A generated stub with its library's default settings, and one offer to a request.
-fn plain(runtime: &Runtime, grid: &Path, payload: &Bytes, count: usize, window: usize) -> Duration {
+pub fn plain(runtime: &Runtime, grid: &Path, payload: &Bytes, count: usize, window: usize) -> Duration {
     runtime.block_on(async {
         // The Rust client waits until the source is the writer.
         let last = open(grid, 1).await.last_request();

@@ -1,6 +1,6 @@
-//! Times every interface, with batches of 100 B, 4 KB and 48 KB.
+//! Times every interface, by default with batches of 100 B, 4 KB and 48 KB. `scripts/time-interfaces.sh` runs it.
 //!
-//!     cargo bench -p rankcast --bench interfaces [-- ceilings|committing|latency]
+//!     cargo bench -p rankcast --bench interfaces -- [ceilings] [committing] [latency] [BYTES...]
 //!
 //! `PYTHON` names an interpreter that has the Python client, to time that too.
 
@@ -80,8 +80,9 @@ fn noise(size: usize) -> bytes::Bytes {
 }
 
 fn row(name: &str, cell: impl FnMut(usize) -> String) {
-    let [small, middle, large] = SIZES.map(cell);
-    println!("{name:28}{small:>16}{middle:>16}{large:>16}");
+    let given: Vec<_> = std::env::args().filter_map(|argument| argument.parse().ok()).collect();
+    let cells = if given.is_empty() { SIZES.into() } else { given }.into_iter().map(cell);
+    println!("{name:32}{}", cells.map(|cell| format!("{cell:>16}")).collect::<String>());
 }
 
 fn main() {
@@ -102,9 +103,9 @@ fn main() {
             latency::run,
         ),
     ];
-    let chosen = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    let chosen: Vec<_> = std::env::args().filter(|it| tables.iter().any(|(name, ..)| name == it)).collect();
     for (name, title, run) in tables {
-        if chosen.as_ref().is_none_or(|chosen| chosen == name) {
+        if chosen.is_empty() || chosen.iter().any(|chosen| chosen == name) {
             println!("\n{name}: {title}");
             row("", |size| format!("{size} B"));
             run(&runtime);
