@@ -1,7 +1,7 @@
 """Times rankcast's Python client beside `nats-py` on JetStream, on loopback. See docs/alternatives.md.
 
-Each system keeps three copies on file. A publisher and a subscriber are processes of their own. Every message is
-acknowledged, and compared in full when it arrives.
+Each system keeps three copies on file. A publisher and a subscriber are processes of their own. Every
+message is acknowledged, and compared in full when it arrives.
 """
 
 import argparse
@@ -19,9 +19,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import nats
-import rankcast
 from nats.aio.msg import Msg
 from nats.js.api import PubAck
+
+import rankcast
 
 ADDRESS = "127.77.0.1"
 NATS_URL = f"nats://{ADDRESS}:4300"

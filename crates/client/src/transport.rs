@@ -24,6 +24,16 @@ pub const TEMPORARY_PUBLISHER: &str = "tmp~";
 /// The largest HTTP/2 frame.
 pub const FRAME_BYTES: u32 = 256 << 10;
 
+/// The fewest offers of one call that a source reads ahead of their outcomes.
+pub const LEAST_OFFERS: usize = 256;
+/// The most bytes of them. At 24,000 of the largest batches a second, it covers a commit that takes 20 ms.
+pub const OFFERS_BYTES: usize = 512 * crate::MAX_BATCH_BYTES;
+
+/// What an offer takes of [`OFFERS_BYTES`], in a call that may have `window` of them.
+pub fn offer_weight(payload_bytes: usize, window: usize) -> usize {
+    payload_bytes.max(OFFERS_BYTES.div_ceil(window.max(LEAST_OFFERS)))
+}
+
 /// The longest path that `sockaddr_un` holds on Linux.
 const MAX_SOCKET_PATH: usize = 107;
 

@@ -18,6 +18,11 @@ pub const WINDOW: usize = 1024;
 /// How often a publisher that confirms its batches notes who still lacks one.
 pub const CONFIRM_SLICE: std::time::Duration = std::time::Duration::from_secs(1);
 
+/// The same on real processes, where rates go higher: a tenth of a second's batches, if that is more.
+pub fn window(traffic: &Traffic) -> usize {
+    traffic.rates.iter().map(|rate| (rate / 10.0) as usize).fold(WINDOW, usize::max)
+}
+
 /// One batch to offer.
 #[derive(Clone, Copy, Debug)]
 pub struct Due {

@@ -52,11 +52,12 @@ impl Publisher {
         id: String,
         sources: Vec<Endpoint>,
         stream: String,
-        window: usize,
+        window: Option<usize>,
         #[pyo3(from_py_with = seconds)] give_up_after: Duration,
     ) -> PyResult<Wait> {
         let builder = rankcast_client::Publisher::builder(id, sources.into_iter().map(|node| node.0));
-        let builder = builder.stream(stream).window(window).give_up_after(give_up_after);
+        let builder = builder.stream(stream).give_up_after(give_up_after);
+        let builder = window.into_iter().fold(builder, rankcast_client::PublisherBuilder::window);
         Wait::new(async {
             let publisher = builder.open().await?;
             let (last_request, unsettled) = (publisher.last_request(), VecDeque::new());

@@ -9,6 +9,7 @@ mod consumers;
 mod directory;
 mod lanes;
 mod listen;
+mod outstanding;
 mod progress;
 mod publish;
 mod respites;

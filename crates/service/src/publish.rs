@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use rankcast_client::proto::{self, outcome};
+use rankcast_client::{
+    proto::{self, outcome},
+    transport::{LEAST_OFFERS, OFFERS_BYTES, offer_weight},
+};
 use rankcast_node::{Handle, now};
 use rankcast_topology::StreamId;
 use rankcast_wire::{
@@ -19,6 +22,7 @@ use crate::{
     connection::Connection,
     directory::Names,
     lanes::{ask, failure, own_stream, submit},
+    outstanding::in_order,
     progress::{Owed, Replies, with_progress},
     sessions::{Session, Sessions},
 };
@@ -29,8 +33,10 @@ const _: () = assert!(rankcast_client::MAX_BATCH_BYTES == MAX_BATCH_BYTES);
 const _: () =
     assert!(rankcast_client::transport::TEMPORARY_PUBLISHER.eq_ignore_ascii_case(TEMPORARY_PUBLISHER));
 
-/// How many of a call's offers may await their outcome. Past that the call is not read.
-const MAX_OUTSTANDING: usize = 256;
+/// A call may have as many offers awaiting their outcome as its stream declares for this time. Past that it is not read.
+const COMMIT_TIME: Duration = Duration::from_millis(50);
+/// The writer can check a repeat of so many of a publisher's last batches.
+const MOST_OFFERS: usize = 4096;
 /// How many times a publisher should send its offers while a flight gathers.
 const BUNDLES_A_FLIGHT: u32 = 4;
 const AMBIGUOUS: &str =
@@ -97,7 +103,9 @@ async fn answer(
         return Err(why.clone());
     }
     let _ = session.opened.set(numbering);
+    let window = publisher.window();
     let opened = proto::PublishReply {
+        window: window as u32,
         opened: Some(last_request(numbering)),
         ticket: session.new_ticket().map(|(epoch, count)| proto::Ticket { epoch, count }),
         term: Some(proto::Term {
@@ -110,10 +118,11 @@ async fn answer(
 
     let mut names = Names::default();
     let outcomes = offers.enumerate().map(move |(place, offer): (_, Result<_, Status>)| {
+        let weight = offer.as_ref().map_or(OFFERS_BYTES, |offer| offer_weight(offer.payload.len(), window));
         let outcome = offer.map(|offer| publisher.offer(offer, place == 0, numbering, &mut names));
-        async { Ok(outcome?.await) }
+        (weight, async { Ok(outcome?.await) })
     });
-    let replies = bundled(outcomes.buffered(MAX_OUTSTANDING))
+    let replies = bundled(in_order(outcomes, OFFERS_BYTES))
         .map_ok(|outcomes| proto::PublishReply { outcomes, ..Default::default() });
     let end =
         stream::iter([session]).filter_map(|session| async move { session.ended.get().cloned().map(Err) });
@@ -184,6 +193,13 @@ impl Publisher {
             return Err(Status::failed_precondition(AMBIGUOUS));
         }
         self.numbering().await.map(last_request)
+    }
+
+    /// How many of its offers may await their outcome.
+    fn window(&self) -> usize {
+        let mesh = self.node.mesh();
+        let offers = mesh.streams.get(&self.stream).map_or(0, |stream| (COMMIT_TIME * stream.rate).as_secs());
+        (offers as usize).clamp(LEAST_OFFERS, MOST_OFFERS)
     }
 
     async fn numbering(&self) -> Result<Numbering, Status> {

@@ -38,7 +38,7 @@ class Client:
 class Publisher:
     @staticmethod
     def open(
-        id: str, sources: list[Endpoint], *, stream: str, window: int, give_up_after: float
+        id: str, sources: list[Endpoint], *, stream: str, window: int | None, give_up_after: float
     ) -> _Wait[Publisher]: ...
     @property
     def last_request(self) -> int: ...

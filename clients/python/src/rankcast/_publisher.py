@@ -17,8 +17,9 @@ class Publisher:
     """Sends batches in order, each at most once, through whichever listed source is the writer.
 
     `id` is lasting, and one program at a time may use it. Up to `window` batches may await their
-    acknowledgement. If no source serves it for `give_up_after`, a batch fails, and so do all after it:
-    the stream never holds a later batch without the earlier ones. Make a new publisher to go on.
+    acknowledgement: by default 50 ms of the stream's declared rate, from 256 to 4,096. If no source serves it
+    for `give_up_after`, a batch fails, and so do all after it: the stream never holds a later batch without
+    the earlier ones. Make a new publisher to go on.
 
     It sends on no stream but `stream`, which by default is that of the first source that answers.
     """
@@ -29,7 +30,7 @@ class Publisher:
         sources: Iterable[Endpoint],
         *,
         stream: str = "",
-        window: int = 256,
+        window: int | None = None,
         give_up_after: float = 30,
     ) -> None:
         self._owner = Owner()
@@ -39,7 +40,7 @@ class Publisher:
             id,
             all_to_native(sources),
             stream=stream,
-            window=max(1, window),
+            window=None if window is None else max(1, window),
             give_up_after=give_up_after,
         )
         try:

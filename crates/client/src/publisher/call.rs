@@ -27,6 +27,8 @@ pub(super) struct Call {
     pub(super) opened: proto::LastRequest,
     pub(super) ticket: Option<proto::Ticket>,
     pub(super) term: Option<proto::Term>,
+    /// How many offers the source reads ahead.
+    pub(super) window: usize,
     requests: mpsc::UnboundedSender<proto::PublishRequest>,
     replies: Replies<proto::PublishReply>,
     outcomes: std::vec::IntoIter<proto::Outcome>,
@@ -69,6 +71,7 @@ impl Call {
             opened: Default::default(),
             ticket: None,
             term: None,
+            window: 0,
             requests,
             replies,
             outcomes: Vec::new().into_iter(),
@@ -118,7 +121,7 @@ impl Call {
                 let gap = Duration::from_micros(reply.bundle_us.into());
                 (self.opened, self.gap) =
                     (opened, if gap < LEAST_GAP { Duration::ZERO } else { gap.min(MOST_GAP) });
-                (self.ticket, self.term) = (reply.ticket, reply.term);
+                (self.ticket, self.term, self.window) = (reply.ticket, reply.term, reply.window as usize);
                 return Ok(Heard::Opened);
             } else if reply.busy {
                 return Ok(Heard::Busy);

@@ -19,8 +19,12 @@ use tokio_stream::{Stream, StreamExt};
 
 use self::driver::Driver;
 use crate::{
-    Client, Confirmer, Endpoint, Error, Unconfirmed, Wait, client::check_not_forgotten, clock,
-    endpoint::Rotation, proto, transport::TEMPORARY_PUBLISHER,
+    Client, Confirmer, Endpoint, Error, Unconfirmed, Wait,
+    client::check_not_forgotten,
+    clock,
+    endpoint::Rotation,
+    proto,
+    transport::{OFFERS_BYTES, TEMPORARY_PUBLISHER, offer_weight},
 };
 
 /// The largest batch.
@@ -31,7 +35,7 @@ pub const MAX_BATCH_BYTES: usize = 49_152;
 pub struct PublisherBuilder {
     sources: Rotation,
     publisher: proto::Publisher,
-    window: usize,
+    window: Option<usize>,
     give_up_after: Duration,
     /// The id was made up for this publisher, so it has sent nothing.
     is_new: bool,
@@ -46,10 +50,11 @@ impl PublisherBuilder {
         self
     }
 
-    /// Sets how many batches may await their acknowledgement. The default is 256.
+    /// Sets how many batches may await their acknowledgement. The default is as many as the source reads
+    /// ahead: 50 ms of the stream's declared rate, from 256 to 4,096, and up to 24 MiB.
     #[must_use]
     pub fn window(self, batches: usize) -> Self {
-        Self { window: batches.clamp(1, Semaphore::MAX_PERMITS), ..self }
+        Self { window: Some(batches.clamp(1, Semaphore::MAX_PERMITS)), ..self }
     }
 
     /// Sets how long opening, or a batch, may wait while no source serves. The default is 30 s, and
@@ -69,8 +74,11 @@ impl PublisherBuilder {
         let (last_request, source) = (call.opened.request, driver.sources.current()?.clone());
         let forgotten_below = if self.is_new { 0 } else { call.opened.forgotten_below };
         let (name, instance, addresses) = (driver.publisher.clone(), driver.instance, call.opened.addresses);
+        let window = Window {
+            room: Arc::new(Semaphore::new(self.window.unwrap_or(OFFERS_BYTES))),
+            sources: self.window.is_none().then_some(call.window),
+        };
         tokio::spawn(driver.run(call, Arc::clone(&ended)));
-        let window = Arc::new(Semaphore::new(self.window));
         let confirmer = Confirmer::new(&name.stream, sources);
         Ok(Publisher {
             confirmer,
@@ -97,7 +105,7 @@ pub struct Publisher {
     /// Whether its sources know addresses.
     addresses: bool,
     queue: mpsc::UnboundedSender<Pending>,
-    window: Arc<Semaphore>,
+    window: Window,
     last_request: u64,
     /// When it opened, `last_request` may have left out batches with lower numbers in the stream.
     forgotten_below: u64,
@@ -107,6 +115,21 @@ pub struct Publisher {
     source: Endpoint,
     name: proto::Publisher,
     instance: u64,
+}
+
+/// Bounds the batches that await their outcome.
+#[derive(Debug)]
+struct Window {
+    room: Arc<Semaphore>,
+    /// The source's window, if the application has set none. `room` then counts weights, and otherwise batches.
+    sources: Option<usize>,
+}
+
+impl Window {
+    async fn reserve(&self, payload_bytes: usize) -> OwnedSemaphorePermit {
+        let weight = self.sources.map_or(1, |window| offer_weight(payload_bytes, window));
+        Arc::clone(&self.room).acquire_many_owned(weight as u32).await.expect("the window is never closed")
+    }
 }
 
 /// A batch that awaits its outcome.
@@ -135,7 +158,7 @@ impl Publisher {
         PublisherBuilder {
             sources: Rotation::new(sources),
             publisher: proto::Publisher { stream: String::new(), id: id.into() },
-            window: 256,
+            window: None,
             give_up_after: Duration::from_secs(30),
             is_new: false,
         }
@@ -231,7 +254,7 @@ impl Publisher {
             }
             to => to.unwrap_or_default(),
         };
-        let slot = Arc::clone(&self.window).acquire_owned().await.expect("the window is never closed");
+        let slot = self.window.reserve(payload.len()).await;
         let request = self.last_request + 1;
         let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();

@@ -24,7 +24,7 @@ use tokio::{
 
 use super::{Note, clock::Clock};
 use crate::{
-    load::{Load, PUBLISHER, WINDOW},
+    load::{Load, PUBLISHER},
     records::{Got, Micros, Published, Received, Stamped, digest, micros, seconds},
     scenario::SlowReader,
 };
@@ -32,22 +32,31 @@ use crate::{
 /// How long the operator waits before trying a node again.
 const RETRY: Duration = Duration::from_millis(50);
 
+/// A publisher that woke for each of 100,000 batches a second would take a core for that. A batch's latency counts from
+/// when it was due, so this wait is in it.
+const LEAST_BETWEEN_RINGS: Duration = Duration::from_micros(200);
+
 /// A timer that keeps time to microseconds, where tokio's own have milliseconds.
-struct Alarm(pipe::Receiver);
+struct Alarm {
+    timer: pipe::Receiver,
+    rang: Instant,
+}
 
 impl Alarm {
     fn new() -> io::Result<Self> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         // It reads like a pipe: eight bytes each time it rings.
-        pipe::Receiver::from_owned_fd_unchecked(timer).map(Self)
+        pipe::Receiver::from_owned_fd_unchecked(timer).map(|timer| Self { timer, rang: Instant::now() })
     }
 
     async fn sleep(&mut self, span: Duration) -> anyhow::Result<()> {
         if !span.is_zero() {
+            let span = span.max(LEAST_BETWEEN_RINGS.saturating_sub(self.rang.elapsed()));
             let once = Itimerspec { it_interval: Timespec::default(), it_value: span.try_into()? };
-            timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)?;
-            self.0.read_u64().await?;
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+            self.timer.read_u64().await?;
+            self.rang = Instant::now();
         }
         Ok(())
     }
@@ -116,13 +125,14 @@ impl Clients {
         &self,
         stream: usize,
         sources: Vec<Endpoint>,
+        window: usize,
         valid_for: Option<Duration>,
         confirms: bool,
     ) -> io::Result<oneshot::Sender<Load>> {
         let (this, (give, load)) = (self.clone(), oneshot::channel());
         alone("publisher", async move {
             let confirmer = confirms.then(|| Confirmer::new("", sources.clone()));
-            let builder = Publisher::builder(PUBLISHER, sources).window(WINDOW).give_up_after(Duration::MAX);
+            let builder = Publisher::builder(PUBLISHER, sources).window(window).give_up_after(Duration::MAX);
             let (receipts, awaited) = mpsc::unbounded_channel();
             let offer = async {
                 let publisher = builder.open().await?;
