@@ -3,10 +3,12 @@
 use std::{path::PathBuf, time::Duration};
 
 use pyo3::{
+    IntoPyObjectExt,
     exceptions::{PyRuntimeError, PyValueError},
+    ffi,
     prelude::*,
     sync::PyOnceLock,
-    types::PyDict,
+    types::{PyDict, PyString},
 };
 use rankcast_client::{Error, Position, Start, Tls, proto::LastBatch};
 
@@ -30,13 +32,26 @@ macro_rules! named {
 macro_rules! record {
     ($py:expr, $class:literal { $($field:ident: $value:expr),* $(,)? }) => {{
         let record = $crate::values::named!($py, "new").call1(($crate::values::named!($py, $class),))?;
-        let set = $crate::values::named!($py, "setattr");
-        $(set.call1((&record, pyo3::intern!($py, stringify!($field)), $value))?;)*
+        $($crate::values::set_field(&record, pyo3::intern!($py, stringify!($field)), $value)?;)*
         record
     }};
 }
 
 pub(crate) use {named, record};
+
+/// `object.__setattr__`, without the cost of calling that through Python.
+pub(crate) fn set_field<'py>(
+    record: &Bound<'py, PyAny>,
+    name: &Bound<'py, PyString>,
+    value: impl IntoPyObject<'py>,
+) -> PyResult<()> {
+    let value = value.into_bound_py_any(record.py())?;
+    // SAFETY: each `Bound` is a live object, and shows that this thread is attached. The call steals no reference.
+    match unsafe { ffi::PyObject_GenericSetAttr(record.as_ptr(), name.as_ptr(), value.as_ptr()) } {
+        0 => Ok(()),
+        _ => Err(PyErr::fetch(record.py())),
+    }
+}
 
 pub(crate) fn classes(py: Python<'_>) -> PyResult<&Bound<'_, PyDict>> {
     CLASSES.get(py).map(|classes| classes.bind(py)).ok_or_else(|| PyRuntimeError::new_err("import rankcast"))

@@ -169,7 +169,7 @@ impl Receiver {
             if let Some(message) = self.reader.pop()? {
                 self.bell.ring(Word::WaitsForRoom);
                 self.taken = taken + message.len() + MESSAGE_BYTES;
-                return Poll::Ready(Ok(Some(message.into())));
+                return Poll::Ready(Ok(Some(message)));
             } else if self.bell.is_closed {
                 return Poll::Ready(Ok(None));
             } else if is_announced {

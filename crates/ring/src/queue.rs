@@ -8,6 +8,8 @@
 
 use std::io;
 
+use bytes::{Buf, Bytes, BytesMut};
+
 pub use crate::region::Word;
 use crate::{
     OwnRegion, PeerRegion, broken,
@@ -21,7 +23,13 @@ pub const MAX_MESSAGE_BYTES: usize = CAPACITY - LENGTH_BYTES;
 
 /// One side's ends of both rings.
 pub fn ends(own: OwnRegion, peer: PeerRegion) -> (Writer, Reader) {
-    let reader = Reader { own: own.words().clone(), peer: peer.clone(), read: 0, restarts: 0 };
+    let reader = Reader {
+        own: own.words().clone(),
+        peer: peer.clone(),
+        read: 0,
+        restarts: 0,
+        copies: BytesMut::new(),
+    };
     (Writer { own, peer, written: 0, unread: 0, restarts: 0 }, reader)
 }
 
@@ -94,11 +102,13 @@ pub struct Reader {
     peer: PeerRegion,
     read: u32,
     restarts: u32,
+    /// It is empty between messages. Its memory is used again once they have been dropped.
+    copies: BytesMut,
 }
 
 impl Reader {
     /// A copy of the next message, if there is one.
-    pub fn pop(&mut self) -> io::Result<Option<Vec<u8>>> {
+    pub fn pop(&mut self) -> io::Result<Option<Bytes>> {
         let written = self.peer.load(Word::Written);
         if written == self.read {
             return Ok(None);
@@ -112,15 +122,16 @@ impl Reader {
         if length > CAPACITY - at || !(footprint(length)..=CAPACITY).contains(&distance(self.read, written)) {
             return Err(broken("has damaged its ring"));
         }
-        let message = self.peer.copy(at..at + length);
+        self.peer.copy(at..at + length, &mut self.copies);
         self.read = self.read.wrapping_add(footprint(length) as u32);
         self.own.store(Word::Read, self.read);
-        Ok(Some(message))
+        Ok(Some(self.copies.split().freeze()))
     }
 
-    fn length(&self) -> u32 {
+    fn length(&mut self) -> u32 {
         let at = offset(self.read);
-        u32::from_ne_bytes(self.peer.copy(at..at + LENGTH_BYTES).try_into().expect("it has four bytes"))
+        self.peer.copy(at..at + LENGTH_BYTES, &mut self.copies);
+        self.copies.get_u32_ne()
     }
 }
 
@@ -148,7 +159,7 @@ mod tests {
                 let length = rng.random_range(0..=MAX_MESSAGE_BYTES) >> rng.random_range(0..20);
                 let before = writer.written;
                 if writer.push(length, |bytes| bytes.fill(step as u8)).unwrap() {
-                    sent.push_back(vec![step as u8; length]);
+                    sent.push_back(Bytes::from(vec![step as u8; length]));
                 }
                 assert!(!sent.is_empty(), "an empty ring takes any message");
                 wraps += u32::from(writer.written < before);

@@ -15,6 +15,7 @@ use std::{
     },
 };
 
+use bytes::BytesMut;
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
@@ -128,18 +129,17 @@ impl PeerRegion {
         value
     }
 
-    /// A copy of part of its ring. Nothing is parsed in place, since it could change between a check and its use.
-    pub(crate) fn copy(&self, range: Range<usize>) -> Vec<u8> {
+    /// Appends part of its ring to `copy`. Nothing is parsed in place, since it could change between a check and its use.
+    pub(crate) fn copy(&self, range: Range<usize>, copy: &mut BytesMut) {
         let from = self.0.data(&range);
-        let mut copy = Vec::with_capacity(range.len());
+        copy.reserve(range.len());
         // SAFETY: the range has been checked to lie in the mapping, and `copy` is another allocation with room for it.
         // No reference to the source is made. A peer that breaks the rules and writes meanwhile changes only which bytes
         // are copied, and any bytes will do.
         unsafe {
-            std::ptr::copy_nonoverlapping(from, copy.as_mut_ptr(), range.len());
-            copy.set_len(range.len());
+            std::ptr::copy_nonoverlapping(from, copy.spare_capacity_mut().as_mut_ptr().cast(), range.len());
+            copy.set_len(copy.len() + range.len());
         }
-        copy
     }
 }
 
@@ -159,7 +159,9 @@ mod tests {
         assert!(
             fs::fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 4096).is_err()
         );
-        assert_eq!(PeerRegion::map(&file).unwrap().copy(0..4), b"open");
+        let mut copy = BytesMut::new();
+        PeerRegion::map(&file).unwrap().copy(0..4, &mut copy);
+        assert_eq!(copy, "open");
     }
 
     #[test]

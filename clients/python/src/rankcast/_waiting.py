@@ -22,7 +22,6 @@ _native.set_classes(
         **_events.GapCause.__members__,
         **_events.State.__members__,
         "new": object.__new__,
-        "setattr": object.__setattr__,
         "range": range,
     }
 )

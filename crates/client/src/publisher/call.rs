@@ -17,6 +17,8 @@ use crate::{
 
 /// A bundle leaves once it holds this much. With one more batch it still fits in a socket's usual buffer.
 const BUNDLE_BYTES: usize = 150_000;
+/// Smaller batches share generations, so a few more of them fill no flight.
+const SMALL_BYTES: usize = 4096;
 /// What an offer takes beyond its batch, at most.
 const OFFER_BYTES: usize = 48;
 /// Timers count milliseconds, so a shorter wait is not worth one. A longer is not worth the delay.
@@ -100,6 +102,11 @@ impl Call {
             self.send();
         }
         (!self.bundle.is_empty()).then_some(self.due)
+    }
+
+    /// Whether small batches wait for their bundle to be due. Waking for each one more would cost more than it does.
+    pub(super) fn is_gathering(&self) -> bool {
+        self.bundle_bytes < self.bundle.len() * SMALL_BYTES
     }
 
     pub(super) fn send(&mut self) {

@@ -308,6 +308,7 @@ impl Driver {
             if let Some(due) = due.filter(|&due| due != bundle_due.deadline()) {
                 bundle_due.as_mut().reset(due);
             }
+            let takes = more && !(due.is_some() && call.is_gathering());
             tokio::select! {
                 biased;
                 heard = call.hear() => match heard? {
@@ -323,7 +324,7 @@ impl Driver {
                         settled?;
                     }
                 },
-                pending = self.queue.recv(), if more => match pending {
+                pending = self.queue.recv(), if takes => match pending {
                     Some(pending) => {
                         self.take(pending);
                         held += 1;

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{Arc, OnceLock, mpsc::Sender},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;

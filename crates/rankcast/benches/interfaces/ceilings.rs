@@ -20,7 +20,7 @@ use crate::{STAND_IN, committing, new_grid, noise, plain_stub, rankcast, row, st
 const COUNT: usize = 20_000;
 
 pub fn run(runtime: &Runtime) {
-    let scratch = new_grid(2_000);
+    let scratch = new_grid(1_000_000);
     let grid = scratch.path();
     let embedded =
         rankcast_node::start(Folder::open(grid.join("receiver-2")).unwrap(), stand_in::hooks(grid)).unwrap();

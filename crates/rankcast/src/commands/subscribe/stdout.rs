@@ -141,7 +141,8 @@ impl Sink for Stdout {
     }
 
     fn write(&self, records: &[Record], flags: &Flags) -> Result<()> {
-        let (began, mut bytes, mut ends) = (Instant::now(), Vec::new(), Vec::new());
+        let size = records.iter().map(Record::size).sum::<usize>();
+        let (began, mut bytes, mut ends) = (Instant::now(), Vec::with_capacity(size), Vec::new());
         // Those before a bad one are still written.
         let encode = |record| self.format.encode(record, &mut bytes).map(|()| ends.push(bytes.len()));
         let encoded = records.iter().try_for_each(encode);
@@ -152,8 +153,7 @@ impl Sink for Stdout {
             let is_unheeded = unread >= self.written.load(SeqCst) && self.opened.elapsed() >= FIRST_READ;
             Ok(unread == 0 || is_unheeded || flags.ending.load(SeqCst) || flags.is_stopped())
         })?;
-        let size = records.iter().map(Record::size).sum::<usize>() as f64;
-        let next = size * ROUND.div_duration_f64(began.elapsed()).min(2.0);
+        let next = size as f64 * ROUND.div_duration_f64(began.elapsed()).min(2.0);
         self.group_bytes.store(MAX_GROUP_BYTES.min(next as usize), SeqCst);
         self.acknowledged().and(encoded)
     }
