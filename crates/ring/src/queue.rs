@@ -154,6 +154,8 @@ mod tests {
         let (mut sent, mut wraps) = (VecDeque::new(), 0);
         let near_the_wrap = (8 * CAPACITY as u32).wrapping_neg();
         (writer.written, reader.read) = (near_the_wrap, near_the_wrap);
+        writer.own.words().store(Word::Written, near_the_wrap);
+        reader.own.store(Word::Read, near_the_wrap);
         for step in 0..20_000 {
             if rng.random_bool(if step / 100 % 4 == 0 { 0.7 } else { 0.4 }) {
                 let length = rng.random_range(0..=MAX_MESSAGE_BYTES) >> rng.random_range(0..20);
