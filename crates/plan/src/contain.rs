@@ -52,6 +52,7 @@ struct Output {
 /// One layout's containment.
 pub struct Containment {
     duties: Vec<Duty>,
+    taints: Vec<Taint>,
     /// How many stages mix a convicted liar's packets all the same.
     pub mixers: usize,
     /// The ways that have no room for copiers' statements, with the bytes that those add to each generation.
@@ -99,9 +100,19 @@ impl Containment {
             }
             if barred.len() == before {
                 let mixers = outputs.iter().filter(|output| output.taint == Taint::Mixed).count();
-                return Self { duties: outputs.iter().map(|output| output.duty).collect(), mixers, cramped };
+                let (duties, taints) = outputs.iter().map(|output| (output.duty, output.taint)).unzip();
+                return Self { duties, taints, mixers, cramped };
             }
         }
+    }
+
+    /// Whether no known liar has had a hand in a stage's packets.
+    pub fn is_clean(&self, stage: usize) -> bool {
+        self.taints[stage] == Taint::Clean
+    }
+
+    pub fn copies(&self, stage: usize) -> bool {
+        self.duties[stage] == Duty::Copy
     }
 
     /// Marks the stages that decode, and returns those that copy.

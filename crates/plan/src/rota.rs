@@ -5,13 +5,14 @@ use std::{
     collections::BTreeMap,
 };
 
-use rankcast_topology::PlanKind;
+use rankcast_topology::{Format, PlanKind, Topology};
 
 use crate::{
-    Turn,
+    Conditions, Turn,
+    contain::Containment,
     division::Division,
     graph::{Vertex, WayId},
-    layout::{Ground, Layout, Lean, relieve},
+    layout::{Ground, Layout, Lean, Standbys, relieve},
 };
 
 /// The steps of search after which a layout is no longer improved. One that has trees to fall back on gets
@@ -62,6 +63,31 @@ impl Rota {
         let used = rota.loads.iter().zip(&ground.footings).filter(|(load, _)| **load > 0.0);
         rota.fill = used.map(|(load, footing)| load / footing.budget).fold(0.0, f64::max);
         rota
+    }
+
+    /// The flows to lay. Nodes that know no dormant feeds get second flows instead, if the topology asks for them.
+    pub fn kind(topology: &Topology) -> PlanKind {
+        if topology.format >= Format::Five { PlanKind::Lean } else { topology.plan }
+    }
+
+    /// Gives each turn its dormant feeds. `containments` has one for each turn, or none. The fill stays as it is,
+    /// since a surge that a standby's link cannot take delays nobody.
+    pub fn add_standbys(
+        &mut self,
+        topology: &Topology,
+        ground: &Ground,
+        conditions: &Conditions,
+        containments: &[Containment],
+    ) {
+        if topology.format < Format::Five {
+            return;
+        }
+        let loads = std::mem::replace(&mut self.loads, vec![0.0; ground.footings.len()]);
+        let standbys = Standbys { topology, ground, conditions, loads: &loads };
+        for (at, (turn, layout)) in self.turns.iter_mut().enumerate() {
+            standbys.add_to(layout, containments.get(at));
+            self.loads.iter_mut().zip(&layout.loads).for_each(|(sum, load)| *sum += turn.share() * load);
+        }
     }
 
     /// Whether it serves everyone within the stream's shares.

@@ -16,12 +16,12 @@ use super::{
 };
 use crate::{
     Feed, Loss, Sink, Stage, StageId, TopUps,
-    graph::Vertex,
+    graph::{Vertex, WayId},
     tariff::{Carriage, slice},
 };
 
 /// What a wait allows for jitter and busy processors. It bites only when a parent falls silent.
-const SLACK: Duration = Duration::from_millis(20);
+pub const SLACK: Duration = Duration::from_millis(20);
 /// What a relay takes to check, mix and sign a flight.
 const WORK: Duration = Duration::from_micros(300);
 
@@ -172,9 +172,7 @@ impl Assembly<'_> {
 
         let flight = bytes / tariff.rate * tariff.flight as f64;
         let idle = seconds(flight / way.capacity);
-        let topping_up =
-            footing.top_ups.filter(|_| carriage.top_ups).map_or(Duration::ZERO, TopUps::patience);
-        let busy = seconds(2.0 * flight / footing.budget.min(way.capacity)) + topping_up;
+        let busy = busy_crossing(self.ground, leg.way, (bytes, footing.budget));
         passage.first += way.delay;
         passage.start = passage.ready + way.delay;
         passage.ready = passage.start + idle;
@@ -206,6 +204,14 @@ impl Assembly<'_> {
             .for_each(|&(flow, amount)| *brought.entry(flow).or_insert(0) += amount);
         brought.into_values().max().unwrap_or(n).min(n)
     }
+}
+
+/// How long a flight may take to cross a busy way, top-ups included, if its feed takes so much of such a budget.
+pub fn busy_crossing(ground: &Ground, way: WayId, (bytes, budget): (f64, f64)) -> Duration {
+    let (footing, flight) = (&ground.footings[way], bytes / ground.tariff.rate * ground.tariff.flight as f64);
+    let topping_up =
+        footing.top_ups.filter(|_| footing.carriage.top_ups).map_or(Duration::ZERO, TopUps::patience);
+    seconds(2.0 * flight / budget.min(ground.graph.ways[way].capacity)) + topping_up
 }
 
 fn seconds(seconds: f64) -> Duration {

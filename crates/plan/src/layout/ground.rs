@@ -26,6 +26,8 @@ pub enum Standing {
 pub struct Footing {
     pub standing: Standing,
     /// The stream's share, in bytes a second.
+    pub share: f64,
+    /// What this layout's flows may use.
     pub budget: f64,
     pub carriage: Carriage,
     /// What it loses, which may be more than its spares are for.
@@ -167,6 +169,7 @@ impl Footing {
         }
         Self {
             standing,
+            share: budget,
             budget,
             carriage,
             loss,

@@ -1,6 +1,7 @@
 //! Lays out one stream within its shares of the links: flows, then legs, then stages and slices.
 
 mod assemble;
+mod detours;
 mod ground;
 mod legs;
 mod margin;
@@ -9,6 +10,7 @@ mod routes;
 mod search;
 mod slices;
 mod stages;
+mod standby;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +23,7 @@ pub use self::{
     ground::Ground,
     relief::relieve,
     search::{Ask, Search},
+    standby::Standbys,
 };
 use self::{
     legs::Legs,

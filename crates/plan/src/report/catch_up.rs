@@ -115,7 +115,7 @@ impl Room<'_> {
             layout.stages.iter().enumerate().rev().map(|(at, stage)| (stage.node, &stage.feeds, Some(at)));
         for (node, feeds, stage) in sinks.chain(stages) {
             let audience = stage.map_or(Audience::One(node), |at| of_stages[at]);
-            for feed in feeds {
+            for feed in Feed::usual(feeds) {
                 of_stages[usize::from(feed.parent)].add(audience);
                 self.way(node, feed).into_iter().for_each(|way| self.audiences[way].add(audience));
             }
@@ -182,10 +182,10 @@ impl Room<'_> {
     /// Who replays `node`'s feeds when `receiver` has turned its own off. None if one of them holds only parts.
     fn replay(&self, node: NodeId, feeds: &[Feed], receiver: NodeId, layout: &Layout) -> Option<Replay> {
         let (mut replay, mut counted) = (Replay::default(), BTreeSet::new());
-        for feed in feeds {
+        for feed in Feed::usual(feeds) {
             let parent = &layout.stages[usize::from(feed.parent)];
             let is_freed = |way: WayId| self.audiences[way] == Audience::One(receiver);
-            let own = parent.feeds.iter().all(|feed| self.way(parent.node, feed).is_none_or(is_freed));
+            let own = Feed::usual(&parent.feeds).all(|feed| self.way(parent.node, feed).is_none_or(is_freed));
             let above = (own && !parent.feeds.is_empty())
                 .then(|| self.replay(parent.node, &parent.feeds, receiver, layout))
                 .flatten();

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rankcast_plan::{Conditions, Loss, Plan};
-use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
+use rankcast_plan::{Conditions, Feed, Loss, Plan};
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, PlanKind, Sample, draft::Capacity};
 
 use crate::{
     judge::feeds,
@@ -30,7 +30,7 @@ fn direction(mesh: &Mesh, from: &str, to: &str) -> (LinkId, NodeId) {
 
 fn uplinks(mesh: &Mesh, plan: &Plan, receiver: &str) -> Vec<String> {
     let feeds = &plan.sink(mesh.node_named(receiver).unwrap()).unwrap().feeds;
-    feeds.iter().map(|feed| mesh.node_name(plan.stages[usize::from(feed.parent)].node)).collect()
+    Feed::usual(feeds).map(|feed| mesh.node_name(plan.stages[usize::from(feed.parent)].node)).collect()
 }
 
 #[test]
@@ -119,6 +119,9 @@ fn plans_stay_sound_under_any_mix_of_trouble() {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut sample = narrow((rng.random_range(1..3), rng.random_range(2..25), 15), 1500.0, seed);
         sample.draft.plan = if rng.random() { PlanKind::Lean } else { PlanKind::NMinusOne };
+        if sample.draft.plan == PlanKind::NMinusOne {
+            sample.draft.format = Some(Format::Four);
+        }
         for link in &mut sample.draft.links {
             link.capacity_mbit = link.capacity_mbit.filter(|_| rng.random_bool(0.8));
             link.drained = rng.random_bool(0.03);

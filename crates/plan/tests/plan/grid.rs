@@ -7,7 +7,7 @@ use rankcast_plan::{
     Conditions, Planner,
     generate::{Counts, generate},
 };
-use rankcast_topology::{PlanKind, Sample, StreamId, Verified};
+use rankcast_topology::{Format, PlanKind, Sample, StreamId, Verified};
 
 use crate::{
     judge::assert_sound,
@@ -37,8 +37,8 @@ fn plans_for_the_grid_are_sound_and_repeatable() {
     // The narrow grid carries 41% of its declared rates, and no more. Planning is slowest from there on.
     let grids = [("uncapped", generated(GRID, 1)), ("full", narrow_at(41)), ("overloaded", narrow_at(60))];
     for (name, mut sample) in grids {
-        for kind in [PlanKind::Lean, PlanKind::NMinusOne] {
-            sample.draft.plan = kind;
+        for (kind, format) in [(PlanKind::Lean, Format::Five), (PlanKind::NMinusOne, Format::Four)] {
+            (sample.draft.plan, sample.draft.format) = (kind, Some(format));
             let mesh = sample.mesh();
             let start = Instant::now();
             let planner = Planner::new(&mesh);
@@ -84,4 +84,22 @@ fn usual_delta(relays: usize) -> usize {
 #[test]
 fn what_a_relays_death_changes_in_a_plan_usually_fits_a_datagram_whatever_the_meshs_size() {
     assert!([160, 1600].map(usual_delta).iter().all(|&bytes| bytes < 1200));
+}
+
+/// `cargo test --release --test plan ten_times -- --ignored --nocapture`
+#[test]
+#[ignore = "a benchmark"]
+fn a_plan_after_one_fault_on_ten_times_the_grid() {
+    let mesh = generated((6, 1600, 9000), 1).mesh();
+    let planner = Planner::new(&mesh);
+    for (&id, stream) in &mesh.streams {
+        let first =
+            planner.plan(id, stream.sources[0], &Conditions::default()).plans.remove(0).stages[1].node;
+        let down = mesh.neighbours(first).iter().flat_map(|far| [(far.link, first), (far.link, far.node)]);
+        let (conditions, start) =
+            (Conditions { down: down.collect(), ..Conditions::default() }, Instant::now());
+        let planning = planner.plan(id, stream.sources[0], &conditions);
+        println!("{}: {:.1?}", stream.name, start.elapsed());
+        assert_eq!(planning.plans[0].sinks.len(), 9000);
+    }
 }

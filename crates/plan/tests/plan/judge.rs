@@ -20,8 +20,13 @@ pub enum Failure {
     Link(LinkId),
 }
 
-/// Every feed, with the node that takes it.
+/// Every feed that carries each flight, with the node that takes it.
 pub fn feeds(plan: &Plan) -> impl Iterator<Item = (NodeId, &Feed)> {
+    all_feeds(plan).filter(|(_, feed)| !feed.is_dormant())
+}
+
+/// The same, and the dormant ones.
+pub fn all_feeds(plan: &Plan) -> impl Iterator<Item = (NodeId, &Feed)> {
     let stages = plan.stages.iter().map(|stage| (stage.node, &stage.feeds));
     let all = stages.chain(plan.sinks.iter().map(|sink| (sink.node, &sink.feeds)));
     all.flat_map(|(node, feeds)| feeds.iter().map(move |feed| (node, feed)))
@@ -37,7 +42,7 @@ pub fn max_flow(edges: impl IntoIterator<Item = (u32, u32, u64)>, from: u32, to:
 pub fn planned_flow(plan: &Plan, receiver: NodeId, worth: impl Fn(&Feed) -> u64) -> u64 {
     let Some(sink) = plan.sink(receiver) else { return 0 };
     let inputs = plan.stages.iter().map(|stage| &stage.feeds).chain([&sink.feeds]);
-    let edges = (0..).zip(inputs).flat_map(|(to, feeds)| feeds.iter().map(move |feed| (to, feed)));
+    let edges = (0..).zip(inputs).flat_map(|(to, feeds)| Feed::usual(feeds).map(move |feed| (to, feed)));
     max_flow(edges.map(|(to, feed)| (feed.parent.into(), to, worth(feed))), 0, plan.stages.len() as u32)
 }
 
@@ -50,7 +55,7 @@ pub fn ranks(mesh: &Mesh, plan: &Plan, failure: Failure, seed: u64) -> BTreeMap<
     let take = |feeds: &[Feed], need: usize, made: &[Vec<u8>], rng: &mut ChaCha8Rng| {
         let (mut rank, mut held) = (Rank::new(n), Vec::new());
         let mut feeds: Vec<_> =
-            feeds.iter().filter(|feed| feed.link.map(Failure::Link) != Some(failure)).collect();
+            Feed::usual(feeds).filter(|feed| feed.link.map(Failure::Link) != Some(failure)).collect();
         feeds.shuffle(rng);
         let mut spares = Vec::new();
         for feed in feeds {
@@ -142,16 +147,21 @@ fn assert_well_formed(mesh: &Mesh, plan: &Plan) {
     assert!(plan.stages[0].feeds.is_empty() && plan.sinks.is_sorted_by(|a, b| a.node < b.node));
     for (id, stage) in plan.stages.iter().enumerate().skip(1) {
         assert_eq!(mesh.nodes[&stage.node].role, Role::Relay, "only relays forward");
-        assert!(!stage.feeds.is_empty() && stage.feeds.iter().all(|feed| usize::from(feed.parent) < id));
-        assert!(feeds(plan).any(|(_, feed)| usize::from(feed.parent) == id), "stage {id} feeds nobody");
+        assert!(
+            Feed::usual(&stage.feeds)
+                .map(|feed| feed.parent)
+                .max()
+                .is_some_and(|last| usize::from(last) < id)
+        );
+        assert!(all_feeds(plan).any(|(_, feed)| usize::from(feed.parent) == id), "stage {id} feeds nobody");
     }
     let mut seen = BTreeSet::new();
-    for (node, feed) in feeds(plan) {
+    for (node, feed) in all_feeds(plan) {
         let parent = &plan.stages[usize::from(feed.parent)];
-        assert!(feed.flow > 0 && feed.packets.end <= parent.width);
+        assert!(!feed.packets.is_empty() && feed.packets.end <= parent.width);
         if feed.has_top_ups() {
             assert!(TopUps::new(mesh, feed.link.unwrap(), parent.node, feed.loss).is_some());
-        } else {
+        } else if !feed.is_dormant() {
             assert_eq!(feed.packets.len(), usize::from(feed.flow) + feed.loss.spares(feed.flow.into()));
         }
         match feed.link {
@@ -164,22 +174,24 @@ fn assert_well_formed(mesh: &Mesh, plan: &Plan) {
     }
 }
 
-/// The largest share of its capacity that any direction carries under all these plans. Each feed is
+/// The largest share of its capacity that any direction carries under all these plans, with every dormant feed awake. Each feed is
 /// charged for a statement from every one of its ancestors.
 pub fn fullest(mesh: &Mesh, plans: &[Plan]) -> f64 {
     let mut loads = BTreeMap::new();
     for plan in plans {
         let (tariff, mut trails) = (Tariff::new(mesh.code, &mesh.streams[&plan.stream], 1.0), Vec::new());
         for (id, stage) in plan.stages.iter().enumerate() {
-            let above = stage.feeds.iter().flat_map(|feed| &trails[usize::from(feed.parent)]);
+            let above = Feed::usual(&stage.feeds).flat_map(|feed| &trails[usize::from(feed.parent)]);
             let trail: BTreeSet<usize> = above.copied().chain([id]).collect();
             trails.push(trail);
         }
-        for (to, feed) in feeds(plan) {
+        for (to, feed) in all_feeds(plan) {
             let Some(id) = feed.link else { continue };
             let link = &mesh.links[&id];
             let carriage = Carriage::of(link, feed, trails[usize::from(feed.parent)].len());
-            let bits = 8.0 * tariff.bytes(feed.flow.into(), &carriage) * plan.turn.share();
+            let awake = || (1..=tariff.n).rfind(|&flow| carriage.slice(flow) <= feed.packets.len()).unwrap();
+            let flow = if feed.is_dormant() { awake() } else { feed.flow.into() };
+            let bits = 8.0 * tariff.bytes(flow, &carriage) * plan.turn.share();
             let capacity = link.seen_from(to).unwrap().1.capacity;
             *loads.entry((id, to)).or_insert(0.0) += capacity.map_or(0.0, |capacity| bits / capacity as f64);
         }

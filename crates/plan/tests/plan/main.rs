@@ -4,6 +4,7 @@ mod bursts;
 mod capacity;
 mod conditions;
 mod containing;
+mod dormant;
 mod grid;
 mod judge;
 mod meshes;

@@ -157,7 +157,7 @@ fn a_receiver_that_cannot_be_carried_is_reported_with_its_cut_and_changes_nothin
 
 /// Asserts that no one failure leaves a receiver below `rank`, unless it also cuts that receiver off.
 fn assert_outlasts_any_failure(mut sample: Sample, rank: usize) {
-    sample.draft.plan = PlanKind::NMinusOne;
+    (sample.draft.plan, sample.draft.format) = (PlanKind::NMinusOne, Some(rankcast_topology::Format::Four));
     let (mesh, plan) = served(&sample);
     let relays =
         mesh.nodes.iter().filter(|(_, node)| node.role == Role::Relay).map(|(&id, _)| Failure::Relay(id));

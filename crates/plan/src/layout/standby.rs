@@ -1,0 +1,187 @@
+//! Adds dormant feeds to a layout, and the standby stages that those need.
+//!
+//! They get only the room that the stream's own flows leave, and change nothing else in the layout but widths.
+
+use rankcast_topology::{Role, Topology};
+
+use super::{
+    Ground, Layout,
+    assemble::{SLACK, busy_crossing},
+    detours::{Detours, Length, Post, Use},
+    ground::{Footing, Standing},
+};
+use crate::{
+    Conditions, Feed, Loss, Stage, StageId,
+    contain::Containment,
+    graph::{Vertex, WayId},
+    tariff::Carriage,
+};
+
+/// What a hop counts beside its link's delay.
+const HOP: Length = 300;
+/// A way that is down or suspect counts for more than any path without one. It is taken only where there is no other
+/// detour, and then serves as soon as it works again: a relay that restarts waits for no plan.
+const DOUBTFUL: Length = 100_000_000;
+
+/// One stream's view of the mesh, once its own flows are laid.
+pub struct Standbys<'a> {
+    pub topology: &'a Topology,
+    pub ground: &'a Ground<'a>,
+    pub conditions: &'a Conditions,
+    /// For each way, the bytes a second of those flows, in all turns.
+    pub loads: &'a [f64],
+}
+
+impl Standbys<'_> {
+    pub fn add_to(&self, layout: &mut Layout, containment: Option<&Containment>) {
+        let Ground { graph, source, tariff, .. } = self.ground;
+        let mut ways = Vec::from_iter((0..graph.ways.len()).map(|way| self.survey(way)));
+        let (posts, mut stages) = self.posts(layout, containment, &mut ways);
+        let Detours { standbys, mut dormant } = Detours::find(graph, *source, &ways, &posts);
+
+        let first_standby = layout.stages.len();
+        for way in standbys {
+            let (ends, &Footing { carriage, share, .. }) = (&graph.ways[way], &self.ground.footings[way]);
+            let Some(parent) = stages[ends.tail] else { continue };
+            let bytes = tariff.bytes(tariff.n, &carriage);
+            layout.loads[way] += bytes;
+            if usize::from(parent) >= first_standby {
+                layout.stages[usize::from(parent)].need = tariff.n as u8;
+            }
+            let feed = Feed { flow: tariff.n as u8, ..self.feed(way, parent, (tariff.n, carriage), layout) };
+            let wait_us = (SLACK + busy_crossing(self.ground, way, (bytes, share))).as_micros() as u32;
+            stages[ends.head] = Some(layout.stages.len() as StageId);
+            // No receiver sees what the last standby of a chain gets. So it decodes, or a liar above it would go unnamed.
+            let (node, need) = (graph.nodes[ends.head], Stage::DECODE);
+            layout.stages.push(Stage { node, feeds: vec![feed], need, wait_us, width: 1 });
+        }
+
+        let gives = |way: WayId| stages[graph.ways[way].tail].filter(|_| posts[graph.ways[way].tail].gives);
+        for sink in &layout.sinks {
+            let uplinks =
+                || graph.vertex(sink.node).into_iter().flat_map(|at| graph.inbound[at].iter().copied());
+            if !uplinks().any(|way| dormant.contains(&way)) {
+                let unused = uplinks().filter(|&way| ways[way].0 == Use::Closed && gives(way).is_some());
+                dormant.extend(self.in_parts(&sink.feeds, unused));
+            }
+        }
+        for way in dormant {
+            let (head, Some(parent)) = (graph.ways[way].head, gives(way)) else { continue };
+            let feed = self.feed(way, parent, (self.room(way), self.dormant_carriage(way)), layout);
+            match (stages[head], layout.sinks.binary_search_by_key(&graph.nodes[head], |sink| sink.node)) {
+                (Some(stage), _) => layout.stages[usize::from(stage)].feeds.push(feed),
+                (None, Ok(sink)) => layout.sinks[sink].feeds.push(feed),
+                (None, Err(_)) => unreachable!("a detour ends at a stage or a sink"),
+            }
+        }
+    }
+
+    /// A way's use, if the layout has none for it, and its length.
+    fn survey(&self, way: WayId) -> (Use, Length) {
+        let doubt = if self.ground.footings[way].standing == Standing::Good { 0 } else { DOUBTFUL };
+        let length = self.ground.graph.ways[way].delay.as_micros() as Length + HOP + doubt;
+        (if self.room(way) == self.ground.tariff.n { Use::Free } else { Use::Closed }, length)
+    }
+
+    /// The flow that a way can carry besides, awake or as a standby's feed.
+    fn room(&self, way: WayId) -> usize {
+        let Ground { graph, footings, tariff, .. } = self.ground;
+        let (footing, link, head) = (&footings[way], graph.ways[way].link, graph.nodes[graph.ways[way].head]);
+        let is_shunned = || {
+            self.topology.links[&link].drained
+                || self.topology.nodes[&head].drained
+                || self.conditions.falsifying.contains(&(link, head))
+        };
+        if footing.standing != Standing::Good && is_shunned() {
+            return 0;
+        }
+        let widest = |carriage| tariff.widest(footing.share - self.loads[way], &carriage);
+        let is_untouched = self.loads[way] == 0.0 && footing.budget == footing.share;
+        let usual = if is_untouched { footing.widest } else { widest(footing.carriage) };
+        if footing.carriage.top_ups { usual.min(widest(self.dormant_carriage(way))) } else { usual }
+    }
+
+    /// A dormant feed has spares for single losses. After a burst its child asks again.
+    fn dormant_carriage(&self, way: WayId) -> Carriage {
+        let mut carriage = self.ground.footings[way].carriage;
+        (carriage.loss, carriage.top_ups) = (Loss { burst: 1, ..carriage.loss }, false);
+        carriage
+    }
+
+    /// Each node's post and stage. It also marks the ways that the layout uses.
+    fn posts(
+        &self,
+        layout: &Layout,
+        containment: Option<&Containment>,
+        ways: &mut [(Use, Length)],
+    ) -> (Vec<Post>, Vec<Option<StageId>>) {
+        let Ground { graph, tariff, .. } = self.ground;
+        let idle = |at: Vertex| {
+            let node = graph.nodes[at];
+            let usable = graph.roles[at] == Role::Relay
+                && !self.conditions.quarantined.contains(&node)
+                && !self.topology.nodes[&node].drained;
+            Post { planned: None, gives: usable, takes: usable }
+        };
+        let mut posts = Vec::from_iter((0..graph.nodes.len()).map(idle));
+        let (mut stages, mut emitted) = (vec![None; posts.len()], Vec::<Length>::new());
+        let mut arrival = |head: Vertex, feeds: &[Feed], emitted: &[Length]| {
+            let comes = |feed: &Feed| {
+                let way = graph.inbound[head].iter().find(|&&way| Some(graph.ways[way].link) == feed.link);
+                let crossing = way.map_or(0, |&way| {
+                    let is_whole = feeds.len() == 1 || usize::from(feed.flow) == tariff.n;
+                    ways[way].0 = if is_whole { Use::Whole } else { Use::Part };
+                    ways[way].1
+                });
+                emitted[usize::from(feed.parent)] + crossing
+            };
+            feeds.iter().map(comes).max().unwrap_or(0)
+        };
+        for (id, stage) in layout.stages.iter().enumerate() {
+            let Some(at) = graph.vertex(stage.node) else { continue };
+            emitted.push(arrival(at, &stage.feeds, &emitted));
+            let gives = (id == 0 || idle(at).gives)
+                && usize::from(stage.need) >= tariff.n
+                && containment.is_none_or(|it| it.is_clean(id));
+            // Flows cross a relay with several stages both ways, and leave it no link to spare.
+            let takes = id > 0 && stages[at].is_none() && containment.is_none_or(|it| !it.copies(id));
+            if stages[at].is_none() || gives && !posts[at].gives {
+                (stages[at], posts[at]) =
+                    (Some(id as StageId), Post { planned: Some(emitted[id]), gives, takes });
+            }
+            posts[at].takes = takes;
+        }
+        for sink in &layout.sinks {
+            let Some(at) = graph.vertex(sink.node) else { continue };
+            posts[at] = Post { planned: Some(arrival(at, &sink.feeds, &emitted)), gives: false, takes: true };
+        }
+        (posts, stages)
+    }
+
+    /// The narrow ones among a receiver's `unused` uplinks, if together they can make up for its largest feed.
+    fn in_parts(&self, feeds: &[Feed], unused: impl Iterator<Item = WayId>) -> Vec<WayId> {
+        let narrow = Vec::from_iter(unused.filter(|&way| self.room(way) > 0));
+        let flows = || feeds.iter().map(|feed| usize::from(feed.flow));
+        let all: usize = narrow.iter().map(|&way| self.room(way)).chain(flows()).sum();
+        if all - flows().max().unwrap_or(0) >= self.ground.k { narrow } else { Vec::new() }
+    }
+
+    /// A dormant feed that can bring so much flow. Its parent is widened to fill it.
+    fn feed(
+        &self,
+        way: WayId,
+        parent: StageId,
+        (flow, carriage): (usize, Carriage),
+        layout: &mut Layout,
+    ) -> Feed {
+        let (len, width) = (carriage.slice(flow) as u8, &mut layout.stages[usize::from(parent)].width);
+        *width = len.max(*width);
+        Feed {
+            parent,
+            link: Some(self.ground.graph.ways[way].link),
+            packets: 0..len,
+            flow: 0,
+            loss: carriage.loss,
+        }
+    }
+}
