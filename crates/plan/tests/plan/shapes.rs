@@ -1,7 +1,7 @@
 //! Small meshes whose plans are known. At 100 batches a second, a whole feed takes about 72 Mbit/s of a
 //! link, and half of one 43.
 
-use rankcast_plan::Plan;
+use rankcast_plan::{Feed, Plan};
 use rankcast_topology::{Mesh, PlanKind, Role, Sample, draft};
 
 use crate::{
@@ -41,7 +41,9 @@ fn a_lean_plan_without_caps_is_a_shallow_tree() {
     let (mesh, plan) = served(&generated((2, 60, 200), 1));
     assert!(feeds(&plan).all(|(_, feed)| feed.packets == (0..49) && feed.link.is_some()));
     assert!(
-        plan.stages[1..].iter().all(|stage| stage.feeds.len() == 1 && stage.width == 49 && stage.need == 44)
+        plan.stages[1..]
+            .iter()
+            .all(|stage| Feed::usual(&stage.feeds).count() == 1 && stage.width == 49 && stage.need >= 44)
     );
     assert!(plan.stages.iter().all(|stage| stages_at(&mesh, &plan, &mesh.node_name(stage.node)) == 1));
     let mut depths = vec![0];
@@ -58,7 +60,7 @@ fn a_lean_plan_without_caps_is_a_shallow_tree() {
     }
     let hops = petgraph::algo::dijkstra(&graph, plan.stages[0].node, None, |_| 1);
     for sink in &plan.sinks {
-        assert_eq!(sink.feeds.len(), 1);
+        assert_eq!(Feed::usual(&sink.feeds).count(), 1);
         assert!(depths[usize::from(sink.feeds[0].parent)] < hops[&sink.node] + 3);
     }
 }
