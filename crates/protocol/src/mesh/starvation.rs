@@ -36,7 +36,9 @@ impl Starvation {
         if is_past(self.caused_at) {
             self.causes.0.clear();
         }
-        if starves(node.good, node.expected) || links.values().any(|link| starves(link.good, link.got)) {
+        // Dormant feeds may make up for the usual ones, which are at fault all the same.
+        let is_unfed = !links.is_empty() && links.values().all(|link| starves(link.good, link.expected));
+        if is_unfed || starves(node.good, node.expected) || links.values().any(|link| starves(link.good, link.got)) {
             self.at = Some(now);
             let causes = self.causes(node, &links);
             if !causes.is_empty() {

@@ -37,6 +37,9 @@ const DAMAGE_DOUBT: Duration = Duration::from_millis(500);
 const FEED_SAMPLE: (u64, Duration) = (4, Duration::from_millis(250));
 /// After a new plan or a restart, a feed falls short for a moment through nobody's fault.
 const SHORT_FOR: Duration = Duration::from_millis(700);
+/// A verdict outlasts its feed's place in the plan by this long, so that monitors settle it too. The sender's
+/// [`EXCUSE`] lasts longer.
+const SETTLING: Duration = Duration::from_millis(1500);
 /// A verdict on a feed lapses unless traffic renews it.
 const FEED_MEMORY: Duration = Duration::from_secs(10);
 
@@ -184,6 +187,8 @@ impl Watch {
             return;
         }
         let mut yields = BTreeMap::new();
+        let is_settling =
+            |&(first, last): &(Time, Time)| last.since(first) >= SHORT_FOR && now.since(last) < SETTLING;
         for (link, tally) in &tallies.links {
             let Some(seen) = self.links.get_mut(link) else { continue };
             let before = stream.judged.links.get(link).copied().unwrap_or_default();
@@ -194,7 +199,7 @@ impl Watch {
             if expected >= FEED_SAMPLE.0 && 2 * got < expected && !seen.is_down(now) {
                 let (first, last) = seen.short.entry(id).or_insert((now, now));
                 (*first, *last) = (if now.since(*last) < FEED_MEMORY { *first } else { now }, now);
-            } else {
+            } else if expected > 0 || !seen.short.get(&id).is_some_and(is_settling) {
                 seen.short.remove(&id);
             }
         }

@@ -60,14 +60,14 @@ fn a_healthy_mesh_reports_every_node_and_no_fault() {
 #[test]
 fn traffic_goes_around_a_dead_relay_and_comes_back() {
     let mut rig = Rig::new(&two_paths());
-    assert!(rig.traffic("s", "a") > LOADED && rig.traffic("s", "b") < LOADED);
+    assert!(rig.traffic("a", "c") > LOADED && rig.traffic("e", "x") < LOADED);
     rig.world.kill(rig.id("a"));
     rig.load(1000);
-    assert!(rig.traffic("s", "b") > LOADED);
+    assert!(rig.traffic("e", "x") > LOADED);
     assert!(faults(&mut rig).contains(&("a>c".into(), LinkFault::Down)));
     rig.world.start(rig.id("a"));
     rig.load(4000);
-    assert!(rig.traffic("s", "a") > LOADED && rig.traffic("s", "b") < LOADED);
+    assert!(rig.traffic("a", "c") > LOADED && rig.traffic("e", "x") < LOADED);
     assert_eq!(faults(&mut rig), []);
     assert!(rig.drain() < Duration::from_secs(1));
 }
