@@ -38,7 +38,10 @@ impl Starvation {
         }
         // Dormant feeds may make up for the usual ones, which are at fault all the same.
         let is_unfed = !links.is_empty() && links.values().all(|link| starves(link.good, link.expected));
-        if is_unfed || starves(node.good, node.expected) || links.values().any(|link| starves(link.good, link.got)) {
+        if is_unfed
+            || starves(node.good, node.expected)
+            || links.values().any(|link| starves(link.good, link.got))
+        {
             self.at = Some(now);
             let causes = self.causes(node, &links);
             if !causes.is_empty() {

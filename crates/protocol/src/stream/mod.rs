@@ -1,6 +1,7 @@
 //! One stream's lane, in each role.
 
 mod bulletin;
+mod changeover;
 mod culprits;
 mod joined;
 mod keeper;

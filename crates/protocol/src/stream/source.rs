@@ -7,7 +7,11 @@ use rankcast_plan::{BoundPlan, Dealer, Plan};
 use rankcast_topology::{StreamId, Verified};
 use rankcast_wire::{Epoch, Flight, History, Identity, Outbox, Seq, Time, Topic, earliest};
 
-use super::{bulletin::Bulletin, plans::Plans};
+use super::{
+    bulletin::Bulletin,
+    changeover::{Changeover, Rota},
+    plans::Plans,
+};
 use crate::{
     Input, Machine, Note, Output,
     status::{Standing, State},
@@ -26,6 +30,7 @@ pub struct Source {
     /// The newest rota, and the epoch in which it has been signed.
     draft: Option<(Vec<Plan>, Option<Epoch>)>,
     plans_signed: u32,
+    changeover: Changeover,
     bulletin: Bulletin,
 }
 
@@ -41,6 +46,7 @@ impl Source {
             plans: Plans::new(me, stream),
             draft: None,
             plans_signed: 0,
+            changeover: Changeover::default(),
             bulletin: Bulletin::new(stream),
         }
     }
@@ -74,7 +80,7 @@ impl Source {
         }
         self.plans_signed += 1;
         let largest = drafts.iter().map(|draft| draft.largest_flight(&self.me.mesh)).min();
-        self.writer.set_fill(first.fill_permille, largest.unwrap_or(1));
+        let (fill_permille, largest_flight) = (first.fill_permille, largest.unwrap_or(1));
         let mut signed = Vec::new();
         for draft in drafts {
             let plan =
@@ -83,7 +89,8 @@ impl Source {
             self.plans.publish(BoundPlan { plan, mesh: self.me.mesh.clone() }, out);
         }
         if let Some(dealer) = Dealer::new(signed) {
-            self.writer.set_plan(dealer, out);
+            let rota = Rota { dealer, fill_permille, largest_flight };
+            self.changeover.offer(rota, (self.me.node, epoch), &self.me.mesh, out.now);
         }
     }
 
@@ -154,6 +161,10 @@ impl Machine for Source {
             _ => {}
         }
         self.sign_plan(io);
+        if let Some(rota) = self.changeover.take(io.now) {
+            self.writer.set_fill(rota.fill_permille, rota.largest_flight);
+            self.writer.set_plan(rota.dealer, io);
+        }
         self.order.set_roll(self.writer.roll());
         self.order.set_writing(self.writing(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());
@@ -175,6 +186,7 @@ impl Machine for Source {
         let unsent = self.unsent.first().map(|&(committed, _)| committed);
         earliest([
             unsent,
+            self.changeover.deadline(),
             self.sender.deadline(),
             self.writer.deadline(),
             self.order.deadline(),
