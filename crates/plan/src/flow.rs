@@ -5,7 +5,8 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-const FAR: i64 = i64::MAX / 4;
+/// The cost of an edge that is not there.
+pub const FAR: i64 = i64::MAX / 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Edge {
@@ -61,11 +62,14 @@ impl Network {
             places[edge.head].inbound.push(at);
             outbound[edge.tail].push(edge);
         }
+        places[origin].distance = 0;
         let mut heap = BinaryHeap::from([Reverse((0, origin))]);
         while let Some(Reverse((distance, vertex))) = heap.pop() {
-            if distance < places[vertex].distance {
-                places[vertex].distance = distance;
-                heap.extend(outbound[vertex].iter().map(|edge| Reverse((distance + edge.cost, edge.head))));
+            for &&Edge { head, cost, .. } in &outbound[vertex] {
+                if distance + cost < places[head].distance {
+                    places[head].distance = distance + cost;
+                    heap.push(Reverse((distance + cost, head)));
+                }
             }
         }
         places[origin].is_origin = true;
@@ -86,9 +90,13 @@ impl Network {
         Some(self.places[vertex].distance).filter(|&distance| distance < FAR)
     }
 
-    /// Makes an edge dearer.
-    pub fn raise_cost(&mut self, edge: usize, by: i64) {
-        self.edges[edge].cost += by;
+    pub fn cost(&self, edge: usize) -> i64 {
+        self.edges[edge].cost
+    }
+
+    /// Changes an edge's cost. That must make no path cheaper than the cheapest was at first.
+    pub fn set_cost(&mut self, edge: usize, cost: i64) {
+        self.edges[edge].cost = cost;
     }
 
     /// Lets flows start at one more vertex. They are then no longer the cheapest.

@@ -15,7 +15,7 @@ pub type Vertex = usize;
 pub type WayId = usize;
 
 /// One direction of a link, from a source or relay to a relay or receiver.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Way {
     pub link: LinkId,
     pub tail: Vertex,

@@ -133,7 +133,10 @@ impl Tariff {
 
     /// The largest flow, up to n, of a feed that may use `budget` bytes a second.
     pub fn widest(&self, budget: f64, carriage: &Carriage) -> usize {
-        let fits = |flow| carriage.slice(flow) <= MOST_SLICE && self.bytes(flow, carriage) <= budget;
+        let fits = |flow| {
+            carriage.slice(flow) <= MOST_SLICE
+                && (budget.is_infinite() || self.bytes(flow, carriage) <= budget)
+        };
         if fits(self.n) {
             return self.n;
         }

@@ -78,8 +78,10 @@ impl<'a> Ground<'a> {
             if hops[way.head].is_some() && (footing.standing == Standing::Down || hops[way.tail].is_none()) {
                 footing.budget = 0.0;
             }
-            footing.economise(&tariff);
-            footing.leave_room(&tariff);
+            if footing.budget.is_finite() {
+                footing.economise(&tariff);
+                footing.leave_room(&tariff);
+            }
         }
         let mut receivers = graph.receivers(topology, stream);
         let farthest = receivers.iter().filter_map(|&receiver| hops[receiver]).max().unwrap_or(0);

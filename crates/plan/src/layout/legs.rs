@@ -9,7 +9,7 @@ use std::{
     mem,
 };
 
-use super::ground::Ground;
+use super::{ground::Ground, search::Found};
 use crate::graph::{Vertex, WayId};
 
 /// An index into [`Legs::all`].
@@ -22,7 +22,8 @@ pub struct Leg {
     pub flow: usize,
     /// Sorted. A leg from the source has none.
     pub inputs: Vec<LegId>,
-    /// The flows that cross it, by rising index into [`Legs::receivers`], and how much of each.
+    /// The flows that cross it, by rising index into [`Legs::receivers`], and how much of each. Once it is part of a
+    /// trunk, no more are listed.
     pub users: Vec<(usize, usize)>,
     /// Whether it may take no more inputs, as a way downstream has no room for a longer trail.
     pub frozen: bool,
@@ -54,6 +55,8 @@ pub struct Legs {
     pub receivers: Vec<Vertex>,
     /// For each way, its legs.
     over: Vec<Vec<LegId>>,
+    /// The last leg of the trunk to each relay that has one.
+    trunks: BTreeMap<Vertex, LegId>,
 }
 
 /// Part of a flow as it enters a node: by which leg, unless the node is the source, and how much.
@@ -64,7 +67,7 @@ type Changes = BTreeMap<LegId, (usize, Vec<LegId>, usize)>;
 
 impl Legs {
     pub fn new(ways: usize) -> Self {
-        Self { all: Vec::new(), receivers: Vec::new(), over: vec![Vec::new(); ways] }
+        Self { all: Vec::new(), receivers: Vec::new(), over: vec![Vec::new(); ways], trunks: BTreeMap::new() }
     }
 
     /// What a way's legs carry together.
@@ -72,8 +75,15 @@ impl Legs {
         self.over[way].iter().map(|&leg| self.all[leg].flow).sum()
     }
 
-    /// Adds a flow that has no cycle, given as the amount on each way, or else changes nothing.
-    pub fn lay(&mut self, ground: &Ground, receiver: Vertex, flow: &[(WayId, usize)]) -> Result<(), Jam> {
+    /// Lets later flows start from the leg over a way, if that is the only one and has rank n. Says whether it is.
+    pub fn extend_trunk(&mut self, ground: &Ground, way: WayId) -> bool {
+        let is_whole = matches!(self.over[way][..], [leg] if self.all[leg].flow == ground.tariff.n);
+        self.trunks.extend(is_whole.then(|| (ground.graph.ways[way].head, self.over[way][0])));
+        is_whole
+    }
+
+    /// Adds a flow that has no cycle, or else changes nothing.
+    pub fn lay(&mut self, ground: &Ground, receiver: Vertex, flow: &Found) -> Result<(), Jam> {
         let (count, mut changes) = (self.all.len(), Changes::new());
         let outcome = self.follow(ground, flow, &mut changes);
         for (leg, (flow, inputs, amount)) in changes {
@@ -91,15 +101,19 @@ impl Legs {
     }
 
     /// Goes through a flow's nodes, each once all that enters it has been laid.
-    fn follow(&mut self, ground: &Ground, flow: &[(WayId, usize)], changes: &mut Changes) -> Result<(), Jam> {
+    fn follow(&mut self, ground: &Ground, flow: &Found, changes: &mut Changes) -> Result<(), Jam> {
         let ways = &ground.graph.ways;
         let mut nodes = BTreeMap::<Vertex, (usize, Vec<Arrival>, Vec<(WayId, usize)>)>::new();
-        for &(way, amount) in flow {
+        for &(way, amount) in &flow.ways {
             nodes.entry(ways[way].head).or_default().0 += 1;
             nodes.entry(ways[way].tail).or_default().2.push((way, amount));
         }
-        nodes.entry(ground.source).or_default().1.push((None, usize::MAX));
-        let mut ready = vec![ground.source];
+        let mut ready = Vec::new();
+        for &start in flow.trunks.iter().chain([&ground.source]) {
+            let (awaited, arrivals, _) = nodes.entry(start).or_default();
+            arrivals.push((self.trunks.get(&start).copied(), usize::MAX));
+            ready.extend((*awaited == 0).then_some(start));
+        }
         while let Some((_, mut arrivals, departures)) = ready.pop().and_then(|vertex| nodes.remove(&vertex)) {
             for (way, laid) in self.turn(ground, &mut arrivals, &departures, changes)? {
                 let (awaited, arrivals, _) = nodes.entry(ways[way].head).or_default();

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rankcast_topology::Role;
+
 use super::{
     ground::{Ground, Standing},
     legs::{Jam, Legs},
@@ -67,6 +69,7 @@ impl<'a> Router<'a> {
         for &(way, _) in found.ways.iter().filter(|&&(_, amount)| laid && amount >= tariff.n) {
             self.search.close(self.ground.graph.ways[way].head);
         }
+        self.extend_trunks(&found, laid);
         let worst = found.ways.iter().map(|&(way, _)| footings[way].standing).max();
         let ways = found.ways.iter().map(|&(way, _)| way);
         let underprotected = ways.filter(|&way| footings[way].underprotected).collect();
@@ -76,6 +79,24 @@ impl<'a> Router<'a> {
             _ => short.then_some(found.cut),
         };
         Served { exposed: worst > Some(Standing::Good), jammed: short && jammed, cut, underprotected }
+    }
+
+    /// Makes a trunk of a flow's path, as far as that is whole and in good standing.
+    fn extend_trunks(&mut self, found: &Found, laid: bool) {
+        let Ground { graph, footings, source, .. } = self.ground;
+        if !laid || found.ways.iter().any(|&(_, amount)| amount < found.value) {
+            return;
+        }
+        let mut end = found.trunks.first().unwrap_or(source);
+        while let Some(&(way, _)) = found.ways.iter().find(|&&(way, _)| graph.ways[way].tail == *end)
+            && graph.roles[graph.ways[way].head] == Role::Relay
+            && (footings[way].standing == Standing::Good && !footings[way].underprotected)
+            && found.value >= self.ground.tariff.n
+            && self.legs.extend_trunk(self.ground, way)
+        {
+            self.search.extend_trunk(way);
+            end = &graph.ways[way].head;
+        }
     }
 
     /// Lays a flow that leaves rank n, or else k, whichever one link or relay fails: two wide paths, or
@@ -126,7 +147,7 @@ impl<'a> Router<'a> {
             if detour == 0 {
                 found = self.balance(receiver, ask, &found).unwrap_or(found);
             }
-            let Err(Jam { way, fitted }) = self.legs.lay(self.ground, receiver, &found.ways) else {
+            let Err(Jam { way, fitted }) = self.legs.lay(self.ground, receiver, &found) else {
                 found.ways.iter().for_each(|&(way, _)| self.search.note_laid(way, self.legs.laid(way)));
                 return Outcome { found, laid: true, jammed };
             };

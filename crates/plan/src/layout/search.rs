@@ -6,8 +6,8 @@ use rankcast_topology::Role;
 
 use super::ground::{Ground, Standing};
 use crate::{
-    flow::{Edge, Flow, Network},
-    graph::{Vertex, WayId},
+    flow::{Edge, FAR, Flow, Network},
+    graph::{Vertex, Way, WayId},
 };
 
 /// Lengths are in tens of microseconds. A hop counts this much beside its delay, and so does each spare.
@@ -26,7 +26,7 @@ const ASIDE: i64 = 1 << 31;
 /// What it costs to pass a link or relay that a receiver's other path has passed.
 const SHARED: i64 = 1 << 38;
 
-/// Each way is three edges, and each node two, from its entry to its exit.
+/// Each way is three edges. Each node is two from its entry to its exit, and one from the source to its entry.
 #[derive(Clone, Copy)]
 enum Part {
     /// What legs already carry.
@@ -38,6 +38,8 @@ enum Part {
     Node,
     /// Beyond the limit for one relay.
     SharedNode,
+    /// Stands for the whole path that is laid to a relay, so that no search walks it again.
+    Trunk(Vertex),
 }
 
 /// A flow to look for.
@@ -78,6 +80,8 @@ pub struct Found {
     pub value: usize,
     /// The amount on each way, sorted.
     pub ways: Vec<(WayId, usize)>,
+    /// The relays at which it leaves a trunk. What lies before them is not among its ways.
+    pub trunks: Vec<Vertex>,
     /// Whether a link or relay carries more than the ask's limit.
     pub shared: bool,
     /// If it is less than was asked: the ways that are to blame.
@@ -98,6 +102,8 @@ pub struct Search<'a> {
     ground: &'a Ground<'a>,
     network: Network,
     widths: Vec<Width>,
+    /// For each node, whether a trunk leads to it.
+    trunks: Vec<bool>,
 }
 
 impl<'a> Search<'a> {
@@ -125,8 +131,15 @@ impl<'a> Search<'a> {
         }
         for vertex in 0..graph.nodes.len() {
             edges.extend([0, SHARED].map(|cost| Edge { tail: entry(vertex), head: exit(vertex), cost }));
+            edges.push(Edge { tail: exit(ground.source), head: entry(vertex), cost: FAR });
         }
-        Self { ground, widths, network: Network::new(2 * graph.nodes.len(), edges, exit(ground.source)) }
+        let trunks = vec![false; graph.nodes.len()];
+        Self {
+            ground,
+            widths,
+            trunks,
+            network: Network::new(2 * graph.nodes.len(), edges, exit(ground.source)),
+        }
     }
 
     /// Notes what a way's legs now carry together.
@@ -135,7 +148,9 @@ impl<'a> Search<'a> {
         if self.widths[way].laid == 0 {
             for &sibling in &self.ground.graph.outbound[ways[way].tail] {
                 let crowding = self.widths[sibling].crowding;
-                (1..3).for_each(|part| self.network.raise_cost(3 * sibling + part, crowding));
+                for edge in [1, 2].map(|part| 3 * sibling + part) {
+                    self.network.set_cost(edge, self.network.cost(edge) + crowding);
+                }
             }
         }
         let width = &mut self.widths[way];
@@ -150,13 +165,22 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// Lengthens a trunk, or starts one at the source, by a way that carries rank n.
+    pub fn extend_trunk(&mut self, way: WayId) {
+        let (Way { tail, head, .. }, first) = (self.ground.graph.ways[way], 3 * self.widths.len() + 2);
+        let before = if self.trunks[tail] { self.network.cost(first + 3 * tail) } else { 0 };
+        self.network.set_cost(first + 3 * head, before + self.network.cost(3 * way));
+        self.trunks[head] = true;
+        self.widths[way].widest = 0;
+    }
+
     pub fn effort(&self) -> u64 {
         self.network.effort
     }
 
     /// The cheapest flow, which keeps to `limits` on some ways.
     pub fn find(&mut self, receiver: Vertex, ask: Ask, limits: &BTreeMap<WayId, usize>) -> Found {
-        let (ways, widths) = (self.widths.len(), &mut self.widths);
+        let (ways, widths, trunks) = (self.widths.len(), &mut self.widths, &self.trunks);
         let usual: Vec<_> = limits.keys().map(|&way| (way, widths[way])).collect();
         limits.iter().for_each(|(&way, &limit)| widths[way].widest = widths[way].widest.min(limit));
         let limit = |way: WayId| match widths[way] {
@@ -169,7 +193,8 @@ impl<'a> Search<'a> {
             Part::SharedWay(way) if ask.whole => limit(way),
             Part::Node => ask.each,
             Part::SharedNode if ask.whole => ask.each,
-            Part::SharedWay(_) | Part::SharedNode => 0,
+            Part::Trunk(relay) if trunks[relay] => ask.each,
+            Part::SharedWay(_) | Part::SharedNode | Part::Trunk(_) => 0,
         } as i64;
         let flow = self.network.flow(entry(receiver), ask.total as i64, capacity);
         usual.into_iter().for_each(|(way, width)| self.widths[way] = width);
@@ -177,12 +202,14 @@ impl<'a> Search<'a> {
     }
 
     fn read(&self, Flow { value, edges, cut }: Flow) -> Found {
-        let (mut ways, mut shared) = (BTreeMap::new(), false);
+        let (mut ways, mut trunks, mut shared) = (BTreeMap::new(), Vec::new(), false);
         for (edge, amount) in edges {
             let part = part(self.widths.len(), edge);
             shared |= matches!(part, Part::SharedWay(_) | Part::SharedNode);
             if let Part::Laid(way) | Part::Fresh(way) | Part::SharedWay(way) = part {
                 *ways.entry(way).or_insert(0) += amount as usize;
+            } else if let Part::Trunk(relay) = part {
+                trunks.push(relay);
             }
         }
         let blamed = |edge| match part(self.widths.len(), edge) {
@@ -190,7 +217,7 @@ impl<'a> Search<'a> {
             _ => None,
         };
         let cut = cut.into_iter().filter_map(blamed).collect();
-        Found { value: value as usize, ways: ways.into_iter().collect(), shared, cut }
+        Found { value: value as usize, ways: ways.into_iter().collect(), trunks, shared, cut }
     }
 }
 
@@ -217,7 +244,8 @@ fn part(ways: usize, edge: usize) -> Part {
         (None, 0) => Part::Laid(edge / 3),
         (None, 1) => Part::Fresh(edge / 3),
         (None, _) => Part::SharedWay(edge / 3),
-        (Some(of_nodes), _) if of_nodes % 2 == 0 => Part::Node,
-        (Some(_), _) => Part::SharedNode,
+        (Some(of_nodes), _) if of_nodes % 3 == 0 => Part::Node,
+        (Some(of_nodes), _) if of_nodes % 3 == 1 => Part::SharedNode,
+        (Some(of_nodes), _) => Part::Trunk(of_nodes / 3),
     }
 }
