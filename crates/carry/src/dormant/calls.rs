@@ -37,11 +37,12 @@ struct Parent {
 }
 
 impl Calls {
-    pub fn notice(&mut self, link: LinkId, flights: Vec<(Seq, u8)>, patience: Patience, now: Time) {
+    pub fn notice(&mut self, link: LinkId, mut flights: Vec<(Seq, u8)>, patience: Patience, now: Time) {
+        flights.retain(|&(end, _)| !self.has(end));
         let parent = self.parents.entry(link).or_default();
         parent.again = patience.again;
         for (end, age) in flights {
-            if end > self.floor && !self.had.contains(&end) && parent.wanted.len() < MOST_WANTED {
+            if parent.wanted.len() < MOST_WANTED {
                 let due = now + patience.first.saturating_sub(Duration::from_millis(age.into()));
                 parent.wanted.entry(end).or_insert((due, 0));
             }
@@ -59,6 +60,10 @@ impl Calls {
         if end > self.floor && self.had.insert(end) && self.had.len() > MOST_HAD {
             self.floor = self.had.pop_first().unwrap_or(self.floor);
         }
+    }
+
+    pub fn has(&self, end: Seq) -> bool {
+        end <= self.floor || self.had.contains(&end)
     }
 
     /// Notes that no batch below `next` is needed.

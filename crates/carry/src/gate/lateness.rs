@@ -28,9 +28,9 @@ impl Lateness {
         }
     }
 
-    /// Whether the flight that starts at `first` is late now.
-    pub fn is_late(&self, first: Seq, route: &Route, now: Time) -> bool {
-        let allowed = route.transit + if route.stages.is_empty() { LATE } else { LATE_AT_RELAY };
+    /// Whether the flight that starts at `first` is late now. It `ends` here if no child will see how late.
+    pub fn is_late(&self, first: Seq, route: &Route, ends: bool, now: Time) -> bool {
+        let allowed = route.transit + if ends { LATE } else { LATE_AT_RELAY };
         let heard = self.0.get(self.0.partition_point(|&(_, known)| known <= first));
         heard.is_some_and(|&(at, _)| now.since(at) > allowed)
     }

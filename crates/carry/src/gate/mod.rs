@@ -280,12 +280,9 @@ impl Gate {
             let generations =
                 Generations(label.generations) & Generations::below(fresh.terms.header().generations.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
-            let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, now);
-            let untallied = if fresh.stale || late && fresh.route.stages.is_empty() {
-                Generations::NONE
-            } else {
-                untallied
-            };
+            let ends = fresh.route.stages.is_empty() || self.calls.has(fresh.terms.header().seqs().end);
+            let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, ends, now);
+            let untallied = if fresh.stale || late && ends { Generations::NONE } else { untallied };
             if fresh.route.feeds[feed].is_dormant() {
                 self.calls.answered(link);
             }

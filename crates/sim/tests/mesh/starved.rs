@@ -175,6 +175,6 @@ fn no_link_is_called_withholding_because_its_relay_is_short_of_processor_time() 
     };
     // It would use about 2.3% of a core. Whether a link is reported turns on the very share.
     assert!(!charged(0.03));
-    let shares = [0.0115, 0.007, 0.01, 0.009, 0.008, 0.006];
+    let shares = [0.0065, 0.0115, 0.007, 0.01, 0.009, 0.008, 0.006];
     assert_eq!(shares.into_iter().find(|&share| charged(share)), None, "known bug: sound links are reported");
 }
