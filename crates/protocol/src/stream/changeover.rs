@@ -12,6 +12,8 @@ use rankcast_wire::{Epoch, Time};
 /// A topology crosses the full grid in about half of this. Nodes expect their feeds by the newest plan, and charge a
 /// link that owes one for over twice as long.
 const LEAD: Duration = Duration::from_millis(300);
+/// What each node adds to the time that a topology needs, since every hop verifies all of it.
+const SPREAD: Duration = Duration::from_micros(150);
 
 /// Plans that have been signed and sent out.
 pub struct Rota {
@@ -34,7 +36,7 @@ impl Changeover {
         let last = self.last.replace((epoch, mesh.clone()));
         let due = match (last.filter(|(then, old)| *then == epoch && terms(old) == terms(mesh)), &self.next) {
             (Some(_), Some((due, _))) => *due,
-            (Some((_, old)), None) if old.hash() != mesh.hash() => now + LEAD,
+            (Some((_, old)), None) if old.hash() != mesh.hash() => now + lead(&old, mesh),
             _ => now,
         };
         self.next = Some((due, rota));
@@ -48,4 +50,11 @@ impl Changeover {
     pub fn deadline(&self) -> Option<Time> {
         self.next.as_ref().map(|&(due, _)| due)
     }
+}
+
+/// A node with a new key has no part in the old plan, so it and whoever hangs on it wait. Then the lead has no slack.
+fn lead(old: &Mesh, new: &Mesh) -> Duration {
+    let is_rekeyed =
+        old.nodes.keys().any(|&node| new.key(node).is_some_and(|key| Some(key) != old.key(node)));
+    if is_rekeyed { LEAD.min(SPREAD * new.nodes.len() as u32) } else { LEAD }
 }
