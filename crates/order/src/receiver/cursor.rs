@@ -290,6 +290,11 @@ impl Cursor {
         }
     }
 
+    /// Whether its client has taken nothing for so long that it is behind.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.credit == 0 && self.moved.is_none_or(|moved| now >= moved + BEHIND)
+    }
+
     /// How far ahead it is worth fetching. That follows what the client has taken, and not its credit, or a slow or
     /// passing one would take a quick one's share of the links to fill memory.
     pub fn appetite(&self) -> u64 {

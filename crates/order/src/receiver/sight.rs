@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Extent, Outbox, Seq};
+use rankcast_wire::{Extent, Outbox, Seq, Time};
 
 use super::Receiver;
 use crate::fetch::{ASK_LIFE, Owner};
 
 impl Receiver {
-    /// The first number that the foremost subscription needs and this receiver has never had.
-    pub fn needed(&self) -> Option<Seq> {
-        self.subscriptions.settled()
+    /// The first number that the foremost subscription has not been handed. If its client has stalled, it is the first
+    /// that it needs and this receiver has never had.
+    pub fn needed(&self, now: Time) -> Option<Seq> {
+        let front = self.subscriptions.front()?;
+        if front.is_stalled(now) { self.subscriptions.settled() } else { Some(front.position) }
     }
 
     /// The log, as signed heads and batches show it.

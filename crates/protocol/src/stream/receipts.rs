@@ -83,7 +83,8 @@ impl Host for Receiver {
     fn pump(&mut self, responder: &mut Responder, out: &mut Outbox) {
         self.arrivals.drain(..).for_each(|arrival| responder.arrived(arrival));
         let order = &mut self.order;
-        let sight = || Sight { needed: order.needed(), log: order.extent(), round_trip: order.round_trip() };
+        responder.set_needed(order.needed(out.now));
+        let sight = || Sight { log: order.extent(), round_trip: order.round_trip() };
         let missing = responder.pump(sight, out);
         if !missing.is_empty() {
             order.fetch(missing, out);

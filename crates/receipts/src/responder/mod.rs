@@ -39,8 +39,6 @@ const FETCH: usize = 256;
 
 /// What the receiver knows of its stream.
 pub struct Sight {
-    /// The first number that its foremost subscription needs and that it has never had.
-    pub needed: Option<Seq>,
     /// The log.
     pub log: Extent,
     /// To the log and back.
@@ -53,6 +51,7 @@ pub struct Responder {
     stream: StreamId,
     queries: Queries,
     received: Received,
+    needed: Option<Seq>,
     /// What each consumer has acknowledged.
     taken: BTreeMap<String, Receipt>,
     replies: Replies,
@@ -72,6 +71,7 @@ impl Responder {
             Default::default();
         Self {
             me: me.clone(),
+            needed: None,
             stream,
             queries,
             received,
@@ -88,6 +88,11 @@ impl Responder {
     pub fn arrived(&mut self, arrival: Arrival) {
         self.received.insert(arrival);
         (self.arrivals, self.is_stirred) = (self.arrivals + 1, true);
+    }
+
+    /// Takes the first number that the foremost subscription still needs, if there is one. No receipt goes beyond that.
+    pub fn set_needed(&mut self, needed: Option<Seq>) {
+        self.is_stirred |= std::mem::replace(&mut self.needed, needed) != needed;
     }
 
     /// Does what is due, and returns the batches to fetch, as the writer waits for them and no subscriber may.
@@ -124,7 +129,7 @@ impl Responder {
     fn first_gap(&self, sight: &Sight) -> Seq {
         let recent =
             sight.log.next.saturating_sub(WHOLE_FOR).max(self.received.first().unwrap_or(sight.log.next));
-        sight.needed.unwrap_or_else(|| self.received.first_missing(recent, &sight.log))
+        self.needed.unwrap_or_else(|| self.received.first_missing(recent, &sight.log))
     }
 
     fn receipts(&self, query: &Query, reminders: &[&Reminder], sight: &Sight) -> Contents {
@@ -148,11 +153,11 @@ impl Responder {
     fn missing(&self, query: &Query, reminders: &[&Reminder], sight: &Sight) -> BTreeSet<Seq> {
         let missing = |Reminder { seqs, .. }: &&Reminder| {
             let start =
-                if sight.needed.is_some() { seqs.start } else { seqs.start.min(self.first_gap(sight)) };
+                if self.needed.is_some() { seqs.start } else { seqs.start.min(self.first_gap(sight)) };
             let reach = if query.anchor.saturating_sub(seqs.end) <= WHOLE_FOR { query.anchor } else { 0 };
             let end = seqs.end.max(reach).min(sight.log.next);
             // A subscription fetches what lies ahead of it by itself.
-            let end = sight.needed.map_or(end, |needed| end.min(needed));
+            let end = self.needed.map_or(end, |needed| end.min(needed));
             let from = |seq| Some(self.received.first_missing(seq, &sight.log));
             std::iter::successors(from(start), move |seq| from(seq.saturating_add(1)))
                 .take_while(move |&seq| seq < end)
