@@ -220,6 +220,8 @@ impl Writer {
             self.candidacy.tried.clear();
         }
         let Candidacy { claimed, until, span, .. } = self.candidacy;
+        // No report counts until the queue behind the promises is gone, which takes several times its length.
+        let draining = self.lead().map_or(Duration::ZERO, |lead| 8 * lead.pipeline.echo_time);
         if !matches!(self.role, Role::Waiting) {
             if era(claimed) != self.group.stream.era {
                 self.resign("operators have restarted the log", out);
@@ -239,7 +241,7 @@ impl Writer {
             } else if !self.is_answered(out.now) {
                 // Keepers' reports wait behind their promises. Another claim would only add to that queue.
                 self.candidacy.until = out.now + span;
-            } else if self.epoch().is_none() && out.now >= until {
+            } else if self.epoch().is_none() && out.now >= until + draining {
                 self.candidacy.failures += 1;
                 self.role = Role::Waiting;
             }
