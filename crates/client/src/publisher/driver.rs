@@ -106,7 +106,7 @@ impl Driver {
         }
         self.committed.get_or_insert(request);
         self.ticket = self.ticket.or(call.ticket);
-        self.lookout.opened(call.term.clone());
+        self.lookout.opened(self.sources.place(), call.term.clone());
         self.lookout.post(self.sources.all(), &self.publisher.stream);
         if self.offered.is_empty() {
             (self.cause, self.warned) = (None, false);
@@ -171,7 +171,9 @@ impl Driver {
     /// Runs until the publisher is dropped and its batches are settled, or until it gives up.
     pub(super) async fn run(mut self, mut call: Call, ended: Arc<OnceLock<String>>) {
         let error = loop {
-            let Err(error) = self.exchange(call).await else { return };
+            let Err(error) = self.exchange(&mut call).await else { return };
+            // While it follows a takeover, its call at the former writer keeps out any program that it has replaced.
+            let _former = self.lookout.knows_writer().then_some(call);
             match async {
                 self.back_off(error).await?;
                 self.open().await
@@ -290,9 +292,9 @@ impl Driver {
         self.answer(call).await?.ok_or_else(|| Error::unexpected("a second answer to `open`"))
     }
 
-    async fn exchange(&mut self, mut call: Call) -> Result<(), Error> {
-        self.probe(&mut call).await?;
-        self.repeat(&mut call).await?;
+    async fn exchange(&mut self, call: &mut Call) -> Result<(), Error> {
+        self.probe(call).await?;
+        self.repeat(call).await?;
         // How many of the last in `offered` have yet to be offered in this call.
         let mut held = self.offered.len();
         let mut bundle_due = std::pin::pin!(sleep_until(Instant::now()));
@@ -331,7 +333,8 @@ impl Driver {
                     }
                     None => more = false,
                 },
-                moved = self.lookout.later_writer(None) => return Err(moved),
+                // An idle program stays, so that it does not race one that replaces it.
+                moved = self.lookout.later_writer(None), if !self.offered.is_empty() => return Err(moved),
                 () = &mut bundle_due, if due.is_some() => {}
                 () = self.countdown.expiry(true), if !self.offered.is_empty() => return Err(self.no_answer()),
             }

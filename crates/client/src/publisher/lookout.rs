@@ -20,8 +20,8 @@ type News = (usize, proto::Term);
 #[derive(Default)]
 pub(super) struct Lookout {
     calls: Option<(JoinSet<()>, mpsc::Receiver<News>)>,
-    /// Where the publisher last opened a call.
-    deployment: Option<String>,
+    /// The source at which the publisher last opened a call, and its deployment.
+    home: Option<(usize, String)>,
     /// The latest epoch that it has heard of.
     epoch: u64,
     /// The source that writes in that one, until the publisher goes there.
@@ -40,12 +40,12 @@ impl Lookout {
     }
 
     /// The publisher has opened a call in this term.
-    pub fn opened(&mut self, term: Option<proto::Term>) {
+    pub fn opened(&mut self, place: usize, term: Option<proto::Term>) {
         let Some(proto::Term { deployment, epoch }) = term else { return self.writer = None };
         if epoch >= self.epoch || self.writer.is_none() {
             (self.epoch, self.writer) = (epoch, None);
         }
-        self.deployment = Some(deployment);
+        self.home = Some((place, deployment));
     }
 
     /// Resolves once a later writer is known, unless that is where a call is `opening`. This is cancel safe.
@@ -53,7 +53,11 @@ impl Lookout {
         while self.writer.is_none() || self.writer == opening {
             let Some((_, news)) = &mut self.calls else { return std::future::pending().await };
             let Some((place, term)) = news.recv().await else { return std::future::pending().await };
-            if term.epoch > self.epoch && self.deployment.as_ref().is_none_or(|own| *own == term.deployment) {
+            // If its own source writes anew, a program may have replaced it at a writer in between. It meets that one by
+            // taking the sources in turn.
+            let is_elsewhere =
+                |(home, deployment): &(usize, String)| *home != place && *deployment == term.deployment;
+            if term.epoch > self.epoch && self.home.as_ref().is_none_or(is_elsewhere) {
                 (self.epoch, self.writer) = (term.epoch, Some(place));
             }
         }
