@@ -116,7 +116,7 @@ fn parcel(terms: &Terms, feed: &Feed, emitted: &Emitted, framing: Framing) -> Pa
         stage: feed.parent,
         generations: emitted.generations().0,
         packets: feed.packets.clone(),
-        max_frame: framing.max_frame(),
+        max_frame: terms.plan().plan.extensions.narrowed.map_or(framing.max_frame(), |_| Label::INLINE),
     };
     pack(emitted.serial, &label, &emitted.emission.voucher(&feed.packets), &emitted.sheets, framing)
 }

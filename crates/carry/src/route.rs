@@ -1,9 +1,14 @@
 //! One node's part in a plan.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use rankcast_plan::{BoundPlan, Feed, StageId, TopUps, tariff::Tariff};
-use rankcast_topology::{LinkId, NodeId};
+use rankcast_plan::{BoundPlan, Feed, NARROW_K, StageId, TopUps, narrowness, tariff::Tariff};
+use rankcast_topology::{Code, LinkId, NodeId};
 
 /// What a plan asks of one node.
 #[derive(Debug)]
@@ -21,6 +26,8 @@ pub struct Route {
     pub wait: Duration,
     /// The longest that a flight should take to get here: the declared delays and the waits on its way.
     pub transit: Duration,
+    /// Each is made when the first such flight comes.
+    narrow: [OnceLock<Option<Arc<Self>>>; NARROW_K.len()],
 }
 
 /// How long a child waits for a flight that a dormant parent has.
@@ -90,13 +97,28 @@ impl Route {
             emitted.push(reached(&emitted, &stage.feeds) + micros(stage.wait_us));
         }
         let dormant = patience(&plan, &feeds);
-        Self { wait, transit: reached(&emitted, &feeds) + wait, plan, feeds, top_ups, dormant, stages }
+        Self {
+            wait,
+            transit: reached(&emitted, &feeds) + wait,
+            plan,
+            feeds,
+            top_ups,
+            dormant,
+            stages,
+            narrow: Default::default(),
+        }
     }
 
     /// The links to those of its usual parents that it is a dormant parent of.
     pub fn reversible(&self) -> impl Iterator<Item = LinkId> {
         let dormant = self.stages.iter().flat_map(|stage| &stage.dormant).filter_map(|(feed, _)| feed.link);
         dormant.filter(|&link| Feed::usual(&self.feeds).any(|feed| feed.link == Some(link)))
+    }
+
+    /// The route of flights with this code.
+    pub fn for_code(self: &Arc<Self>, code: Code, node: NodeId) -> Option<Arc<Self>> {
+        let Some(at) = narrowness(&self.plan.mesh, code) else { return Some(Arc::clone(self)) };
+        self.narrow[at].get_or_init(|| Some(Arc::new(Self::new(self.plan.for_code(code)?, node)))).clone()
     }
 
     /// The node that fills one of [`Route::feeds`].

@@ -1,6 +1,6 @@
 //! A source's part: encode, mix and send.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rankcast_codec::Encoder;
@@ -20,7 +20,7 @@ use crate::{
 pub struct Sender {
     outlet: Outlet,
     /// The last one used for each turn.
-    routes: BTreeMap<u8, Route>,
+    routes: BTreeMap<u8, Arc<Route>>,
     encoder: Encoder,
     coded: Vec<u8>,
 }
@@ -70,10 +70,12 @@ impl Sender {
     }
 
     fn try_send(&mut self, flight: &Flight, plan: &BoundPlan, out: &mut Outbox) -> Option<()> {
-        let terms = Terms::new(flight.header().clone(), plan.clone())?;
         let place = plan.plan.turn.place;
         self.routes.retain(|&at, route| at != place || route.plan.plan.hash() == plan.plan.hash());
-        let route = self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node));
+        let route =
+            self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node).into());
+        let route = route.for_code(flight.header().code, self.outlet.node)?;
+        let terms = Terms::new(flight.header().clone(), route.plan.clone())?;
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
         let mut fed = self.outlet.muted.fed(stage.children.iter(), out.now);
         if fed.is_empty() && stage.dormant.is_empty() {

@@ -25,6 +25,7 @@ impl Terms {
         if header.plan != plan.plan.hash() || plan.plan.topology != plan.mesh.hash() {
             return None;
         }
+        let plan = plan.for_code(header.code)?;
         let (k, t) = (header.code.k.into(), header.code.t.into());
         let shapes = header.generations.iter().map(|batch| Shape::for_len(k, t, batch.len as usize).ok());
         Some(Self(Arc::new(Parts { shapes: shapes.collect::<Option<_>>()?, header, plan })))
@@ -35,7 +36,7 @@ impl Terms {
         &self.0.header
     }
 
-    /// The plan and its topology.
+    /// The plan, scaled to the flight's code, and its topology.
     pub fn plan(&self) -> &BoundPlan {
         &self.0.plan
     }

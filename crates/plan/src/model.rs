@@ -49,6 +49,9 @@ pub struct Extensions {
     /// The stages that pass packets on as they came, in [`copy_order`], since they get a convicted liar's and too
     /// few to decode. Sorted.
     pub copiers: Vec<StageId>,
+    /// The code that this copy has been [scaled to](Plan::narrow). It never travels.
+    #[serde(skip)]
+    pub narrowed: Option<rankcast_topology::Code>,
 }
 
 impl Serialize for Plan {
@@ -218,7 +221,7 @@ impl Plan {
     }
 
     /// The most stages that a flight passes on its way to any receiver.
-    fn hops(&self) -> usize {
+    pub(crate) fn hops(&self) -> usize {
         let mut depths: Vec<usize> = Vec::new();
         for stage in &self.stages {
             let parents = Feed::usual(&stage.feeds).filter_map(|feed| depths.get(usize::from(feed.parent)));
@@ -276,7 +279,11 @@ mod tests {
     #[test]
     fn extensions_follow_any_turn() {
         for turn in [Turn::ONLY, Turn { place: 1, parts: 9 }] {
-            let plan = Plan { turn, extensions: Tail(Extensions { copiers: vec![2, 300] }), ..plan() };
+            let plan = Plan {
+                turn,
+                extensions: Tail(Extensions { copiers: vec![2, 300], narrowed: None }),
+                ..plan()
+            };
             assert_eq!(read(&postcard::to_stdvec(&plan).unwrap()), Some(plan));
         }
     }

@@ -189,6 +189,14 @@ struct Checked<T> {
 }
 
 impl<T: Signable> Verified<T> {
+    /// What the signed value stands for by a `rule` that its signer knows too. The form that travels and the hash stay.
+    pub fn derive(&self, rule: impl FnOnce(&mut T)) -> Option<Self> {
+        let Checked { ref signed, hash, key, .. } = *self.0;
+        let mut value = signed.peek().ok()?;
+        rule(&mut value);
+        Some(Self(Arc::new(Checked { value, signed: signed.clone(), hash, key })))
+    }
+
     /// Signs a value.
     pub fn sign(value: T, key: &SecretKey) -> Self {
         let Unverified { value, signed, hash, .. } = Unverified::sign(value, key);

@@ -17,12 +17,31 @@ const MAX_MANIFEST_BYTES: usize = 4 << 20;
 const SHARD_HEAD_BYTES: usize = 5;
 /// The room that a first shard gets on its sender's word. It holds the manifest of a full flight near its source.
 const RESERVED_SHARDS: usize = 24;
+/// The seal, and the UDP and IPv4 headers.
+const ENVELOPE_BYTES: usize = rankcast_wire::SEAL_BYTES + 28;
+/// The shards of parity for about ten, at 1% loss.
+const USUAL_PARITY: usize = 3;
 
-/// The manifest's frames, each `frame_len` long. The first starts with the label.
-pub fn frames(serial: u32, label: &Label, voucher: &[u8], frame_len: usize, framing: Framing) -> Vec<Bytes> {
-    let shard_len = frame_len - FRAME_HEAD_BYTES - SHARD_HEAD_BYTES;
+/// The frame length at which a manifest of `len` bytes takes the least of a link. Shorter shards make the parity smaller,
+/// and each needs a datagram.
+pub fn cheapest_frame(len: usize, framing: Framing) -> usize {
+    const HEADS: usize = FRAME_HEAD_BYTES + SHARD_HEAD_BYTES;
+    let fewest = len.div_ceil(usize::from(framing.max_frame()) - HEADS);
+    HEADS + len.div_ceil((USUAL_PARITY * len / (HEADS + ENVELOPE_BYTES)).isqrt().max(fewest))
+}
+
+/// The manifest's frames, which are as long as `frame_len` says for its length. The first starts with the label.
+pub fn frames(
+    serial: u32,
+    label: &Label,
+    voucher: &[u8],
+    frame_len: impl FnOnce(usize) -> usize,
+    framing: Framing,
+) -> Vec<Bytes> {
     let label = encode(label);
     let len = label.len() + voucher.len();
+    let frame_len = frame_len(len);
+    let shard_len = frame_len - FRAME_HEAD_BYTES - SHARD_HEAD_BYTES;
     let shards = len.div_ceil(shard_len);
     let blocks = (0..shards).step_by(MAX_DATA).map(|first| MAX_DATA.min(shards - first));
     let blocks = SmallVec::<[_; 1]>::from_iter(blocks.map(|data| (data, data + framing.spares(data))));
@@ -151,6 +170,13 @@ impl Shards {
     pub fn label(&self) -> Option<Label> {
         let early = rankcast_wire::decode(&self.bytes[..self.in_turn * self.shard_len]);
         early.or_else(|| rankcast_wire::decode(&self.join()?))
+    }
+
+    /// Takes so many bytes off the end of a whole manifest.
+    pub fn split_off(&mut self, bytes: usize) -> Option<Bytes> {
+        let manifest = Bytes::from(self.join()?);
+        self.len = self.len.checked_sub(bytes)?;
+        Some(manifest.slice(self.len..))
     }
 
     fn join(&self) -> Option<Vec<u8>> {

@@ -2,7 +2,8 @@
 //!
 //! The slice of an emission that goes down one link is a *parcel*. Its *manifest* is a [`Label`]
 //! and then the voucher. Unless the feed has top-ups, the manifest is erasure-coded, and so are
-//! small packets, where one lost frame would take more than the plan's spares.
+//! small packets, where one lost frame would take more than the plan's spares. A narrow flight's
+//! packets are *inline*: they end the manifest, so that one parity serves for all.
 
 mod frame;
 mod manifest;

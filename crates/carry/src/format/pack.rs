@@ -179,9 +179,27 @@ impl Packed {
 
 /// Lays out the label's slice of `sheets`.
 pub fn pack(serial: u32, label: &Label, voucher: &[u8], sheets: &[Sheet], framing: Framing) -> Packed {
+    if label.is_inline() {
+        return inline(serial, label, voucher, sheets, framing);
+    }
     let mut packets = Vec::with_capacity(sheets.len() * label.packets.len());
     sheets.iter().for_each(|sheet| sheet.push_frames(serial, label.packets.clone(), framing, &mut packets));
     with_manifest(serial, label, voucher, packets, framing)
+}
+
+fn inline(serial: u32, label: &Label, voucher: &[u8], sheets: &[Sheet], framing: Framing) -> Packed {
+    let mut rest = voucher.to_vec();
+    for sheet in sheets {
+        label
+            .packets
+            .clone()
+            .for_each(|index| rest.extend_from_slice(&sheet.bytes[sheet.span(index)][FRAME_HEAD_BYTES..]));
+    }
+    let frames =
+        manifest::frames(serial, label, &rest, |len| manifest::cheapest_frame(len, framing), framing);
+    let bytes: usize = frames.iter().map(Bytes::len).sum();
+    let packet_bytes = rest.len() - voucher.len();
+    Packed { frames, evidence_bytes: (bytes - packet_bytes) as u64, packet_bytes: packet_bytes as u64 }
 }
 
 /// Puts the manifest's frames among those of the packets.
@@ -196,7 +214,7 @@ pub(super) fn with_manifest(
     let run_len = packets.first().map(Bytes::len).filter(|len| SHARD_FRAMES.contains(len));
     let run = packets.iter().take_while(|frame| Some(frame.len()) == run_len).count();
     let frame_len = run_len.unwrap_or(usize::from(framing.max_frame).min(*SHARD_FRAMES.end()));
-    let shards = manifest::frames(serial, label, voucher, frame_len, framing);
+    let shards = manifest::frames(serial, label, voucher, |_| frame_len, framing);
     let between = (run / shards.len()).min(SHARD_SPACING - 1);
 
     let bytes = |frames: &[Bytes]| frames.iter().map(|frame| frame.len() as u64).sum();

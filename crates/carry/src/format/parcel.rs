@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Frame, Framing, Sheet, Unpacker,
     frame::{Head, Kind},
-    pack::with_manifest,
+    pack::{pack, with_manifest},
 };
 
 /// What a parcel holds. A receiver reads no more of the manifest until it audits.
@@ -25,8 +25,18 @@ pub struct Label {
     pub generations: u16,
     /// The feed's slice of the emission.
     pub packets: Range<u8>,
-    /// [`Framing::max_frame`], from which follows how many packets share a frame.
+    /// [`Framing::max_frame`], from which follows how many packets share a frame, or else [`Label::INLINE`].
     pub max_frame: u16,
+}
+
+impl Label {
+    /// The `max_frame` of a parcel whose packets have no frames of their own.
+    pub const INLINE: u16 = 0;
+
+    /// Whether the packets follow the voucher in the manifest.
+    pub fn is_inline(&self) -> bool {
+        self.max_frame == Self::INLINE
+    }
 }
 
 /// One coded packet.
@@ -99,8 +109,13 @@ impl Parcel {
     /// [`Parcel::frames`], which takes the frames of generations that were not `altered` from those that it was
     /// `parsed` from.
     pub fn reframe(&self, framing: Framing, parsed: &[Bytes], altered: impl Fn(u8) -> bool) -> Vec<Bytes> {
+        let generations = self.packets.chunk_by(|a, b| a.generation == b.generation);
+        if self.label.is_inline() {
+            let sheets = Vec::from_iter(generations.map(|packets| self.sheet(packets)));
+            return pack(self.serial, &self.label, &self.voucher, &sheets, framing).frames;
+        }
         let mut frames = Vec::with_capacity(self.packets.len());
-        for packets in self.packets.chunk_by(|a, b| a.generation == b.generation) {
+        for packets in generations {
             let generation = packets[0].generation;
             if altered(generation) {
                 self.sheet(packets).push_frames(

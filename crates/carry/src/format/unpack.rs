@@ -81,6 +81,9 @@ impl Unpacker {
         let rows = (0..Generations::MOST).zip(&header.generations).map(row).collect();
         let mut contents =
             Contents { slice: label.packets.clone(), rows, bundles: BTreeMap::new(), bundle_bytes: 0 };
+        if label.is_inline() {
+            contents.take_inline(&mut self.shards, packets);
+        }
         packets.reserve(self.early.len());
         for frame in mem::take(&mut self.early) {
             contents.push(frame, packets);
@@ -100,6 +103,15 @@ impl Unpacker {
 }
 
 impl Contents {
+    /// A manifest that is too short for its packets gives none.
+    fn take_inline(&mut self, manifest: &mut Shards, packets: &mut Vec<Packet>) {
+        let len = |row: &Row| self.slice.len() * row.packet_len;
+        let Some(mut bytes) = manifest.split_off(self.rows.iter().flatten().map(len).sum()) else { return };
+        for (generation, row) in (0..).zip(&mut self.rows).filter_map(|(at, row)| Some((at, row.as_mut()?))) {
+            row.split(generation, self.slice.clone(), &bytes.split_to(len(row)), packets);
+        }
+    }
+
     fn push(&mut self, Frame { head, body }: Frame, packets: &mut Vec<Packet>) -> Option<()> {
         let generation = head.generation;
         let row = self.rows.get_mut(usize::from(generation))?.as_mut()?;

@@ -146,7 +146,7 @@ impl Window {
         }) {
             let Some(flight) = self.fresh.remove(&hash) else { continue };
             let mut plans = self.rotas.values_mut().flat_map(|rota| rota.turns.values_mut());
-            if let Some(plan) = plans.find(|plan| Arc::ptr_eq(&plan.route, &flight.route)) {
+            if let Some(plan) = plans.find(|plan| plan.route.plan.plan.hash() == flight.terms.header().plan) {
                 plan.floor = plan.floor.max(flight.terms.header().seqs().end);
             }
         }

@@ -1,6 +1,7 @@
 //! Lies in live traffic.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
@@ -8,7 +9,7 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use rankcast_carry::{Framing, Parcel};
 use rankcast_evidence::craft::{Malformation, Rewrite};
-use rankcast_plan::{Feed, Plan, Stage, StageId};
+use rankcast_plan::{Feed, Plan, Stage, StageId, narrowness};
 use rankcast_protocol::Output;
 use rankcast_topology::LinkId;
 use rankcast_wire::{Action, FlightHeader, Seq, Time};
@@ -33,7 +34,7 @@ struct Outgoing {
 struct Emission<'a> {
     relay: &'a Relay,
     header: FlightHeader,
-    plan: &'a Plan,
+    plan: Cow<'a, Plan>,
     width: u8,
 }
 
@@ -193,7 +194,11 @@ impl<'a> Emission<'a> {
     fn of(relay: &'a Relay, parcel: &Parcel) -> Option<Self> {
         let header = parcel.label.header.peek().ok()?;
         let (.., plan) = relay.plans.iter().find(|(hash, ..)| *hash == header.plan)?;
-        Some(Self { relay, header, plan, width: plan.stages.get(usize::from(parcel.label.stage))?.width })
+        let mut plan = Cow::Borrowed(plan);
+        if narrowness(&relay.me.mesh, header.code).is_some() {
+            plan.to_mut().narrow(&relay.me.mesh, header.code);
+        }
+        Some(Self { relay, header, width: plan.stages.get(usize::from(parcel.label.stage))?.width, plan })
     }
 
     fn seq(&self, generation: u8) -> Seq {
@@ -244,8 +249,8 @@ impl<'a> Emission<'a> {
         let feed = feeds.find(|feed: &&Feed| (feed.link, feed.parent) == (Some(link), parcel.label.stage));
         let Some((feed, wire)) = feed.zip(self.relay.me.mesh.links.get(&link)) else { return };
         let framing = Framing::new(wire, feed);
-        let resized =
-            std::mem::replace(&mut parcel.label.max_frame, framing.max_frame()) != framing.max_frame();
+        let resized = !parcel.label.is_inline()
+            && std::mem::replace(&mut parcel.label.max_frame, framing.max_frame()) != framing.max_frame();
         let altered = |generation| resized || lies.iter().any(|&(told, _)| told == generation);
         let silent =
             lies.iter().any(|&(_, script)| self.relay.scripts[script].liar.kind == LieKind::NoStatement);

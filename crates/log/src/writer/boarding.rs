@@ -2,12 +2,18 @@
 
 use std::time::Duration;
 
-use rankcast_topology::Format;
-use rankcast_wire::{Hashed, Packer, Seq, Time};
+use rankcast_plan::{Leeway, cheapest_code};
+use rankcast_topology::{Code, Format};
+use rankcast_wire::{GenerationInfo, Hashed, Packer, Seq, Time};
 
 /// A flight's batches all get the age of its earliest, so they were published within this long. That is several
 /// times the gap between a busy stream's flights, and a quarter of what ages may be off by.
 const SPREAD: Duration = Duration::from_millis(25);
+
+/// The code for a flight of these generations, under a topology whose own is `full`.
+pub fn code_for(generations: &[GenerationInfo], full: Code, leeway: Leeway) -> Code {
+    if leeway.narrow { cheapest_code(full, generations.iter().map(|it| it.len as usize)) } else { full }
+}
 
 /// A batch with its number in the stream, and when it was published.
 pub struct Numbered {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rankcast_plan::Dealer;
+use rankcast_plan::{Dealer, Leeway};
 use rankcast_topology::{Mesh, NodeId};
 use rankcast_wire::{Epoch, Time};
 
@@ -20,6 +20,7 @@ pub struct Rota {
     pub dealer: Dealer,
     pub fill_permille: u16,
     pub largest_flight: usize,
+    pub leeway: Leeway,
 }
 
 #[derive(Default)]

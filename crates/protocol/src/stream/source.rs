@@ -3,7 +3,7 @@
 use rankcast_carry::Sender;
 use rankcast_log::Writer;
 use rankcast_order::Writing;
-use rankcast_plan::{BoundPlan, Dealer, Plan};
+use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan};
 use rankcast_topology::{StreamId, Verified};
 use rankcast_wire::{Epoch, Flight, History, Identity, Outbox, Seq, Time, Topic, earliest};
 
@@ -80,6 +80,7 @@ impl Source {
         }
         self.plans_signed += 1;
         let largest = drafts.iter().map(|draft| draft.largest_flight(&self.me.mesh)).min();
+        let leeway = Leeway::of(drafts, &self.me.mesh);
         let (fill_permille, largest_flight) = (first.fill_permille, largest.unwrap_or(1));
         let mut signed = Vec::new();
         for draft in drafts {
@@ -89,7 +90,7 @@ impl Source {
             self.plans.publish(BoundPlan { plan, mesh: self.me.mesh.clone() }, out);
         }
         if let Some(dealer) = Dealer::new(signed) {
-            let rota = Rota { dealer, fill_permille, largest_flight };
+            let rota = Rota { dealer, fill_permille, largest_flight, leeway };
             self.changeover.offer(rota, (self.me.node, epoch), &self.me.mesh, out.now);
         }
     }
@@ -163,6 +164,7 @@ impl Machine for Source {
         self.sign_plan(io);
         if let Some(rota) = self.changeover.take(io.now) {
             self.writer.set_fill(rota.fill_permille, rota.largest_flight);
+            self.writer.set_leeway(rota.leeway);
             self.writer.set_plan(rota.dealer, io);
         }
         self.order.set_roll(self.writer.roll());

@@ -1,0 +1,58 @@
+//! What a plan lets its source do to make flights cheaper.
+
+use std::time::Duration;
+
+use rankcast_topology::{Format, Topology};
+
+use crate::{Feed, Plan};
+
+/// Of the 50 ms within which a command should arrive, what the forecast may use. The rest is for busy processors and disks.
+const FORESEEN: Duration = Duration::from_millis(36);
+/// What one byte of a flight takes at a relay with several children, in seconds.
+const BYTE_AT_A_HOP: f64 = 250e-6 / 48_000.0;
+
+/// How a source may shape its flights.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Leeway {
+    /// Whether small flights may be [narrow](crate::cheapest_code).
+    pub narrow: bool,
+    /// The time that the slowest way's delays leave for gathering, committing and passing on a flight.
+    pub slack: Duration,
+    /// What each batch of the declared size adds to its flight's time on that way.
+    pub per_batch: Duration,
+}
+
+impl Leeway {
+    /// What all the plans of a rota allow.
+    pub fn of(plans: &[Plan], topology: &Topology) -> Self {
+        let per_batch = |plan: &Plan| {
+            let stream = topology.streams.get(&plan.stream)?;
+            let crossing =
+                f64::from(plan.fill_permille) / 1000.0 / (f64::from(stream.rate.max(1)) * plan.turn.share());
+            Some(
+                Duration::from_secs_f64(crossing + BYTE_AT_A_HOP * f64::from(stream.batch_bytes))
+                    * plan.hops() as u32,
+            )
+        };
+        Self {
+            narrow: topology.format >= Format::Five && plans.iter().all(Plan::suits_narrow_flights),
+            slack: FORESEEN
+                .saturating_sub(plans.iter().map(|plan| delay(plan, topology)).max().unwrap_or_default()),
+            per_batch: plans.iter().filter_map(per_batch).max().unwrap_or_default(),
+        }
+    }
+}
+
+/// The declared delays on the way to the farthest receiver.
+fn delay(plan: &Plan, topology: &Topology) -> Duration {
+    let reached = |emitted: &[Duration], feeds: &[Feed]| {
+        let comes = |feed: &Feed| {
+            let link = feed.link.and_then(|link| topology.links.get(&link));
+            Some(*emitted.get(usize::from(feed.parent))? + link.map_or(Duration::ZERO, |link| link.delay))
+        };
+        feeds.iter().filter(|feed| feed.flow > 0).filter_map(comes).max().unwrap_or_default()
+    };
+    let mut emitted = Vec::new();
+    plan.stages.iter().for_each(|stage| emitted.push(reached(&emitted, &stage.feeds)));
+    plan.sinks.iter().map(|sink| reached(&emitted, &sink.feeds)).max().unwrap_or_default()
+}
