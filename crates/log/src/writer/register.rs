@@ -9,7 +9,13 @@ use crate::ledger::{Ledger, Receipt};
 /// How many of the latest batches are remembered one by one.
 const MAX_RECEIPTS: usize = 16_384;
 /// So are this many of each publisher's, which is all that one call can leave in doubt.
-const IN_DOUBT: u64 = 256;
+const IN_DOUBT: usize = 4096;
+/// Where over 256 publishers have sent that many, they share this many, in 32 MB...
+const ALL_IN_DOUBT: usize = 1 << 20;
+/// ...though each keeps what a call can leave in doubt on a stream of up to 5,000 batches a second.
+const LEAST_IN_DOUBT: usize = 256;
+/// Receipts are dropped after every so many batches, which is about as many as there can be publishers to look at.
+const SWEEP: usize = 4096;
 
 /// What the log says of a request.
 #[derive(Debug, PartialEq, Eq)]
@@ -31,54 +37,63 @@ pub struct Register {
     pub is_restarted: bool,
     /// See [`rankcast_wire::api::Term::succeeded`].
     pub succeeded: Epoch,
-    receipts: BTreeMap<(String, u64), (Seq, [u8; 8])>,
-    /// The latest of `receipts`, oldest first. The rest are among their publishers' last.
-    order: VecDeque<(String, u64)>,
+    /// Each publisher's, in rising order of request.
+    receipts: BTreeMap<String, VecDeque<Remembered>>,
+    /// How many it has ever remembered.
+    count: usize,
+}
+
+struct Remembered {
+    request: u64,
+    seq: Seq,
+    fingerprint: [u8; 8],
+    /// How many had been remembered before it.
+    nth: usize,
 }
 
 impl Register {
     /// Goes on from a ledger and its latest batches, newest first.
     pub fn new(ledger: Ledger, receipts: Vec<(Seq, Receipt)>, is_restarted: bool, succeeded: Epoch) -> Self {
-        let mut register =
-            Self { ledger, is_restarted, succeeded, receipts: BTreeMap::new(), order: VecDeque::new() };
+        let mut register = Self { ledger, is_restarted, succeeded, receipts: BTreeMap::new(), count: 0 };
         receipts.into_iter().rev().for_each(|(seq, receipt)| register.remember(seq, receipt));
         register
     }
 
     fn remember(&mut self, seq: Seq, Receipt { publisher, request, fingerprint }: Receipt) {
-        self.order.push_back((publisher.clone(), request));
-        self.receipts.insert((publisher.clone(), request), (seq, fingerprint));
-        if let Some(oldest) = (self.order.len() > MAX_RECEIPTS).then(|| self.order.pop_front()).flatten()
-            && !(1..=oldest.1.saturating_add(IN_DOUBT - 1)).contains(&self.last(&oldest.0))
-        {
-            self.receipts.remove(&oldest);
+        let own = self.receipts.entry(publisher).or_default();
+        // A temporary id that was displaced may start again.
+        own.truncate(own.partition_point(|earlier| earlier.request < request));
+        own.push_back(Remembered { request, seq, fingerprint, nth: self.count });
+        self.count += 1;
+        if self.count.is_multiple_of(SWEEP) {
+            self.sweep();
         }
-        self.forget(publisher, request.saturating_sub(IN_DOUBT));
     }
 
-    /// Drops a publisher's receipts up to a request, except those among the latest of all.
-    fn forget(&mut self, publisher: String, up_to: u64) {
-        let latest = self.order.front().and_then(|first| self.receipts.get(first)).map_or(0, |&(seq, _)| seq);
-        let mut first = (publisher, 0);
-        while let Some((key, &(seq, _))) = self.receipts.range(&first..).next()
-            && key.0 == first.0
-            && key.1 <= up_to
-            && seq < latest
-        {
-            first.1 = key.1;
-            self.receipts.remove(&first);
-        }
+    /// Drops the receipts that are neither among the latest of all, nor among a known publisher's last.
+    fn sweep(&mut self) {
+        let busy = self.receipts.values().filter(|own| own.len() > LEAST_IN_DOUBT).count();
+        let each = (ALL_IN_DOUBT / busy.max(1)).clamp(LEAST_IN_DOUBT, IN_DOUBT);
+        self.receipts.retain(|publisher, own| {
+            let kept = if self.ledger.publishers.contains_key(publisher) { each } else { 0 };
+            let old = own.partition_point(|it| it.nth + MAX_RECEIPTS < self.count);
+            own.drain(..old.min(own.len().saturating_sub(kept)));
+            own.shrink_to(2 * own.len());
+            !own.is_empty()
+        });
     }
 
     /// Gives a batch the next number.
     pub fn number(&mut self, receipt: Receipt) -> Seq {
         let seq = self.ledger.next;
-        if let Some((displaced, _)) = self.ledger.displaced_by(&receipt.publisher) {
-            self.forget(displaced.clone(), u64::MAX);
-        }
         self.ledger.record(seq, receipt.borrowed());
         self.remember(seq, receipt);
         seq
+    }
+
+    fn receipt(&self, publisher: &str, request: u64) -> Option<(Seq, [u8; 8])> {
+        let own = self.receipts.get(publisher)?;
+        own.binary_search_by_key(&request, |it| it.request).ok().map(|at| (own[at].seq, own[at].fingerprint))
     }
 
     /// A publisher's last request, or 0.
@@ -89,7 +104,7 @@ impl Register {
     pub fn standing(&self, publisher: &str, request: u64) -> Standing {
         match self.ledger.publishers.get(publisher).filter(|known| request <= known.last) {
             Some(known) if request == known.last => Standing::Logged(Some((known.seq, known.fingerprint))),
-            Some(known) => match self.receipts.get(&(publisher.into(), request)).copied() {
+            Some(known) => match self.receipt(publisher, request) {
                 None if request < known.first => Standing::Forgotten,
                 receipt => Standing::Logged(receipt),
             },
@@ -117,17 +132,26 @@ mod tests {
     #[test]
     fn what_a_call_can_leave_in_doubt_outlasts_any_number_of_other_batches_and_no_more_does() {
         let register = &mut Register::new(Ledger::default(), Vec::new(), false, 0);
-        send(register, "away", 1000);
+        let held = |register: &mut Register| {
+            let count = |register: &Register| register.receipts.values().map(VecDeque::len).sum::<usize>();
+            let unswept = count(register);
+            register.sweep();
+            assert!(unswept < count(register) + SWEEP);
+            count(register)
+        };
+        send(register, "away", 10_000);
         send(register, "busy", 3 * MAX_RECEIPTS as u64);
-        let first = 1001 - IN_DOUBT;
+        let first = 10_001 - IN_DOUBT as u64;
         assert_eq!(register.standing("away", first), Standing::Logged(Some((first, first.to_le_bytes()))));
-        assert_eq!(register.receipts.len(), MAX_RECEIPTS + IN_DOUBT as usize);
-        send(register, "away", IN_DOUBT);
-        assert_eq!(register.receipts.len(), MAX_RECEIPTS);
+        assert_eq!(held(register), MAX_RECEIPTS + IN_DOUBT);
+        send(register, "away", IN_DOUBT as u64);
+        assert_eq!(held(register), MAX_RECEIPTS);
 
         // Those of a displaced id go with it.
         (0..3000).for_each(|run| send(register, &format!("tmp~{run}"), 10));
-        let displaced = register.receipts.keys().filter(|(publisher, _)| register.last(publisher) == 0);
-        assert!(displaced.clone().all(|key| register.order.contains(key)) && displaced.count() > 0);
+        register.sweep();
+        let displaced = register.receipts.iter().filter(|(publisher, _)| register.last(publisher) == 0);
+        let displaced = displaced.flat_map(|(_, own)| own);
+        assert!(displaced.clone().all(|it| it.nth + MAX_RECEIPTS >= register.count) && displaced.count() > 0);
     }
 }
