@@ -1,11 +1,16 @@
 //! When flights close. Each pays once for signatures, syncs and wake-ups at every node, so fuller
 //! ones are cheaper, and make their batches wait. A flight therefore gathers batches for longer
 //! where the mesh is loaded, which the topology says, or where commits are slow, which the source sees.
+//!
+//! At a few hundred batches a second that still leaves flights of one. Those *linger*, within what the plan leaves of 50 ms.
 
 use std::time::Duration;
 
+use rankcast_plan::Leeway;
 use rankcast_topology::Topology;
 use rankcast_wire::{Seq, Time, loaded_gap};
+
+use super::linger::{Closing, Linger};
 
 /// A flight closes when it is full, or a gap after the one before. So a batch that finds the stream idle leaves at once.
 const LEAST_GAP: Duration = Duration::from_millis(1);
@@ -16,10 +21,21 @@ const FEW_BATCHES: usize = 3;
 const FEW_GAP: Duration = Duration::from_millis(3);
 /// A commit lasts this many gaps. With fewer, large flights slow commits enough to stay large.
 const GAPS_A_COMMIT: u32 = 3;
+/// A flight of so many lingers no longer. Its fixed costs are then under a fifth of a relay's work.
+const AMPLE_BATCHES: usize = 8;
+/// So many flights a second take a third of a core at every relay and receiver. Where streams declare fewer, flights use only
+/// that share of their slack.
+const COSTLY_FLIGHTS: u32 = 1000;
 
 pub struct Cadence {
     /// The gap that the mesh's declared load calls for.
     loaded: Duration,
+    /// The flights a second that all streams would have if none lingered, up to [`COSTLY_FLIGHTS`].
+    flights: u32,
+    pub leeway: Leeway,
+    linger: Linger,
+    /// When the open flight took its first batch, and whether another has joined it while it lingered.
+    open: (Time, bool),
     /// When the last flight closed.
     closed: Option<Time>,
     /// The number after it, until it is committed.
@@ -35,6 +51,10 @@ impl Default for Cadence {
     fn default() -> Self {
         Self {
             loaded: Duration::ZERO,
+            flights: 0,
+            leeway: Leeway::default(),
+            linger: Linger::default(),
+            open: (Time(0), false),
             closed: None,
             uncommitted: None,
             commit: FIRST_GAP * GAPS_A_COMMIT,
@@ -47,10 +67,39 @@ impl Cadence {
     /// Takes a topology's declared rates.
     pub fn adjust(&mut self, topology: &Topology) {
         self.loaded = loaded_gap(topology);
+        let most = Duration::from_secs(1).div_duration_f64(FEW_GAP) as u32;
+        self.flights =
+            topology.streams.values().map(|stream| stream.rate.min(most)).sum::<u32>().min(COSTLY_FLIGHTS);
+    }
+
+    /// A batch has boarded, and the flight now has so many.
+    pub fn boarded(&mut self, batches: usize, now: Time) {
+        self.open = if batches == 1 {
+            (now, false)
+        } else {
+            (self.open.0, self.open.1 || self.has_lingered(batches - 1, now))
+        };
     }
 
     /// When a flight of this many batches may close, unless it fills first.
     pub fn close_at(&self, batches: usize) -> Time {
+        let lingers = self.linger.is_on() && batches < AMPLE_BATCHES;
+        self.earliest(batches).max(if lingers { self.latest(batches) } else { Time(0) })
+    }
+
+    /// How long a flight can stay open, and still arrive in time with one more batch.
+    fn latest(&self, batches: usize) -> Time {
+        let slack =
+            self.leeway.slack.saturating_sub(self.commit + self.leeway.per_batch * (batches as u32 + 1));
+        self.closed.map_or(Time(0), |closed| closed + slack * self.flights / COSTLY_FLIGHTS)
+    }
+
+    /// Batches that come within [`LEAST_GAP`] are taken for one burst, which needed no lingering.
+    fn has_lingered(&self, batches: usize, now: Time) -> bool {
+        now.min(self.close_at(batches)) > self.earliest(batches).max(self.open.0 + LEAST_GAP)
+    }
+
+    fn earliest(&self, batches: usize) -> Time {
         let Some(closed) = self.closed else { return Time(0) };
         // Its publisher may well be waiting for it before it offers another.
         if batches == 1 && self.uncommitted.is_none() {
@@ -60,8 +109,14 @@ impl Cadence {
         closed + (self.commit / GAPS_A_COMMIT).max(least).max(self.loaded)
     }
 
-    /// A flight has closed, and `next` is the number after it.
-    pub fn closed(&mut self, next: Seq, now: Time) {
+    /// A flight of so many batches has closed, and `next` is the number after it.
+    pub fn closed(&mut self, batches: usize, next: Seq, now: Time) {
+        self.linger.note(match self.open {
+            (_, true) => Closing::Joined,
+            _ if self.has_lingered(batches, now) => Closing::InVain,
+            (opened, _) if opened < self.latest(1) => Closing::Promptly,
+            _ => Closing::Alone,
+        });
         (self.closed, self.uncommitted) = (Some(now), Some(next));
         self.timed.get_or_insert((next, now));
     }
@@ -95,10 +150,44 @@ mod tests {
     #[test]
     fn a_lone_batch_waits_for_company_only_while_a_commit_is_under_way() {
         let mut cadence = Cadence { commit: Duration::ZERO, ..Cadence::default() };
-        cadence.closed(2, Time(0));
+        cadence.closed(1, 2, Time(0));
         assert_eq!(cadence.close_at(1), Time(3_000));
         cadence.committed(2, Time(900));
         assert_eq!([1, 2].map(|batches| cadence.close_at(batches)), [Time(0), Time(3_000)]);
+    }
+
+    /// Each batch's wait in microseconds, and how many flights they took. A commit takes 2 ms, and the plan leaves 22.
+    /// `next` says when a batch comes, from when the last came and when that would be acknowledged.
+    fn waits(next: impl Fn(u64, u64) -> u64) -> (Vec<u64>, u64) {
+        let leeway = Leeway { slack: Duration::from_millis(22), ..Leeway::default() };
+        let mut cadence = Cadence { leeway, flights: COSTLY_FLIGHTS, ..Cadence::default() };
+        let (mut waits, mut flights, mut open, mut now) = (Vec::new(), 0, Vec::new(), 0);
+        for seq in 0..10_000 {
+            open.push(now);
+            cadence.boarded(open.len(), Time(now));
+            let closes = cadence.close_at(open.len()).0.max(now);
+            now = next(now, closes + 2_000);
+            if now >= closes {
+                cadence.closed(open.len(), seq, Time(closes));
+                cadence.committed(seq, Time(closes + 2_000));
+                waits.extend(open.drain(..).map(|came| closes - came));
+                flights += 1;
+            }
+        }
+        (waits, flights)
+    }
+
+    #[test]
+    fn steady_traffic_fills_its_flights_within_the_slack() {
+        let (waits, flights) = waits(|last, _| last + 4_000);
+        assert!(flights < 2_100 && waits.iter().all(|&wait| wait <= 20_000), "{flights}");
+    }
+
+    #[test]
+    fn a_quiet_stream_never_waits_and_a_publisher_that_awaits_each_outcome_hardly_ever() {
+        assert!(waits(|last, _| last + 25_000).0.iter().all(|&wait| wait == 0));
+        let held = waits(|_, acknowledged| acknowledged + 200).0.into_iter().filter(|&wait| wait > 0);
+        assert!(held.count() < 20);
     }
 
     #[test]
@@ -106,7 +195,7 @@ mod tests {
         let mut cadence = Cadence::default();
         let mut gap_after = |flights, commit_us| {
             for next in 0..flights {
-                cadence.closed(next, Time(0));
+                cadence.closed(1, next, Time(0));
                 cadence.committed(next, Time(commit_us));
             }
             cadence.close_at(FEW_BATCHES).0
