@@ -133,8 +133,7 @@ fn patience(BoundPlan { plan, mesh }: &BoundPlan, feeds: &[Feed]) -> BTreeMap<Li
         return BTreeMap::new();
     };
     // A flight may find another before it on a capped link.
-    let packet_bits = 2 * 8 * mesh.code.packet_len(stream.batch_bytes as usize);
-    let bits = packet_bits * Tariff::new(mesh.code, stream, 1.0).flight;
+    let bits = 2 * 8 * Tariff::new(mesh, stream, 1.0).packet_bytes();
     let crossing = |feed: &Feed| {
         let link = mesh.links.get(&feed.link?)?;
         let capacity = link.seen_from(plan.stages.get(usize::from(feed.parent))?.node)?.0.capacity;

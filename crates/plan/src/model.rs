@@ -214,7 +214,7 @@ impl Plan {
     /// it, so on a long path the batches that gather in a stall must not travel as one lump.
     pub fn largest_flight(&self, topology: &Topology) -> usize {
         let Some(stream) = topology.streams.get(&self.stream) else { return 1 };
-        let tariff = Tariff::new(topology.code, stream, 1.0);
+        let tariff = Tariff::new(topology, stream, 1.0);
         let each = f64::from(self.fill_permille) / 1000.0 / (tariff.rate * self.turn.share());
         let lump = MOST_BYTES_TIMES_HOPS / (self.hops() * stream.batch_bytes as usize).max(1);
         tariff.flight.max(lump.min((LONGEST_CROSSING / each) as usize))

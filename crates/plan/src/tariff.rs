@@ -1,6 +1,6 @@
 //! What a feed costs on the wire, every overhead counted.
 
-use rankcast_topology::{Code, Link, LinkId, NodeId, Stream, Topology};
+use rankcast_topology::{BundledFlight, Link, LinkId, NodeId, RECORD_BYTES, Stream, Topology};
 
 use crate::{Feed, Loss, TopUps};
 
@@ -32,8 +32,10 @@ pub(crate) const HEADER_BYTES: f64 = 512.0;
 pub struct Tariff {
     /// Batches a second.
     pub rate: f64,
-    /// The generations in a usual flight.
+    /// The batches in a usual flight.
     pub flight: usize,
+    /// The generations that they take.
+    generations: usize,
     /// The code's n.
     pub n: usize,
     packet_len: usize,
@@ -90,16 +92,31 @@ pub fn slice(flow: usize, loss: Loss) -> usize {
 
 impl Tariff {
     /// For `scale` times the declared rate, in whole batches a second.
-    pub fn new(code: Code, stream: &Stream, scale: f64) -> Self {
+    pub fn new(topology: &Topology, stream: &Stream, scale: f64) -> Self {
         let rate = (f64::from(stream.rate) * scale).floor().max(1.0);
         let flight = ((rate * FLIGHT_GAP) as usize).clamp(1, MOST_FLIGHT);
-        let packet_len = code.packet_len(stream.batch_bytes as usize);
-        Self { rate, flight, n: code.n(), packet_len, batch_bytes: stream.batch_bytes.into() }
+        let alone = BundledFlight {
+            batches: flight,
+            generations: flight,
+            generation_bytes: stream.batch_bytes as usize,
+        };
+        let BundledFlight { batches: flight, generations, generation_bytes } =
+            topology.bundled_flight(stream, rate as u32).unwrap_or(alone);
+        let (n, packet_len) = (topology.code.n(), topology.code.packet_len(generation_bytes));
+        Self { rate, flight, generations, n, packet_len, batch_bytes: stream.batch_bytes.into() }
+    }
+
+    /// What each packet of a feed's slice comes to in a usual flight.
+    pub fn packet_bytes(&self) -> usize {
+        self.generations * self.packet_len
     }
 
     /// The bytes a second that fetching the stream takes, at its own pace.
     pub(crate) fn fetched(&self) -> f64 {
-        OVERHEAD * self.rate * (self.batch_bytes + HEADER_BYTES)
+        OVERHEAD
+            * self.rate
+            * (self.batch_bytes
+                + (HEADER_BYTES * self.generations as f64 / self.flight as f64).max(RECORD_BYTES as f64))
     }
 
     /// The bytes a second of a feed, IP headers included.
@@ -113,17 +130,17 @@ impl Tariff {
 
         let evidence = HEADER.0
             + trail * STATEMENT.0
-            + self.flight * (HEADER.1 + trail * STATEMENT.1 + (packets + OPENING) * LEAF);
+            + self.generations * (HEADER.1 + trail * STATEMENT.1 + (packets + OPENING) * LEAF);
         let shard_len = frame_len.max(700);
         let shards = carriage.with_parity(evidence.div_ceil(shard_len - SHARD_HEAD));
-        let flight = self.flight * frames * (frame_len + envelope) + shards * (shard_len + envelope);
+        let flight = self.generations * frames * (frame_len + envelope) + shards * (shard_len + envelope);
         let resent = if top_ups { (RESENT * loss.odds()).min(1.0 / TopUps::QUOTA as f64) } else { 0.0 };
         flight as f64 * self.rate / self.flight as f64 * (1.0 + resent)
     }
 
     /// How many statements take as much room as so many more bytes in each generation.
     pub(crate) fn statements_for(&self, bytes: usize) -> usize {
-        (bytes * self.flight).div_ceil(STATEMENT.0 + self.flight * STATEMENT.1)
+        (bytes * self.generations).div_ceil(STATEMENT.0 + self.generations * STATEMENT.1)
     }
 
     /// Whether a slice can hold a feed of rank n with its spares.

@@ -1,5 +1,6 @@
 //! Who is in a mesh: its nodes, links and streams, their keys, and values signed with those keys.
 
+mod bundling;
 mod compile;
 mod decoding;
 mod delta;
@@ -25,6 +26,7 @@ mod tagged;
 pub mod text;
 mod validate;
 
+pub use bundling::{BundledFlight, MAX_BUNDLED_BYTES, RECORD_BYTES, flight_gap};
 pub use decoding::take_decoded;
 pub use delta::Delta;
 pub use dismissal::{Dismissal, Dismissed};

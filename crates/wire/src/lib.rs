@@ -25,7 +25,7 @@ pub use entropy::Entropy;
 pub use event::{Event, LinkFault, Standing, State};
 pub use flight::{
     Addressees, Attestation, Batch, BatchInfo, Content, Epoch, Extent, Flight, FlightHeader, Generation,
-    GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES, MAX_BUNDLED_BYTES, MAX_FLIGHT_GENERATIONS,
+    GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS,
     MAX_PUBLISHER_BYTES, Packed, Packer, Record, Seq, TEMPORARY_PUBLISHER, batch_hash, era_of, era_start,
     loaded_gap,
 };

@@ -30,10 +30,8 @@ impl Hold {
     pub fn dirty(mesh: &Mesh, relay: NodeId, stream: StreamId) -> Self {
         let round_trip = longest_round_trip(mesh, relay);
         let each_second = mesh.streams.get(&stream).map_or(0, |stream| {
-            stream.rate as usize
-                * PACKETS_PER_N
-                * mesh.code.n()
-                * mesh.code.packet_len(stream.batch_bytes as usize)
+            let (rate, len) = mesh.generations(stream);
+            rate as usize * PACKETS_PER_N * mesh.code.n() * mesh.code.packet_len(len)
         });
         Self {
             time: Self::CLEAN.time + round_trip,

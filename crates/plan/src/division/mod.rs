@@ -43,7 +43,7 @@ impl Division {
         conditions: &Conditions,
     ) -> Option<Ground<'_>> {
         let place = topology.streams.keys().position(|&id| id == stream)?;
-        let tariff = Tariff::new(topology.code, &topology.streams[&stream], self.scale);
+        let tariff = Tariff::new(topology, &topology.streams[&stream], self.scale);
         let budget = |way| self.shares.budget(&self.graph, place, way);
         let from = (stream, self.graph.vertex(source)?);
         Some(Ground::new((topology, &self.graph), from, tariff, budget, conditions))

@@ -77,8 +77,7 @@ struct Demand {
 
 impl Demand {
     fn new(topology: &Topology, graph: &Graph, id: StreamId, scale: f64) -> Self {
-        let (tariff, mut kinds) =
-            (Tariff::new(topology.code, &topology.streams[&id], scale), BTreeMap::new());
+        let (tariff, mut kinds) = (Tariff::new(topology, &topology.streams[&id], scale), BTreeMap::new());
         let prices = graph.ways.iter().map(|way| {
             let link = &topology.links[&way.link];
             let carriage = graph.declared(topology, way, 0);

@@ -212,7 +212,7 @@ impl Shares {
 impl Claim {
     fn new(topology: &Topology, graph: &Graph, id: StreamId, scale: f64) -> Self {
         let stream = &topology.streams[&id];
-        let tariff = Tariff::new(topology.code, stream, scale);
+        let tariff = Tariff::new(topology, stream, scale);
         let sources: Vec<_> = stream.sources.iter().filter_map(|&source| graph.vertex(source)).collect();
         let mut hops = vec![0; graph.nodes.len()];
         sources

@@ -40,8 +40,7 @@ fn directions(mesh: &Mesh, stream: &Stream) -> Vec<Direction> {
         matches!((role(from.node), role(*to)), (Role::Source | Role::Relay, Role::Relay | Role::Receiver))
     });
     let graph = DiGraphMap::<_, ()>::from_edges(live.clone().map(|(_, from, to)| (from.node, to)));
-    let (hops, tariff) =
-        (dijkstra(&graph, stream.sources[0], None, |_| 1), Tariff::new(mesh.code, stream, 1.0));
+    let (hops, tariff) = (dijkstra(&graph, stream.sources[0], None, |_| 1), Tariff::new(mesh, stream, 1.0));
     live.map(|(link, from, to)| {
         let mut carriage =
             Carriage::new(link, Loss::independent(link.loss), 1 + hops.get(&from.node).unwrap_or(&0));

@@ -179,7 +179,7 @@ fn assert_well_formed(mesh: &Mesh, plan: &Plan) {
 pub fn fullest(mesh: &Mesh, plans: &[Plan]) -> f64 {
     let mut loads = BTreeMap::new();
     for plan in plans {
-        let (tariff, mut trails) = (Tariff::new(mesh.code, &mesh.streams[&plan.stream], 1.0), Vec::new());
+        let (tariff, mut trails) = (Tariff::new(mesh, &mesh.streams[&plan.stream], 1.0), Vec::new());
         for (id, stage) in plan.stages.iter().enumerate() {
             let above = Feed::usual(&stage.feeds).flat_map(|feed| &trails[usize::from(feed.parent)]);
             let trail: BTreeSet<usize> = above.copied().chain([id]).collect();

@@ -20,8 +20,8 @@ pub use bundle::{MAX_BUNDLE_BATCHES, Record};
 use bytes::Bytes;
 pub use generation::Generation;
 pub use header::{BatchInfo, Content, FlightHeader, GenerationInfo};
-pub use packer::{Hashed, MAX_BUNDLED_BYTES, Packed, Packer};
-use rankcast_topology::{Code, Hash, SecretKey, Topology, Verified};
+pub use packer::{Hashed, Packed, Packer};
+use rankcast_topology::{Code, Hash, SecretKey, Topology, Verified, flight_gap};
 use serde::{Deserialize, Serialize};
 
 /// The most generations in a flight.
@@ -47,13 +47,9 @@ pub fn era_of(seq: Seq) -> u16 {
     (seq.saturating_sub(1) >> 44) as u16
 }
 
-/// The least gap between a busy stream's flights. Relays and receivers pay for the flights of every
-/// stream, so it grows with the batches a second that all streams declare, to 8 ms at 12,000.
+/// The [`flight_gap`] for all of a topology's streams.
 pub fn loaded_gap(topology: &Topology) -> Duration {
-    const FULL_GAP: Duration = Duration::from_millis(8);
-    const FULL_RATE: u32 = 12_000;
-    let rate = topology.streams.values().map(|stream| stream.rate).fold(0, u32::saturating_add);
-    FULL_GAP * rate.min(FULL_RATE) / FULL_RATE
+    flight_gap(topology.streams.values().map(|stream| stream.rate).fold(0, u32::saturating_add))
 }
 
 /// The hash that a header holds for a generation: BLAKE3, keyed by the length, of its bytes and some zeros.

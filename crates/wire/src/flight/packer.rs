@@ -1,14 +1,10 @@
 //! Puts a flight's batches into generations.
 
 use bytes::Bytes;
-use rankcast_topology::{Format, Hash};
+use rankcast_topology::{Format, Hash, MAX_BUNDLED_BYTES};
 
 use super::{BatchInfo, Content, GenerationInfo, MAX_FLIGHT_GENERATIONS, batch_hash, bundle::Bundle};
 use crate::api::Publish;
-
-/// The longest batch that shares a generation. Three fit in one. Sharing costs a copy and a second hash, and would save a
-/// larger batch under a fifth of its bytes on a link.
-pub const MAX_BUNDLED_BYTES: usize = 16_000;
 
 /// A batch with its hash, so that a source hashes it only once.
 #[derive(Clone, Debug)]

@@ -1,4 +1,4 @@
-use rankcast_topology::{Format, NodeId, Sample, StreamId};
+use rankcast_topology::{Format, MAX_BUNDLED_BYTES, NodeId, Sample, StreamId};
 
 use super::*;
 use crate::{Lineage, MAX_BATCH_BYTES, Time, api::Publish};
