@@ -7,10 +7,10 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_codec::{Rank, mix};
 use rankcast_plan::{
-    Feed, Plan, Planning, Stage, TopUps, Turn, Unserved, copy_order,
+    Feed, NARROW_K, Plan, Planning, Stage, TopUps, Turn, Unserved, copy_order,
     tariff::{Carriage, Tariff},
 };
-use rankcast_topology::{LinkId, Mesh, NodeId, Role};
+use rankcast_topology::{Code, LinkId, Mesh, NodeId, Role};
 
 /// What has failed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -124,6 +124,23 @@ pub fn assert_sound(mesh: &Mesh, Planning { plans, unserved }: &Planning) {
     for (place, plan) in (0..).zip(plans) {
         assert_eq!(plan.turn.place, place);
         assert_serves(mesh, plan, unserved);
+        assert_serves_narrow_flights(mesh, plan, unserved);
+    }
+}
+
+fn assert_serves_narrow_flights(mesh: &Mesh, full: &Plan, unserved: &[Unserved]) {
+    for k in NARROW_K.into_iter().filter(|&k| k < mesh.code.k && full.suits_narrow_flights()) {
+        let (code, mut plan) = (Code { k, ..mesh.code }, full.clone());
+        plan.narrow(mesh, code);
+        for ((_, feed), (_, was)) in feeds(&plan).zip(feeds(full)) {
+            assert!(feed.packets.end <= plan.stages[usize::from(feed.parent)].width);
+            assert!((feed.flow.into()..=was.packets.len()).contains(&feed.packets.len()));
+            assert_eq!((feed.has_top_ups(), feed.is_dormant()), (was.has_top_ups(), was.is_dormant()));
+        }
+        let served = plan.sinks.iter().filter(|sink| unserved.iter().all(|it| it.receiver != sink.node));
+        for sink in served.step_by(1 + plan.sinks.len() / 20) {
+            assert!(planned_flow(&plan, sink.node, |feed| feed.flow.into()) >= code.n() as u64);
+        }
     }
 }
 
