@@ -96,10 +96,10 @@ fn nor_does_one_that_merges_into_a_sparse_feed_a_few_seconds_later() {
         link = [
             { ends = ['hq', 'core'] },
             { ends = ['core', 'near'] },
-            { ends = ['core', 'edge'], delay_ms = 122, capacity_mbit = 0.8 },
+            { ends = ['core', 'edge'], delay_ms = 122, capacity_mbit = 2.1 },
             { ends = ['edge', 'far'] },
         ]
-        traffic = { rate = 5, size = 3000 }
+        traffic = { rate = 5, size = 17000 }
         fault = [{ kind = 'partition', nodes = ['edge', 'far'], at = 3, for = 15 }]";
     fs::write(&file, text).unwrap();
     for seed in 1..=30 {
