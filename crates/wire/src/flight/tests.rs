@@ -102,7 +102,7 @@ fn small_batches_share_generations_only_from_format_five() {
 #[test]
 fn release_0_4_0_reads_a_header_to_its_end_only_if_it_has_no_bundle_and_no_addressees() {
     type Entry = (String, u64, u32, Hash, Option<u32>);
-    type Released = ([u8; 16], u8, u32, u64, Hash, Code, u64, u64, u64, Vec<Entry>, Lineage);
+    type Released = ([u8; 16], u8, u32, u64, Hash, Code, u64, u64, u64, Vec<Entry>, Option<Lineage>);
     let is_read = |lens: &[usize]| {
         let bytes = crate::encode(&**pack(lens.to_vec(), Format::Five).1.header());
         postcard::take_from_bytes::<Released>(&bytes).unwrap().1.is_empty()
