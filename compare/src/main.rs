@@ -55,6 +55,11 @@ struct Series {
     /// Runs of each system at each rate
     #[arg(long, default_value_t = 3)]
     repeats: u32,
+    /// Leaves out a system's later rates once two in a row have not held
+    // It saves minutes of overload. Off by default, as a curve needs those rates too. Turn it on to find the highest
+    // rate that holds. See journal/shared-memory.md.
+    #[arg(long)]
+    climb: bool,
     /// Where stores and logs go. A run that fails leaves its logs there
     #[arg(long, default_value = "/var/tmp")]
     scratch: PathBuf,
@@ -77,9 +82,14 @@ fn main() -> Result<()> {
 impl Series {
     fn run(&self) -> Result<()> {
         for _ in 0..self.repeats {
+            let mut misses = vec![0; self.systems.len()];
             for &rate in &self.rates {
-                for &system in &self.systems {
-                    print_json(&Trial { system, rate, setting: self.setting }.run(&self.scratch)?)?;
+                for (&system, misses) in self.systems.iter().zip(&mut misses) {
+                    if !self.climb || *misses < 2 {
+                        let outcome = Trial { system, rate, setting: self.setting }.run(&self.scratch)?;
+                        *misses = if outcome.holds() { 0 } else { *misses + 1 };
+                        print_json(&outcome)?;
+                    }
                 }
             }
         }

@@ -47,7 +47,7 @@ impl Outcome {
         self.subscribers.iter().map(|score| rank(score.ms).unwrap_or(f64::INFINITY)).fold(0.0, f64::max)
     }
 
-    fn holds(&self) -> bool {
+    pub fn holds(&self) -> bool {
         self.worst(|ms| ms.p999) <= BOUND_MS
             && self.subscribers.iter().all(|score| score.missing + score.wrong == 0)
     }

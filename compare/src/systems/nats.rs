@@ -3,7 +3,7 @@
 //! Subscribers are clients of the second leaf node, one hop away. Stores keep the default `sync_interval`, so
 //! no acknowledgement waits for a disk.
 
-use std::time::Duration;
+use std::{process::Command, time::Duration};
 
 use anyhow::{Context as _, Result};
 use async_nats::{
@@ -22,7 +22,7 @@ use super::{Site, patiently};
 use crate::{
     client::{Messages, Publish},
     net::{CENTER, Host, RELAYS},
-    process::Process,
+    process::{Process, output},
 };
 
 const STREAM: &str = "load";
@@ -45,7 +45,15 @@ pub enum Delivery {
 }
 
 pub fn start(site: &Site, delivery: Delivery) -> Result<Vec<Process>> {
+    // Debian 12's server knows no compression, and refuses the key.
+    let compresses = !output(Command::new("nats-server").arg("--version"))?.contains("v2.9.");
     let start = |host, name: &str, mut config: Value| {
+        // It is on by default between leaf nodes, and would only cost time on random bytes.
+        for end in ["/leafnodes", "/leafnodes/remotes/0"] {
+            if let Some(end) = config.pointer_mut(end).filter(|_| compresses) {
+                end["compression"] = "off".into();
+            }
+        }
         config["server_name"] = name.into();
         config["max_pending"] = (256 << 20).into();
         site.start_with(host, name, "nats-server", &config)
@@ -75,16 +83,15 @@ fn replica(site: &Site, index: u16) -> Value {
         "port": CLIENT_PORT + index,
         "jetstream": { "domain": HUB, "store_dir": site.folder.join(replica_name(index)) },
         "cluster": { "name": HUB, "port": ROUTE_PORT + index, "routes": routes },
-        "leafnodes": { "port": LEAF_PORT + index, "no_advertise": true, "compression": "off" },
+        "leafnodes": { "port": LEAF_PORT + index, "no_advertise": true },
     })
 }
 
-/// Compression is on by default between leaf nodes, and would only cost time on random bytes.
 fn leaf(upstream: Host) -> Value {
-    let remote = json!({ "url": format!("nats://{}:{LEAF_PORT}", upstream.address()), "compression": "off" });
+    let remote = json!({ "url": format!("nats://{}:{LEAF_PORT}", upstream.address()) });
     json!({
         "port": CLIENT_PORT,
-        "leafnodes": { "port": LEAF_PORT, "compression": "off", "remotes": [remote] },
+        "leafnodes": { "port": LEAF_PORT, "remotes": [remote] },
     })
 }
 
