@@ -10,24 +10,25 @@ use std::{
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::{Interval, MissedTickBehavior, interval},
+    time::{Instant, Sleep, sleep},
 };
 
 /// The quiet is counted in ticks, so that a stop of this process, which sends no pings either, counts as one.
 const TICK: Duration = Duration::from_millis(100);
+/// The first tick comes after this part of the limit. A sound node is heard from before, so an idle client seldom wakes.
+const FIRST_TICK: u32 = 3;
 
 /// Fails a wait for the node that has gone on for too long.
 pub(crate) struct Watch {
-    ticks: Interval,
+    tick: Pin<Box<Sleep>>,
+    /// How long the quiet will have lasted by then.
     quiet: Duration,
     limit: Duration,
 }
 
 impl Watch {
     pub(crate) fn new(limit: Duration) -> Self {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        Self { ticks, quiet: Duration::ZERO, limit }
+        Self { tick: Box::pin(sleep(limit / FIRST_TICK)), quiet: limit / FIRST_TICK, limit }
     }
 
     /// Passes on the result of a poll for something from the node.
@@ -37,12 +38,15 @@ impl Watch {
         context: &mut Context<'_>,
     ) -> Poll<io::Result<T>> {
         if read.is_ready() {
-            self.quiet = Duration::ZERO;
+            self.quiet = self.limit / FIRST_TICK;
+            self.tick.as_mut().reset(Instant::now() + self.quiet);
             return read;
         }
+        ready!(self.tick.as_mut().poll(context));
         while self.quiet < self.limit {
-            ready!(self.ticks.poll_tick(context));
             self.quiet += TICK;
+            self.tick.as_mut().reset(Instant::now() + TICK);
+            ready!(self.tick.as_mut().poll(context));
         }
         let problem = format!("nothing came from it for {} s", self.limit.as_secs_f64());
         Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, problem)))
