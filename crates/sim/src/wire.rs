@@ -68,6 +68,8 @@ pub struct Wire {
     pub conditions: Conditions,
     rng: ChaCha8Rng,
     losing: bool,
+    /// Stands in for [`GRAIN`] while nothing reorders datagrams.
+    ordered_grain: u64,
     free_at_ns: u64,
     sent_bytes: u64,
 }
@@ -75,7 +77,19 @@ pub struct Wire {
 impl Wire {
     /// A wire whose chances follow from `seed`.
     pub fn new(conditions: Conditions, seed: u64) -> Self {
-        Self { conditions, rng: ChaCha8Rng::seed_from_u64(seed), losing: false, free_at_ns: 0, sent_bytes: 0 }
+        Self {
+            conditions,
+            ordered_grain: GRAIN,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            losing: false,
+            free_at_ns: 0,
+            sent_bytes: 0,
+        }
+    }
+
+    /// Keeps a batch whole although the line needs up to `spread` to send it. Its last datagram is still on time.
+    pub fn coarse(self, spread: Duration) -> Self {
+        Self { ordered_grain: spread.as_micros() as u64, ..self }
     }
 
     /// The bytes put on it, IP headers included.
@@ -94,6 +108,8 @@ impl Wire {
         flipped: fn(usize, usize) -> usize,
     ) -> Vec<Group> {
         let (mut groups, mut copies, mut first, mut end) = (Vec::<Group>::new(), Vec::new(), now, 0);
+        let reorders = !self.conditions.jitter.is_zero() || self.conditions.late.0 > 0.0;
+        let grain = if reorders { GRAIN } else { self.ordered_grain };
         for from in (0..batch.len()).step_by(segment) {
             let len = segment.min(batch.len() - from);
             self.sent_bytes += (len + headers) as u64;
@@ -107,7 +123,7 @@ impl Wire {
             end += len;
             let alone = Group { at, span: end - len..end };
             copies.extend(self.chance(self.conditions.duplicates).then(|| alone.clone()));
-            match groups.last_mut().filter(|_| first.0.abs_diff(at.0) <= GRAIN) {
+            match groups.last_mut().filter(|_| first.0.abs_diff(at.0) <= grain) {
                 Some(open) => (open.at, open.span.end) = (open.at.max(at), end),
                 None => {
                     first = at;

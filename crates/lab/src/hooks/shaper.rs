@@ -15,6 +15,9 @@ use crate::scenario::{Conditions, LinkSpec};
 /// The longest delay that frames spend before they are sealed. They wait there in order, so this bounds
 /// how long they can outlast a change of the link's conditions.
 const LONGEST_LEAD: Duration = Duration::from_millis(5);
+/// A capped line lets this much of a batch go at once, when its last datagram is due. A real line spreads datagrams
+/// out at no cost to their sender, whose thread the shaper would have to wake for each few.
+const SPREAD: Duration = Duration::from_millis(4);
 /// The buffers that a link keeps for reuse.
 const SPARES: usize = 32;
 
@@ -41,7 +44,7 @@ pub struct Line(Arc<Mutex<Wire>>);
 
 impl Line {
     pub fn new(conditions: rankcast_sim::Conditions, seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(Wire::new(conditions, seed))))
+        Self(Arc::new(Mutex::new(Wire::new(conditions, seed).coarse(SPREAD))))
     }
 
     fn wire(&self) -> MutexGuard<'_, Wire> {
@@ -141,6 +144,17 @@ mod tests {
         let [survivors] = &sent[..] else { panic!("{} batches", sent.len()) };
         assert!((2000..3800).contains(&survivors.len()));
         assert!(survivors.is_sorted() && survivors.chunks(100).all(|datagram| datagram[0] == datagram[99]));
+    }
+
+    #[test]
+    fn a_capped_line_wakes_its_sender_once_for_a_batch_and_never_early() {
+        let line =
+            Line::new(rankcast_sim::Conditions { capacity: Some(160_000_000), ..Default::default() }, 1);
+        let (mut shaper, mut sent) = (line.shaper(28), Vec::new());
+        shaper.send(Time(0), Duration::ZERO, &mut [0; 40 * 1472], 1472, &mut |_, _| panic!("sent early"));
+        assert_eq!(shaper.deadline(), Some(Time(3000)));
+        shaper.release(Time(3000), &mut |bytes, _| sent.push(bytes.len()));
+        assert_eq!(sent, [40 * 1472]);
     }
 
     #[test]
