@@ -25,6 +25,7 @@ mod tamper;
 mod trunks;
 mod ways_in;
 mod withholding;
+mod workers;
 
 use std::time::Duration;
 

@@ -58,7 +58,10 @@ impl Rig {
     }
 
     pub fn with(sample: &Sample, factory: Factory) -> Self {
-        let world = World::new(1, factory);
+        Self::in_world(sample, World::new(1, factory))
+    }
+
+    pub fn in_world(sample: &Sample, world: World) -> Self {
         let mut rig = Self {
             world,
             mesh: sample.mesh(),
