@@ -9,6 +9,7 @@ use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path};
 
 use rankcast_field::Engine;
 
+pub use self::memory::heap_to_prepare;
 use crate::{
     Config, Error, Folder,
     certificate::Certificate,
