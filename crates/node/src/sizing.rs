@@ -8,6 +8,8 @@ use rankcast_wire::Lane;
 
 /// What a batch costs beyond its size, in bytes' worth of work.
 const BATCH_OVERHEAD: u64 = 2_000;
+/// The flights a second of a busy stream. At higher rates its flights grow instead.
+const BUSY_FLIGHT_RATE: u32 = 250;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The declared bytes a second that one thread is given to seal and send, summed over links.
 const SENT_BYTES_A_THREAD: u64 = 800_000_000;
@@ -69,6 +71,12 @@ pub(crate) fn stocked_bytes(mesh: &Mesh, node: NodeId, placement: &Placement, wo
     if takes_feeds(mesh, node) { (all as f64 * share) as usize } else { 0 }
 }
 
+/// Whether a relay or a receiver has a link on which its neighbour's sending is capped.
+pub(crate) fn has_capped_feed(mesh: &Mesh, node: NodeId) -> bool {
+    let mut far_ends = mesh.neighbours(node).iter().filter_map(|far| mesh.links[&far.link].seen_from(node));
+    takes_feeds(mesh, node) && far_ends.any(|(_, far)| far.capacity.is_some())
+}
+
 fn takes_feeds(mesh: &Mesh, node: NodeId) -> bool {
     matches!(mesh.nodes[&node].role, Role::Relay | Role::Receiver)
 }
@@ -76,7 +84,8 @@ fn takes_feeds(mesh: &Mesh, node: NodeId) -> bool {
 /// Deals a node's lanes and links out to so many `threads`, or to as many as its declared load needs.
 pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Placement {
     let role = mesh.nodes[&node].role;
-    let threads = threads.map_or_else(|| default_threads(mesh, node, role), |n| n.get().into());
+    let cores = available_parallelism().map_or(1, usize::from);
+    let threads = threads.map_or_else(|| default_threads(mesh, node, cores), |n| n.get().into());
     // Streams in use are dealt first, and worker 0 gets one last.
     let mut order: Vec<u8> = (0..=u8::MAX).collect();
     order.sort_by_key(|&stream| !mesh.carries(node, StreamId(stream)));
@@ -101,22 +110,29 @@ pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Pl
     }
 }
 
-/// Enough threads that each is less than half busy at the declared rates.
-fn default_threads(mesh: &Mesh, node: NodeId, role: Role) -> usize {
-    let bytes_a_thread = match role {
-        Role::Source => 30_000_000,
-        Role::Relay => 750_000_000 / (3 + most_links_of_work(mesh, node).min(10)),
-        Role::Keeper | Role::Receiver | Role::Monitor => 200_000_000,
+/// The fewest threads that are each less than half busy at the declared rates. Each further one costs wake-ups.
+fn default_threads(mesh: &Mesh, node: NodeId, cores: usize) -> usize {
+    let role = mesh.nodes[&node].role;
+    // What fills that half by itself, in bytes a second and in flights a second.
+    let (bytes, flights) = match role {
+        Role::Source => (150e6, 1_000.0),
+        Role::Keeper => (200e6, 1_000.0),
+        Role::Relay => (750e6 / (3 + most_links_of_work(mesh, node).min(10)) as f64, 2_000.0),
+        Role::Receiver | Role::Monitor => (200e6, 2_000.0),
     };
-    let cores = available_parallelism().map_or(1, usize::from);
-    let useful = cores.min(carried(mesh, node).count() + 1).min(MAX_DEFAULT_THREADS);
-    let fans_out = matches!(role, Role::Relay | Role::Source);
-    match load(mesh, node).div_ceil(bytes_a_thread) as usize {
-        0 | 1 => 1,
-        // Once one thread is not enough, the links get one to themselves, and each stream too.
-        _ if fans_out => useful + default_senders(mesh, node).min(cores - 1),
-        _ => useful,
-    }
+    let work = |stream: &Stream| {
+        stream_load(stream) as f64 / bytes + f64::from(stream.rate.min(BUSY_FLIGHT_RATE)) / flights
+    };
+    let (streams, work) =
+        (carried(mesh, node).count(), carried(mesh, node).map(|(_, it)| work(it)).sum::<f64>());
+    let senders = if matches!(role, Role::Relay | Role::Source) { default_senders(mesh, node) } else { 0 };
+    let wanted = match (streams as f64 / work) as usize {
+        _ if work <= 1.0 && senders == 0 => 1,
+        each @ 2.. if senders == 0 => streams.div_ceil(each),
+        // Each stream has a thread to itself, and so do the links.
+        _ => streams + 1,
+    };
+    wanted.min(cores).min(MAX_DEFAULT_THREADS) + senders.min(cores - 1)
 }
 
 /// A stream has one thread, so where sending it on every link would fill that, other threads send.
@@ -134,6 +150,21 @@ mod tests {
     use rankcast_topology::Sample;
 
     use super::*;
+
+    #[test]
+    fn threads_are_added_as_the_declared_load_grows() {
+        let threads = |rate, name, cores| {
+            let sample =
+                ["a", "b", "c", "d", "e", "f"].iter().fold(Sample::new(), |it, name| it.stream(name, &["r"]));
+            let mut sample = sample.receiver("x", &["r"]).receiver("y", &["r"]);
+            sample.draft.streams.iter_mut().for_each(|stream| stream.rate = rate);
+            let mesh = sample.mesh();
+            default_threads(&mesh, mesh.node_named(name).unwrap(), cores)
+        };
+        assert_eq!([10, 250, 700, 2_000].map(|rate| threads(rate, "r", 32)), [1, 2, 3, 7]);
+        assert_eq!([10, 2_000, 4_000].map(|rate| threads(rate, "a", 32)), [1, 1, 3]);
+        assert_eq!([1, 2, 32].map(|cores| threads(2_000, "x", cores)), [1, 2, 7]);
+    }
 
     #[test]
     fn only_workers_without_a_stream_send_for_others() {

@@ -19,6 +19,7 @@ pub(crate) struct Reader {
     sockets: Vec<Arc<Socket>>,
     version: u64,
     shelf: Shelf,
+    bytes_read: usize,
     /// Drops whose cause has yet to be looked up, and when to.
     drops: Vec<(Arc<Socket>, u64)>,
     explain_at: Time,
@@ -27,7 +28,7 @@ pub(crate) struct Reader {
 impl Reader {
     pub(crate) fn new(worker: usize, stocked_bytes: usize) -> Self {
         let (sockets, version, drops, explain_at) = Default::default();
-        Self { worker, sockets, version, shelf: Shelf::new(stocked_bytes), drops, explain_at }
+        Self { bytes_read: 0, worker, sockets, version, shelf: Shelf::new(stocked_bytes), drops, explain_at }
     }
 
     /// The sockets to wait for, in the order in which [`Reader::read`] numbers them.
@@ -47,6 +48,7 @@ impl Reader {
         });
         let Batch { from, bytes, segment, dropped, reached } = batch?;
         let len = bytes.len();
+        self.bytes_read += len;
         if dropped > 0 {
             self.drops.push((socket.clone(), dropped.into()));
             if self.drops.iter().map(|(_, dropped)| dropped).sum::<u64>() >= GATHERED {
@@ -55,6 +57,11 @@ impl Reader {
             self.explain_drops(clock::now(), shared);
         }
         Some(Datagrams { route: Route { near, far: from }, read: self.shelf.take(len), segment, reached })
+    }
+
+    /// How many bytes it has read since the last call.
+    pub(crate) fn take_count(&mut self) -> usize {
+        std::mem::take(&mut self.bytes_read)
     }
 
     /// When [`Reader::explain_drops`] is next due.

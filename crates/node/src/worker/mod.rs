@@ -2,10 +2,12 @@
 
 mod callers;
 mod host;
+mod moderation;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use callers::Callers;
+use moderation::Moderation;
 use rankcast_driver::Driver;
 use rankcast_wire::{Identity, Lane, earliest};
 
@@ -24,6 +26,8 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 pub(crate) struct Worker {
     driver: Driver<Arc<Outlet>>,
     thread: Thread,
+    /// Only where frames come over a capped link, as others have nothing to gain for the delay.
+    moderation: Option<Moderation>,
 }
 
 /// The machine, as one driver sees it.
@@ -58,21 +62,31 @@ impl Worker {
             net.check_start()?;
             lock(&shared.view).links = driver.links();
         }
-        Ok(Self { driver, thread })
+        let moderation = sizing::has_capped_feed(&identity.mesh, identity.node).then(Moderation::default);
+        Ok(Self { driver, thread, moderation })
     }
 
     /// Runs until the node stops.
     pub(crate) fn run(self) {
-        let (Self { mut driver, mut thread }, mut readable) = (self, Vec::new());
+        let (Self { mut driver, mut thread, mut moderation }, mut readable) = (self, Vec::new());
         driver.start(&mut thread);
         while !thread.shared.is_stopped() {
             let now = clock::now();
             thread.reader.explain_drops(now, &thread.shared);
             let deadline = earliest([driver.deadline(), thread.held.deadline(), thread.reader.deadline()]);
             let sleep = deadline.map_or(LONGEST_SLEEP, |at| at.since(now).min(LONGEST_SLEEP));
-            thread.inbox.wait(thread.reader.sockets(&thread.shared), sleep, &mut readable);
+            let sockets = thread.reader.sockets(&thread.shared);
+            if let Some(rest) = moderation.as_ref().and_then(|moderation| moderation.rest(now)) {
+                thread.inbox.wait(&[], sleep.min(rest), &mut readable);
+                thread.inbox.wait(sockets, Duration::ZERO, &mut readable);
+            } else {
+                thread.inbox.wait(sockets, sleep, &mut readable);
+            }
+            let woke = moderation.as_mut().filter(|_| !sleep.is_zero()).map(|it| (it, clock::now()));
             thread.held.release(thread.index);
             driver.round(&readable, now + sleep, &mut thread);
+            let bytes = thread.reader.take_count();
+            woke.into_iter().for_each(|(moderation, at)| moderation.woke(at, bytes));
         }
         driver.close(&mut thread);
     }
