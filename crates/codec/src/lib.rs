@@ -49,7 +49,7 @@ mod span;
 pub use audit::{ErrorSpaces, Truth};
 pub use decode::{Decoder, Errata, Undecodable};
 pub use encode::Encoder;
-pub use mix::{mix, mix_with};
+pub use mix::{mix, mix_with, stir, stir_coefficients};
 pub use rank::Rank;
 pub use rankcast_field::Engine;
 pub use shape::{Shape, ShapeError};

@@ -30,3 +30,32 @@ pub fn mix_with(engine: Engine, coefficients: &[u8], inputs: &[&[u8]], outputs: 
     let outputs = Rows::new(outputs, coefficients.len() / inputs.len(), len, stride);
     engine.product(Matrix::new(coefficients, inputs.len()), inputs, outputs);
 }
+
+/// How many coefficients [`stir`] takes.
+pub const fn stir_coefficients(inputs: usize, spares: usize) -> usize {
+    2 * inputs * spares
+}
+
+/// Mixes m `inputs` into m + s outputs with 2ms products, where [`mix`] takes m(m + s).
+///
+/// The last s outputs are combinations of all the inputs. Each other is one input plus a combination of those s. With
+/// random `coefficients`, every output still depends on every input, and any m outputs are about as likely to have
+/// rank m as those of [`mix`].
+///
+/// # Panics
+/// As [`mix`], or if there are no inputs, or the coefficients are not [`stir_coefficients`] for one spare or more.
+pub fn stir(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [u8], stride: usize) {
+    let (len, count) = (inputs[0].len(), coefficients.len() / stir_coefficients(inputs.len(), 1));
+    let (of_inputs, of_spares) = coefficients.split_at(coefficients.len() / 2);
+    let (first, spares) = outputs.split_at_mut(inputs.len() * stride);
+    for (output, input) in first.chunks_mut(stride).zip(inputs) {
+        output[..len].copy_from_slice(input);
+    }
+    mix(of_inputs, inputs, spares, stride);
+    let spares = Vec::from_iter(spares.chunks(stride).take(count));
+    Engine::best().add_product(
+        Matrix::new(of_spares, count),
+        &spares,
+        Rows::new(first, inputs.len(), len, stride),
+    );
+}

@@ -1,5 +1,6 @@
 //! The one mixing step. Sources and relays take it, and auditors and proof checkers repeat it.
 
+use rankcast_codec::{mix, stir, stir_coefficients};
 use rankcast_plan::{Stage, StageId};
 use rankcast_topology::{Format, Hash};
 use smallvec::SmallVec;
@@ -11,8 +12,9 @@ pub(crate) type Packets<'a> = SmallVec<[&'a [u8]; 64]>;
 
 /// One stage's random coefficients for one generation.
 pub(crate) struct Step {
-    /// For each output, a byte for each input packet.
+    /// For each output, a byte for each input packet, unless it stirs.
     pub coefficients: Vec<u8>,
+    pub stirs: bool,
     pub width: usize,
     pub format: Format,
 }
@@ -39,21 +41,35 @@ impl Step {
         // With no inputs, it mixes the encoder's packets.
         let packets = if packets == 0 { terms.header().code.n() } else { packets };
         let width = terms.stage(stage).map_or(0, |stage| stage.width.into());
-        let mut coefficients = vec![0; width * packets];
+        let stirs = terms.stirs(stage, packets);
+        let count = if stirs { stir_coefficients(packets, width - packets) } else { width * packets };
+        let mut coefficients = vec![0; count];
         seed.finalize_xof().fill(&mut coefficients);
-        Self { coefficients, width, format: terms.format() }
+        Self { coefficients, stirs, width, format: terms.format() }
     }
 
     fn copying(terms: &Terms, stage: &Stage, inputs: &[&Input]) -> Self {
         let packets = inputs.iter().map(|input| input.count()).sum();
         let row = |original| (0..packets).map(move |at| u8::from(at == original));
         let coefficients = copy::originals(stage, inputs).into_iter().flat_map(row).collect();
-        Self { coefficients, width: stage.width.into(), format: terms.format() }
+        Self { coefficients, stirs: false, width: stage.width.into(), format: terms.format() }
+    }
+
+    /// The same step over so many packets, with a coefficient for each output and input.
+    pub fn written_out(self, packets: usize) -> Self {
+        if !self.stirs {
+            return self;
+        }
+        let (mut units, mut coefficients) = (vec![0; packets * packets], vec![0; self.width * packets]);
+        units.iter_mut().step_by(packets + 1).for_each(|diagonal| *diagonal = 1);
+        stir(&self.coefficients, &Packets::from_iter(units.chunks(packets)), &mut coefficients, packets);
+        Self { coefficients, stirs: false, ..self }
     }
 
     /// Writes packet i at `out[i * stride]`. `packets` are the inputs in order, and there is at least one.
     pub fn mix(&self, packets: &[&[u8]], out: &mut [u8], stride: usize) -> Tree {
-        rankcast_codec::mix(&self.coefficients, packets, out, stride);
+        let combine = if self.stirs { stir } else { mix };
+        combine(&self.coefficients, packets, out, stride);
         Tree::over(self.format, out.chunks(stride).take(self.width).map(|row| &row[..packets[0].len()]))
     }
 

@@ -67,6 +67,15 @@ impl Terms {
         self.format() >= Format::Five && (self.decodes(stage) || copiers.binary_search(&stage).is_ok())
     }
 
+    /// Whether a stage that mixes so many packets must [`stir`](rankcast_codec::stir) them.
+    pub(crate) fn stirs(&self, stage: StageId, packets: usize) -> bool {
+        let width = self.stage(stage).map_or(0, |stage| stage.width.into());
+        self.format() >= Format::Five
+            && packets >= self.header().code.n()
+            && (packets + 1..2 * packets).contains(&width)
+            && self.0.plan.plan.extensions.stirrers.binary_search(&stage).is_ok()
+    }
+
     /// The most packets that a stage may use in a generation. One that has failed to decode passes on too few for
     /// anyone else to, or it could say that it had failed, and keep its parent's errors as cover for a lie. Those few carry the
     /// trail, and tell receivers to ask for a repair.

@@ -32,7 +32,8 @@ impl Plan {
     fn rename_stages(&mut self, new: impl Fn(StageId) -> Option<StageId>) {
         let of_stages = self.stages.iter_mut().flat_map(|stage| &mut stage.feeds);
         let feeds = of_stages.chain(self.sinks.iter_mut().flat_map(|sink| &mut sink.feeds));
-        for id in feeds.map(|feed| &mut feed.parent).chain(&mut self.extensions.0.copiers) {
+        let marked = self.extensions.0.copiers.iter_mut().chain(&mut self.extensions.0.stirrers);
+        for id in feeds.map(|feed| &mut feed.parent).chain(marked) {
             *id = new(*id).unwrap_or(*id);
         }
     }

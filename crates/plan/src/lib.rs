@@ -21,6 +21,7 @@ mod narrow;
 mod planner;
 pub mod report;
 mod rota;
+mod stirring;
 pub mod tariff;
 mod top_ups;
 

@@ -52,6 +52,8 @@ pub struct Extensions {
     /// The code that this copy has been [scaled to](Plan::narrow). It never travels.
     #[serde(skip)]
     pub narrowed: Option<rankcast_topology::Code>,
+    /// The stages that may stir, which is a cheaper mix, since each child takes the whole rank from them. Sorted.
+    pub stirrers: Vec<StageId>,
 }
 
 impl Serialize for Plan {
@@ -281,7 +283,7 @@ mod tests {
         for turn in [Turn::ONLY, Turn { place: 1, parts: 9 }] {
             let plan = Plan {
                 turn,
-                extensions: Tail(Extensions { copiers: vec![2, 300], narrowed: None }),
+                extensions: Tail(Extensions { copiers: vec![2, 300], ..Default::default() }),
                 ..plan()
             };
             assert_eq!(read(&postcard::to_stdvec(&plan).unwrap()), Some(plan));

@@ -7,3 +7,4 @@ mod erasure;
 mod guarantee;
 mod known_answers;
 mod memory;
+mod stirring;

@@ -90,6 +90,7 @@ impl Replay {
         let n = self.shape.n;
         let used = |input| self.indices(entry, input).map(move |index| &parent(input).rows[index * n..][..n]);
         let inputs: Vec<_> = mixed.inputs.iter().flat_map(used).collect();
+        let step = step.written_out(if inputs.is_empty() { n } else { inputs.len() });
         let mut rows = if inputs.is_empty() { step.coefficients.clone() } else { vec![0; step.width * n] };
         mix(&step.coefficients, &inputs, &mut rows, n);
         Replayed { entry: Arc::clone(entry), mixed: mixed.clone(), step, rows }

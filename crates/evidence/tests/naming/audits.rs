@@ -123,6 +123,24 @@ fn entry_links_leave_out_a_branch_that_cannot_explain_the_error() {
 }
 
 #[test]
+fn among_relays_that_stir_only_liars_are_convicted() {
+    let grid = Grid::new("s>a a>b b>c c>x").stirring();
+    for liars in [&[][..], &["a"], &["b"], &["c"], &["a", "c"]] {
+        let acts = Vec::from_iter(liars.iter().map(|&liar| (liar, Act::Lies(1))));
+        let flight = Flight::new(&grid, 1, &acts);
+        // With the identity taken out, what the source stirred has no more rank than it has spares.
+        let (n, made) = (grid.plan.mesh.code.n(), &flight.variants[0][0].packets[&0]);
+        let mut rank = rankcast_codec::Rank::new(n);
+        for (at, mut packet) in made[..n].iter().map(|packet| packet.to_vec()).enumerate() {
+            packet[at] ^= 1;
+            rank.insert(&packet);
+        }
+        assert!(rank.rank() == made.len() - n && !rank.is_full());
+        assert_eq!(run(&grid, &acts, &[], 20).convicted(), names(liars));
+    }
+}
+
+#[test]
 fn a_monitor_keeps_the_relay_that_all_receivers_suspect() {
     let seen = |seq, links: &[(u32, u32)]| Sighting {
         stream: StreamId(0),

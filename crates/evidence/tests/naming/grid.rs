@@ -81,6 +81,18 @@ impl Grid {
         self
     }
 
+    /// The same, under a plan in which every stage may stir.
+    pub fn stirring(mut self) -> Self {
+        let mut plan = Plan::clone(&self.plan.plan);
+        for (id, stage) in (0..).zip(&mut plan.stages) {
+            let inputs = stage.feeds.iter().map(|feed| feed.packets.len()).sum::<usize>();
+            stage.width = stage.width.max(inputs as u8 + 1);
+            plan.extensions.stirrers.push(id);
+        }
+        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self
+    }
+
     /// The same, under a plan in which one stage must decode.
     pub fn decoding_at(mut self, name: &str) -> Self {
         let mut plan = Plan::clone(&self.plan.plan);

@@ -74,7 +74,7 @@ fn relays_with_less_copy_until_one_can_decode_and_only_from_format_five() {
         .filter(|link| link.ends[1] == "x")
         .for_each(|link| link.capacity_mbit = None);
     assert_eq!(duties_below_the_liar(&sample), [vec!["join"], vec!["a", "b", "c"]]);
-    assert_eq!(plan(&sample.mesh()).plans[0].extensions, Default::default());
+    assert!(plan(&sample.mesh()).plans[0].extensions.copiers.is_empty());
     sample.draft.format = Some(Format::Four);
     assert_eq!(duties_below_the_liar(&sample), [[""; 0]; 2]);
 }
