@@ -5,6 +5,7 @@
 
 mod aged;
 mod archive;
+mod bundle;
 mod consumers;
 mod endorsing;
 mod files;
@@ -51,6 +52,8 @@ pub const PROOF: Target = Target { name: "proof", run: files::proof, seeds: file
 pub const TOPOLOGY: Target = Target { name: "topology", run: files::topology, seeds: files::topology_seeds };
 /// Lines of a monitor's record of progress.
 pub const PROGRESS: Target = Target { name: "progress", run: progress::run, seeds: progress::seeds };
+/// Generations that several batches share, and attestations of those.
+pub const BUNDLE: Target = Target { name: "bundle", run: bundle::run, seeds: bundle::seeds };
 /// Pulses, from a neighbour that holds the link's key.
 pub const PULSE: Target = Target { name: "pulse", run: pulse::run, seeds: pulse::seeds };
 /// Bundles of offers, to a running source.
@@ -66,6 +69,7 @@ pub const RECEIPTS: Target = Target { name: "receipts", run: receipts::run, seed
 /// A local client's shared memory.
 pub const RING: Target = Target { name: "ring", run: ring::run, seeds: ring::seeds };
 /// Every target.
-pub const TARGETS: [Target; 13] = [
-    LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING, RECEIPTS,
+pub const TARGETS: [Target; 14] = [
+    BUNDLE, LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING,
+    RECEIPTS,
 ];

@@ -1,0 +1,63 @@
+//! Bundles of small batches under a stolen key, and the attestations that `rankcast verify` reads.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use rankcast_topology::{Format, NodeId, Sample, StreamId, Verified};
+use rankcast_wire::{
+    Addressees, Attestation, Flight, FlightHeader, Generation, Hashed, Packer, Time, api::Publish, batch_hash,
+};
+
+const BATCHES: u8 = 7;
+
+static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
+    let (mesh, mut packer) = (Sample::new().stream("s", &["r"]).mesh(), Packer::new(Format::Five));
+    for nth in 0..BATCHES {
+        packer.push(Hashed::new(Publish {
+            publisher: format!("p{}", nth % 2),
+            request: nth.into(),
+            resumes: false,
+            repeats: false,
+            epoch: None,
+            valid_for_ms: (nth > 3).then_some(500),
+            made: None,
+            to: Addressees::only((0..20).step_by(usize::from(nth) + 1).map(NodeId)).expect("they are few"),
+            payload: vec![nth; 5].into(),
+        }));
+    }
+    let header = FlightHeader {
+        deployment: mesh.deployment,
+        stream: StreamId(0),
+        signer: NodeId(0),
+        epoch: 1,
+        plan: Default::default(),
+        code: mesh.code,
+        accepted: Time(0),
+        wall: 0,
+        first: 1,
+        generations: Vec::new(),
+        lineage: None,
+    };
+    Flight::sign_packed(header, packer.finish(), &Sample::key("s"))
+});
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let attestations = FLIGHT.batches().map(|batch| batch.attestation().to_vec());
+    attestations.flat_map(|attestation| [attestation, FLIGHT.payloads()[0].to_vec()]).collect()
+}
+
+/// As an attestation, the bytes may vouch only for what was sent. As a signed bundle, they give all its batches or none.
+pub fn run(data: &[u8]) {
+    for (attestation, batch) in Attestation::read(data).iter().cycle().zip(FLIGHT.batches()) {
+        let vouched = attestation.vouches_for(FLIGHT.header(), batch.payload());
+        assert!(vouched.iter().all(|(seq, info)| (*seq, info) == (batch.seq(), batch.info())));
+        _ = attestation.header.peek().map(|header| header.seqs());
+    }
+    let mut header = FlightHeader::clone(FLIGHT.header());
+    (header.generations[0].len, header.generations[0].hash) = (data.len() as u32, batch_hash(data));
+    let header = Verified::sign(header, &Sample::key("s"));
+    if let Some(generation) = Generation::verify(&header, 0, Bytes::copy_from_slice(data)) {
+        let read = generation.batches().inspect(|batch| _ = (batch.is_for(NodeId(9)), batch.attestation()));
+        assert_eq!(read.count(), usize::from(BATCHES));
+    }
+}
