@@ -52,7 +52,9 @@ impl Partial {
         if *self.layout.get_or_insert(layout) != layout {
             return false;
         }
-        let held = self.blocks.entry(block).or_default();
+        // Short pieces get no room in advance, or one could take many times its weight.
+        let room = if layout.piece < LEAST_SHARED { 0 } else { layout.data(block.into()) };
+        let held = self.blocks.entry(block).or_insert_with(|| Vec::with_capacity(room));
         if held.len() < layout.data(block.into())
             && let Err(place) = held.binary_search_by_key(&chunk.into(), |&(chunk, _)| chunk)
         {

@@ -131,6 +131,8 @@ pub struct Intake {
     queue: Turns<Queued>,
     queued_bytes: usize,
     pending: Vec<Pending>,
+    /// How many of the first of those were found not to hold, and at which committed number and confirmation.
+    judged: (usize, Seq, Option<Time>),
 }
 
 impl Intake {
@@ -218,7 +220,10 @@ impl Intake {
         let holds = |pending: &mut Pending| {
             pending.next <= next && (!pending.confirm || confirmed >= Some(pending.since))
         };
-        self.pending.extract_if(.., holds).for_each(|pending| out.reply(pending.reply));
+        let (judged, then_next, then_confirmed) = self.judged;
+        let first = if (then_next, then_confirmed) == (next, confirmed) { judged } else { 0 };
+        self.pending.extract_if(first.., holds).for_each(|pending| out.reply(pending.reply));
+        self.judged = (self.pending.len(), next, confirmed);
     }
 
     /// Whether any request that was taken up has waited for `span`.
@@ -229,6 +234,7 @@ impl Intake {
     /// Gives up on the requests that were taken up `span` ago or more. Their outcome is unknown.
     pub fn abandon(&mut self, span: Duration, reason: &str, out: &mut Outbox) {
         let now = out.now;
+        self.judged.0 = 0;
         for Pending { mut reply, .. } in
             self.pending.extract_if(.., |pending| now.since(pending.since) >= span)
         {

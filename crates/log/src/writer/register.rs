@@ -62,7 +62,7 @@ impl Register {
     fn remember(&mut self, seq: Seq, Receipt { publisher, request, fingerprint }: Receipt) {
         let own = self.receipts.entry(publisher).or_default();
         // A temporary id that was displaced may start again.
-        own.truncate(own.partition_point(|earlier| earlier.request < request));
+        while own.pop_back_if(|earlier| earlier.request >= request).is_some() {}
         own.push_back(Remembered { request, seq, fingerprint, nth: self.count });
         self.count += 1;
         if self.count.is_multiple_of(SWEEP) {

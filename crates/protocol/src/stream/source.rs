@@ -5,7 +5,7 @@ use rankcast_log::Writer;
 use rankcast_order::Writing;
 use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan};
 use rankcast_topology::{StreamId, Verified};
-use rankcast_wire::{Epoch, Flight, History, Identity, Outbox, Seq, Time, Topic, earliest};
+use rankcast_wire::{Epoch, Flight, History, Identity, Outbox, Seq, Time, Topic, api::Request, earliest};
 
 use super::{
     bulletin::Bulletin,
@@ -111,6 +111,9 @@ impl Machine for Source {
     fn handle(&mut self, input: Input, out: &mut Output) {
         let io = &mut out.io;
         match input {
+            Input::Request(Request::Publish { ticket, publish }) if self.writer.is_boarding() => {
+                return self.writer.enqueue(ticket, publish, io);
+            }
             Input::Request(request) => self.writer.request(request, io),
             Input::Frames { link, mut frames } => {
                 let flights = self.writer.frames(link, &mut frames, io);
