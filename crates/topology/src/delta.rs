@@ -12,14 +12,14 @@ const BLOCK: usize = 8;
 const LEAST_COPY: usize = 4;
 
 /// What turns a base into a result.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
     steps: Vec<Step>,
     /// The bytes that steps insert, and then those that end the result.
     new: Bytes,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Step {
     insert: u32,
     /// From where in the base the last copy ended, to where this one starts.

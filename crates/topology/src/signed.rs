@@ -210,6 +210,11 @@ impl<T> Verified<T> {
         &self.0.signed
     }
 
+    /// Whether anything else holds this copy.
+    pub fn has_clones(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     /// The key that signed it.
     pub fn signed_by(&self) -> PublicKey {
         self.0.key

@@ -2,6 +2,7 @@
 
 mod bulletin;
 mod changeover;
+mod claims;
 mod culprits;
 mod joined;
 mod keeper;

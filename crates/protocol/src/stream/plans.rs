@@ -15,6 +15,7 @@ use rankcast_topology::{
 use rankcast_wire::{Budget, Counter, Identity, Lane, Outbox, Time, Topic, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::claims::Claim;
 use crate::{Note, Output};
 
 /// Each has one number, and a plan for each of its turns.
@@ -40,7 +41,7 @@ pub enum Message {
 }
 
 /// A signed plan, for a neighbour that holds an earlier one.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     hash: Hash,
     base: Hash,
@@ -198,7 +199,8 @@ impl Plans {
             return None;
         };
         self.budget(link).charge(out.now, (base.signed().size() / BYTES_PER_TOKEN) as u64);
-        self.judge(link, change.applied_to(&base), Some(change), out)
+        let claimed = Claim::of(change.hash, Some(&change), || change.applied_to(&base));
+        self.judge(link, claimed, Some(change), out)
     }
 
     pub fn link(&mut self, link: LinkId, up: bool, out: &mut Outbox) {
@@ -221,17 +223,18 @@ impl Plans {
     }
 
     fn offer(&mut self, link: LinkId, signed: Signed<Plan>, out: &mut Outbox) -> Option<BoundPlan> {
-        if self.get(signed.hash()).is_some() {
+        let hash = signed.hash();
+        if self.get(hash).is_some() {
             return None;
         }
-        self.judge(link, signed.read().ok(), None, out)
+        self.judge(link, Claim::of(hash, None, || signed.read().ok()), None, out)
     }
 
     /// Takes a plan that is new here, with the change that it came as, if it did.
     fn judge(
         &mut self,
         link: LinkId,
-        claimed: Option<Unverified<Plan>>,
+        claimed: Option<Claim>,
         change: Option<Change>,
         out: &mut Outbox,
     ) -> Option<BoundPlan> {
@@ -262,7 +265,8 @@ impl Plans {
             let source = plan.stages[0].node;
             self.meshes[0].source_key(self.stream, source) == mesh.key(source)
         };
-        let plan = claimed.verify(signer).inspect_err(|_| out.count(Counter::Malformed, 1)).ok();
+        let plan = claimed.verify(signer, change.as_ref());
+        out.count(Counter::Malformed, plan.is_none().into());
         let bound = BoundPlan { plan: plan.filter(|plan| current(plan))?, mesh };
         self.add(bound.clone(), Some(link), change, out);
         Some(bound)

@@ -1,0 +1,74 @@
+//! Plans between their arrival and their check.
+//!
+//! A plan grows with the mesh, and every node holds it. So where one thread runs many nodes, as the simulator's does, those
+//! that are sent the same bytes share one copy, or memory would grow with the square of the mesh.
+
+use std::{cell::RefCell, ops::Deref};
+
+use rankcast_plan::Plan;
+use rankcast_topology::{Hash, PublicKey, Signed, Unverified, Verified};
+
+use super::plans::Change;
+
+/// A plan of this size is for about 2,000 nodes, whose own copies would take a gigabyte.
+const LEAST_SHARED_BYTES: usize = 32 << 10;
+
+thread_local! {
+    /// The large plans that this thread's lanes hold, each with the change that it came as, if it did.
+    static SHARED: RefCell<Vec<(Verified<Plan>, Option<Change>)>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A plan that this node has yet to accept.
+pub(super) enum Claim {
+    New(Box<Unverified<Plan>>),
+    Shared(Verified<Plan>),
+}
+
+impl Claim {
+    /// The plan with this hash, if it has come in this form before, or else what `read` gives.
+    pub fn of(
+        hash: Hash,
+        change: Option<&Change>,
+        read: impl FnOnce() -> Option<Unverified<Plan>>,
+    ) -> Option<Self> {
+        let shared = SHARED.with_borrow(|shared| {
+            let same =
+                shared.iter().find(|(plan, came_as)| plan.hash() == hash && came_as.as_ref() == change);
+            same.map(|(plan, _)| Self::Shared(plan.clone()))
+        });
+        shared.or_else(|| read().map(Box::new).map(Self::New))
+    }
+
+    pub fn signed(&self) -> &Signed<Plan> {
+        match self {
+            Self::New(plan) => plan.signed(),
+            Self::Shared(plan) => plan.signed(),
+        }
+    }
+
+    /// Accepts it if `signer` signed it.
+    pub fn verify(self, signer: Option<PublicKey>, came_as: Option<&Change>) -> Option<Verified<Plan>> {
+        let plan = match self {
+            Self::New(plan) => plan.verify(signer).ok()?,
+            Self::Shared(plan) => return Some(plan).filter(|plan| Some(plan.signed_by()) == signer),
+        };
+        if plan.signed().size() >= LEAST_SHARED_BYTES {
+            SHARED.with_borrow_mut(|shared| {
+                shared.retain(|(plan, _)| plan.has_clones());
+                shared.push((plan.clone(), came_as.cloned()));
+            });
+        }
+        Some(plan)
+    }
+}
+
+impl Deref for Claim {
+    type Target = Plan;
+
+    fn deref(&self) -> &Plan {
+        match self {
+            Self::New(plan) => plan,
+            Self::Shared(plan) => plan,
+        }
+    }
+}
