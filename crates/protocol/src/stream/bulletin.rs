@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use rankcast_carry::Tallies;
-use rankcast_topology::StreamId;
+use rankcast_topology::{NodeId, StreamId};
 use rankcast_wire::{Lane, Time, charter::LogStatus};
 
 use crate::{Note, Output, mesh::progress, status::Standing};
 
 const PERIOD: Duration = Duration::from_millis(100);
+/// A lane that no input wakes in time waits for the node's upkeep, which has this beat.
+const BEAT: Duration = Duration::from_millis(250);
 
 pub struct Bulletin {
+    node: NodeId,
     stream: StreamId,
     due: Time,
     /// An input came too soon after the last bulletin to be in it.
@@ -27,8 +30,9 @@ pub struct Bulletin {
 }
 
 impl Bulletin {
-    pub fn new(stream: StreamId) -> Self {
+    pub fn new(node: NodeId, stream: StreamId) -> Self {
         Self {
+            node,
             stream,
             due: Time(0),
             owed: false,
@@ -89,6 +93,8 @@ impl Bulletin {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        if self.owed { Some(self.due) } else { self.standing.map(|(_, again)| again.max(self.due)) }
+        let due =
+            if self.owed { Some(self.due) } else { self.standing.map(|(_, again)| again.max(self.due)) };
+        due.map(|due| due.next_beat(BEAT, self.node))
     }
 }

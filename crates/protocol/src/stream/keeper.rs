@@ -21,7 +21,7 @@ impl Keeper {
         Self {
             log: rankcast_log::Keeper::new(me, stream),
             order: rankcast_order::Keeper::new(me, stream),
-            bulletin: Bulletin::new(stream),
+            bulletin: Bulletin::new(me.node, stream),
         }
     }
 

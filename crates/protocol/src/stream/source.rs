@@ -47,7 +47,7 @@ impl Source {
             draft: None,
             plans_signed: 0,
             changeover: Changeover::default(),
-            bulletin: Bulletin::new(stream),
+            bulletin: Bulletin::new(me.node, stream),
         }
     }
 
