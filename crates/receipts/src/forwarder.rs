@@ -16,8 +16,10 @@ use crate::{
     shares::{Shares, tokens},
 };
 
-/// How long letters wait for others to share a message with.
-const GATHER: Duration = Duration::from_millis(2);
+/// How long letters wait for others to share a message with. Each of a way's hops adds this to a confirmation.
+const GATHER: Duration = Duration::from_micros(400);
+/// A forwarder that is never quiet gathers for longer, so that it sends at most so often in a second, and at once.
+const SENDS: (f64, u64) = (1000.0, 16);
 /// What a letter takes beyond its body.
 const ENVELOPE_BYTES: usize = 24;
 /// A copy is known for one if it comes within this time, or within so many letters.
@@ -40,6 +42,7 @@ pub struct Forwarder {
     /// The letters that wait for each link, and their bytes.
     gathered: BTreeMap<LinkId, (Vec<Letter>, usize)>,
     due: Option<Time>,
+    sends: Budget,
 }
 
 /// What a message holds for the writer.
@@ -54,6 +57,7 @@ impl Forwarder {
         let (shares, up, queries, budgets, appeals, seen, gathered, due) = Default::default();
         Self {
             node: me.node,
+            sends: Budget::new(SENDS.0, SENDS.1),
             stream,
             mesh: me.mesh.clone(),
             shares,
@@ -70,6 +74,7 @@ impl Forwarder {
     /// Sends the letters that have waited long enough.
     pub fn pump(&mut self, out: &mut Outbox) {
         if self.due.take_if(|due| *due <= out.now).is_some() {
+            self.sends.charge(out.now, 1);
             for (link, (letters, _)) in std::mem::take(&mut self.gathered) {
                 out.send(link, Topic::Receipt, &Message::Letters(letters));
             }
@@ -178,7 +183,7 @@ impl Forwarder {
         }
         letters.push(letter);
         *bytes += more;
-        self.due.get_or_insert(out.now + GATHER);
+        self.due.get_or_insert((out.now + GATHER).max(self.sends.holds_at(1)));
     }
 
     fn flood(&self, message: &Message, wanted: impl Fn(&Neighbour) -> bool, out: &mut Outbox) {
