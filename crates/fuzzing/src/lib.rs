@@ -9,6 +9,7 @@ mod bundle;
 mod consumers;
 mod endorsing;
 mod files;
+mod history;
 mod hostile;
 mod lane;
 mod layers;
@@ -68,8 +69,10 @@ pub const ENDORSING: Target = Target { name: "endorsing", run: endorsing::run, s
 pub const RECEIPTS: Target = Target { name: "receipts", run: receipts::run, seeds: receipts::seeds };
 /// A local client's shared memory.
 pub const RING: Target = Target { name: "ring", run: ring::run, seeds: ring::seeds };
+/// A monitor's history: its files, and the questions and answers that make it.
+pub const HISTORY: Target = Target { name: "history", run: history::run, seeds: history::seeds };
 /// Every target.
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     BUNDLE, LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING,
-    RECEIPTS,
+    HISTORY, RECEIPTS,
 ];

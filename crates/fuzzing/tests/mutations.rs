@@ -123,3 +123,8 @@ fn no_changed_message_of_the_way_back_confirms_for_another_receiver() {
 fn nothing_in_a_clients_shared_memory_harms_its_node() {
     mutated(rankcast_fuzzing::RING, 0, 2000);
 }
+
+#[test]
+fn no_changed_segment_question_or_answer_harms_the_history() {
+    mutated(rankcast_fuzzing::HISTORY, 1, 500);
+}

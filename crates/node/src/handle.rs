@@ -132,6 +132,11 @@ impl Handle {
         Consumers::new(self.shared.clone())
     }
 
+    /// The node's folder.
+    pub fn folder(&self) -> &std::path::Path {
+        &self.shared.folder
+    }
+
     /// The node's id.
     pub fn node(&self) -> NodeId {
         self.shared.node

@@ -7,6 +7,7 @@ use rankcast_client::{Error, Outcome};
 use tokio::sync::OnceCell;
 
 use crate::{
+    history,
     values::{Endpoint, seconds},
     wait::{Closable, Wait},
 };
@@ -67,6 +68,20 @@ impl Client {
 
     fn status(&self) -> PyResult<Wait> {
         self.call(async |mut client| client.status().await)
+    }
+
+    fn trace(&self, stream: String, seq: u64) -> PyResult<Wait> {
+        self.call(async move |mut client| {
+            let (record, reach) = client.trace(&stream, seq).await?;
+            Ok((record.map(history::record), history::reach(reach)))
+        })
+    }
+
+    fn audit(&self, stream: Option<String>, from_us: u64, to_us: u64) -> PyResult<Wait> {
+        self.call(async move |mut client| {
+            let audit = Closable::new(client.audit(stream, from_us..to_us).await?.into());
+            audit.map(history::Audit).map_err(|error| Error::Unavailable(error.to_string()))
+        })
     }
 
     fn close(&self) {

@@ -8,6 +8,7 @@
 
 mod client;
 mod confirmer;
+mod history;
 mod process;
 mod publisher;
 mod subscriber;
@@ -20,6 +21,7 @@ mod _native {
     use crate::{
         client::Client,
         confirmer::Confirmer,
+        history::Audit,
         process::take_warnings,
         publisher::{Outcomes, Publisher},
         subscriber::Subscriber,

@@ -117,7 +117,7 @@ impl Signable for Appeal {
     const CONTEXT: &'static str = "rankcast receipt appeal 1";
 }
 
-/// What one receiver and one source tag a stream's letters with.
+/// What two nodes tag a stream's letters with.
 #[derive(Clone)]
 pub struct LetterKey {
     /// The other side's public key.
@@ -143,8 +143,14 @@ impl LetterKey {
     }
 
     pub(crate) fn read(&self, letter: &Letter, epoch: Epoch) -> Option<Contents> {
-        let is_true = constant_time_eq_16(&self.tag(epoch, &letter.body), &letter.tag);
-        is_true.then(|| decode::<(u8, Contents)>(&letter.body))?.map(|(_, contents)| contents)
+        self.is_true(letter, epoch)
+            .then(|| decode::<(u8, Contents)>(&letter.body))?
+            .map(|(_, contents)| contents)
+    }
+
+    /// Whether a letter has the tag that [`Self::seal`] gives.
+    pub fn is_true(&self, letter: &Letter, epoch: Epoch) -> bool {
+        constant_time_eq_16(&self.tag(epoch, &letter.body), &letter.tag)
     }
 
     fn tag(&self, epoch: Epoch, body: &[u8]) -> [u8; 16] {

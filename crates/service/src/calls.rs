@@ -63,6 +63,7 @@ impl Calls {
 #[tonic::async_trait]
 impl Rankcast for Calls {
     type PublishStream = BoxStream<'static, Result<proto::PublishReply, Status>>;
+    type AuditStream = BoxStream<'static, Result<proto::AuditReply, Status>>;
     type WaitStream = BoxStream<'static, Result<proto::WaitReply, Status>>;
     type SubscribeStream = BoxStream<'static, Result<proto::SubscribeReply, Status>>;
     type ConsumeStream = Self::SubscribeStream;
@@ -192,6 +193,14 @@ impl Rankcast for Calls {
             Answer::Status(json) => Ok(Response::new(proto::StatusReply { json })),
             other => Err(failure(other)),
         }
+    }
+
+    async fn trace(&self, request: Request<proto::TraceRequest>) -> Reply<proto::TraceReply> {
+        crate::history::trace(&self.node, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn audit(&self, request: Request<proto::AuditRequest>) -> Reply<Self::AuditStream> {
+        Ok(Response::new(crate::history::audit(self.node.clone(), request.into_inner())))
     }
 
     async fn get_topology(&self, _: Request<proto::TopologyRequest>) -> Reply<proto::SignedTopology> {

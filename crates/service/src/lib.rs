@@ -8,6 +8,7 @@ mod connection;
 mod consumers;
 mod directory;
 mod heap;
+mod history;
 mod lanes;
 mod listen;
 mod outstanding;

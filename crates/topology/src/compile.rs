@@ -84,6 +84,12 @@ impl Draft {
             },
             extensions: Extensions::default(),
         };
+        let histories = nodes.entries(&self.nodes, NodeId, |node| match node.history_mb {
+            Some(_) if node.role != crate::Role::Monitor => Err("only a monitor has `history_mb`".into()),
+            given => given.map(|mb| within("history_mb", mb.into(), 1.0, 1e6).map(|_| mb)).transpose(),
+        })?;
+        topology.extensions.histories =
+            histories.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect();
         let is_node = |name: &str| nodes.find(name).is_ok();
         for (id, groups) in
             nodes.entries(&self.nodes, NodeId, |node| crate::groups::compile(node, is_node))?

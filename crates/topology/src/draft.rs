@@ -116,6 +116,8 @@ pub struct Node {
     pub drained: bool,
     /// The most memory that it fills with batches for those who are behind.
     pub store_mb: Option<u32>,
+    /// The most disk that a monitor fills with its history of batches.
+    pub history_mb: Option<u32>,
 }
 
 /// A `[[link]]` table. See [`crate::Link`].
@@ -250,6 +252,7 @@ impl Node {
             groups: Vec::new(),
             drained: false,
             store_mb: None,
+            history_mb: None,
         }
     }
 }

@@ -50,6 +50,8 @@ pub struct Extensions {
 
     /// The streams whose present eras `log restart` ordered, each with that order.
     pub orders: BTreeMap<StreamId, Founding>,
+    /// The monitors that give `history_mb`, each with that.
+    pub histories: BTreeMap<NodeId, u32>,
     /// Each group's receivers in order, by its name in lower case.
     pub groups: BTreeMap<String, Vec<NodeId>>,
     /// The streams that have spare keepers, each with those.

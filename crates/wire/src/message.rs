@@ -51,6 +51,8 @@ pub enum Topic {
     Receipt,
     /// Batches that a node lacks.
     Repair,
+    /// What monitors ask about past batches.
+    History,
 }
 
 /// What one end has seen of a link's inbound direction. Counts are totals since the node started.

@@ -19,6 +19,7 @@ from ._events import (
     State,
     StateChange,
 )
+from ._history import Audit, BatchRecord, Reach
 from ._native import MAX_BATCH_BYTES
 from ._publisher import Publisher
 from ._receipt import Receipt
@@ -26,7 +27,9 @@ from ._subscriber import Subscriber
 
 __all__ = [
     "MAX_BATCH_BYTES",
+    "Audit",
     "Batch",
+    "BatchRecord",
     "Begin",
     "Client",
     "Description",
@@ -42,6 +45,7 @@ __all__ = [
     "Passed",
     "Position",
     "Publisher",
+    "Reach",
     "Receipt",
     "Refused",
     "Remote",

@@ -1,11 +1,13 @@
 """Single calls to one node."""
 
 import json
+import math
 from dataclasses import dataclass
 from typing import Any, Self
 
 from . import _native
 from ._endpoint import Endpoint, to_native
+from ._history import Audit, BatchRecord, Reach, to_reach, to_record
 from ._owner import Owner
 from ._waiting import wait
 
@@ -56,6 +58,16 @@ class Client:
     def status(self) -> Any:
         """What the node knows of the mesh."""
         return json.loads(wait(self._own.status))
+
+    def trace(self, stream: str, seq: int) -> tuple[BatchRecord | None, Reach]:
+        """A monitor's record of one batch, if it has one, and how far back its history reaches."""
+        record, reach = wait(self._own.trace, stream, seq)
+        return to_record(record) if record else None, to_reach(reach)
+
+    def audit(self, start: float = 0, end: float = math.inf, *, stream: str | None = None) -> Audit:
+        """A monitor's records of the batches that were committed between two Unix times."""
+        from_us, to_us = (round(min(max(time * 1e6, 0), 2**63)) for time in (start, end))
+        return Audit(wait(self._own.audit, stream, from_us, to_us))
 
     def close(self) -> None:
         """Ends the connection."""

@@ -30,7 +30,7 @@ pub(crate) use slow::Spacing;
 pub use tls::Keyring;
 
 /// Each topic's place here is its number on the wire.
-const TOPICS: [Topic; 8] = [
+const TOPICS: [Topic; 9] = [
     Topic::Plan,
     Topic::Head,
     Topic::Feed,
@@ -39,6 +39,7 @@ const TOPICS: [Topic; 8] = [
     Topic::Evidence,
     Topic::Repair,
     Topic::Receipt,
+    Topic::History,
 ];
 /// The streams that a neighbour may open at first. The number doubles as it uses them.
 const FIRST_STREAMS: u32 = 64;
@@ -54,6 +55,7 @@ fn number_of(topic: Topic) -> usize {
         Topic::Evidence => 5,
         Topic::Repair => 6,
         Topic::Receipt => 7,
+        Topic::History => 8,
     }
 }
 

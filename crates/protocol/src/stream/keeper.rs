@@ -10,8 +10,12 @@ use crate::{
     status::{Standing, State},
 };
 
+/// The ticket of a read for a monitor. Those of repairs count up from 0.
+const BACKFILL: u64 = u64::MAX;
+
 pub struct Keeper {
-    log: rankcast_log::Keeper,
+    pub(super) log: rankcast_log::Keeper,
+    pub(super) backfill: rankcast_history::Backfill,
     order: rankcast_order::Keeper,
     bulletin: Bulletin,
 }
@@ -20,15 +24,23 @@ impl Keeper {
     pub fn new(me: &Identity, stream: StreamId) -> Self {
         Self {
             log: rankcast_log::Keeper::new(me, stream),
+            backfill: Default::default(),
             order: rankcast_order::Keeper::new(me, stream),
             bulletin: Bulletin::new(me.node, stream),
         }
     }
 
     fn served(&mut self, served: Option<Served>, out: &mut Outbox) {
-        if let Some(Served { ticket, flights }) = served {
-            self.order.read_done(ticket, &flights, out);
+        match served {
+            Some(Served { ticket: BACKFILL, flights }) => self.backfill.read_done(&flights),
+            Some(Served { ticket, flights }) => self.order.read_done(ticket, &flights, out),
+            None => {}
         }
+    }
+
+    pub(super) fn read_for_backfill(&mut self, out: &mut Outbox) {
+        let served = self.backfill.next_read().and_then(|seqs| self.log.read(BACKFILL, seqs, out));
+        self.served(served, out);
     }
 }
 

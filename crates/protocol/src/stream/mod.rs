@@ -7,14 +7,14 @@ mod culprits;
 mod joined;
 mod keeper;
 pub mod plans;
-mod receipts;
 mod receiver;
 mod relay;
 mod source;
+mod way_back;
 
 pub use joined::Joining;
 pub use keeper::Keeper;
-pub use receipts::WithReceipts;
 pub use receiver::Receiver;
 pub use relay::Relay;
 pub use source::Source;
+pub use way_back::WithWayBack;

@@ -5,7 +5,7 @@ use rankcast_log::Writer;
 use rankcast_order::Writing;
 use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan};
 use rankcast_topology::{StreamId, Verified};
-use rankcast_wire::{Epoch, Flight, History, Identity, Outbox, Seq, Time, Topic, api::Request, earliest};
+use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, api::Request, earliest};
 
 use super::{
     bulletin::Bulletin,
@@ -20,8 +20,8 @@ use crate::{
 pub struct Source {
     me: Identity,
     pub(super) writer: Writer,
-    /// The log's end and history after each flight that receipts have yet to hear of.
-    pub(super) commits: Vec<(Seq, History)>,
+    /// The flights that receipts and the history have yet to hear of.
+    pub(super) commits: Vec<Flight>,
     sender: Sender,
     /// Committed flights wait for a tick, so that their acknowledgements do not wait for the encoder.
     unsent: Vec<(Time, Flight)>,
@@ -54,8 +54,7 @@ impl Source {
     fn committed(&mut self, flights: Vec<Flight>, out: &mut Outbox) {
         for flight in flights {
             self.order.committed(&flight, out);
-            self.commits
-                .push((flight.header().seqs().end, flight.header().lineage.unwrap_or_default().after));
+            self.commits.push(flight.clone());
             self.unsent.push((out.now, flight));
         }
     }
@@ -139,7 +138,7 @@ impl Machine for Source {
                         self.writer.witness(theirs.plan.number.0, 0, io);
                     }
                 }
-                Topic::Gossip | Topic::Evidence | Topic::Receipt => {}
+                Topic::Gossip | Topic::Evidence | Topic::Receipt | Topic::History => {}
             },
             Input::Disk(done) => self.writer.disk(done, io),
             Input::Link { link, up } => {

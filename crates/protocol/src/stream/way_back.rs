@@ -1,5 +1,6 @@
-//! Puts a node's part in receipts beside its stream's machine, which then never sees their traffic.
+//! Puts a node's parts in receipts and in the history beside its stream's machine, which never sees their traffic.
 
+use rankcast_history::{Commits, Courier, Desk, Marks, Post};
 use rankcast_receipts::{Forwarder, Log, Part, Responder, Sight, Tally};
 use rankcast_topology::StreamId;
 use rankcast_wire::{Identity, Outbox, Time, Topic, earliest};
@@ -7,105 +8,144 @@ use rankcast_wire::{Identity, Outbox, Time, Topic, earliest};
 use super::{Keeper, Receiver, Relay, Source};
 use crate::{Input, Machine, Output};
 
-/// A stream's machine, as its part in receipts sees it.
-pub trait Host: Machine {
+/// A stream's machine, as those parts see it.
+pub trait Host: Machine + Sized {
     type Part: Part + Send;
+    type Post: Post + Send;
+    /// What it keeps for monitors to ask about.
+    type Notes: Send;
 
-    fn part(me: &Identity, stream: StreamId) -> Self::Part;
+    fn parts(me: &Identity, stream: StreamId) -> Parts<Self>;
 
-    /// Tells the part what has happened, and lets it do what is due.
-    fn pump(&mut self, part: &mut Self::Part, out: &mut Outbox);
+    /// Tells the parts what has happened, and lets them do what is due.
+    fn pump(&mut self, parts: &mut Parts<Self>, out: &mut Outbox);
 }
 
-pub struct WithReceipts<M: Host> {
+type Parts<M> = (<M as Host>::Part, <M as Host>::Post, <M as Host>::Notes);
+
+pub struct WithWayBack<M: Host> {
     machine: M,
-    part: M::Part,
+    parts: Parts<M>,
 }
 
-impl<M: Host> WithReceipts<M> {
+impl<M: Host> WithWayBack<M> {
     pub fn new(machine: fn(&Identity, StreamId) -> M, me: &Identity, stream: StreamId) -> Self {
-        Self { machine: machine(me, stream), part: M::part(me, stream) }
+        Self { machine: machine(me, stream), parts: M::parts(me, stream) }
     }
 
     /// Returns what is left of an input for the machine.
     fn take(&mut self, input: Input, out: &mut Outbox) -> Option<Input> {
         let is_due = |deadline: Option<Time>| deadline.is_some_and(|due| due <= out.now);
+        let (part, post, _) = &mut self.parts;
         match input {
-            Input::Tick if is_due(self.part.deadline()) && !is_due(self.machine.deadline()) => return None,
-            Input::Request(request) => return self.part.request(request, out).map(Input::Request),
+            Input::Tick if is_due(part.deadline()) && !is_due(self.machine.deadline()) => return None,
+            Input::Request(request) => return part.request(request, out).map(Input::Request),
             Input::Message { link, topic: Topic::Receipt, bytes } => {
-                self.part.message(link, &bytes, out);
+                part.message(link, &bytes, out);
                 return None;
             }
-            Input::Link { link, up } => self.part.link(link, up),
-            Input::Topology(ref mesh) => self.part.set_mesh(mesh),
+            Input::Message { link, topic: Topic::History, bytes } => {
+                post.message(link, &bytes, out);
+                return None;
+            }
+            Input::Link { link, up } => part.link(link, up),
+            Input::Key(ref key) => post.set_key(key),
+            Input::Topology(ref mesh) => {
+                part.set_mesh(mesh);
+                post.set_mesh(mesh);
+            }
             _ => {}
         }
         Some(input)
     }
 }
 
-impl<M: Host> Machine for WithReceipts<M> {
+impl<M: Host> Machine for WithWayBack<M> {
     fn handle(&mut self, input: Input, out: &mut Output) {
         if let Some(input) = self.take(input, &mut out.io) {
             self.machine.handle(input, out);
         }
-        self.machine.pump(&mut self.part, &mut out.io);
+        self.machine.pump(&mut self.parts, &mut out.io);
     }
 
     fn deadline(&self) -> Option<Time> {
-        earliest([self.machine.deadline(), self.part.deadline()])
+        earliest([self.machine.deadline(), self.parts.0.deadline(), self.parts.1.deadline()])
     }
 }
 
 impl Host for Source {
     type Part = Tally;
+    type Post = Desk;
+    type Notes = Commits;
 
-    fn part(me: &Identity, stream: StreamId) -> Tally {
-        Tally::new(me, stream)
+    fn parts(me: &Identity, stream: StreamId) -> Parts<Self> {
+        (Tally::new(me, stream), Desk::new(me, stream), Commits::default())
     }
 
-    fn pump(&mut self, tally: &mut Tally, out: &mut Outbox) {
+    fn pump(&mut self, (tally, desk, commits): &mut Parts<Self>, out: &mut Outbox) {
         let log = || Some(Log { extent: self.writer.extent()?, history: self.writer.history()? });
         tally.set_epoch(self.writer.epoch(), log, out);
-        self.commits.drain(..).for_each(|(next, history)| tally.committed(next, history, out.now));
+        for flight in self.commits.drain(..) {
+            let header = flight.header();
+            tally.committed(header.seqs().end, header.lineage.unwrap_or_default().after, out.now);
+            if desk.is_watched() {
+                commits.push(&flight, out.wall);
+            }
+        }
         tally.pump(out);
+        desk.pump(|ask| commits.answer(ask, self.writer.extent().map(|log| log.next)), out);
     }
 }
 
 impl Host for Receiver {
     type Part = Responder;
+    type Post = Desk;
+    type Notes = Marks;
 
-    fn part(me: &Identity, stream: StreamId) -> Responder {
-        Responder::new(me, stream)
+    fn parts(me: &Identity, stream: StreamId) -> Parts<Self> {
+        (Responder::new(me, stream), Desk::new(me, stream), Marks::new(me))
     }
 
-    fn pump(&mut self, responder: &mut Responder, out: &mut Outbox) {
-        self.arrivals.drain(..).for_each(|arrival| responder.arrived(arrival));
+    fn pump(&mut self, (responder, desk, marks): &mut Parts<Self>, out: &mut Outbox) {
+        let new = self.arrivals.drain(..).filter_map(|arrival| responder.arrived(arrival));
+        new.filter(|_| desk.is_watched()).for_each(|seqs| marks.push(seqs, out.now, out.wall));
         let order = &mut self.order;
         responder.set_needed(order.needed(out.now));
-        let sight = || Sight { log: order.extent(), round_trip: order.round_trip() };
-        let missing = responder.pump(sight, out);
+        let missing = responder.pump(|| Sight { log: order.extent(), round_trip: order.round_trip() }, out);
         if !missing.is_empty() {
             order.fetch(missing, out);
         }
+        desk.pump(|ask| Some(marks.answer(ask, responder.first_missing(&order.extent()))), out);
     }
 }
 
-/// A role that only passes receipts on.
-pub trait Between: Machine {}
-
-impl Between for Relay {}
-impl Between for Keeper {}
-
-impl<M: Between> Host for M {
+impl Host for Keeper {
     type Part = Forwarder;
+    type Post = Desk;
+    type Notes = ();
 
-    fn part(me: &Identity, stream: StreamId) -> Forwarder {
-        Forwarder::new(me, stream)
+    fn parts(me: &Identity, stream: StreamId) -> Parts<Self> {
+        (Forwarder::new(me, stream), Desk::new(me, stream), ())
     }
 
-    fn pump(&mut self, forwarder: &mut Forwarder, out: &mut Outbox) {
+    fn pump(&mut self, (forwarder, desk, ()): &mut Parts<Self>, out: &mut Outbox) {
+        forwarder.pump(out);
+        let now = out.now;
+        desk.pump(|ask| self.backfill.answer(ask, self.log.extent(), now), out);
+        self.read_for_backfill(out);
+    }
+}
+
+impl Host for Relay {
+    type Part = Forwarder;
+    type Post = Courier;
+    type Notes = ();
+
+    fn parts(me: &Identity, stream: StreamId) -> Parts<Self> {
+        (Forwarder::new(me, stream), Courier::new(me), ())
+    }
+
+    fn pump(&mut self, (forwarder, ..): &mut Parts<Self>, out: &mut Outbox) {
         forwarder.pump(out);
     }
 }

@@ -1,5 +1,6 @@
 //! One module for each subcommand, with its `Args` and a `run` that takes them.
 
+mod audit;
 mod bench;
 mod completions;
 mod confirming;
@@ -21,6 +22,7 @@ mod status;
 mod subscribe;
 mod takeover;
 mod topology;
+mod trace;
 mod up;
 mod verify;
 
@@ -47,6 +49,10 @@ pub enum Command {
     Consumers(consumers::Args),
     /// Show named relays, bad links and each receiver's lag, as a monitor sees them
     Status(status::Args),
+    /// Show who published a batch, and when each receiver had it, as a monitor has recorded
+    Trace(trace::Args),
+    /// Export a monitor's history of batches, as CSV or JSON
+    Audit(audit::Args),
     /// Make a standby source its stream's only writer
     Takeover(takeover::Args),
     /// Check, sign and apply changes to the topology
@@ -105,6 +111,8 @@ impl Command {
             Self::Subscribe(args) => subscribe::run(args)?,
             Self::Consumers(args) => consumers::run(args)?,
             Self::Status(args) => status::run(args)?,
+            Self::Trace(args) => trace::run(args)?,
+            Self::Audit(args) => audit::run(args)?,
             Self::Takeover(args) => takeover::run(args)?,
             Self::Topology(args) => topology::run(args)?,
             Self::Plan(args) => plan::run(args)?,

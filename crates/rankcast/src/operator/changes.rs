@@ -83,6 +83,7 @@ fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
         ("takes", takes.unwrap_or("all".into())),
         ("groups", list(topology.groups_of(id))),
         ("drained", node.drained.to_string()),
+        ("history_mb", topology.extensions.histories.get(&id).map_or("default".into(), u32::to_string)),
         ("store_mb", (topology.store_bytes(id) / 1_000_000).to_string()),
     ]
 }

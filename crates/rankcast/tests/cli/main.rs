@@ -8,6 +8,7 @@ mod consumers;
 mod defaults;
 mod failover;
 mod grid;
+mod history;
 #[cfg(feature = "lab")]
 mod lab;
 mod leases;

@@ -84,10 +84,15 @@ impl Responder {
         }
     }
 
-    /// Takes a batch that has been verified, and offered to the subscriptions.
-    pub fn arrived(&mut self, arrival: Arrival) {
-        self.received.insert(arrival);
+    /// Takes a batch that has been verified, and offered to the subscriptions. Returns its numbers, if it is new.
+    pub fn arrived(&mut self, arrival: Arrival) -> Option<std::ops::Range<Seq>> {
         (self.arrivals, self.is_stirred) = (self.arrivals + 1, true);
+        self.received.insert(arrival)
+    }
+
+    /// The first number that the log holds and the receiver has not had, or else one past the log's end.
+    pub fn first_missing(&self, log: &Extent) -> Seq {
+        self.received.first_missing(log.oldest, log)
     }
 
     /// Takes the first number that the foremost subscription still needs, if there is one. No receipt goes beyond that.

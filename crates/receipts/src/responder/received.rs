@@ -1,6 +1,6 @@
 //! The batches that a receiver has verified since it started, as runs.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rankcast_wire::{Epoch, Extent, Generation, History, Seq, receipt::Run};
 
@@ -39,12 +39,14 @@ struct Chain {
 pub(super) struct Received(BTreeMap<Seq, Chain>);
 
 impl Received {
-    pub fn insert(&mut self, Arrival { seq, mut run }: Arrival) {
+    /// Returns its numbers, if it is new.
+    pub fn insert(&mut self, Arrival { seq, mut run }: Arrival) -> Option<Range<Seq>> {
+        let seqs = seq..run.end;
         let mut before = self.0.range(..=seq).next_back().map(|(&first, &before)| (first, before));
         if let Some((first, holder)) = before.take_if(|(_, before)| seq < before.end) {
             // Epochs only rise along one history, so a later one here has used the number again.
             if run.epoch <= holder.epoch {
-                return;
+                return None;
             }
             self.0.remove(&first);
         }
@@ -61,6 +63,7 @@ impl Received {
         if self.0.len() > MAX_RUNS {
             self.0.pop_first();
         }
+        Some(seqs)
     }
 
     /// The runs that start below `end`, the last first.

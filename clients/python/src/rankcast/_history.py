@@ -1,0 +1,73 @@
+"""A monitor's history of batches. Its times are Unix seconds, each by the clock of the node concerned."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from . import _native
+from ._waiting import wait
+
+RawRecord: TypeAlias = tuple[str, int, str, int, int, bytes, str, int, list[tuple[str, bool, int | None]]]
+RawReach: TypeAlias = tuple[int | None, list[tuple[str, int, int]], bool]
+
+
+@dataclass(frozen=True, slots=True)
+class BatchRecord:
+    """Who published a batch, and when each receiver had it."""
+
+    stream: str
+    seq: int
+    publisher: str
+    request: int
+    size: int
+    hash: bytes
+    source: str
+    committed: float
+    received: dict[str, float | None]
+    """By receiver. It is None for one that has not been heard to have the batch."""
+    addressees: frozenset[str]
+
+
+@dataclass(frozen=True, slots=True)
+class Reach:
+    """What the history holds."""
+
+    oldest: float | None
+    """When its oldest batch was committed."""
+    lacking: tuple[tuple[str, range], ...]
+    """The numbers between those that were found, each with its stream."""
+    damaged: bool
+
+
+class Audit:
+    """Iterates over records. After the last, it has a `reach`."""
+
+    def __init__(self, audit: _native.Audit) -> None:
+        self._audit = audit
+        self.reach: Reach | None = None
+
+    def __iter__(self) -> Iterator[BatchRecord]:
+        while self.reach is None:
+            record, reach = wait(self._audit.next)
+            if record:
+                yield to_record(record)
+            else:
+                self.reach = to_reach(reach)
+
+
+def to_record(raw: RawRecord) -> BatchRecord:
+    received = {name: _seconds(micros) for name, _, micros in raw[8]}
+    return BatchRecord(
+        *raw[:7], raw[7] / 1e6, received, frozenset(name for name, is_for, _ in raw[8] if is_for)
+    )
+
+
+def to_reach(raw: RawReach) -> Reach:
+    oldest, lacking, damaged = raw
+    return Reach(
+        _seconds(oldest), tuple((stream, range(first, end)) for stream, first, end in lacking), damaged
+    )
+
+
+def _seconds(micros: int | None) -> float | None:
+    return None if micros is None else micros / 1e6

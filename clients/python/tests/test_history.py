@@ -1,0 +1,26 @@
+"""A monitor's history."""
+
+import time
+
+import pytest
+from conftest import Mesh
+
+from rankcast import Client, Publisher, Refused
+
+
+def test_a_batch_is_traced_and_audited(mesh: Mesh) -> None:
+    began = time.time()
+    with Publisher("dispatch", [mesh / "source-1"]) as publisher:
+        publisher.send(b"open", to="receiver-1").wait(["receiver-1", "receiver-2"], timeout=50)
+    with Client(mesh / "monitor", timeout=50) as monitor:
+        while not (record := monitor.trace("north", 1)[0]) or None in record.received.values():
+            assert time.time() < began + 60
+        assert (record.publisher, record.size, set(record.addressees)) == ("dispatch", 4, {"receiver-1"})
+        assert began < record.committed <= min(at or 0 for at in record.received.values())
+        audit = monitor.audit(began)
+        assert list(audit) == [record]
+        assert audit.reach
+        assert audit.reach.oldest == record.committed
+        assert list(monitor.audit(end=began)) == []
+        with pytest.raises(Refused, match="no stream"):
+            list(monitor.audit(stream="nowhere"))

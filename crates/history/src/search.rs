@@ -1,0 +1,285 @@
+//! Reading the history, in bounded memory.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, Read, Seek},
+    ops::Range,
+};
+
+use rangemap::{RangeMap, RangeSet};
+use rankcast_topology::{Hash, NodeId, StreamId, Topology};
+use rankcast_wire::{Seq, decode, era_of};
+
+use crate::{
+    historian::span,
+    message::Commit,
+    segment::{Block, Label, Opening, Reader, Steps},
+};
+
+/// How many batches have their marks looked up in one pass: a few megabytes, and at most a hundred for the marks of
+/// the whole grid.
+const ROUND: usize = 4096;
+
+/// Which batches to find.
+#[derive(Clone, Debug)]
+pub struct Wanted {
+    /// Their stream's name, if not all.
+    pub stream: Option<String>,
+    /// Their numbers.
+    pub seqs: Range<Seq>,
+    /// When they were committed, in Unix microseconds.
+    pub walls: Range<u64>,
+}
+
+/// One batch's history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// Its stream's name.
+    pub stream: String,
+    /// Its number.
+    pub seq: Seq,
+    /// Who published it.
+    pub publisher: String,
+    /// The publisher's own number for it.
+    pub request: u64,
+    /// Its length.
+    pub bytes: u32,
+    /// See [`rankcast_wire::batch_hash`].
+    pub hash: Hash,
+    /// The source that committed it.
+    pub source: String,
+    /// See [`Commit::wall`].
+    pub committed: u64,
+    /// Those that take the stream, and any others that had the batch.
+    pub receivers: Vec<Had>,
+}
+
+/// One receiver's part in a [`Record`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Had {
+    /// Its name.
+    pub receiver: String,
+    /// Whether the batch was for it.
+    pub is_addressee: bool,
+    /// By when it had the batch, in Unix microseconds, if it has said so.
+    pub wall: Option<u64>,
+}
+
+/// What a search has seen of the history as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Found {
+    /// When its oldest batch was committed, in Unix microseconds.
+    pub oldest: Option<u64>,
+    /// The numbers that lie between those that were found, by their streams' names.
+    pub lacking: Vec<(String, Range<Seq>)>,
+    /// Whether anything that it needed failed its checksum.
+    pub is_damaged: bool,
+}
+
+/// Hands `take` each batch that is wanted, once. `open` gives each of so many `segments`, oldest first, as often as asked.
+pub fn search<R: Read + Seek>(
+    (segments, open): (usize, impl Fn(usize) -> io::Result<R>),
+    topology: &Topology,
+    wanted: &Wanted,
+    mut take: impl FnMut(Record) -> io::Result<()>,
+) -> io::Result<Found> {
+    let (known, marked, taken, found) = Default::default();
+    let mut search = Search { open, topology, wanted, known, marked, taken, found };
+    let mut holding = Vec::new();
+    for segment in 0..segments {
+        holding.extend(search.survey(segment)?.then_some(segment));
+    }
+    let (mut round, mut batches) = (Vec::new(), 0);
+    for segment in holding {
+        let mut reader = Reader::new((search.open)(segment)?);
+        while let Some(label) = reader.next_label()? {
+            let Some(stream) = search.wanted_stream(&label) else { continue };
+            for commit in commits(reader.block()?).filter(|commit| wanted.walls.contains(&commit.wall)) {
+                batches += commit.batches.len();
+                round.push((stream, commit));
+            }
+            if batches >= ROUND {
+                batches = 0;
+                search.finish_round(std::mem::take(&mut round), &mut take)?;
+            }
+        }
+        search.found.is_damaged |= reader.is_damaged;
+    }
+    search.finish_round(round, &mut take)?;
+    Ok(search.finish())
+}
+
+struct Search<'a, F> {
+    open: F,
+    topology: &'a Topology,
+    wanted: &'a Wanted,
+    /// The latest names, and the oldest opening's numbers. Batches below those may have lost marks with a segment.
+    known: Option<Opening>,
+    /// The numbers that each segment has marks of.
+    marked: BTreeMap<(usize, StreamId), Range<Seq>>,
+    taken: BTreeMap<StreamId, RangeSet<Seq>>,
+    found: Found,
+}
+
+/// For each receiver, the wall time in milliseconds by which it had each number.
+type Times = BTreeMap<NodeId, RangeMap<Seq, u64>>;
+
+impl<R: Read + Seek, F: Fn(usize) -> io::Result<R>> Search<'_, F> {
+    /// Reads a segment's labels, and returns whether it may hold a batch that is wanted.
+    fn survey(&mut self, segment: usize) -> io::Result<bool> {
+        let (mut reader, mut holds) = (Reader::new((self.open)(segment)?), false);
+        while let Some(label) = reader.next_label()? {
+            holds |= self.wanted_stream(&label).is_some();
+            match label {
+                Label::Opening => {
+                    let Some(Block::Opening(opening)) = reader.block()? else { continue };
+                    let known = self.known.get_or_insert_with(|| opening.clone());
+                    known.nodes.extend(opening.nodes);
+                    known.streams.extend(opening.streams);
+                }
+                Label::Commits(stream, seqs, walls) if seqs.start >= self.floor(stream) => {
+                    self.found.oldest = Some(self.found.oldest.unwrap_or(u64::MAX).min(walls.start));
+                }
+                Label::Commits(..) => {}
+                Label::Marks(stream, seqs) => {
+                    let marked = span(self.marked.remove(&(segment, stream)).into_iter().chain([seqs]));
+                    self.marked.extend(marked.map(|seqs| ((segment, stream), seqs)));
+                }
+            }
+        }
+        self.found.is_damaged |= reader.is_damaged;
+        Ok(holds)
+    }
+
+    fn floor(&self, stream: StreamId) -> Seq {
+        self.known.as_ref().and_then(|known| known.marked.get(&stream)).copied().unwrap_or(0)
+    }
+
+    fn stream_name(&self, stream: StreamId) -> String {
+        let known = self.known.as_ref().and_then(|known| known.streams.get(&stream));
+        known.cloned().unwrap_or_else(|| self.topology.stream_name(stream))
+    }
+
+    fn node_name(&self, node: NodeId) -> String {
+        let known = self.known.as_ref().and_then(|known| known.nodes.get(&node));
+        known.cloned().unwrap_or_else(|| self.topology.node_name(node))
+    }
+
+    /// A label's stream, if it is of commits that may be wanted.
+    fn wanted_stream(&self, label: &Label) -> Option<StreamId> {
+        let (&Label::Commits(stream, ref seqs, ref walls), wanted) = (label, self.wanted) else {
+            return None;
+        };
+        let is_named = |name: &String| name.to_lowercase() == self.stream_name(stream).to_lowercase();
+        (overlap(seqs, &wanted.seqs)
+            && overlap(walls, &wanted.walls)
+            && wanted.stream.as_ref().is_none_or(is_named))
+        .then_some(stream)
+    }
+
+    fn finish_round(
+        &mut self,
+        mut round: Vec<(StreamId, Commit)>,
+        take: &mut impl FnMut(Record) -> io::Result<()>,
+    ) -> io::Result<()> {
+        round.sort_by_key(|(_, commit)| commit.wall);
+        let mut numbers = BTreeMap::<_, RangeSet<Seq>>::new();
+        for (stream, commit) in &round {
+            let end = commit.first.saturating_add(commit.batches.len() as u64).min(self.wanted.seqs.end);
+            let seqs = commit.first.max(self.wanted.seqs.start).max(self.floor(*stream))..end;
+            numbers.entry(*stream).or_default().extend(Some(seqs).filter(|seqs| !seqs.is_empty()));
+        }
+        let times = self.times(&numbers)?;
+        for (stream, commit) in round {
+            let mut publisher = String::new();
+            for (seq, entry) in (commit.first..Seq::MAX).zip(commit.batches) {
+                publisher = entry.publisher.unwrap_or(publisher);
+                let taken = self.taken.entry(stream).or_default();
+                if taken.contains(&seq) || !numbers[&stream].contains(&seq) {
+                    continue;
+                }
+                taken.insert(seq..seq + 1);
+                let had = |(&node, times): (&NodeId, &RangeMap<Seq, u64>)| {
+                    let wall = times.get(&seq).map(|wall_ms| wall_ms.saturating_mul(1000));
+                    let had = || Had {
+                        receiver: self.node_name(node),
+                        is_addressee: entry.to.contains(node),
+                        wall,
+                    };
+                    (wall.is_some() || self.topology.carries(node, stream)).then(had)
+                };
+                take(Record {
+                    stream: self.stream_name(stream),
+                    seq,
+                    publisher: publisher.clone(),
+                    request: entry.request,
+                    bytes: entry.bytes,
+                    hash: entry.hash,
+                    source: self.node_name(commit.source),
+                    committed: commit.wall,
+                    receivers: times[&stream].iter().filter_map(had).collect(),
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A receiver's first word on a batch stands: after a restart it may get the batch again.
+    fn times(
+        &mut self,
+        numbers: &BTreeMap<StreamId, RangeSet<Seq>>,
+    ) -> io::Result<BTreeMap<StreamId, Times>> {
+        let blank =
+            |&stream| (stream, self.topology.receivers(stream).map(|node| (node, RangeMap::new())).collect());
+        let mut times = BTreeMap::<_, Times>::from_iter(numbers.keys().map(blank));
+        let is_wanted = |stream, seqs: &Range<Seq>| {
+            !seqs.is_empty() && numbers.get(&stream).is_some_and(|it| it.overlaps(seqs))
+        };
+        let segments = self.marked.iter().filter(|&(&(_, stream), seqs)| is_wanted(stream, seqs));
+        for segment in BTreeSet::from_iter(segments.map(|(&(segment, _), _)| segment)) {
+            let mut reader = Reader::new((self.open)(segment)?);
+            while let Some(label) = reader.next_label()? {
+                if let Label::Marks(stream, seqs) = label
+                    && is_wanted(stream, &seqs)
+                    && let Some(Block::Marks(marks)) = reader.block()?
+                {
+                    let (mut steps, times) = (Steps::default(), times.entry(stream).or_default());
+                    for (node, marks) in marks {
+                        for mark in marks
+                            .into_iter()
+                            .map(|step| steps.take(step))
+                            .filter(|it| is_wanted(stream, &it.seqs))
+                        {
+                            let times = times.entry(node).or_default();
+                            times.extend(Vec::from_iter(
+                                times.gaps(&mark.seqs).map(|new| (new, mark.wall_ms)),
+                            ));
+                        }
+                    }
+                }
+            }
+            self.found.is_damaged |= reader.is_damaged;
+        }
+        Ok(times)
+    }
+
+    fn finish(self) -> Found {
+        let between = |(&stream, taken): (&StreamId, &RangeSet<Seq>)| {
+            let gaps = taken.iter().zip(taken.iter().skip(1)).map(|(before, after)| before.end..after.start);
+            Vec::from_iter(
+                gaps.filter(|gap| era_of(gap.start) == era_of(gap.end))
+                    .map(|gap| (self.stream_name(stream), gap)),
+            )
+        };
+        Found { lacking: self.taken.iter().flat_map(between).collect(), ..self.found }
+    }
+}
+
+fn commits(block: Option<Block>) -> impl Iterator<Item = Commit> {
+    let commits = if let Some(Block::Commits(commits)) = block { commits } else { Vec::new() };
+    commits.into_iter().filter_map(|commit| decode(&commit))
+}
+
+fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+    a.start < b.end && b.start < a.end
+}

@@ -1,0 +1,78 @@
+//! When batches came to a receiver.
+
+use std::{collections::VecDeque, ops::Range};
+
+use rangemap::RangeSet;
+use rankcast_wire::{Budget, Identity, Seq, Time};
+
+use super::NOTHING;
+use crate::message::{Answer, Ask, LEAST_ROOM, Mark, Question};
+
+/// Each batch has its own time, unless more than so many moments come in a second, and at once. Batches then share the
+/// time of the last among them, which is up to 0.1 s late.
+const MOMENTS: (f64, u64) = (10.0, 32);
+/// A quarter of an hour of a busy stream, in 200 KB.
+const KEPT: usize = 8192;
+/// What the least room holds.
+pub(crate) const MARKS_IN_AN_ANSWER: usize = LEAST_ROOM / 20;
+
+/// A receiver's latest marks in one stream.
+pub struct Marks {
+    run: u32,
+    marks: VecDeque<Mark>,
+    /// How many came before those.
+    dropped: u64,
+    /// The batches that have no mark yet, and when the last came.
+    unmarked: (RangeSet<Seq>, u64),
+    moments: Budget,
+}
+
+impl Marks {
+    /// None yet.
+    pub fn new(me: &Identity) -> Self {
+        let [a, b, c, d, ..] = me.seed("marks");
+        let ((marks, dropped, unmarked), moments) = (Default::default(), Budget::new(MOMENTS.0, MOMENTS.1));
+        Self { run: u32::from_le_bytes([a, b, c, d]), marks, dropped, unmarked, moments }
+    }
+
+    /// Notes batches that the receiver has verified for the first time.
+    pub fn push(&mut self, seqs: Range<Seq>, now: Time, wall: u64) {
+        let wall_ms = wall.div_ceil(1000);
+        if wall_ms != self.unmarked.1 && self.moments.take(now, 1) {
+            self.mark();
+        }
+        self.unmarked.0.insert(seqs);
+        self.unmarked.1 = wall_ms;
+    }
+
+    fn mark(&mut self) {
+        let (unmarked, wall_ms) = (std::mem::take(&mut self.unmarked.0), self.unmarked.1);
+        for seqs in unmarked {
+            let is_full = self.marks.len() == KEPT;
+            self.dropped += self.marks.drain(..usize::from(is_full)).count() as u64;
+            self.marks.push_back(Mark { seqs, wall_ms });
+        }
+    }
+
+    /// The answer, given the first number that the receiver lacks and the log still holds.
+    pub fn answer(&mut self, ask: &Ask, first_missing: Seq) -> Answer {
+        let Question::Marks { cursor: (run, count), below } = ask.question else { return NOTHING };
+        self.mark();
+        let told = if run == self.run {
+            count.saturating_sub(self.dropped).min(self.marks.len() as u64) as usize
+        } else {
+            0
+        };
+        let ripe = self
+            .marks
+            .range(told..)
+            .rposition(|mark| mark.seqs.end <= below)
+            .map_or(told, |last| told + last + 1);
+        let end = ripe.min(told + MARKS_IN_AN_ANSWER);
+        Answer::Marks {
+            marks: self.marks.range(told..end).cloned().collect(),
+            cursor: (self.run, self.dropped + end as u64),
+            is_final: first_missing >= below && self.marks.range(end..).all(|mark| mark.seqs.start >= below),
+        }
+    }
+}

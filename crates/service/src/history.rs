@@ -1,0 +1,146 @@
+//! The `Trace` and `Audit` calls, which read a monitor's history from its disk, each on a thread of its own.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Seek},
+    time::{Duration, Instant},
+};
+
+use futures_util::{StreamExt, stream::BoxStream};
+use rankcast_client::proto::{self, batch_record, history_reach};
+use rankcast_history::{Had, Record, Wanted, segment::PREFIX};
+use rankcast_node::{Handle, folder::DATA};
+use rankcast_topology::{Format, Role};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
+};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+
+use crate::bundle::bundled;
+
+/// The monitor hears of a batch, and from the whole grid, within this time. A trace of a younger one waits for that.
+const TO_HEAR: Duration = Duration::from_secs(3);
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
+/// Each search takes a thread, and up to a hundred megabytes.
+static SEARCHES: Semaphore = Semaphore::const_new(4);
+
+pub async fn trace(
+    node: &Handle,
+    proto::TraceRequest { stream, seq }: proto::TraceRequest,
+) -> Result<proto::TraceReply, Status> {
+    let (wanted, began) = (
+        Wanted { stream: Some(stream), seqs: seq..seq.saturating_add(1), walls: 0..u64::MAX },
+        Instant::now(),
+    );
+    loop {
+        let (found, mut records) = mpsc::unbounded_channel();
+        let reach =
+            Some(search(node.clone(), wanted.clone(), move |record| found.send(record).is_ok()).await?);
+        let record = records.try_recv().ok();
+        let is_settled = record.as_ref().is_some_and(|it| {
+            let age = Duration::from_micros(rankcast_node::wall().saturating_sub(it.committed_us));
+            age > TO_HEAR || it.receivers.iter().all(|receiver| receiver.received_us.is_some())
+        });
+        if is_settled || began.elapsed() > TO_HEAR {
+            return Ok(proto::TraceReply { record, reach });
+        }
+        tokio::time::sleep(LOOK_AGAIN).await;
+    }
+}
+
+pub fn audit(
+    node: Handle,
+    request: proto::AuditRequest,
+) -> BoxStream<'static, Result<proto::AuditReply, Status>> {
+    let proto::AuditRequest { stream, from_us, to_us } = request;
+    let wanted = Wanted { stream, seqs: 0..u64::MAX, walls: from_us..to_us.unwrap_or(u64::MAX) };
+    let (found, records) = mpsc::channel(256);
+    let searching = tokio::spawn(search(node, wanted, move |record| found.blocking_send(Ok(record)).is_ok()));
+    let end = async {
+        let reach = searching.await.map_err(|error| Status::internal(error.to_string()))??;
+        Ok(proto::AuditReply { records: Vec::new(), reach: Some(reach) })
+    };
+    let replies = bundled(ReceiverStream::new(records));
+    replies
+        .map(|records| Ok(proto::AuditReply { records: records?, reach: None }))
+        .chain(futures_util::stream::once(end))
+        .boxed()
+}
+
+/// Hands over records for as long as `take` says so.
+async fn search(
+    node: Handle,
+    wanted: Wanted,
+    mut take: impl FnMut(proto::BatchRecord) -> bool + Send + 'static,
+) -> Result<proto::HistoryReach, Status> {
+    let mesh = node.mesh();
+    if mesh.nodes.get(&node.node()).is_none_or(|node| node.role != Role::Monitor) {
+        return Err(Status::failed_precondition(format!(
+            "{} is not a monitor; ask one that is",
+            mesh.node_name(node.node())
+        )));
+    } else if mesh.format < Format::Five {
+        return Err(Status::failed_precondition("the history needs `format = 5` in the topology"));
+    }
+    let _turn = SEARCHES
+        .try_acquire()
+        .map_err(|_| Status::unavailable("this monitor is busy with other searches"))?;
+    let search = move || {
+        let (_turn, files, mut has_found) = (_turn, segments(&node)?, false);
+        let open = |at: usize| (&files[at]).rewind().map(|()| &files[at]);
+        let found = rankcast_history::search((files.len(), open), &mesh, &wanted, |record| {
+            has_found = true;
+            if take(write(record)) { Ok(()) } else { Err(ErrorKind::BrokenPipe.into()) }
+        })?;
+        let misspelt = wanted.stream.filter(|name| !has_found && mesh.stream_named(name).is_none());
+        io::Result::Ok((found, misspelt))
+    };
+    let searched = spawn_blocking(search).await.map_err(io::Error::other).flatten();
+    let (found, misspelt) =
+        searched.map_err(|error| Status::unavailable(format!("cannot read the history: {error}")))?;
+    misspelt.map_or(Ok(()), |name| Err(Status::not_found(format!("no stream is named {name:?}"))))?;
+    let lacking = found.lacking.into_iter().map(|(stream, seqs)| history_reach::Lacking {
+        stream,
+        first: seqs.start,
+        next: seqs.end,
+    });
+    Ok(proto::HistoryReach { oldest_us: found.oldest, lacking: lacking.collect(), damaged: found.is_damaged })
+}
+
+/// Oldest first. Once open, they can be read even if the monitor removes them.
+fn segments(node: &Handle) -> io::Result<Vec<File>> {
+    let entries = fs::read_dir(node.folder().join(DATA))?.collect::<io::Result<Vec<_>>>()?;
+    let ours =
+        entries.iter().filter(|entry| entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()));
+    let mut paths = Vec::from_iter(ours.map(fs::DirEntry::path));
+    paths.sort();
+    paths
+        .iter()
+        .map(File::open)
+        .filter(|file| !file.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound))
+        .collect()
+}
+
+fn write(
+    Record { stream, seq, publisher, request, bytes, hash, source, committed, receivers }: Record,
+) -> proto::BatchRecord {
+    let receiver = |Had { receiver, is_addressee, wall }| batch_record::Receiver {
+        name: receiver,
+        addressed: is_addressee,
+        received_us: wall,
+    };
+    let (hash, receivers) = (hash.0.to_vec().into(), receivers.into_iter().map(receiver).collect());
+    proto::BatchRecord {
+        stream,
+        seq,
+        publisher,
+        request,
+        bytes,
+        hash,
+        source,
+        committed_us: committed,
+        receivers,
+    }
+}
