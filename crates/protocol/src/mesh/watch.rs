@@ -196,10 +196,12 @@ impl Watch {
             let got = tally.came.saturating_sub(before.came);
             let good = got.saturating_sub(tally.late.saturating_sub(before.late));
             yields.extend((expected > 0).then_some((*link, Yield { expected, got, good })));
+            // A feed that brings 40% has a sample above half now and then, which must not withdraw a verdict unsettled.
+            let has_mended = expected > 0 && 4 * got > 3 * expected;
             if expected >= FEED_SAMPLE.0 && 2 * got < expected && !seen.is_down(now) {
                 let (first, last) = seen.short.entry(id).or_insert((now, now));
                 (*first, *last) = (if now.since(*last) < FEED_MEMORY { *first } else { now }, now);
-            } else if expected > 0 || !seen.short.get(&id).is_some_and(is_settling) {
+            } else if has_mended || !seen.short.get(&id).is_some_and(is_settling) {
                 seen.short.remove(&id);
             }
         }
