@@ -37,16 +37,11 @@ impl Cut {
         }
     }
 
-    /// The frames of an encoded [`crate::message::RepairMessage`].
-    pub fn frames(self, serial: u32, message: Bytes) -> Vec<Bytes> {
+    /// The frames of an encoded [`crate::message::RepairMessage`], which may be in several parts.
+    pub fn frames(self, serial: u32, message: &[Bytes]) -> Vec<Bytes> {
         let mut label = [REPAIR_FRAME; LABEL_BYTES];
         label[1..].copy_from_slice(&serial.to_le_bytes());
-        rankcast_pieces::cut(
-            &label,
-            &[message],
-            self.max_frame,
-            Loss { permille: self.loss_permille, burst: 1 },
-        )
+        rankcast_pieces::cut(&label, message, self.max_frame, Loss { permille: self.loss_permille, burst: 1 })
     }
 }
 
@@ -119,7 +114,7 @@ mod tests {
     #[test]
     fn a_message_is_passed_on_once_whatever_is_lost_within_its_spares() {
         let message = Bytes::from_iter((0..100_000_u32).map(|byte| (byte % 251) as u8));
-        let mut frames = CUT.frames(7, message.clone());
+        let mut frames = CUT.frames(7, std::slice::from_ref(&message));
         frames.drain(3..6);
         let mut joiner = Joiner::default();
         let twice = frames.iter().chain(&frames);
@@ -131,7 +126,7 @@ mod tests {
     fn messages_that_never_end_hold_bounded_memory() {
         let mut joiner = Joiner::default();
         for serial in 0..1000 {
-            for frame in CUT.frames(serial, vec![0; 50_000].into()).into_iter().take(30) {
+            for frame in CUT.frames(serial, &[vec![0; 50_000].into()]).into_iter().take(30) {
                 assert!(joiner.add(frame).unwrap().is_none());
             }
         }

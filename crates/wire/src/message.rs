@@ -5,7 +5,7 @@
 //! and [`Topic`], but are dropped while a link is down or its queue is full, so whoever needs an
 //! answer asks again.
 
-use bytes::Bytes;
+pub use rankcast_topology::encode;
 use rankcast_topology::{StreamId, take_decoded};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -68,11 +68,6 @@ pub struct LinkHealth {
     pub damaged: u64,
     /// The smoothed round trip, in microseconds.
     pub round_trip_us: u64,
-}
-
-/// A message's bytes.
-pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("messages always encode").into()
 }
 
 /// The message in `bytes`, if they hold one that takes a bounded amount of memory.

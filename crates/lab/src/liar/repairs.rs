@@ -28,7 +28,7 @@ pub fn rewrite(relay: &Relay, choices: &mut Choices, actions: &mut [Action]) {
                     && let Some(false_bytes) = falsify(relay, choices, *link, &bytes)
                     && let Some(link) = relay.me.mesh.links.get(link)
                 {
-                    *frames = Cut::new(link).frames(serial, false_bytes);
+                    *frames = Cut::new(link).frames(serial, &[false_bytes]);
                 }
             }
             _ => {}

@@ -1,6 +1,7 @@
 //! [`rankcast_wire::Topic::Repair`]: fetching verified batches, and serving them from memory.
 
 mod depot;
+mod gather;
 mod held;
 mod parcel;
 mod part;
