@@ -146,7 +146,7 @@ impl Siege {
     pub fn new(
         sample: &Sample,
         hostility: Hostility,
-        mut watch: impl FnMut(&Identity, Lane, Box<dyn Machine>) -> Box<dyn Machine> + 'static,
+        mut watch: impl FnMut(&Identity, Lane, Box<dyn Machine>) -> Box<dyn Machine> + Send + 'static,
     ) -> Self {
         let (Hostility { relay, seed, .. }, mesh) = (hostility.clone(), sample.mesh());
         let hostility = Arc::new(Mutex::new(hostility));

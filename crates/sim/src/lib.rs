@@ -5,6 +5,7 @@
 mod agenda;
 mod process;
 mod processor;
+mod shards;
 mod wire;
 mod world;
 

@@ -7,14 +7,17 @@ mod standings;
 
 use std::{
     collections::BTreeMap,
-    sync::mpsc::{Receiver, channel},
+    sync::{
+        Arc,
+        mpsc::{Receiver, channel},
+    },
     time::Duration,
 };
 
 use anyhow::Result;
 use clients::Clients;
 use rand::RngExt;
-use rankcast_sim::{Happening, WALL_START, World};
+use rankcast_sim::{Factory, Happening, WALL_START, World};
 use rankcast_topology::NodeId;
 use rankcast_wire::{Lane, Time, disk::MemoryDisk};
 pub use seeds::{Campaign, Failure, campaign};
@@ -34,6 +37,10 @@ use crate::{
 const GLANCE: Micros = SECOND / 200;
 /// How long the mesh may take to get ready. The load then begins regardless.
 const WARM_UP: Micros = 20 * SECOND;
+
+/// A mesh of so many nodes has enough to do in each window to be divided into so many shards. Smaller ones run beside each
+/// other, as the seeds of a campaign do.
+const SHARDED: (usize, usize) = (2000, 64);
 
 /// Word from inside the world.
 enum Word {
@@ -105,14 +112,16 @@ impl<'a> Simulation<'a> {
             )
         };
         let posts: BTreeMap<_, _> = mesh.nodes.iter().map(post).collect();
-        let wrappers = posts.clone();
+        let wrappers = Arc::new(posts.clone());
         let factory = move |identity: &rankcast_wire::Identity, lane| {
             if lane == Lane::Mesh {
                 let _ = tell.send((identity.node, Word::Started));
             }
             wrappers[&identity.node].wrap(identity, lane, rankcast_protocol::machine(identity, lane))
         };
-        let mut world = World::new(seeded::rng(scenario.seed, "world", "").random(), Box::new(factory));
+        let shards = if mesh.nodes.len() < SHARDED.0 { 1 } else { SHARDED.1 };
+        let factories = (0..shards).map(|_| Box::new(factory.clone()) as Factory).collect();
+        let mut world = World::sharded(seeded::rng(scenario.seed, "world", "").random(), factories);
         for (&id, node) in &mesh.nodes {
             world.install(id, deployment.key(&node.name), mesh.clone());
         }
@@ -165,7 +174,12 @@ impl<'a> Simulation<'a> {
             }
             None => {}
         }
-        while let Ok((node, word)) = self.words.try_recv() {
+        // Shards' words come in any order.
+        let mut words = Vec::from_iter(self.words.try_iter());
+        if self.posts.len() >= SHARDED.0 {
+            words.sort_by_key(|&(node, _)| node);
+        }
+        for (node, word) in words {
             self.hear(node, word);
         }
         self.clients.tick(&mut self.stage);

@@ -1,9 +1,9 @@
 //! Plans between their arrival and their check.
 //!
-//! A plan grows with the mesh, and every node holds it. So where one thread runs many nodes, as the simulator's does, those
+//! A plan grows with the mesh, and every node holds it. So where one process runs many nodes, as the simulator does, those
 //! that are sent the same bytes share one copy, or memory would grow with the square of the mesh.
 
-use std::{cell::RefCell, ops::Deref};
+use std::{ops::Deref, sync::Mutex};
 
 use rankcast_plan::Plan;
 use rankcast_topology::{Hash, PublicKey, Signed, Unverified, Verified};
@@ -13,10 +13,8 @@ use super::plans::Change;
 /// A plan of this size is for about 2,000 nodes, whose own copies would take a gigabyte.
 const LEAST_SHARED_BYTES: usize = 32 << 10;
 
-thread_local! {
-    /// The large plans that this thread's lanes hold, each with the change that it came as, if it did.
-    static SHARED: RefCell<Vec<(Verified<Plan>, Option<Change>)>> = const { RefCell::new(Vec::new()) };
-}
+/// The large plans that lanes hold, each with the change that it came as, if it did.
+static SHARED: Mutex<Vec<(Verified<Plan>, Option<Change>)>> = Mutex::new(Vec::new());
 
 /// A plan that this node has yet to accept.
 pub(super) enum Claim {
@@ -31,7 +29,7 @@ impl Claim {
         change: Option<&Change>,
         read: impl FnOnce() -> Option<Unverified<Plan>>,
     ) -> Option<Self> {
-        let shared = SHARED.with_borrow(|shared| {
+        let shared = SHARED.lock().ok().and_then(|shared| {
             let same =
                 shared.iter().find(|(plan, came_as)| plan.hash() == hash && came_as.as_ref() == change);
             same.map(|(plan, _)| Self::Shared(plan.clone()))
@@ -52,11 +50,11 @@ impl Claim {
             Self::New(plan) => plan.verify(signer).ok()?,
             Self::Shared(plan) => return Some(plan).filter(|plan| Some(plan.signed_by()) == signer),
         };
-        if plan.signed().size() >= LEAST_SHARED_BYTES {
-            SHARED.with_borrow_mut(|shared| {
-                shared.retain(|(plan, _)| plan.has_clones());
-                shared.push((plan.clone(), came_as.cloned()));
-            });
+        if plan.signed().size() >= LEAST_SHARED_BYTES
+            && let Ok(mut shared) = SHARED.lock()
+        {
+            shared.retain(|(plan, _)| plan.has_clones());
+            shared.push((plan.clone(), came_as.cloned()));
         }
         Some(plan)
     }

@@ -1,6 +1,6 @@
 //! The simulated machine, as one worker's driver sees it.
 
-use std::{ops::Range, rc::Rc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use rand::RngExt;
 use rankcast_driver::{Class, Datagrams, Host, Read, Report, Route, Started, Work};
@@ -10,12 +10,12 @@ use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Counters, Entropy, Identity, Lane, Time};
 
 use super::{Machine, Mail};
-use crate::{Group, agenda::Due, processor::Cost, world::Outside};
+use crate::{Group, processor::Cost, world::Outside};
 
 /// The bytes of a QUIC packet from which its header's mask is drawn.
 const MASK_SAMPLE: Range<usize> = 13..29;
 
-pub type Outlet = Rc<Terms>;
+pub type Outlet = Arc<Terms>;
 
 pub(super) struct Simulated<'a> {
     pub machine: &'a mut Machine,
@@ -38,8 +38,7 @@ impl Simulated<'_> {
         batch: &mut [u8],
         segment: usize,
     ) {
-        let (processor, Outside { listeners, wires, agenda, .. }) =
-            (&mut self.machine.processor, &mut *self.outside);
+        let (processor, Outside { listeners, wires, .. }) = (&mut self.machine.processor, &mut *self.outside);
         processor.spend(Cost::SEND, 1, batch.len());
         // A link that is tried at another address may reach the far end of a different one.
         let own = link.and_then(|link| listeners.get_key_value(&((far, near), link)));
@@ -49,7 +48,7 @@ impl Simulated<'_> {
         let (route, headers) = (Route { near: far, far: near }, if far.is_ipv4() { 28 } else { 48 });
         for Group { at, span } in wire.send(processor.at(), batch, segment, headers, flipped) {
             let datagrams = Datagrams { route, read: Read::copy(&batch[span]), segment, reached: at };
-            agenda.add(at, Due::Arrival(to, datagrams));
+            self.outside.deliver(at, to, datagrams);
         }
     }
 }
@@ -132,7 +131,7 @@ impl Host<Outlet> for Simulated<'_> {
     fn open_link(&mut self, _: LinkId, terms: Terms) -> Option<(Link, Outlet)> {
         let link = Link::new(self.now(), terms.clone(), &self.machine.keyring, self.outside.rng.random());
         self.machine.gates.insert(Route::of(&terms), link.gate().clone());
-        Some((link, Rc::new(terms)))
+        Some((link, Arc::new(terms)))
     }
 
     fn report(&mut self, report: Report<'_, Outlet>) {

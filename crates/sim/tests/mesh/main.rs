@@ -19,6 +19,7 @@ mod revoking;
 mod rewiring;
 mod rig;
 mod second_liars;
+mod shards;
 mod standing;
 mod starved;
 mod suspicions;
