@@ -94,7 +94,8 @@ fn check(desk: &Desk) -> Result<()> {
 /// A merge gives a new id to whatever the two sides disagree about.
 fn show_renewed(side: &Topology, merged: &Topology) {
     for (&id, node) in &side.nodes {
-        if merged.node_named(&node.name).is_some_and(|now| now != id) {
+        let is_kept = merged.nodes.get(&id).is_some_and(|same| same.name == node.name);
+        if !is_kept && merged.node_named(&node.name).is_some_and(|now| now != id) {
             println!("  ! node {} is added anew: copy topology.signed to it, and restart it", node.name);
             if side.streams.values().any(|stream| stream.sources.contains(&id)) {
                 println!("  ! if {} was the writer, then run `rankcast takeover` at it", node.name);

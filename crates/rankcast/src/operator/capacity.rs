@@ -7,9 +7,13 @@ use rankcast_topology::Topology;
 
 /// One line for each group of receivers that `new` cannot serve, or that lose the N-1 they had in `old`.
 pub fn shortfalls(old: Option<&Topology>, new: &Topology) -> Vec<String> {
-    let before = old.map(coverage).unwrap_or_default();
+    let mut before = BTreeMap::new();
+    let after = std::thread::scope(|scope| {
+        scope.spawn(|| before = old.map(coverage).unwrap_or_default());
+        coverage(new)
+    });
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for ((stream, receiver), cover) in coverage(new) {
+    for ((stream, receiver), cover) in after {
         let link = |&link| format!("link {}", new.link_name(link));
         let (problem, causes): (_, Vec<_>) = match (before.get(&(stream, receiver)), &cover) {
             (Some(Cover::Unserved { .. }), Cover::Unserved { cut }) => {

@@ -4,6 +4,7 @@ mod ages;
 mod convictions;
 mod flood;
 mod forks;
+mod growth;
 mod history;
 mod hostile;
 mod junk;
