@@ -21,3 +21,12 @@ pub struct Conditions {
     /// Directions that lose more than the topology says.
     pub loss: BTreeMap<(LinkId, NodeId), Loss>,
 }
+
+impl Conditions {
+    /// Whether they say anything of a direction.
+    pub(crate) fn bear_on(&self, direction: (LinkId, NodeId)) -> bool {
+        [&self.down, &self.suspect, &self.falsifying].iter().any(|set| set.contains(&direction))
+            || self.quarantined.contains(&direction.1)
+            || self.loss.contains_key(&direction)
+    }
+}

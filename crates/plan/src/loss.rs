@@ -61,7 +61,7 @@ impl Loss {
         // The losses before the last frame needed have the generating function
         // ((a + cz) / (1 - stay·z))^frames, whose coefficients follow a three-term recurrence.
         let (a, c, wanted) = (1.0 - start, start - stay, frames as f64);
-        let (mut before, mut exactly) = (0.0, (0..frames).fold(1.0, |product, _| product * a));
+        let (mut before, mut exactly) = (0.0, power(a, frames));
         let (mut enough, mut spares) = (exactly, 0);
         while (1.0 - enough > SHORT || spares < LEAST_SPARES) && frames + spares < MOST_FRAMES {
             let s = spares as f64;
@@ -73,4 +73,10 @@ impl Loss {
         }
         spares
     }
+}
+
+/// By squaring. `powi` need not give the same result on every machine, and plans must.
+fn power(base: f64, exponent: usize) -> f64 {
+    let bits = (0..usize::BITS - exponent.leading_zeros()).rev();
+    bits.fold(1.0, |power, bit| power * power * if exponent >> bit & 1 == 1 { base } else { 1.0 })
 }

@@ -15,12 +15,19 @@ use self::{
     packing::{Grove, ROOMY, Tree, pack, stream_loads},
     shares::{Divider, Shares},
 };
-use crate::{Conditions, Turn, graph::Graph, layout::Ground, tariff::Tariff};
+use crate::{
+    Conditions, Turn,
+    graph::Graph,
+    layout::{Footing, Ground},
+    tariff::Tariff,
+};
 
 /// A topology's links, divided for some multiple of its declared rates.
 #[derive(Debug)]
 pub struct Division {
     pub graph: Graph,
+    /// Each way as the topology declares it.
+    footings: Vec<Footing>,
     shares: Shares,
     /// One for each source, or none at all.
     groves: Vec<Grove>,
@@ -31,7 +38,8 @@ impl Division {
     pub fn new(topology: &Topology, scale: f64) -> Self {
         let graph = Graph::new(topology);
         let (shares, groves) = divide(topology, &graph, scale);
-        Self { graph, shares, groves, scale }
+        let footing = |way| Footing::new(topology, &graph, way, &Conditions::default());
+        Self { footings: (0..graph.ways.len()).map(footing).collect(), graph, shares, groves, scale }
     }
 
     /// What a stream has to work with, if the topology has that stream and source.
@@ -46,7 +54,7 @@ impl Division {
         let tariff = Tariff::new(topology, &topology.streams[&stream], self.scale);
         let budget = |way| self.shares.budget(&self.graph, place, way);
         let from = (stream, self.graph.vertex(source)?);
-        Some(Ground::new((topology, &self.graph), from, tariff, budget, conditions))
+        Some(Ground::new((topology, &self.graph, &self.footings), from, tariff, budget, conditions))
     }
 
     /// The ground of each turn, if the source has trees.

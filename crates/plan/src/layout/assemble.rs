@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    rc::Rc,
     time::Duration,
 };
 
@@ -39,7 +40,7 @@ struct Passage {
     /// Along the path that makes it ready.
     hops: usize,
     /// The stages whose statements it carries, as a rule.
-    trail: BTreeSet<usize>,
+    trail: Rc<BTreeSet<usize>>,
 }
 
 impl Passage {
@@ -58,9 +59,9 @@ impl Passage {
             // A feed that starts after another has brought rank n goes unused.
             trail: all()
                 .filter(|passage| passage.start <= ready)
-                .flat_map(|passage| &passage.trail)
-                .copied()
-                .collect(),
+                .map(|passage| Rc::clone(&passage.trail))
+                .reduce(|a, b| Rc::new(&*a | &b))
+                .unwrap_or_default(),
         }
     }
 }
@@ -115,7 +116,7 @@ impl Assembly<'_> {
         let (feeds, mut passage, wait_us) = self.gather(&group.inputs);
         let (node, need) = (self.ground.graph.nodes[group.vertex], self.need(id) as u8);
         self.layout.stages.push(Stage { node, feeds, need, wait_us, width: 0 });
-        passage.trail.insert(id);
+        Rc::make_mut(&mut passage.trail).insert(id);
         (passage.ready, passage.last) = (passage.ready + WORK, passage.last + WORK);
         self.passages.push(passage);
         self.slicers.push(Slicer::default());

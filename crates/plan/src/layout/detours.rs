@@ -75,6 +75,8 @@ struct Search<'a> {
     graph: &'a Graph,
     ways: &'a [(Use, Length)],
     nodes: Vec<Node>,
+    /// For each node, its ways to relays.
+    onward: Vec<Vec<WayId>>,
     dormant: Vec<bool>,
 }
 
@@ -124,7 +126,10 @@ impl<'a> Search<'a> {
             cut_off: None,
         };
         let nodes = posts.iter().map(node).collect();
-        let mut search = Self { graph, ways, nodes, dormant: vec![false; ways.len()] };
+        let to_relay = |way: &&WayId| graph.roles[graph.ways[**way].head] == Role::Relay;
+        let onward =
+            graph.outbound.iter().map(|all| all.iter().filter(to_relay).copied().collect()).collect();
+        let mut search = Self { graph, ways, nodes, onward, dormant: vec![false; ways.len()] };
         for (way, _) in graph.ways.iter().zip(ways).filter(|(_, it)| matches!(it.0, Use::Whole | Use::Part)) {
             let (is_relay, parent) = (search.is_relay(way.head), &mut search.nodes[way.tail]);
             (if is_relay { &mut parent.relays } else { &mut parent.receivers }).push(way.head);
@@ -145,10 +150,10 @@ impl<'a> Search<'a> {
         let givers = self.nodes.iter().enumerate().filter(|(_, node)| node.carries && node.post.gives);
         let mut open = BinaryHeap::from_iter(givers.map(|(at, node)| Reverse((node.usual, at))));
         while let Some(Reverse((reached, tail))) = open.pop() {
-            for &way in &self.graph.outbound[tail] {
+            for &way in &self.onward[tail] {
                 let (head, at) = (self.graph.ways[way].head, reached + self.ways[way].1);
                 let node = &self.nodes[head];
-                if self.is_relay(head) && !node.carries && at < node.usual && self.is_free(way) {
+                if !node.carries && at < node.usual && self.is_free(way) {
                     (self.nodes[head].usual, self.nodes[head].feed) = (at, Some(way));
                     open.push(Reverse((at, head)));
                 }
@@ -183,7 +188,7 @@ impl<'a> Search<'a> {
                 self.nodes[head].cut_off = Some((at, way));
                 let waits =
                     |way: &&WayId| self.nodes[self.graph.ways[**way].head].cut_off == Some((NOWHERE, 0));
-                let onward = self.graph.outbound[head].iter().filter(waits);
+                let onward = self.onward[head].iter().filter(waits);
                 open.extend(onward.filter_map(|&way| self.over(way)).map(Reverse));
             }
         }

@@ -59,13 +59,18 @@ pub struct Ground<'a> {
 
 impl<'a> Ground<'a> {
     pub fn new(
-        (topology, graph): (&Topology, &'a Graph),
+        (topology, graph, declared): (&Topology, &'a Graph, &[Footing]),
         (stream, source): (StreamId, Vertex),
         tariff: Tariff,
         budget: impl Fn(WayId) -> f64,
         conditions: &Conditions,
     ) -> Self {
-        let footing = |at| Footing::new(topology, graph, at, budget(at), conditions);
+        let footing = |at: WayId| {
+            let is_usual = !conditions.bear_on((graph.ways[at].link, graph.nodes[graph.ways[at].head]));
+            let footing =
+                if is_usual { declared[at].clone() } else { Footing::new(topology, graph, at, conditions) };
+            Footing { share: budget(at), budget: budget(at), ..footing }
+        };
         let mut footings: Vec<_> = (0..graph.ways.len()).map(footing).collect();
 
         let mut hops = vec![None; graph.nodes.len()];
@@ -144,7 +149,8 @@ impl Footing {
         }
     }
 
-    fn new(topology: &Topology, graph: &Graph, way: WayId, budget: f64, conditions: &Conditions) -> Self {
+    /// A footing with no share yet.
+    pub fn new(topology: &Topology, graph: &Graph, way: WayId, conditions: &Conditions) -> Self {
         let way = &graph.ways[way];
         let (link, head) = (&topology.links[&way.link], graph.nodes[way.head]);
         let direction = (way.link, head);
@@ -171,8 +177,8 @@ impl Footing {
         }
         Self {
             standing,
-            share: budget,
-            budget,
+            share: 0.0,
+            budget: 0.0,
             carriage,
             loss,
             spares: loss.spares(n),

@@ -150,8 +150,11 @@ impl Legs {
                 for leg in self.over[*way].clone() {
                     for (input, waiting) in arrivals.iter_mut().filter(|(_, waiting)| *waiting > 0) {
                         let known = input.is_none_or(|input| self.all[leg].inputs.contains(&input));
-                        let may_turn =
-                            || new_turns && !self.all[leg].frozen && !self.draws_on(input.as_slice(), &[leg]);
+                        let may_turn = || {
+                            new_turns
+                                && !self.all[leg].frozen
+                                && (self.all[leg].flow == 0 || !self.draws_on(input.as_slice(), &[leg]))
+                        };
                         if *amount > 0 && (known || may_turn()) {
                             let taken = self.widen(ground, leg, *input, (*amount).min(*waiting), changes);
                             (*amount, *waiting) = (*amount - taken, *waiting - taken);

@@ -20,7 +20,7 @@ use std::{
 use rankcast_topology::PlanKind;
 
 pub use self::{
-    ground::Ground,
+    ground::{Footing, Ground},
     relief::relieve,
     search::{Ask, Search},
     standby::Standbys,

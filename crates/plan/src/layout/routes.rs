@@ -125,9 +125,12 @@ impl<'a> Router<'a> {
     fn balance(&mut self, receiver: Vertex, ask: Ask, found: &Found) -> Option<Found> {
         let Ground { graph, footings, tariff, .. } = self.ground;
         let uplinks = found.ways.iter().filter(|&&(way, _)| graph.ways[way].head == receiver);
+        if uplinks.clone().any(|&(way, _)| footings[way].widest == tariff.n) {
+            return None;
+        }
         let mut limits: BTreeMap<_, _> = uplinks.map(|&(way, _)| (way, footings[way].widest)).collect();
         let room: usize = limits.values().sum();
-        if limits.values().any(|&widest| widest == tariff.n) || room <= found.value {
+        if room <= found.value {
             return None;
         }
         limits.values_mut().for_each(|widest| *widest = (*widest * found.value).div_ceil(room));
