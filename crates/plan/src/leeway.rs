@@ -8,6 +8,10 @@ use crate::{Feed, Plan};
 
 /// Of the 50 ms within which a command should arrive, what the forecast may use. The rest is for busy processors and disks.
 const FORESEEN: Duration = Duration::from_millis(36);
+/// What it may use while a flight goes round a failure, which seldom coincides with a slow disk.
+const FORESEEN_ROUND: Duration = Duration::from_millis(46);
+/// A detour that leaves less than this for a commit misses the 50 ms in any case, and so sets no limit.
+const LEAST_COMMIT: Duration = Duration::from_millis(5);
 /// What one byte of a flight takes at a relay with several children, in seconds.
 const BYTE_AT_A_HOP: f64 = 250e-6 / 48_000.0;
 
@@ -36,11 +40,16 @@ impl Leeway {
         };
         Self {
             narrow: topology.format >= Format::Five && plans.iter().all(Plan::suits_narrow_flights),
-            slack: FORESEEN
-                .saturating_sub(plans.iter().map(|plan| delay(plan, topology)).max().unwrap_or_default()),
+            slack: plans.iter().map(|plan| slack(plan, topology)).min().unwrap_or(FORESEEN),
             per_batch: plans.iter().filter_map(per_batch).max().unwrap_or_default(),
         }
     }
+}
+
+fn slack(plan: &Plan, topology: &Topology) -> Duration {
+    let usual = FORESEEN.saturating_sub(delay(plan, topology));
+    let round = FORESEEN_ROUND.saturating_sub(Duration::from_millis(plan.extensions.detour_ms.into()));
+    if round < LEAST_COMMIT { usual } else { usual.min(round) }
 }
 
 /// The declared delays on the way to the farthest receiver.

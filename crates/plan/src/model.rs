@@ -54,6 +54,8 @@ pub struct Extensions {
     pub narrowed: Option<rankcast_topology::Code>,
     /// The stages that may stir, which is a cheaper mix, since each child takes the whole rank from them. Sorted.
     pub stirrers: Vec<StageId>,
+    /// About how long a flight takes by the longest way round a failure, the wait for its usual feed included.
+    pub detour_ms: u16,
 }
 
 impl Serialize for Plan {

@@ -33,8 +33,14 @@ pub fn narrowness(topology: &Topology, code: Code) -> Option<usize> {
 
 impl Plan {
     /// Whether narrow flights are as safe under it as others. Stages that decode or copy count on the full widths.
+    /// But nobody counts on a standby that decodes.
     pub fn suits_narrow_flights(&self) -> bool {
-        self.extensions.copiers.is_empty() && self.stages.iter().all(|stage| stage.need != Stage::DECODE)
+        let inputs =
+            self.stages.iter().map(|stage| &stage.feeds).chain(self.sinks.iter().map(|sink| &sink.feeds));
+        let mut parents = inputs
+            .flat_map(|feeds| Feed::usual(feeds))
+            .filter_map(|feed| self.stages.get(usize::from(feed.parent)));
+        self.extensions.copiers.is_empty() && parents.all(|stage| stage.need != Stage::DECODE)
     }
 
     /// Scales a signed plan to a code, if that is narrow. Flows are rounded up, so every cut keeps its share of the rank.

@@ -12,3 +12,6 @@ mod offers;
 
 pub(crate) use calls::Calls;
 pub(crate) use offers::Offers;
+
+#[cfg(test)]
+mod tests;

@@ -43,7 +43,8 @@ impl Mix {
             };
             let Some(intake) = intakes.iter().find(usable) else { continue };
             // Each later feed is left room for one, so that every parent's trail goes on.
-            let room = (most - packets.len()).saturating_sub(feeds.len() - usize::from(index) - 1);
+            let room = (most - packets.len())
+                .saturating_sub(rankcast_plan::Feed::usual(&feeds[usize::from(index) + 1..]).count());
             if room == 0 {
                 continue;
             }

@@ -103,8 +103,9 @@ impl Flight {
     pub fn of(count: usize, grid: &Grid, first: u64, acts: &[(&str, Act)]) -> Self {
         let (terms, batches) = grid.flight(first, count as _);
         let rng = ChaCha8Rng::seed_from_u64(first);
-        let mut flight = Self { terms, batches, variants: Vec::new(), proofs: Vec::new(), rng };
-        for (stage, name) in (0..).zip(&grid.stages) {
+        let mut flight =
+            Self { terms, batches, variants: vec![Vec::new(); grid.stages.len()], proofs: Vec::new(), rng };
+        for (stage, name) in grid.in_order() {
             let act =
                 acts.iter().find(|(relay, _)| *relay == node(name)).map_or(Act::Honest, |&(_, act)| act);
             let key = Sample::key(node(name));
@@ -117,7 +118,7 @@ impl Flight {
                 }
                 (_, Some(honest)) => variants = vec![flight.spoil(&honest, act, &key)],
             }
-            flight.variants.push(variants);
+            flight.variants[usize::from(stage)] = variants;
         }
         flight
     }

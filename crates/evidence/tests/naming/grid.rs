@@ -101,6 +101,28 @@ impl Grid {
         self
     }
 
+    /// The same, with the relays' stages numbered backwards, so that every feed is a dormant one from a later stage.
+    pub fn against_the_tree(mut self) -> Self {
+        let (mut plan, count) = (Plan::clone(&self.plan.plan), self.stages.len() as u16);
+        plan.stages[1..].reverse();
+        self.stages[1..].reverse();
+        for feed in plan.stages.iter_mut().flat_map(|stage| &mut stage.feeds).chain(&mut plan.sinks[0].feeds)
+        {
+            (feed.parent, feed.flow) = ((count - feed.parent) % count, 0);
+        }
+        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self
+    }
+
+    /// Each stage and its name, parents first.
+    pub fn in_order(&self) -> Vec<(u16, &String)> {
+        let mut stages = Vec::from_iter((0..).zip(&self.stages));
+        if self.plan.plan.sinks[0].feeds.iter().any(Feed::is_dormant) {
+            stages[1..].reverse();
+        }
+        stages
+    }
+
     /// The same, with a cap on every relay's links.
     pub fn capped(mut self, mbit: f64) -> Self {
         let links = self.sample.draft.links.iter_mut().filter(|link| !link.ends.contains(&"s".into()));

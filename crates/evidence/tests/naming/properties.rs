@@ -72,6 +72,22 @@ proptest! {
     }
 
     #[test]
+    fn a_lone_liar_is_convicted_and_sighted_though_flights_run_against_the_order_of_stages(seed: u64) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let grid = Grid::random(rng).against_the_tree();
+        let liar = *relays(&grid).choose(rng).unwrap();
+        let mut flight = Flight::new(&grid, seed >> 8, &[(liar, Act::Lies(rng.random_range(1..=2)))]);
+        let (job, mut desk) = (flight.job(0), Desk::new(&grid, &[]));
+        desk.audit(&flight, job);
+        desk.wait(Duration::from_secs(2));
+        prop_assert_eq!(desk.convicted(), names(&[liar]));
+        let points = |verdict: &Verdict| {
+            matches!(verdict, Verdict::Sighting(seen) if seen.links.iter().any(|link| link.0 == grid.identity(liar).node))
+        };
+        prop_assert!(desk.verdicts.iter().any(points));
+    }
+
+    #[test]
     fn the_first_liar_on_a_path_is_convicted_whatever_follows_it(seed: u64) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let grid = Grid::random(rng);

@@ -76,6 +76,22 @@ fn a_forgery_is_thrown_out_where_it_meets_the_truth_whichever_came_first() {
 }
 
 #[test]
+fn no_stage_mixes_what_has_been_through_it_and_whoever_fakes_that_is_convicted() {
+    let mut grid = Grid::new("s>a a>b s>c b>x c>x");
+    let mut plan = rankcast_plan::Plan::clone(&grid.plan.plan);
+    let back = rankcast_plan::Feed { parent: 2, flow: 0, ..plan.stages[2].feeds[0].clone() };
+    plan.stages[1].feeds.push(back.clone());
+    grid.plan.plan = rankcast_topology::Verified::sign(plan, &Sample::key("s"));
+    for (act, guilty) in [(Act::Honest, &[][..]), (Act::Malforms(Malformation::ForgedParent), &["b"])] {
+        let flight = Flight::new(&grid, 1, &[("b", act)]);
+        let mut trail = Trail::new(flight.terms.clone());
+        let voucher = trail.admit(&back, &flight.variants[2][0].voucher(&back)).unwrap();
+        assert!(trail.may_feed(&voucher, 3) && !trail.may_feed(&voucher, 1));
+        assert_eq!(convicted(&grid, &Vec::from_iter(trail.take_proof())), names(guilty));
+    }
+}
+
+#[test]
 fn a_link_brings_two_statements_for_a_slot_at_most() {
     let grid = Grid::new("s>a a>b b>x");
     let flight = Flight::new(&grid, 1, &[("a", Act::Equivocates)]);

@@ -25,6 +25,9 @@ const NOWHERE: Length = Length::MAX;
 const WAKING: Length = Feed::GRACE.as_micros() as Length;
 /// What it counts to add a dormant feed or a standby, so that a detour goes a hop or two round to share one.
 const ADDING: Length = 2_000;
+/// A way that is down or suspect counts for more than any path without one. It is taken only where there is no other
+/// detour, and then serves as soon as it works again: a relay that restarts waits for no plan.
+pub const DOUBTFUL: Length = 100_000_000;
 
 /// What a way may do for a detour.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +57,8 @@ pub struct Detours {
     /// The way that feeds each standby, parents first.
     pub standbys: Vec<WayId>,
     pub dormant: BTreeSet<WayId>,
+    /// When a flight reaches the end of the longest detour that is in no doubt.
+    pub longest: Length,
 }
 
 #[derive(Clone, Debug)]
@@ -78,6 +83,7 @@ struct Search<'a> {
     /// For each node, its ways to relays.
     onward: Vec<Vec<WayId>>,
     dormant: Vec<bool>,
+    longest: Length,
 }
 
 impl Detours {
@@ -100,6 +106,7 @@ impl Detours {
         Self {
             standbys: standbys.into_iter().map(|(_, way)| way).collect(),
             dormant: (0..ways.len()).filter(|&way| search.dormant[way]).collect(),
+            longest: search.longest,
         }
     }
 }
@@ -129,7 +136,7 @@ impl<'a> Search<'a> {
         let to_relay = |way: &&WayId| graph.roles[graph.ways[**way].head] == Role::Relay;
         let onward =
             graph.outbound.iter().map(|all| all.iter().filter(to_relay).copied().collect()).collect();
-        let mut search = Self { graph, ways, nodes, onward, dormant: vec![false; ways.len()] };
+        let mut search = Self { graph, ways, nodes, onward, dormant: vec![false; ways.len()], longest: 0 };
         for (way, _) in graph.ways.iter().zip(ways).filter(|(_, it)| matches!(it.0, Use::Whole | Use::Part)) {
             let (is_relay, parent) = (search.is_relay(way.head), &mut search.nodes[way.tail]);
             (if is_relay { &mut parent.relays } else { &mut parent.receivers }).push(way.head);
@@ -196,7 +203,7 @@ impl<'a> Search<'a> {
         let (mut ends, mut stranded) = (Vec::new(), Vec::new());
         for node in below.iter().map(|&at| &self.nodes[at]).filter(|node| node.post.planned.is_some()) {
             match node.cut_off {
-                Some((at, way)) if at < NOWHERE => ends.push(way),
+                Some((at, way)) if at < NOWHERE => ends.push((at, way)),
                 _ => ends.extend(node.receivers.iter().filter_map(|&receiver| self.best_uplink(receiver))),
             }
         }
@@ -206,13 +213,16 @@ impl<'a> Search<'a> {
                 .filter(|(_, node)| node.post.planned.is_some() && node.reached() == NOWHERE)
                 .map(|it| it.0),
         );
-        ends.into_iter().for_each(|way| self.lay(way));
+        for (at, way) in ends {
+            self.longest = self.longest.max(if at < DOUBTFUL { at } else { 0 });
+            self.lay(way);
+        }
         below.into_iter().for_each(|vertex| self.nodes[vertex].cut_off = None);
         stranded
     }
 
-    fn best_uplink(&self, receiver: Vertex) -> Option<WayId> {
-        self.graph.inbound[receiver].iter().filter_map(|&way| self.over(way)).min().map(|(_, way)| way)
+    fn best_uplink(&self, receiver: Vertex) -> Option<(Length, WayId)> {
+        self.graph.inbound[receiver].iter().filter_map(|&way| self.over(way)).min()
     }
 
     fn is_feed(&self, way: WayId) -> bool {

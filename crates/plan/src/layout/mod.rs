@@ -48,6 +48,8 @@ pub struct Layout {
     /// The receivers whose flow crosses ways with too few spares, and those ways.
     pub underprotected: BTreeMap<Vertex, Vec<WayId>>,
     pub forecasts: BTreeMap<Vertex, Forecast>,
+    /// See [`crate::Extensions::detour_ms`].
+    pub detour_ms: u16,
     /// For each way, the bytes a second.
     pub loads: Vec<f64>,
     /// The ways that have top-ups.

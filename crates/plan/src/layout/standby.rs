@@ -7,7 +7,7 @@ use rankcast_topology::{Role, Topology};
 use super::{
     Ground, Layout,
     assemble::{SLACK, busy_crossing},
-    detours::{Detours, Length, Post, Use},
+    detours::{DOUBTFUL, Detours, Length, Post, Use},
     ground::{Footing, Standing},
 };
 use crate::{
@@ -19,9 +19,6 @@ use crate::{
 
 /// What a hop counts beside its link's delay.
 const HOP: Length = 300;
-/// A way that is down or suspect counts for more than any path without one. It is taken only where there is no other
-/// detour, and then serves as soon as it works again: a relay that restarts waits for no plan.
-const DOUBTFUL: Length = 100_000_000;
 
 /// One stream's view of the mesh, once its own flows are laid.
 pub struct Standbys<'a> {
@@ -37,7 +34,8 @@ impl Standbys<'_> {
         let Ground { graph, source, tariff, .. } = self.ground;
         let mut ways = Vec::from_iter((0..graph.ways.len()).map(|way| self.survey(way)));
         let (posts, mut stages) = self.posts(layout, containment, &mut ways);
-        let Detours { standbys, mut dormant } = Detours::find(graph, *source, &ways, &posts);
+        let Detours { standbys, mut dormant, longest } = Detours::find(graph, *source, &ways, &posts);
+        layout.detour_ms = longest.div_ceil(1000).try_into().unwrap_or(u16::MAX);
 
         let first_standby = layout.stages.len();
         for way in standbys {

@@ -1,0 +1,86 @@
+//! What a neighbour's false signals can cost.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use rankcast_plan::Feed;
+use rankcast_topology::{LinkId, StreamId};
+use rankcast_wire::{Action, Lane, Outbox, Time};
+
+use super::{Calls, Offers};
+use crate::{
+    format::{Packed, Signal},
+    route::Patience,
+};
+
+const LIAR: LinkId = LinkId(1);
+const HONEST: LinkId = LinkId(2);
+const PATIENCE: Patience = Patience { first: Feed::GRACE, again: Feed::GRACE };
+
+fn outbox() -> Outbox {
+    Outbox { now: Time(1_000_000), ..Outbox::new(Lane::Stream(StreamId(0))) }
+}
+
+/// What has been sent over a link: each a signal, or none for a parcel.
+fn sent(out: &Outbox, to: LinkId) -> Vec<Option<Signal>> {
+    let signal = |action: &Action| match action {
+        Action::Frames { link, frames } if *link == to => Some(Signal::parse(&frames[0])),
+        _ => None,
+    };
+    out.actions.iter().filter_map(signal).collect()
+}
+
+fn offer(offers: &mut Offers, end: u64, out: &mut Outbox) {
+    let parcel = Packed { frames: vec![Bytes::from_static(b"a parcel")], evidence_bytes: 0, packet_bytes: 8 };
+    offers.offer((LIAR, Duration::ZERO), end, Arc::new(parcel), out);
+}
+
+#[test]
+fn false_notices_are_soon_not_passed_on_and_delay_no_call_to_another_parent() {
+    let (mut calls, mut out, mut warnings) = (Calls::default(), outbox(), 0);
+    for round in 1..=1000 {
+        calls.notice(
+            LIAR,
+            (0..48).map(|at| (round * 100 + at, u8::MAX)).chain([(7, 0)]).collect(),
+            PATIENCE,
+            out.now,
+        );
+        warnings += calls.tick(&mut out).iter().count();
+        out.now = out.now + Duration::from_millis(1);
+    }
+    assert_eq!((warnings, sent(&out, HONEST)), (1, Vec::new()));
+    calls.notice(HONEST, vec![(7, 0), (8, 0)], PATIENCE, out.now);
+    calls.have(8);
+    out.now = out.now + Feed::GRACE;
+    assert_eq!(calls.tick(&mut out), Some(Signal::Notice(vec![(7, u8::MAX)])));
+    assert_eq!(sent(&out, HONEST), [Some(Signal::Call(vec![(7, 0)]))]);
+}
+
+#[test]
+fn a_child_gets_a_parcel_twice_at_most_however_it_calls() {
+    let (mut offers, mut out) = (Offers::default(), outbox());
+    offer(&mut offers, 7, &mut out);
+    for round in 0..=u8::MAX {
+        offers.call(LIAR, vec![(7, round); 3], &mut out);
+        offers.call(HONEST, vec![(7, round)], &mut out);
+        out.now = out.now + Duration::from_millis(1);
+    }
+    assert_eq!(sent(&out, LIAR), [Some(Signal::Notice(vec![(7, 0)])), None, None]);
+    assert_eq!(sent(&out, HONEST), [], "it has no dormant feed");
+}
+
+#[test]
+fn flights_share_notices_and_none_waits_longer_for_one_than_its_child_would() {
+    let (mut offers, mut out) = (Offers::default(), outbox());
+    for end in 1..=95 {
+        offer(&mut offers, end, &mut out);
+        out.now = out.now + Duration::from_millis(1);
+    }
+    out.now = offers.deadline().unwrap();
+    offers.tick(&mut out);
+    let notices = sent(&out, LIAR);
+    assert_eq!((notices.len(), offers.deadline()), (11, None));
+    assert!(
+        matches!(notices.last(), Some(Some(Signal::Notice(last))) if last[..4] == [(95, 7), (94, 8), (93, 9), (92, 10)])
+    );
+}
