@@ -9,7 +9,7 @@ use rankcast_topology::{LinkId, NodeId, SecretKey};
 use rankcast_wire::{Identity, Outbox, Time};
 
 use crate::{
-    dormant::Offers,
+    dormant::{Dormant, Need, Offers},
     format::{Framing, Label, Packed, Serials, Sheet, Signal, pack},
     generations::Generations,
     route::OwnStage,
@@ -56,13 +56,21 @@ impl Outlet {
         }
     }
 
-    /// Sends to those of `children` that lie across a link, or for a dormant one keeps the parcel ready. Children with
+    /// Sends to those of `children` that lie across a link, and keeps the parcel ready for the `dormant` ones. Children with
     /// one slice share its frames.
-    pub fn send(&mut self, terms: &Terms, children: Vec<&Feed>, emitted: &Emitted, out: &mut Outbox) {
+    pub fn send(
+        &mut self,
+        terms: &Terms,
+        children: Vec<&Feed>,
+        dormant: Vec<(&Feed, Need)>,
+        emitted: &Emitted,
+        out: &mut Outbox,
+    ) {
         let mesh = &terms.plan().mesh;
         let mut parcels: Vec<(_, Arc<Packed>)> = Vec::new();
         self.retained.sweep(out.now);
-        for feed in children {
+        let dormant = dormant.into_iter().map(|(feed, need)| (feed, Some(need)));
+        for (feed, need) in children.into_iter().map(|feed| (feed, None)).chain(dormant) {
             let Some((&id, link)) = feed.link.and_then(|link| mesh.links.get_key_value(&link)) else {
                 continue;
             };
@@ -72,8 +80,13 @@ impl Outlet {
                 parcels.len() - 1
             });
             let packed = &parcels[at].1;
-            if feed.is_dormant() {
-                self.offers.offer((id, link.delay), terms.header().seqs().end, Arc::clone(packed), out);
+            if let Some(need) = need {
+                self.offers.offer(
+                    (id, link.delay),
+                    (terms.header().seqs().end, need),
+                    Arc::clone(packed),
+                    out,
+                );
                 continue;
             }
             if let Some(top_ups) = terms.plan().top_ups(feed) {
@@ -83,18 +96,12 @@ impl Outlet {
         }
     }
 
-    /// The dormant children of a stage that could use an emission: not those that it came through, nor any that is behind.
-    pub fn dormant<'a>(
-        &self,
-        stage: &'a OwnStage,
-        emission: &Emission,
-        now: Time,
-    ) -> impl Iterator<Item = &'a Feed> {
-        let useful = stage.dormant.iter().filter(move |(feed, child)| {
-            child.is_none_or(|child| !emission.stages().contains(&child))
-                && feed.link.is_some_and(|link| !self.muted.is_behind(link, now))
-        });
-        useful.map(|(feed, _)| feed)
+    /// The dormant children of a stage that could use an emission and are not behind.
+    pub fn dormant<'a>(&self, stage: &'a OwnStage, emission: &Emission, now: Time) -> Vec<(&'a Feed, Need)> {
+        let is_current =
+            |child: &&Dormant| child.feed.link.is_some_and(|link| !self.muted.is_behind(link, now));
+        let children = stage.dormant.iter().filter(is_current);
+        children.filter_map(|child| Some((&child.feed, child.need(emission.stages())?))).collect()
     }
 
     /// Takes children's requests and calls out of a link's frames, and answers them.

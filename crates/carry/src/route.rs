@@ -10,6 +10,8 @@ use std::{
 use rankcast_plan::{BoundPlan, Feed, NARROW_K, StageId, TopUps, narrowness, tariff::Tariff};
 use rankcast_topology::{Code, LinkId, NodeId};
 
+use crate::dormant::Dormant;
+
 /// What a plan asks of one node.
 #[derive(Debug)]
 pub struct Route {
@@ -51,8 +53,8 @@ pub struct OwnStage {
     pub width: u8,
     /// The feeds that it fills with every flight, those of relays first.
     pub children: Vec<Feed>,
-    /// The dormant feeds that it is the parent of, each with its stage unless it goes to a receiver.
-    pub dormant: Vec<(Feed, Option<StageId>)>,
+    /// The dormant feeds that it is the parent of.
+    pub dormant: Vec<Dormant>,
 }
 
 impl Route {
@@ -71,6 +73,9 @@ impl Route {
                     feeds.iter().filter(is_child).map(move |feed| (feed.clone(), child))
                 })
                 .partition(|(feed, _)| feed.is_dormant());
+            let below = Vec::from_iter(children.iter().filter_map(|&(_, child)| child));
+            let dormant =
+                dormant.into_iter().map(|(feed, child)| Dormant::new(&plan, feed, child, &below)).collect();
             stages.push(OwnStage {
                 id,
                 feeds: feeds.len()..feeds.len() + stage.feeds.len(),
@@ -107,12 +112,6 @@ impl Route {
             stages,
             narrow: Default::default(),
         }
-    }
-
-    /// The links to those of its usual parents that it is a dormant parent of.
-    pub fn reversible(&self) -> impl Iterator<Item = LinkId> {
-        let dormant = self.stages.iter().flat_map(|stage| &stage.dormant).filter_map(|(feed, _)| feed.link);
-        dormant.filter(|&link| Feed::usual(&self.feeds).any(|feed| feed.link == Some(link)))
     }
 
     /// The route of flights with this code.

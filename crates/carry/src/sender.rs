@@ -77,7 +77,7 @@ impl Sender {
         let route = route.for_code(flight.header().code, self.outlet.node)?;
         let terms = Terms::new(flight.header().clone(), route.plan.clone())?;
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
-        let mut fed = self.outlet.muted.fed(stage.children.iter(), out.now);
+        let fed = self.outlet.muted.fed(stage.children.iter(), out.now);
         if fed.is_empty() && stage.dormant.is_empty() {
             return Some(());
         }
@@ -100,8 +100,8 @@ impl Sender {
         }
         out.count(Counter::Emissions, 1);
         let emission = emitter.sign()?;
-        fed.extend(self.outlet.dormant(stage, &emission, out.now));
-        self.outlet.send(&terms, fed, &Emitted { serial, emission, sheets }, out);
+        let dormant = self.outlet.dormant(stage, &emission, out.now);
+        self.outlet.send(&terms, fed, dormant, &Emitted { serial, emission, sheets }, out);
         Some(())
     }
 }

@@ -46,7 +46,7 @@ fn most_links_of_work(mesh: &Mesh, node: NodeId) -> u64 {
 }
 
 fn has_second_paths(mesh: &Mesh) -> bool {
-    mesh.plan == PlanKind::NMinusOne
+    mesh.plan == PlanKind::NMinusOne && mesh.format < rankcast_topology::Format::Five
 }
 
 /// The least socket buffer that rides out an ordinary hiccup: about 6 ms of traffic.
@@ -197,6 +197,7 @@ mod tests {
         let place = |plan, name| {
             let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
             (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 3_000);
+            sample.draft.format = Some(rankcast_topology::Format::Four);
             let mesh = sample.mesh();
             let node = mesh.node_named(name).unwrap();
             let threads = NonZeroU8::new(2 + default_senders(&mesh, node) as u8);

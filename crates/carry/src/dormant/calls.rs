@@ -32,8 +32,6 @@ struct Parent {
     /// For each flight: when to call, and how often that has been done.
     wanted: BTreeMap<Seq, (Time, u8)>,
     again: Duration,
-    /// The flights called for since it last brought one. Past a notice's worth, its word is not passed on.
-    unanswered: usize,
 }
 
 impl Calls {
@@ -47,11 +45,6 @@ impl Calls {
                 parent.wanted.entry(end).or_insert((due, 0));
             }
         }
-    }
-
-    /// Notes that a dormant feed has brought a parcel of a true flight.
-    pub fn answered(&mut self, link: LinkId) {
-        self.parents.entry(link).or_default().unanswered = 0;
     }
 
     /// Notes that this node has all that it needs of the flight that ends there.
@@ -77,9 +70,8 @@ impl Calls {
         }
     }
 
-    /// Makes the calls that are due. Returns the warning for this node's usual parents, if there is one.
-    pub fn tick(&mut self, out: &mut Outbox) -> Option<Signal> {
-        let mut overdue = BTreeMap::new();
+    /// Makes the calls that are due.
+    pub fn tick(&mut self, out: &mut Outbox) {
         for (&link, parent) in &mut self.parents {
             let mut call = Vec::new();
             parent.wanted.retain(|&end, (due, round)| {
@@ -90,16 +82,11 @@ impl Calls {
                 *round <= ROUNDS
             });
             let first = call.iter().filter(|(_, round)| *round == 0);
-            if parent.unanswered < Signal::MOST_FLIGHTS {
-                overdue.extend(first.clone().map(|&(end, _)| (end, u8::MAX)));
-            }
-            parent.unanswered += call.len();
             out.count(Counter::DormantCalls, first.count() as u64);
             for some in call.chunks(Signal::MOST_FLIGHTS) {
                 out.frames(link, Signal::Call(some.to_vec()).frames());
             }
         }
-        (!overdue.is_empty()).then(|| Signal::Notice(overdue.into_iter().collect()))
     }
 
     pub fn deadline(&self) -> Option<Time> {

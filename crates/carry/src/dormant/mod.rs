@@ -4,13 +4,14 @@
 //! that still lacks the flight [`Feed::GRACE`](rankcast_plan::Feed::GRACE) later *calls* for it. Mixed packets are
 //! interchangeable, so nothing has to be agreed, and the child's usual feed stays as it is.
 //!
-//! A relay that calls also warns its usual parent, which may be cut off too. That one calls back at once and warns its
-//! own, so a flight runs against the tree as fast as along it.
+//! Only the first hop of a detour waits. After it, the flight's own trail shows who else must lack it ([`Need`]).
 
 mod calls;
+mod child;
 mod offers;
 
 pub(crate) use calls::Calls;
+pub(crate) use child::{Dormant, Need};
 pub(crate) use offers::Offers;
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use rankcast_plan::{Feed, TopUps};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Seq, Time};
 
-use super::calls::ROUNDS;
+use super::{Need, calls::ROUNDS};
 use crate::format::{Packed, Signal};
 
 /// How long a parcel is kept beyond the link's round trip. After that a receiver asks for a repair anyway.
@@ -45,6 +45,7 @@ struct Child {
 struct Kept {
     end: Seq,
     made: Time,
+    need: Need,
     parcel: Arc<Packed>,
     /// How often it has been sent, and when it last was.
     sent: (u8, Time),
@@ -55,7 +56,7 @@ impl Offers {
     pub fn offer(
         &mut self,
         (link, delay): (LinkId, Duration),
-        end: Seq,
+        (end, need): (Seq, Need),
         parcel: Arc<Packed>,
         out: &mut Outbox,
     ) {
@@ -63,13 +64,14 @@ impl Offers {
         while child.kept.len() >= LEAST_KEPT
             && child.kept.pop_front_if(|kept| now.since(kept.made) > KEEP + 2 * delay).is_some()
         {}
-        let mut kept = Kept { end, made: now, parcel, sent: (0, now) };
-        if now < child.awake.1 || child.called.contains(&end) {
+        let mut kept = Kept { end, made: now, need, parcel, sent: (0, now) };
+        if need == Need::Certain || now < child.awake.1 || child.called.contains(&end) {
             kept.send(link, out);
         }
+        let is_urgent = need == Need::Likely && kept.sent.0 == 0;
         child.kept.push_back(kept);
         // The child waits this long in any case, so that flights can share a notice at no cost in time.
-        if now >= child.told + Feed::GRACE {
+        if is_urgent || now >= child.told + Feed::GRACE {
             child.tell(link, out);
         } else {
             child.untold.get_or_insert(now);
@@ -116,7 +118,10 @@ impl Child {
         let now = out.now;
         let span = now.since(self.untold.take().unwrap_or(now)) + 2 * Feed::GRACE;
         let recent = self.kept.iter().rev().take_while(|kept| now.since(kept.made) <= span);
-        let age = |kept: &Kept| now.since(kept.made).as_millis().try_into().unwrap_or(u8::MAX);
+        let age = |kept: &Kept| match kept.need {
+            Need::Unlikely => now.since(kept.made).as_millis().try_into().unwrap_or(u8::MAX),
+            Need::Likely | Need::Certain => u8::MAX,
+        };
         for some in Vec::from_iter(recent.map(|kept| (kept.end, age(kept)))).chunks(Signal::MOST_FLIGHTS) {
             out.frames(link, Signal::Notice(some.to_vec()).frames());
         }

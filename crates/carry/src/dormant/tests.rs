@@ -7,7 +7,7 @@ use rankcast_plan::Feed;
 use rankcast_topology::{LinkId, StreamId};
 use rankcast_wire::{Action, Lane, Outbox, Time};
 
-use super::{Calls, Offers};
+use super::{Calls, Need, Offers};
 use crate::{
     format::{Packed, Signal},
     route::Patience,
@@ -32,12 +32,12 @@ fn sent(out: &Outbox, to: LinkId) -> Vec<Option<Signal>> {
 
 fn offer(offers: &mut Offers, end: u64, out: &mut Outbox) {
     let parcel = Packed { frames: vec![Bytes::from_static(b"a parcel")], evidence_bytes: 0, packet_bytes: 8 };
-    offers.offer((LIAR, Duration::ZERO), end, Arc::new(parcel), out);
+    offers.offer((LIAR, Duration::ZERO), (end, Need::Unlikely), Arc::new(parcel), out);
 }
 
 #[test]
-fn false_notices_are_soon_not_passed_on_and_delay_no_call_to_another_parent() {
-    let (mut calls, mut out, mut warnings) = (Calls::default(), outbox(), 0);
+fn false_notices_reach_no_other_link_and_delay_no_call_to_it() {
+    let (mut calls, mut out) = (Calls::default(), outbox());
     for round in 1..=1000 {
         calls.notice(
             LIAR,
@@ -45,14 +45,14 @@ fn false_notices_are_soon_not_passed_on_and_delay_no_call_to_another_parent() {
             PATIENCE,
             out.now,
         );
-        warnings += calls.tick(&mut out).iter().count();
+        calls.tick(&mut out);
         out.now = out.now + Duration::from_millis(1);
     }
-    assert_eq!((warnings, sent(&out, HONEST)), (1, Vec::new()));
+    assert_eq!(sent(&out, LIAR).len(), out.actions.len());
     calls.notice(HONEST, vec![(7, 0), (8, 0)], PATIENCE, out.now);
     calls.have(8);
     out.now = out.now + Feed::GRACE;
-    assert_eq!(calls.tick(&mut out), Some(Signal::Notice(vec![(7, u8::MAX)])));
+    calls.tick(&mut out);
     assert_eq!(sent(&out, HONEST), [Some(Signal::Call(vec![(7, 0)]))]);
 }
 

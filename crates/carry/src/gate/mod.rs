@@ -284,9 +284,6 @@ impl Gate {
             let ends = fresh.route.stages.is_empty() || self.calls.has(fresh.terms.header().seqs().end);
             let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, ends, now);
             let untallied = if fresh.stale || late && ends { Generations::NONE } else { untallied };
-            if fresh.route.feeds[feed].is_dormant() {
-                self.calls.answered(link);
-            }
             unpacker.open(label, fresh.terms.header(), packets);
             let (slice_len, slice_end) = (label.packets.len(), label.packets.end.into());
             let (flight, counts) = (fresh.id, Default::default());
@@ -357,10 +354,7 @@ impl Gate {
             inbox.sweep(out);
             inbox.asking.tick(link, out);
         }
-        if let Some(warning) = self.calls.tick(out) {
-            let parents = BTreeSet::from_iter(self.window.serving().flat_map(Route::reversible));
-            parents.difference(&self.down).for_each(|&link| out.frames(link, warning.frames()));
-        }
+        self.calls.tick(out);
     }
 
     pub fn deadline(&self) -> Option<Time> {

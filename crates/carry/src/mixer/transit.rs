@@ -187,9 +187,9 @@ impl Transit {
             {
                 fed.extend(present);
             }
-            let dormant = relay.outlet.dormant(plan, &emitted.emission, now);
-            fed.extend(dormant.filter(|child| child.link.is_some_and(|link| !relay.down.contains(&link))));
-            relay.outlet.send(&self.terms, fed, emitted, relay.out);
+            let mut dormant = relay.outlet.dormant(plan, &emitted.emission, now);
+            dormant.retain(|(child, _)| child.link.is_some_and(|link| !relay.down.contains(&link)));
+            relay.outlet.send(&self.terms, fed, dormant, emitted, relay.out);
             self.account(stage, emitted, decoded.unwrap_or(Generations::NONE), relay);
         }
         // Even if nothing could be signed, or these generations would be due for ever.

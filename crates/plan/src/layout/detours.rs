@@ -23,8 +23,8 @@ pub type Length = u64;
 const NOWHERE: Length = Length::MAX;
 /// What it counts to wake a feed: the child's wait.
 const WAKING: Length = Feed::GRACE.as_micros() as Length;
-/// What it counts to add a dormant feed or a standby, so that a detour goes a hop or two round to share one.
-const ADDING: Length = 2_000;
+/// What it counts to add a dormant feed or a standby, so that of two like detours one is shared.
+const ADDING: Length = 300;
 /// A way that is down or suspect counts for more than any path without one. It is taken only where there is no other
 /// detour, and then serves as soon as it works again: a relay that restarts waits for no plan.
 pub const DOUBTFUL: Length = 100_000_000;
@@ -235,8 +235,17 @@ impl<'a> Search<'a> {
         let (tail, head) = (&self.nodes[ends.tail], &self.nodes[ends.head]);
         let mut at = tail.reached().checked_add(self.ways[way].1)? + if tail.carries { 0 } else { ADDING };
         if !self.is_feed(way) {
-            // A child that lacks a flight tells its parent so, which then asks for it without a wait of its own.
-            let waking = if head.relays.contains(&ends.tail) { 0 } else { WAKING };
+            // Only the first hop of a detour waits, and a flight that runs against the tree needs no call either.
+            let waking = match tail.cut_off {
+                None => WAKING + 2 * self.ways[way].1,
+                Some((_, by))
+                    if head.relays.contains(&ends.tail)
+                        && tail.relays.contains(&self.graph.ways[by].tail) =>
+                {
+                    0
+                }
+                Some(_) => 2 * self.ways[way].1,
+            };
             at += self.is_free(way).then_some(waking + if self.dormant[way] { 0 } else { ADDING })?;
         }
         Some((at, way))
