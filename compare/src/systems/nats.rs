@@ -122,7 +122,8 @@ async fn lead_from_first_replica(context: &Context) -> Result<()> {
     if leader.context("the stream has no leader")? == replica_name(0) {
         return Ok(());
     }
-    let request = json!({ "placement": { "preferred": replica_name(0) } });
+    // Servers before 2.11 take no preferred successor, so this may take a few rounds.
+    let request = json!({});
     let reply: Value = context.request(format!("STREAM.LEADER.STEPDOWN.{STREAM}"), &request).await?;
     anyhow::bail!("another replica leads, and answered {reply} when asked to step down")
 }
