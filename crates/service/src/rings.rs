@@ -23,6 +23,7 @@ use futures_util::{
 use prost::Message;
 use rankcast_node::wakes::borrow_thread;
 use rankcast_ring::{Offer, Receiver, Sender};
+use tokio::runtime::Handle;
 use tonic::{Code, Extensions, Status};
 
 use crate::{
@@ -81,7 +82,12 @@ async fn answer<R: Message + Default + 'static>(
         Err(refusal) => (Err(refusal), stream::empty().boxed()),
     };
     let outflow = Arc::new(Mutex::new(Outflow { replies, sender, next: Next::Send(first) }));
-    let news = Arc::new(News { outflow: Arc::downgrade(&outflow), task: AtomicWaker::new(), on_lane });
+    let news = Arc::new(News {
+        outflow: Arc::downgrade(&outflow),
+        task: AtomicWaker::new(),
+        runtime: Handle::current(),
+        on_lane,
+    });
     let waker = Waker::from(Arc::clone(&news));
     poll_fn(|task| {
         news.task.register(task.waker());
@@ -154,6 +160,8 @@ fn encode(reply: &Result<impl Message, Status>, bytes: &mut [u8]) {
 struct News<R> {
     outflow: Weak<Mutex<Outflow<R>>>,
     task: AtomicWaker,
+    /// The task's, so that the replies may use it on whichever thread they are polled.
+    runtime: Handle,
     /// If lanes may poll the replies: whether one is doing so. It changes only under the outflow's lock.
     on_lane: Option<Arc<AtomicBool>>,
 }
@@ -165,6 +173,7 @@ impl<R: Message + 'static> Wake for News<R> {
             && let Some(outflow) = self.outflow.upgrade()
             && let Ok(mut outflow) = outflow.try_lock()
         {
+            let _runtime = self.runtime.enter();
             on_lane.store(true, Relaxed);
             let is_done = outflow.send_ready(&mut Context::from_waker(&Arc::clone(&self).into()));
             on_lane.store(false, Relaxed);

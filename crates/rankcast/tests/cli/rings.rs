@@ -2,10 +2,11 @@
 
 use std::{fs, future::poll_fn, os::unix::net::UnixStream};
 
+use futures_util::FutureExt;
 use prost::Message;
 use rankcast_client::{Kind, Publisher, Start, Subscriber, proto, transport::ShortPath};
 use rankcast_ring::{Receiver, Sender};
-use tokio::time::timeout;
+use tokio::{task::unconstrained, time::timeout};
 use tonic::Code;
 
 use crate::grid::{Grid, PATIENCE, eventually, noise};
@@ -59,6 +60,20 @@ async fn clients_that_stall_or_send_garbage_hold_up_nobody_and_leave_nothing_beh
     };
     timeout(PATIENCE, run).await.unwrap();
     eventually("the rings to go", || calls(&grid, "receiver-1") == 0);
+}
+
+#[tokio::test]
+async fn a_publishers_window_follows_the_declared_rate() {
+    for (rate, size, window) in [(2000, 100, 256), (100_000, 100, 4096), (100_000, 49_152, 512)] {
+        let mut grid = Grid::with_rate(rate);
+        grid.start("keeper-1 keeper-2 keeper-3 source-1");
+        let mut publisher = Publisher::builder("p", grid.endpoints(["source-1"])).open().await.unwrap();
+        // Its task shares this thread, so nothing is settled meanwhile.
+        let send = || unconstrained(publisher.send(vec![7; size].into(), None)).now_or_never();
+        let mut receipts: Vec<_> = std::iter::from_fn(send).collect();
+        assert_eq!(receipts.len(), window);
+        assert_eq!(receipts.pop().unwrap().unwrap().await.unwrap().seq, Some(window as u64));
+    }
 }
 
 #[test]
