@@ -3,7 +3,7 @@
 import contextlib
 import queue
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from functools import partial
 
@@ -57,16 +57,13 @@ class Receipt(Future[int | None]):
     # `Future` takes its lock in Python, where a signal's handler may leave it held, or wait while it is. The
     # receipt could then never be settled. So these methods take none: each leaves a note, then looks again.
 
-    # Few receipts get any, and each list is work for the collector. `setdefault` makes one in a single step.
-    _cues: Sequence[Cue] = ()
-    _callbacks: list[Callable[[], object]] | None = None
-
     def __init__(self, owner: Owner, confirmer: _native.Confirmer, to: list[str] | None) -> None:
         # What `Future` would set up, at a third of the cost, and already running, so it cannot be cancelled.
         self._state, self._result, self._exception = "RUNNING", None, None
         self._waiters = []
-        self._done_callbacks = ()
+        self._done_callbacks: list[Callable[[], object]] = []
         self._condition = threading.RLock()  # type: ignore[assignment]
+        self._cues: list[Cue] = []
         self._owner = owner
         self._confirmer, self._to = confirmer, to
 
@@ -104,11 +101,10 @@ class Receipt(Future[int | None]):
         return self._state == "FINISHED"
 
     def add_done_callback(self, fn: Callable[[Future[int | None]], object]) -> None:
-        callbacks = vars(self).setdefault("_callbacks", [])
-        callbacks.append(callback := partial(fn, self))
+        self._done_callbacks.append(callback := partial(fn, self))
         if self.done():
             try:
-                callbacks.remove(callback)
+                self._done_callbacks.remove(callback)
             except ValueError:
                 return  # The settler has taken it.
             _call(callback)
@@ -121,13 +117,12 @@ class Receipt(Future[int | None]):
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if not self.done():
             self._owner.check_threads(Unknown)
-            cues = vars(self).setdefault("_cues", [])
-            cues.append(cue := Cue())
+            self._cues.append(cue := Cue())
             try:
                 if not self.done() and not cue.take(timeout):
                     raise TimeoutError
             finally:
-                cues.remove(cue)
+                self._cues.remove(cue)
         return self._exception
 
     def _settle(self, outcome: int | Error | None, later: Callable[[Callable[[], object]], None]) -> None:
@@ -139,9 +134,9 @@ class Receipt(Future[int | None]):
                 (waiter.add_exception if self._exception else waiter.add_result)(self)
         for cue in tuple(self._cues):
             cue.give()
-        while self._callbacks:
+        while self._done_callbacks:
             with contextlib.suppress(IndexError):
-                later(self._callbacks.pop(0))
+                later(self._done_callbacks.pop(0))
 
 
 def names(who: str | Iterable[str]) -> list[str]:
