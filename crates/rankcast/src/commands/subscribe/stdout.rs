@@ -35,7 +35,7 @@ const FIRST_READ: Duration = Duration::from_secs(1);
 const MAX_GROUP_BYTES: usize = 1 << 20;
 /// Holds any record, and enough large ones that the two ends need not take turns.
 const PIPE_BYTES: usize = 512 << 10;
-/// A pipe takes so much whole or not at all, so records are written in runs of this size, apart from larger ones.
+/// A pipe takes so much whole or not at all, so records are written in runs of this size, and larger ones alone.
 const RUN_BYTES: usize = 4096;
 
 pub struct Stdout {
@@ -78,9 +78,8 @@ impl Stdout {
 
     /// Writes records that end at `ends`. None is begun until there is room for it, since a kill would cut a wait short.
     fn write_runs(&self, bytes: &[u8], mut ends: &[usize], flags: &Flags) -> Result<()> {
-        let mut start = 0;
-        let large_limit = if self.kind.is_fifo() { pipe::fcntl_getpipe_size(&self.file)? / 2 } else { 0 };
-        while let Some(run) = ends.split_off(..self.run_length(start, ends, large_limit)) {
+        let (limit, mut start) = (if self.kind.is_file() { bytes.len() } else { RUN_BYTES }, 0);
+        while let Some(run) = ends.split_off(..ends.partition_point(|&end| end <= start + limit).max(1)) {
             let (end, mut at) = (run[run.len() - 1], start);
             self.wait_until(|| Ok(flags.is_stopped() || self.has_room(end - start)?))?;
             let mut result = Ok(());
@@ -104,16 +103,6 @@ impl Stdout {
             start = end;
         }
         Ok(())
-    }
-
-    /// How many of the records from `start` on go in one write. Large ones share it up to `large_limit`, so that a pipe's
-    /// reader is not woken for each.
-    fn run_length(&self, start: usize, ends: &[usize], large_limit: usize) -> usize {
-        let starts = std::iter::once(&start).chain(ends);
-        let large =
-            starts.zip(ends).take_while(|&(from, &end)| end - from > RUN_BYTES && end <= start + large_limit);
-        let small = ends.partition_point(|&end| self.kind.is_file() || end <= start + RUN_BYTES);
-        large.count().max(small).max(1)
     }
 
     fn has_room(&self, len: usize) -> Result<bool> {
