@@ -96,8 +96,9 @@ impl Key for Seq {
 }
 
 impl Key for Nonce {
-    /// A signer polls its keepers first, and a detour that is not needed sends a nonce across the mesh.
-    const LEEWAY: Duration = Duration::from_millis(330);
+    /// A signer polls its keepers first, and a detour that is not needed sends a nonce across the mesh. But three relays
+    /// in turn may each wait for one withholder, within the second that the last tie has left.
+    const LEEWAY: Duration = Duration::from_millis(280);
     const BULKY: bool = false;
     /// Longer than a tie's life, so that a quick tie is current whenever the link gets another try.
     const SUSPENSION: Duration = Duration::from_secs(4);
