@@ -107,3 +107,10 @@ Two runs that give every node the same inputs, at the same readings of its own c
 - **Input from before `publish` started.** The kernel keeps no time for each byte. A command that has lain in a socket for an hour, and one that a parent wrote just after it started
   `publish`, leave the same state. Taking both for stale would lose the second, which is how inetd and Node.js start a child. A named pipe notes only its last write, which now dates what it holds.
   A terminal dates it from its opening. All these times are on the wall clock, and a step back leaves the times of a younger pipe.
+
+## A stop of all keepers between two polls
+
+All keepers stop for 0.9 s, while the source stamps a batch and then boots. If no nonce made it poll meanwhile, that batch's age is 0.9 s too low. It showed when receivers' nonces changed their
+phase, and needs no running receiver, so it is older than that change. In another run nobody stops, and the source boots 0.9 s sooner: every clock and every poll is the same.
+Only the stored stamp differs, which lies ahead of the keepers' clock. So a new writer that began no lower than the log's last stamp would count the part of the stop before that stamp. Nothing can count the part after it.
+That is not built. `a_stop_of_all_keepers_between_two_polls_counts_across_a_boot_of_the_source` is its expected failure.

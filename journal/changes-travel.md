@@ -1,0 +1,36 @@
+# Plans and topologies travel as changes
+
+**Problem.** Each plan crossed every link whole, so sources rationed plans by the mesh's links. On the grid, the third relay to die in a row was not planned around for 12 s.
+
+| option | a relay's death costs a link | why, or why not |
+| --- | --- | --- |
+| The whole plan | 16 KB, and 173 KB at ten times the grid | |
+| A hash tree, of which each node gets its ancestors and children | about 2 KB of branches, reckoned | Each node would do less work, but proofs, audits and every reader of a plan would need its sparse form. Not built. |
+| zstd with the old plan as a dictionary | not tried | A parser in C for a neighbour's bytes. `fossil-delta` takes no limit on its output. |
+| **A delta of bytes, with stages named after their nodes** | a median of 142 B, and 308 B at ten times the grid; 1,355 B at most | One signed whole remains, so nothing that reads or stores a plan changes. |
+
+Those are 15 deaths in turn on each mesh, before plans had dormant feeds. Feeds name parents by place, and a stage less moves every later place. That is why plans are renamed before they are compared.
+A node gets all that changed, and not only its own part, and still decodes and hashes the whole.
+
+Only plans around dead links got a budget of their own. Every node of an overloaded mesh complains of withholding, so those plans still slow down.
+With eight of the grid's relays dying 2 s apart, the slowest batch now takes 39 ms, and none is repaired. Dormant feeds share in that. Alone, the budget plans the hundredth breakage within 20 ms, like the first.
+
+A topology uses the same delta, for a neighbour that holds the version before. We forgot at first that former links let only listed kinds of message through, and thirteen tests said so.
+
+# Ten times the grid
+
+`lab sim` with one source, 1,600 relays, 9,000 receivers, 1% loss, a liar of rank 4, and 20 commands of 200 B in one second, on 20 cores that were busy with builds.
+
+| | p99.9 | named after | wall time | processor time | memory |
+| --- | --- | --- | --- | --- | --- |
+| seed 1 | 46 ms | 3 ms | 103 s | 300 s | 21 GB |
+| seed 7, and eight relays die at once | 58 ms, also the slowest | 3 ms | 170 s | 666 s | 22 GB |
+
+The second waits 12 simulated seconds for nine receivers that have no way left. Before, three times the grid had not finished after 100 s of processor time.
+
+| cause | change |
+| --- | --- |
+| Five searches of the mesh, each over ordered maps, took a quarter of that time. | One search over flat arrays, which stops at its goal. |
+| Each node held its own decoded plan, which we reckoned at 37 GB. | Nodes of one process share a large plan that came as the same bytes. |
+| What was left was flat, and 100 s of one core reached only the first plan. | 64 shards run in windows of the least link delay. Below 2,000 nodes there is one, as before. |
+| `topology sign` searched a dozen flows for each receiver and stream: 7.2 s, and 12.7 s for a second version. | Dominator trees, wherever wide paths and all paths agree: 1.8 and 4.9 s of processor time. A search by name for each node then went, and the two versions got a thread each: 1.1 to 1.2 s, and 1.6 to 1.7 s, in three runs each. |
