@@ -20,7 +20,9 @@ const FIRST_TURN: Duration = WITNESS_TIME.saturating_add(SILENCE).saturating_add
 const MOST_AHEAD_BYTES: u64 = 1 << 20;
 /// A source that is deposed again within this time waits twice as long to come back, up to so many times.
 const RELAPSE: Duration = Duration::from_secs(30);
-const MAX_DOUBLINGS: u32 = 5;
+const MAX_DOUBLINGS: u32 = 4;
+/// The first such wait. It lets a writer stall for two timeouts, however long before that its last keep-alive left.
+const BACK_OFF: Duration = KEEP_ALIVE.saturating_mul(4);
 
 /// How near a source is to claiming by itself.
 #[derive(Clone, Copy, Default)]
@@ -134,7 +136,7 @@ impl Writer {
         let ahead = standbys.take_while(|&&source| source != self.group.me).count() as u32;
         let is_cold = replaces == era_floor(self.group.stream.era)
             || self.reports.present(now, |_, report| report.echo.is_none());
-        let back_off = 3 * KEEP_ALIVE * ((1 << self.failover.relapses(now).unwrap_or(0)) - 1);
+        let back_off = BACK_OFF * ((1 << self.failover.relapses(now).unwrap_or(0)) - 1);
         ahead * (KEEP_ALIVE + self.group.longest_round_trip()) + u32::from(is_cold) * FIRST_TURN + back_off
     }
 }
