@@ -169,7 +169,10 @@ impl Builder<'_> {
         let stream =
             StreamSpec { name, sources, keepers, spares, traffic: table.keys().over(&self.traffic)? };
         let index = index.unwrap_or(streams.len());
-        self.scenario.streams.splice(index..(index + 1).min(streams.len()), [stream]);
+        for name in &stream.spares {
+            self.add_node(name, Role::Keeper, self.node(&stream.sources[0]).position);
+        }
+        self.scenario.streams.splice(index..(index + 1).min(self.scenario.streams.len()), [stream]);
         self.complete_center(index, table.keeper_count.unwrap_or(3));
         Ok(())
     }
@@ -196,9 +199,6 @@ impl Builder<'_> {
             let name = format!("{}-keeper{number}", stream.name);
             self.add_node(&name, Role::Keeper, self.node(&stream.sources[0]).position);
             stream.keepers.push(name);
-        }
-        for name in &stream.spares {
-            self.add_node(name, Role::Keeper, self.node(&stream.sources[0]).position);
         }
         let members: Vec<_> = stream.sources.iter().chain(&stream.keepers).chain(&stream.spares).collect();
         for (place, &member) in members.iter().enumerate() {
