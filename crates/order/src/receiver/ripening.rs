@@ -85,10 +85,9 @@ impl Ripening {
     }
 
     /// A writer's head ends at `next`. If it is that writer's first, what an earlier one has left unsent will never come live.
-    pub fn note_writer(&mut self, epoch: Epoch, next: Seq, now: Time) {
-        if (1..epoch).contains(&self.epoch) && next > self.front.max(1) {
-            self.overtaken.push(self.front..next, now);
-            self.front = next;
+    pub fn note_writer(&mut self, epoch: Epoch, next: Seq) {
+        if (1..epoch).contains(&self.epoch) {
+            self.ripe = self.ripe.max(next);
         }
         self.epoch = self.epoch.max(epoch);
     }
