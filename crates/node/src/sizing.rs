@@ -8,6 +8,8 @@ use rankcast_wire::Lane;
 
 /// What a batch costs beyond its size, in bytes' worth of work.
 const BATCH_OVERHEAD: u64 = 2_000;
+/// The same for one that shares its generation.
+const BUNDLED_OVERHEAD: u64 = 300;
 /// The flights a second of a busy stream. At higher rates its flights grow instead.
 const BUSY_FLIGHT_RATE: u32 = 250;
 const MAX_DEFAULT_THREADS: usize = 8;
@@ -24,11 +26,12 @@ pub(crate) fn carried(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = (&Strea
 
 /// The declared bytes a second of the streams that a node carries.
 pub(crate) fn load(mesh: &Mesh, node: NodeId) -> u64 {
-    carried(mesh, node).map(|(_, stream)| stream_load(stream)).sum()
+    carried(mesh, node).map(|(_, stream)| stream_load(mesh, stream)).sum()
 }
 
-fn stream_load(stream: &Stream) -> u64 {
-    u64::from(stream.rate) * (u64::from(stream.batch_bytes) + BATCH_OVERHEAD)
+fn stream_load(mesh: &Mesh, stream: &Stream) -> u64 {
+    let (generations, len) = mesh.generations(stream);
+    generations * (len as u64 + BATCH_OVERHEAD) + (u64::from(stream.rate) - generations) * BUNDLED_OVERHEAD
 }
 
 /// The links on which a relay or source may send every batch.
@@ -58,7 +61,7 @@ pub(crate) fn socket_buffer(mesh: &Mesh, node: NodeId) -> usize {
 pub(crate) fn busy_streams(mesh: &Mesh, node: NodeId) -> Vec<StreamId> {
     let is_busy = takes_feeds(mesh, node) && load(mesh, node) / 20 > 4 << 20;
     let mut streams = Vec::from_iter(carried(mesh, node).filter(|_| is_busy));
-    streams.sort_by_key(|(_, stream)| Reverse(stream_load(stream)));
+    streams.sort_by_key(|(_, stream)| Reverse(stream_load(mesh, stream)));
     streams.into_iter().map(|(&id, _)| id).collect()
 }
 
@@ -66,7 +69,7 @@ pub(crate) fn busy_streams(mesh: &Mesh, node: NodeId) -> Vec<StreamId> {
 pub(crate) fn stocked_bytes(mesh: &Mesh, node: NodeId, placement: &Placement, worker: usize) -> usize {
     let own = carried(mesh, node).filter(|&(&id, _)| placement.worker(Lane::Stream(id)) == worker);
     let share =
-        own.map(|(_, stream)| stream_load(stream)).sum::<u64>() as f64 / load(mesh, node).max(1) as f64;
+        own.map(|(_, stream)| stream_load(mesh, stream)).sum::<u64>() as f64 / load(mesh, node).max(1) as f64;
     let all = (load(mesh, node) * 45 / 1_000).saturating_sub(8 << 20).min(BACKLOG_BYTES as u64);
     if takes_feeds(mesh, node) { (all as f64 * share) as usize } else { 0 }
 }
@@ -121,7 +124,7 @@ fn default_threads(mesh: &Mesh, node: NodeId, cores: usize) -> usize {
         Role::Receiver | Role::Monitor => (200e6, 2_000.0),
     };
     let work = |stream: &Stream| {
-        stream_load(stream) as f64 / bytes + f64::from(stream.rate.min(BUSY_FLIGHT_RATE)) / flights
+        stream_load(mesh, stream) as f64 / bytes + f64::from(stream.rate.min(BUSY_FLIGHT_RATE)) / flights
     };
     let (streams, work) =
         (carried(mesh, node).count(), carried(mesh, node).map(|(_, it)| work(it)).sum::<f64>());
@@ -138,7 +141,7 @@ fn default_threads(mesh: &Mesh, node: NodeId, cores: usize) -> usize {
 /// A stream has one thread, so where sending it on every link would fill that, other threads send.
 fn default_senders(mesh: &Mesh, node: NodeId) -> usize {
     let links = outbound(mesh, node).count() as u64;
-    let busiest = carried(mesh, node).map(|(_, stream)| stream_load(stream)).max().unwrap_or(0);
+    let busiest = carried(mesh, node).map(|(_, stream)| stream_load(mesh, stream)).max().unwrap_or(0);
     if busiest * most_links_of_work(mesh, node) <= SENT_BYTES_A_THREAD {
         return 0;
     }

@@ -59,7 +59,7 @@ fn delay(plan: &Plan, topology: &Topology) -> Duration {
             let link = feed.link.and_then(|link| topology.links.get(&link));
             Some(*emitted.get(usize::from(feed.parent))? + link.map_or(Duration::ZERO, |link| link.delay))
         };
-        feeds.iter().filter(|feed| feed.flow > 0).filter_map(comes).max().unwrap_or_default()
+        Feed::usual(feeds).filter_map(comes).max().unwrap_or_default()
     };
     let mut emitted = Vec::new();
     plan.stages.iter().for_each(|stage| emitted.push(reached(&emitted, &stage.feeds)));
