@@ -5,6 +5,8 @@
 
 /// Each is a moving mean of about so many generations. The sizes in one flight differ, but a change of traffic must show soon.
 const SMOOTHING: f64 = 4.0;
+/// Below this, every batch is asked for. That is few requests for each answer, and leaves no hole for another round trip.
+const LEAST_STRIDE: f64 = 16.0;
 
 pub(crate) struct Grain {
     /// Batches in a generation.
@@ -33,7 +35,12 @@ impl Grain {
 
     /// How far apart the batches that are asked for should be.
     pub fn stride(&self) -> usize {
-        self.stride.round() as usize
+        if self.stride < LEAST_STRIDE { 1 } else { self.stride.round() as usize }
+    }
+
+    /// The same within a hole of `len` that the strides have left, whose generations are therefore smaller.
+    pub fn stride_within(&self, len: u64) -> usize {
+        (self.stride.round() as usize).min(len.div_ceil(2) as usize)
     }
 
     /// The requests that bring so many batches.

@@ -24,6 +24,7 @@ use super::{
 use crate::{
     Head,
     fetch::{ASK_LIFE, Fetcher, Owner, Ranks},
+    grain::Grain,
     routes::{CATCH_UP, Routes},
     store::Store,
 };
@@ -371,7 +372,7 @@ impl Subscriptions {
     ) {
         let stride = routes.grain.stride();
         if self.bundled {
-            self.fetch_between(lately_expired.end, stride, horizon, fetcher);
+            self.fetch_between(lately_expired.end, &routes.grain, horizon, fetcher);
         }
         if self.cursors.iter().all(|cursor| cursor.fetched_to.max(cursor.position) >= ripe) {
             return;
@@ -408,15 +409,14 @@ impl Subscriptions {
     }
 
     /// Asks for what the strides have passed over: every run that is missing, from `oldest` on, has a request in it.
-    fn fetch_between(&self, oldest: Seq, stride: usize, horizon: &Horizon, fetcher: &mut Fetcher<Seq>) {
+    fn fetch_between(&self, oldest: Seq, grain: &Grain, horizon: &Horizon, fetcher: &mut Fetcher<Seq>) {
         for cursor in &self.cursors {
             let first = cursor.position.max(oldest).max(horizon.first(cursor.timely));
             for run in
                 self.store.gaps(&(first..cursor.fetched_to)).into_iter().flat_map(|gap| horizon.used(gap))
             {
                 if fetcher.first_wanted(run.clone()).is_none() {
-                    // The run lies between two requests, so its generations are smaller than the stride was.
-                    let step = stride.min((run.end - run.start).div_ceil(2) as usize);
+                    let step = grain.stride_within(run.end - run.start);
                     run.step_by(step)
                         .take(MAX_BUNDLE_BATCHES)
                         .for_each(|seq| fetcher.want(seq, cursor.owner, Time::NEVER));
