@@ -11,13 +11,13 @@ use rankcast_protocol::{Input, Machine, Output};
 use rankcast_sim::Conditions;
 use rankcast_topology::{Mesh, NodeId, Sample, Signed};
 use rankcast_wire::{
-    Event, Identity, Lane, Time,
+    Event, Identity, Lane, Time, api,
     disk::{MemoryDisk, Op, Outcome, Request},
     encode,
 };
 
 use crate::{
-    hostile::{Hostility, Siege, plan_in, sample},
+    hostile::{Hostility, STREAM, Siege, plan_in, sample},
     layers::Layer,
 };
 
@@ -119,6 +119,11 @@ fn record() -> Recording {
     siege.world.start(keeper);
     ["x", "y", "z"].into_iter().for_each(|receiver| siege.degrade(receiver, Conditions::default()));
     siege.wait(1200);
+    // A reader that leaves at once has its requests cancelled, and the uplink says when none is queued.
+    let replay = api::Request::Subscribe { ticket: 1, from: api::Start::At(1), credit: 0, timely: false };
+    for request in [replay, api::Request::Unsubscribe { ticket: 1 }] {
+        siege.world.request(siege.node("x"), STREAM, request);
+    }
     let frozen = siege.node(FROZEN.0);
     siege.wait(FROZEN.1.since(siege.world.now()).as_millis() as u64);
     siege.world.kill(siege.node("s-k2"));
@@ -129,7 +134,7 @@ fn record() -> Recording {
     siege.world.request(
         siege.node("m"),
         Lane::Mesh,
-        rankcast_wire::api::Request::Apply {
+        api::Request::Apply {
             ticket: 0,
             topology: rankcast_wire::encode(sample().after(&siege.mesh).signed()),
         },
