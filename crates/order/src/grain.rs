@@ -5,19 +5,23 @@
 
 /// Each is a moving mean of about so many generations. The sizes in one flight differ, but a change of traffic must show soon.
 const SMOOTHING: f64 = 4.0;
-/// Below this, every batch is asked for. That is few requests for each answer, and leaves no hole for another round trip.
+/// The peak halves in about 45 generations.
+const PEAK_KEPT: f64 = 0.985;
+/// Below this peak, every batch is asked for. That is few requests for each answer, and leaves no hole for another round trip.
 const LEAST_STRIDE: f64 = 16.0;
 
 pub(crate) struct Grain {
     /// Batches in a generation.
     stride: f64,
+    /// The same, but it falls slowly. The generations in holes are small, and must not pass for a change of traffic.
+    peak: f64,
     /// Batches for each request that an answer has met.
     per_request: f64,
 }
 
 impl Default for Grain {
     fn default() -> Self {
-        Self { stride: 1.0, per_request: 1.0 }
+        Self { stride: 1.0, peak: 1.0, per_request: 1.0 }
     }
 }
 
@@ -26,6 +30,7 @@ impl Grain {
     /// twice, and one that is too long costs only a round trip.
     pub fn note_generation(&mut self, batches: u64) {
         self.stride = (self.stride + (batches as f64 - self.stride) / SMOOTHING).max(batches as f64);
+        self.peak = self.stride.max(self.peak * PEAK_KEPT);
     }
 
     /// It has come by repair, and met so many requests.
@@ -35,7 +40,7 @@ impl Grain {
 
     /// How far apart the batches that are asked for should be.
     pub fn stride(&self) -> usize {
-        if self.stride < LEAST_STRIDE { 1 } else { self.stride.round() as usize }
+        if self.peak < LEAST_STRIDE { 1 } else { self.stride.round() as usize }
     }
 
     /// The same within a hole of `len` that the strides have left, whose generations are therefore smaller.
