@@ -12,6 +12,8 @@ const FORESEEN: Duration = Duration::from_millis(36);
 const FORESEEN_ROUND: Duration = Duration::from_millis(46);
 /// A detour that leaves less than this for a commit misses the 50 ms in any case, and so sets no limit.
 const LEAST_COMMIT: Duration = Duration::from_millis(5);
+/// What any flight takes at a hop, in wake-ups and signatures.
+const FLIGHT_AT_A_HOP: Duration = Duration::from_micros(600);
 /// What one byte of a flight takes at a relay with several children, in seconds.
 const BYTE_AT_A_HOP: f64 = 250e-6 / 48_000.0;
 
@@ -47,7 +49,7 @@ impl Leeway {
 }
 
 fn slack(plan: &Plan, topology: &Topology) -> Duration {
-    let usual = FORESEEN.saturating_sub(delay(plan, topology));
+    let usual = FORESEEN.saturating_sub(delay(plan, topology) + FLIGHT_AT_A_HOP * plan.hops() as u32);
     let round = FORESEEN_ROUND.saturating_sub(Duration::from_millis(plan.extensions.detour_ms.into()));
     if round < LEAST_COMMIT { usual } else { usual.min(round) }
 }
