@@ -22,3 +22,8 @@ passes its lies on to only a few of many receivers may go unnamed, if it stops w
 
 We had hoped for more. Paths there have about three suspects. The time to name, 3 ms, and the number of audits are the same.
 A relay also asked every neighbour that offered a proof for it at once. It now asks one in 20 ms. That was not timed by itself.
+
+## The burst after the first lie
+
+A tenth of the grid at 200 batches a second, on 12 cores, has a p99 of 27 ms. In the second of the first lie it was still 91, 123 and 94 ms. Spreading requests over a third of the
+time that relays hold emissions made it 77, 54 and 69 ms, in turns with those runs. So a burst remains: every receiver behind the liar also makes, saves and sends on a proof.

@@ -34,6 +34,8 @@ pub(super) struct Asks<T> {
     /// The milliseconds for which answers fill their share of capped links.
     room: Budget,
     open: BTreeMap<(u64, LinkId), Ask<T>>,
+    /// Those of them that have yet to leave, by when they will.
+    unsent: BTreeMap<(Time, u64), (LinkId, Lane, Message)>,
 }
 
 impl<T: Copy> Asks<T> {
@@ -46,6 +48,7 @@ impl<T: Copy> Asks<T> {
             router: Router::default(),
             room: Budget::new(1_000.0, 1_000),
             open: BTreeMap::new(),
+            unsent: BTreeMap::new(),
         }
     }
 
@@ -56,24 +59,32 @@ impl<T: Copy> Asks<T> {
         u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
-    /// Asks a relay by each of its routes, which avoid the `shunned` where they can.
+    /// Asks a relay, `at` some time, by each of its routes, which avoid the `shunned` where they can.
     pub fn send(
         &mut self,
         terms: &Terms,
         (holder, shunned): (NodeId, &BTreeSet<NodeId>),
         want: &Want,
-        purpose: T,
+        (purpose, at): (T, Time),
         out: &mut Outbox,
     ) {
         let (mesh, lane) = (&terms.plan().mesh, Lane::Stream(terms.header().stream));
         let Want::Packets { generation, used, .. } = want;
         let bytes = offsets(used).count() * terms.shape(*generation).map_or(0, |shape| shape.packet_len());
         for route in self.router.routes(mesh, self.node, holder, shunned) {
-            let (id, first, until) = (self.draw(), route[0], out.now + patience(mesh, &route));
-            Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone()).send(first, lane, out);
+            let (id, first, until) = (self.draw(), route[0], at + patience(mesh, &route));
+            let ask = Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone());
+            self.unsent.insert((at, self.count), (first, lane, ask));
             let ends = route.iter().flat_map(|link| &mesh.links[link].ends);
             let narrowest = ends.filter_map(|end| end.capacity).min();
             self.open.insert((id, first), Ask { holder, route, narrowest, bytes, until, purpose });
+        }
+        self.flush(out);
+    }
+
+    pub fn flush(&mut self, out: &mut Outbox) {
+        for (_, (link, lane, ask)) in self.unsent.extract_if(..=(out.now, u64::MAX), |_, _| true) {
+            ask.send(link, lane, out);
         }
     }
 
@@ -113,7 +124,7 @@ impl<T: Copy> Asks<T> {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.open.values().map(|ask| ask.until).min()
+        self.open.values().map(|ask| ask.until).chain(self.unsent.keys().next().map(|&(at, _)| at)).min()
     }
 }
 

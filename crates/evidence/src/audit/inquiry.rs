@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Cited, Proof, Terms,
-    fetch::{Message, Want},
+    fetch::{Hold, Message, Want},
     live::entry::Entry,
 };
 
@@ -148,6 +148,10 @@ impl Inquiries {
         replay.work += work::proof(replay.shape, 2 * cited.len());
         let (terms, generation, replayed) = (&replay.terms, replay.generation, &replay.steps[&at]);
         let plan = terms.plan();
+        // A crowd's answers would come in one burst, on top of the proofs and the new plan, and delay live traffic.
+        let is_crowd = plan.plan.sinks.len() as u64 > DRAWN;
+        let spare = Hold::spare_time(&plan.mesh, terms.header().stream);
+        let at = if is_crowd { out.now + spare * (self.asks.draw() % 1000) as u32 / 1000 } else { out.now };
         let convicted = plan.plan.stages.iter().map(|stage| stage.node);
         let convicted = convicted.filter(|&node| plan.mesh.key(node).is_some_and(|key| liars.contains(&key)));
         let shunned = convicted.chain([suspect.1]).collect();
@@ -163,7 +167,7 @@ impl Inquiries {
                 used: input.used.to_vec(),
             };
             let holder = plan.plan.stages[usize::from(feed.parent)].node;
-            self.asks.send(terms, (holder, &shunned), &want, (number, index), out);
+            self.asks.send(terms, (holder, &shunned), &want, ((number, index), at), out);
         }
         out.count(Counter::Inquiries, 1);
         self.open.insert(
@@ -200,6 +204,7 @@ impl Inquiries {
 
     /// Gives up on the inquiries that have no request left open.
     pub fn tick(&mut self, verdicts: &mut Vec<Verdict>, out: &mut Outbox) {
+        self.asks.flush(out);
         self.asks.expire(out.now);
         let waiting: BTreeSet<_> = self.asks.purposes().map(|&(number, _)| number).collect();
         for (_, Inquiry { suspect, .. }) in self.open.extract_if(.., |number, _| !waiting.contains(number)) {

@@ -25,17 +25,30 @@ impl Hold {
     /// While no auditor has spoken of errors.
     pub(super) const CLEAN: Self = Self { time: Duration::from_secs(1), bytes: 4 << 20 };
 
+    /// How long an auditor may put a request off: a third of the time for which a relay holds an emission even
+    /// if a suspect keeps the notice of errors from it.
+    pub(crate) fn spare_time(mesh: &Mesh, stream: StreamId) -> Duration {
+        let lasts =
+            Duration::from_secs_f64(Self::CLEAN.bytes as f64 / bytes_a_second(mesh, stream).max(1) as f64);
+        lasts.min(Self::CLEAN.time) / 3
+    }
+
     /// While the stream is dirty: enough for the farthest receiver to get a packet and ask about it, at the
     /// declared rate.
     pub fn dirty(mesh: &Mesh, relay: NodeId, stream: StreamId) -> Self {
         let round_trip = longest_round_trip(mesh, relay);
-        let each_second = mesh.streams.get(&stream).map_or(0, |stream| {
-            let (rate, len) = mesh.generations(stream);
-            rate as usize * PACKETS_PER_N * mesh.code.n() * mesh.code.packet_len(len)
-        });
+        let each_second = bytes_a_second(mesh, stream);
         Self {
             time: Self::CLEAN.time + round_trip,
             bytes: WAITS_BYTES + (each_second as f64 * round_trip.as_secs_f64()) as usize,
         }
     }
+}
+
+/// What a relay's emissions take at the declared rate.
+fn bytes_a_second(mesh: &Mesh, stream: StreamId) -> usize {
+    mesh.streams.get(&stream).map_or(0, |stream| {
+        let (rate, len) = mesh.generations(stream);
+        rate as usize * PACKETS_PER_N * mesh.code.n() * mesh.code.packet_len(len)
+    })
 }
