@@ -1,0 +1,59 @@
+# The way back
+
+## The problem
+
+Delivery held through every drill, and nobody could say whether substation 17 had command 4711. Monitors heard each receiver's newest number every 2 s, which says nothing of gaps and nothing to a publisher.
+The aims: all 900 confirmed within 100 ms at the p99, for under 5% of the main load's cost, with relays that can neither forge nor hide a receipt.
+
+**The floor.** On the grid with 2 ms links, the last receiver has a batch 32 to 36 ms after it was due. The way back is as long, without the commit. So no design gets the median much below 57 ms.
+
+## Always, or when asked
+
+A prototype had receivers send on every change, for ever, along the repair routes, with each nonce request carrying a copy round liars. It reached a p99 of 95 ms *from the commit*, without tags or budgets. I left it for five reasons, found on paper:
+
+- It costs 42,000 receipts a second at a source that nobody asks.
+- A receiver would have to guess the writer, and so the key.
+- It cannot know which consumers matter, or that a number which it never had is awaited. A receiver with no subscriber repairs little by itself.
+- Replies need to know that they were lost.
+- **Its budgets could be used to hide.** Relays were to keep the latest receipt for each receiver and inbound link. But an honest relay merges a liar's link with an honest one, and at the next hop the forgery displaces the true receipt. Equal shares fail too: the true one's share shrinks with each hop.
+
+So the writer floods a signed query while anybody waits. That one message names the key, the consumers and who is overdue, and the links that bring it are the routes. The crate needs nothing of heads or plans.
+
+**Tags, then signatures.** A signature check costs hundreds of tags. But relays cannot check a tag, so nothing tagged can be flooded fairly. Only a receiver that is reminded twice of what it has sent signs, once for each query, and every relay checks and floods that within the receiver's own share.
+Behind two dropping relays, with a third way of four hops, a receipt comes within a second.
+
+## What a receipt means
+
+| meaning | why or why not |
+| --- | --- |
+| a hidden subscription at each receiver has read it | The first query comes after the batch has been dropped, so all 900 would fetch it again. |
+| verified, and nothing earlier that the foremost subscriber needs is missing (808ebeb4) | **Early.** After a new epoch a batch waits a round trip for a tie to the stream clock, and its receipt came up to 4.5 ms before it. The lab's rule caught that only once other work had moved the timing. |
+| **handed to the foremost subscriber** (2c283b6f) | Chosen. One that has stalled for a second no longer counts, or a hung client would look like a dead substation. |
+
+Each run of numbers carries its history, and the writer counts it only if that is the history of its own log. A new writer knows that only from its opening on, so queries tell receivers how far to fetch.
+
+**Taken.** A consumer's position will not do. It passes gaps, it starts anywhere, and it is copied to fallbacks that never sent the batch. So a receiver notes what it handed over, and counts what of that is acknowledged.
+
+## Waiting
+
+One unary call for each batch was my first plan, but a connection allows 64 calls, and a full stream has 200 waits open. So `Wait` is a stream of questions with one answer each. The client asks in slices of 0.25 to 2 s, each time for those who still lack.
+That needs no cancelling and no lasting state at the source, and what a dead writer had heard is not lost. A replaced writer may not know it, and would say "lacking" for ever, so the other sources are asked once in each slice.
+
+## Speed
+
+`rankcast lab sim scenarios/bench/receipts-on-the-grid.toml`: 160 relays, 900 receivers, 2 ms links, 1% loss, 151 batches. One run each, so a p99 is the second worst batch. CPU is the simulator's model, for a batch of 200 B at 50 a second.
+
+| relays | confirmed p50 | p99 | the worst receiver's delivery, p99 | µs at a relay | at the source |
+| --- | --- | --- | --- | --- | --- |
+| nobody waits | | | 73 | 392 | 754 |
+| gather for 2 ms, two ways (808ebeb4), two builds | 75, 73 | 96, 95 | 36 | 914 | 1,725 |
+| the same, one way | 78 | 100 | 67 | 697 | 1,248 |
+| two ways, and receivers pause 9 ms for 25 | 70 | 122 | 89 | 941 | 1,764 |
+| 0.5 ms, two ways | 62 | 83 | 67 | 1,097 | 2,414 |
+| 0.25 ms, at most 500 sends a second, two ways | 65 | 111 | 91 | 1,016 | 1,895 |
+| the same, one way | 66 | 90 | 36 | 731 | 1,385 |
+
+Gathering is paid at each of a dozen hops, and was the one setting that mattered. It is now 0.4 ms, with at most 1,000 sends a second.
+A second way at relays gains only 1 to 5 ms, for a third more work. It stays because without it one dead or lying relay near the writer would send hundreds of receivers to appeal.
+
+**The tail is delivery's.** In most of those runs some receiver got two batches 35 to 55 ms late, with or without receipts. Confirmation waits for the last of 900, so that decides whether a short run holds 100 ms. I did not find its cause.
