@@ -178,15 +178,19 @@ impl Clients {
         mut receipts: mpsc::UnboundedReceiver<Receipt>,
         confirmer: Option<Confirmer>,
     ) -> anyhow::Result<()> {
+        let mut waits = tokio::task::JoinSet::new();
         while let Some(receipt) = receipts.recv().await {
             let (request, seq) = (receipt.request, receipt.await?.seq);
             self.acknowledged(stream, request, seq);
             if let Some((confirmer, seq)) = confirmer.clone().zip(seq) {
                 let this = self.clone();
                 let tell = move |lacking| this.published(stream, Published::Confirmed { request, lacking });
-                tokio::spawn(super::confirming::follow(confirmer, seq, tell));
+                waits.spawn(super::confirming::follow(confirmer, seq, tell));
+                while waits.try_join_next().is_some() {}
             }
         }
+        // The last batches' waits would end with this thread.
+        waits.join_all().await;
         Ok(())
     }
 
