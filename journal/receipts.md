@@ -57,3 +57,22 @@ Gathering is paid at each of a dozen hops, and was the one setting that mattered
 A second way at relays gains only 1 to 5 ms, for a third more work. It stays because without it one dead or lying relay near the writer would send hundreds of receivers to appeal.
 
 **The tail is delivery's.** In most of those runs some receiver got two batches 35 to 55 ms late, with or without receipts. Confirmation waits for the last of 900, so that decides whether a short run holds 100 ms. I did not find its cause.
+
+**The way back has a tail too.** At 0.4 ms, seeds 1 to 3 gave a median of 61, 67 and 62 ms, and a p99 of 82, 88 and **149**, with no delivery later than 41. My guess is repeated loss on a link that a receiver cannot avoid, which I have not checked. I did not run 9,000 receivers.
+
+## Cost
+
+`rankcast lab run` on six cores of their own: two streams of 2,000 batches of 48 KB a second, four relays, four receivers, 1% loss and a liar, for 4 s, with and without `confirm = true` in turn. Means in µs for a batch.
+The sum counts a source, three keepers, 3.5 relays and four receivers.
+
+| | runs | source | keeper | relay | receiver | sum | confirmed p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| nobody waits | 4 | 211 | 80 | 126 | 67 | 1,162 | |
+| a letter each 25 ms | 4 | 231 | 83 | 138 | 70 | +7.0% | 58 to 64 |
+| nobody waits | 3 | 210 | 80 | 127 | 67 | 1,162 | |
+| **near receivers pause for up to 50 ms** | 3 | 227 | 83 | 134 | 68 | +4.8% | 72 to 82 |
+
+Only the furthest receivers decide when all have confirmed, so nearer ones can afford the longer pause. That was not run on the whole grid.
+The source still pays 8%, which I take to be mostly a gRPC message each way for each batch. A wait for a range of batches would save it. Three earlier pairs, beside simulations of the grid, showed 6 to 20% by role.
+
+Those runs also left each stream's last 20 ms of batches unconfirmed. That was the lab: its publisher's thread ended with the load, and took the open waits with it.

@@ -123,8 +123,14 @@ impl Responder {
         let reminders = if is_reminded { &reminders[..] } else { &[] };
         if let Some(session) = &mut self.session {
             self.replies.want(query.replies_from);
-            let round = Round { me: &self.me, queries: &self.queries, query: &query, receipts };
-            session.reminded(&round, reminders, sight.round_trip, &mut self.replies, out);
+            let round = Round {
+                me: &self.me,
+                queries: &self.queries,
+                query: &query,
+                receipts,
+                round_trip: sight.round_trip,
+            };
+            session.reminded(&round, reminders, &mut self.replies, out);
             session.tell(round, arrivals, &mut self.replies, out);
         }
         self.missing(&query, reminders, &sight)

@@ -23,6 +23,9 @@ use crate::{
 const STEPS_A_SECOND: f64 = 320.0;
 const MOST_STEPS: u64 = 8;
 const RECEIVERS_IN_A_STEP: u64 = 100;
+/// On a busy stream, a receiver near the writer pauses for up to twice as long: as far as that and its round trip stay
+/// within this time, which is less than the furthest of the whole grid take.
+const PAUSE_AND_TRIP: Duration = Duration::from_millis(60);
 /// How many letters may follow each other with no pause, after a quiet time.
 const BURST: u64 = 3;
 /// The letters of the longest patience, at the most that are sent.
@@ -51,6 +54,7 @@ pub(super) struct Round<'a> {
     pub queries: &'a Queries,
     pub query: &'a Query,
     pub receipts: Contents,
+    pub round_trip: Duration,
 }
 
 impl Session {
@@ -88,11 +92,10 @@ impl Session {
         &mut self,
         round: &Round,
         reminders: &[&Reminder],
-        round_trip: Duration,
         replies: &mut Replies,
         out: &mut Outbox,
     ) {
-        let patience = Patience::new(round_trip, self.shares.receivers);
+        let patience = Patience::new(round.round_trip, self.shares.receivers);
         let lost = self.told.iter().find(|(_, told)| reminders.iter().any(|it| answers(told, it)));
         let remedy = lost.map_or(Remedy::Wait, |&(sent, _)| self.losses.reminded(sent, patience, out.now));
         if remedy >= Remedy::Repeat {
@@ -142,9 +145,11 @@ impl Session {
         if has_replies {
             self.replies.charge(out.now, cost);
         } else {
-            let steps = arrivals
-                .max(self.shares.receivers / RECEIVERS_IN_A_STEP)
+            let slack =
+                (PAUSE_AND_TRIP.saturating_sub(round.round_trip).as_secs_f64() * STEPS_A_SECOND) as u64;
+            let least = (self.shares.receivers / RECEIVERS_IN_A_STEP)
                 .clamp(self.shares.least_steps(STEPS_A_SECOND), MOST_STEPS);
+            let steps = arrivals.clamp(least, slack.clamp(MOST_STEPS, 2 * MOST_STEPS));
             self.receipts.charge(out.now, cost * steps);
         }
         let forks = repeats || cost <= FORKING_TOKENS;
