@@ -29,3 +29,10 @@ both offer. That needs no topology format: a link changes cipher when its second
 
 AEGIS is a CAESAR winner, and its X modes are in the CFRG's specification. It is not approved under FIPS 140. Neither is BLAKE3, on which every promise already rests.
 Keys still change after 2^23 datagrams, which only GCM needs.
+
+## In a running relay
+
+The table is for buffers in the cache. A relay's seals and opens fell from 48 µs a batch to 12, but the copies that the in-place interface needs first gave back 14. [The lanes' journal](lane-cost.md) has how half of that was won again.
+The crate's incremental interface needs no copy, and takes 13 µs where the one call with its copy takes 4.7.
+
+libaegis built for aarch64 by gcc gave the same tag as on x86, under emulation. A loaded mesh was upgraded from 0.4.0 one node at a time with these ciphers.

@@ -48,7 +48,7 @@ and a spare worker takes no more links than it can carry.
 | --- | --- |
 | One seal for receivers that share a slice | It would save about 90 µs of 360 with six receivers. But each could then forge the relay's datagrams to the others, who name an uplink on the strength of its seal. |
 | Sending packets before the statement is signed | A child may mix nothing until it has the statement, so only opening and hashing could overlap. A whole hop now adds 0.75 ms to its link's delay at 2,000 a second, and the tail had other causes. |
-| Mixing each generation as it comes, while it is in cache | Mixing takes 11 µs in flights of 3 and 15 to 16 in flights of 16, so that is all there is to gain. A mix would have to be undone if its trail then proved forged. |
+| Mixing each generation as it comes, while it is in cache | [Built since](lane-cost.md). Mixing takes 11 µs in flights of 3 and 15 to 16 in flights of 16, so that is all there is to gain. A mix would have to be undone if its trail then proved forged. |
 | Sealing in place | Packets are already mixed behind their frame heads. The seal reads them and writes the send buffer in one pass, and the witness needs them unsealed. |
 | Forwarding received packets, and mixing only the spares | It would spare most of the mixing and half of the leaves. But errors would no longer spread as the plan and the search for entry links assume. |
 
