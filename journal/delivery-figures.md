@@ -38,7 +38,7 @@ keepers in memory. Links lose 1%. Times are the worst receiver's.
 
 | NAME and flags | what happens | each run |
 | --- | --- | --- |
-| `tail-relay` | the relay in use dies, at 2,000 a second, under a [lean plan](../docs/planning.md#lean-or-n-1) | slowest batch 186, 169, 201 ms |
+| `tail-relay` | the relay in use dies, at 2,000 a second, under a [lean plan](../docs/planning.md#dormant-feeds) | slowest batch 186, 169, 201 ms |
 | `tail-keeper` | a keeper dies, and comes back empty | 22, 28, 34 ms |
 | `tail-source` | the source dies, and its standby is told at once | **236**, 97, 102 ms |
 | `tail-liar` | a liar starts, at rank 4 | 18, 15, 19 ms |

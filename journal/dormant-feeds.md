@@ -1,0 +1,74 @@
+# A relay's failure without a wait
+
+## The problem
+
+A lean plan stalled for 215 to 267 ms when a relay died, 209 of them in finding its links down, and for seconds when one slowed
+down. N-1 hid both at 3.2 bytes a byte, missed 50 ms on the grid with no fault at all, and stalled in a rolling restart.
+
+The floor is the detour's own length, plus the time to tell a late feed from a dead one, plus a round trip to ask.
+
+## What was built
+
+Dormant feeds: notices from a second parent, and calls from a child that still lacks a flight 10 ms later. Only the rows marked
+*built* were run. The others were rejected by reasoning.
+
+| choice | taken | left, and why |
+| --- | --- | --- |
+| who decides | the child, on a notice | The parent, on a missing acknowledgement. That spares the receiver a wake-up, but sends a stalled receiver twice the traffic just when it is slow |
+| edges against the tree | one stage for each relay, with trails ordered by depth, and no stage mixing what has been through it | Second stages keep the plan acyclic, but mix twice |
+| the plan's type | a feed with no flow | A list of its own would have touched statements, deltas and the lab. The price: hand-made test plans had used flow 0 for "any", and main's `live` tests failed for four minutes |
+| idle relays | warm standbys | Cold ones would pass on notices that nobody has verified |
+| which edges | one Dijkstra for each failure | The best few neighbours: not exact, and it feeds every idle relay of the mesh |
+| staying awake | as long again as the calls have lasted, decided by the parent | "While the dormant feed wins" never ends where it is a little quicker |
+| later hops of a detour | *built:* the flight's trail shows who else lacks it (275aee2e) | *built:* warnings, by which a caller told its usual parent (8abffebd) |
+
+Warnings were 2 ms quicker on a ring of 16 (38 against 40 ms). But each cross link of a detour waited its own 10 ms, and a false
+notice was passed on to other links. `reroute-while-flights-linger`, seeds 1 to 3: 74, 50 and 84 ms with warnings, and 38, 33 and 49 without.
+
+## Figures
+
+The slowest batch in the simulator, in ms. † is from the build with warnings.
+
+| | |
+| --- | --- |
+| twelve hops at 2,000 a second, the sixth relay dies † | 35, at 1.77 bytes a byte (246 and 1.66 before) |
+| a rolling restart at 1,000 a second † | 30, at 1.59 |
+| 120 and 5 a second together: a slow relay; a withholder; restarts; keys and topologies | 30, 31; 30; 31; 27 |
+| the same: kill, freeze and cut; a ring of 16; a liar is planned around | 37, 32; 40, 41; 49, 19 |
+| the whole grid at 20 to 50 a second: the busiest relay dies; one beside the source; a topology and a key † | 30; 37; 35 |
+
+The 49 has two repairs and no call. A lost plan message, for which frames wait, would explain it. That was not traced.
+
+## What it costs
+
+At 20 batches a second, with 6 relays and 24 receivers on real processes. The host was noisy, so each cost is over the keeper's in
+the same run. Three runs each, in turns.
+
+| | relay | receiver |
+| --- | --- | --- |
+| pulses every 50 ms, no dormant feeds | 0.93, 0.92, 1.00 | 0.326, 0.317, 0.364 |
+| live traffic stands in for pulses | 0.86, 0.86, 0.87 | 0.306, 0.317, 0.316 |
+| and dormant feeds | 0.91, 0.90, 0.92 | 0.323, 0.326, 0.329 |
+
+So pulses gave back 10% and 7%, and notices took 5% and 4%. A notice carries each flight's age, so flights share one for 10 ms at
+no cost in time. A lone flight still has its own. Idle links still pulse twice a second: slowing that was not tried.
+
+On the ladder of twelve hops, standbys double all links' bytes (1,116 to 2,238 MB). With every node on six shared threads at 300 a
+second, that took the median from 27 ms to 59 and 90. On a small mesh far past its limit, the slowest batch took 3.5 s against 2.6
+at one rate, and 8.6 s either way at another (one run each). Plans grow by half: 16 to 25 KB on the grid.
+
+## What went wrong
+
+- **Rescue hid the culprit.** A relay charged its input only when its own children charged it, and they no longer did. It now counts
+  as starved by its usual links alone, and charges a late feed that a dormant one made up for.
+- **A liar above a standby** reached no auditor. The last standby decodes. That then turned narrow flights off for the whole stream,
+  until standbys were exempted.
+- **Lingering spent the detour's time:** 54 to 67 ms. Plans now state their longest detour, and flights linger only within what it leaves.
+- **Keeping the old plan for 300 ms** while a topology spreads stalled a receiver with a new key for 257 ms, as its lanes start
+  without the old topology. With a new key the lead is now 0.15 ms for each node. On the grid, such a node should still wait about 160 ms.
+
+## The planner
+
+Each receiver's search walked the whole path to the source. It now starts from the trunk that is laid, and ways' declared footings
+are worked out once for each topology. With the trunks alone, a plan for 1,600 relays and 9,000 receivers took 88 to 115 ms on a
+loaded host, a fifth of it for dormant feeds. The profile is flat. The target of 30 ms probably needs a plan that is patched, not made anew.
