@@ -33,11 +33,19 @@ The slowest batch in the simulator, in ms. † is from the build with warnings.
 | --- | --- |
 | twelve hops at 2,000 a second, the sixth relay dies † | 35, at 1.77 bytes a byte (246 and 1.66 before) |
 | a rolling restart at 1,000 a second † | 30, at 1.59 |
-| 120 and 5 a second together: a slow relay; a withholder; restarts; keys and topologies | 30, 31; 30; 31; 27 |
-| the same: kill, freeze and cut; a ring of 16; a liar is planned around | 37, 32; 40, 41; 49, 19 |
+| 120 and 5 a second together: a slow relay; a withholder; restarts; keys and topologies | 30 to 31; 30; 31 to 34; 25 to 27 |
+| the same: kill, freeze and cut; a ring of 16; a liar is planned around | 31 to 37; 39 to 41; 19 and 49 |
 | the whole grid at 20 to 50 a second: the busiest relay dies; one beside the source; a topology and a key † | 30; 37; 35 |
+| the whole grid at 2,000 a second under `n-1`, with no fault | 27, at 1.67 (a p99.9 of 152 before) |
 
 The 49 has two repairs and no call. A lost plan message, for which frames wait, would explain it. That was not traced.
+
+On real processes, 12 threads: a relay slows down at 1,000 a second, 30 and 28. A rolling restart at 1,000 a second, 31 and 183, of
+which 172 passed before the acknowledgement. Twelve hops at 200 a second, 32 twice, at 1.9 bytes a byte. Keys and topologies, 26.
+Kill, freeze and cut, 31. On six busy threads the build with warnings had 38 to 63.
+
+A wait of seconds while a liar is planned around on capped uplinks did not show on 9 relays and 8 receivers: 49 and 43 ms †, against
+51 and 43 under 0.4.0. On uplinks of 2.9 Mbit/s the slowest batch took 1.3 s with or without a liar, against 0.95 under 0.4.0 (one run each).
 
 ## What it costs
 
