@@ -180,6 +180,19 @@ fn batches_under_a_revoked_key_are_delivered_under_the_next_writers() {
 }
 
 #[test]
+fn small_batches_that_share_generations_are_signed_anew_together() {
+    let mut grid = Grid::new(Format::Five);
+    (1..=30).for_each(|request| grid.offer("s", request));
+    grid.wait(1000);
+    grid.rotate("s", true);
+    grid.restart(&["r", "x"]);
+    grid.publish("s");
+    grid.subscribe();
+    assert_eq!(grid.keys, [grid.mesh.key(grid.id("s")).unwrap()].into());
+    assert_eq!((grid.lost(), grid.got), (vec![], Vec::from_iter(1..=32)));
+}
+
+#[test]
 fn batches_outlast_a_revocation_while_the_successor_writes_also_in_the_archive() {
     for wait in [0, 100_000] {
         let mut grid = Grid::new(Format::Five);
