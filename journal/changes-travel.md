@@ -23,14 +23,16 @@ A topology uses the same delta, for a neighbour that holds the version before. W
 
 | | p99.9 | named after | wall time | processor time | memory |
 | --- | --- | --- | --- | --- | --- |
-| seed 1 | 46 ms | 3 ms | 103 s | 300 s | 21 GB |
-| seed 7, and eight relays die at once | 58 ms, also the slowest | 3 ms | 170 s | 666 s | 22 GB |
+| seed 1 | 45 ms | 3 ms | 110 s | 199 s | 25 GB |
+| seed 7, and eight relays die at once | 51 ms, also the slowest | 3 ms | 165 s | 410 s | 44 GB |
 
+Nothing was throttled. An earlier build had 46 and 58 ms, and took 21 and 22 GB by samples 3 s apart. We did not find why the second run now takes twice that. With the cores nearly free, the first took 31 s.
 The second waits 12 simulated seconds for nine receivers that have no way left. Before, three times the grid had not finished after 100 s of processor time.
 
 | cause | change |
 | --- | --- |
 | Five searches of the mesh, each over ordered maps, took a quarter of that time. | One search over flat arrays, which stops at its goal. |
 | Each node held its own decoded plan, which we reckoned at 37 GB. | Nodes of one process share a large plan that came as the same bytes. |
+| Thousands of receivers each saved a proof, which holds the topology. | Simulated disks share the start of a large file: 39 GB became 25. Real receivers still write it all. |
 | What was left was flat, and 100 s of one core reached only the first plan. | 64 shards run in windows of the least link delay. Below 2,000 nodes there is one, as before. |
 | `topology sign` searched a dozen flows for each receiver and stream: 7.2 s, and 12.7 s for a second version. | Dominator trees, wherever wide paths and all paths agree: 1.8 and 4.9 s of processor time. A search by name for each node then went, and the two versions got a thread each: 1.1 to 1.2 s, and 1.6 to 1.7 s, in three runs each. |

@@ -1,6 +1,6 @@
 //! A folder in memory, for simulations. It forgets unsynced writes in a crash, as a real disk may.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Mutex};
 
 use bytes::{Bytes, BytesMut};
 
@@ -69,6 +69,24 @@ impl File {
             last.get_mut().truncate(keep);
         }
     }
+}
+
+/// A whole file's parts. A large one shares its start with the last that any disk was given, since thousands of nodes
+/// save proofs that begin with one topology.
+fn parts_of(bytes: Bytes) -> BTreeMap<u64, Bytes> {
+    const BLOCK: usize = 128 << 10;
+    static LAST: Mutex<Bytes> = Mutex::new(Bytes::new());
+    if bytes.len() > BLOCK {
+        let mut last = LAST.lock().expect("no holder panics");
+        let blocks = bytes[..bytes.len() - 1].chunks_exact(BLOCK).zip(last.chunks_exact(BLOCK));
+        let shared = BLOCK * blocks.take_while(|(new, old)| new == old).count();
+        if shared > 0 {
+            return [(0, last.slice(..shared)), (shared as u64, Bytes::copy_from_slice(&bytes[shared..]))]
+                .into();
+        }
+        *last = bytes.clone();
+    }
+    [(0, bytes)].into()
 }
 
 impl MemoryDisk {
@@ -148,7 +166,7 @@ impl MemoryDisk {
                 if len > self.room() {
                     return Err(FULL.into());
                 }
-                self.files.insert(file, File { parts: [(0, bytes)].into(), synced: Some(len) });
+                self.files.insert(file, File { parts: parts_of(bytes), synced: Some(len) });
             }
             Op::Truncate { file, len } => {
                 let file = self.file(&file)?;
