@@ -32,6 +32,11 @@ def _conditions(args: argparse.Namespace) -> Conditions:
     return Conditions(**{each.name: getattr(args, each.name) for each in dataclasses.fields(Conditions)})
 
 
+def _mesh(args: argparse.Namespace, seed: int, hosts: list[str]) -> Mesh:
+    conditions = _conditions(args)
+    return Mesh(seed, args.duration, args.rate, hosts, args.offered, conditions, args.turns, args.commands)
+
+
 @contextlib.contextmanager
 def _busy(count: int) -> Iterator[None]:
     """They compete with the nodes. Linux can share processors out by session, so each has its own."""
@@ -48,13 +53,11 @@ def _busy(count: int) -> Iterator[None]:
 def _run(args: argparse.Namespace) -> bool:
     """Runs the seeds side by side, each in a network namespace of its own."""
     out = args.out or Path(tempfile.mkdtemp(prefix="rankcast-records-"))
-    conditions = _conditions(args)
     with tempfile.TemporaryDirectory(prefix="rankcast-") as scratch, _busy(args.busy):
         hosts = []
         for seed in args.seeds:
             folder = Path(scratch, str(seed))
-            mesh = Mesh(seed, args.duration, args.rate, [ADDRESS], args.offered, conditions, args.turns)
-            mesh.deploy(args.binary, folder / "deployment")
+            _mesh(args, seed, [ADDRESS]).deploy(args.binary, folder / "deployment")
             command = [
                 sys.executable,
                 "-m",
@@ -91,8 +94,7 @@ def _host(args: argparse.Namespace) -> bool:
 
 
 def _deploy(args: argparse.Namespace) -> bool:
-    mesh = Mesh(args.seed, args.duration, args.rate, args.hosts, args.offered, _conditions(args), args.turns)
-    mesh.deploy(args.binary, args.deployment)
+    _mesh(args, args.seed, args.hosts).deploy(args.binary, args.deployment)
     return True
 
 
@@ -132,6 +134,10 @@ def main() -> None:
         # Turn it on after a change to planning. The gain was not measured: journal/outside-checks.md has runs
         # with it.
         command.add_argument("--turns", action="store_true", help="a mesh so full that it needs a rota")
+        # On, it checks receipts, addresses, replies and automatic failover. Off by default, as the rules on
+        # room, states and deadlines need readers that get every batch. Turn it on after a change to any of
+        # those four. journal/outside-checks.md has runs with it.
+        command.add_argument("--commands", action="store_true", help="address batches, and wait for answers")
     host = commands.add_parser("host", help="run one host's share; repeat it after a power cut")
     host.add_argument("deployment", type=_path)
     host.add_argument("--index", type=int, default=0, help="its place in --hosts")

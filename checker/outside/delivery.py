@@ -108,7 +108,9 @@ def early_expiry(run: Run) -> Iterator[str]:
     lives = {stream.name: run.life(stream) for stream in run.mesh.streams}
     for name, lines in run.subscribers.items():
         for gap in only(lines, "gap"):
-            # No run restarts a log, and no number is passed over, so the gap's newest batch is known.
+            if run.mesh.commands and gap["cause"] == "PASSED":
+                continue
+            # No run restarts a log, and no number is left unused, so the gap's newest batch is known.
             offered = run.offered_at.get((gap["stream"], gap["next"] - 1))
             if gap["cause"] != "EXPIRED" or (offered and gap["at"] - offered < lives[gap["stream"]]):
                 yield f"{name} was told at {run.when(gap['at'])} of {gap}"

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from . import conditions, recorders, schedule, wires
+from . import commanding, conditions, recorders, schedule, wires
 from .mesh import MONITORS, UPLINKS, Mesh
 from .nodes import Node
 from .records import Journal, only, read
@@ -104,10 +104,16 @@ class Host:
                 target=_apart, args=(recorder, self.mesh, *arguments), daemon=True
             ).start()
 
+        receivers = [receiver for receiver in UPLINKS if receiver in self._nodes]
+        if self.mesh.commands:
+            for stream in (stream for stream in self.mesh.streams if stream.sources[0] in self._nodes):
+                start(commanding.command, stream, self._work, self._records, zero)
+            for receiver in receivers:
+                start(commanding.consume, receiver, self._work, self._records)
+            return
         for stream in self.mesh.streams:
             for publisher in ["bulk", "hasty"] if stream.sources[0] in self._nodes else []:
                 start(recorders.publish, stream, publisher, self._work, self._records, zero)
-        receivers = [receiver for receiver in UPLINKS if receiver in self._nodes]
         for receiver in receivers:
             start(recorders.subscribe, receiver, self._work, self._records)
         if len(receivers) > 1:

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from . import delivery, links, naming, operating, recovery, states
+from . import delivery, links, naming, operating, receipts, recovery, states
 from .mesh import UPLINKS
 from .records import Line, only
 from .run import Run
@@ -61,10 +61,32 @@ RULES: list[Callable[[Run], Iterator[str]]] = [
     operating.memory_bounded,
     exercised,
 ]
+COMMAND_RULES: list[Callable[[Run], Iterator[str]]] = [
+    receipts.addressed,
+    receipts.never_early,
+    receipts.never_across_a_gap,
+    receipts.replies_true,
+    receipts.confirmed_at_last,
+    delivery.exact,
+    delivery.one_number,
+    delivery.send_order,
+    delivery.in_order,
+    delivery.needs_majority,
+    delivery.early_expiry,
+    delivery.goes_on,
+    delivery.no_failure,
+    naming.honest_never_named,
+    naming.monitors_name_on_proof,
+    naming.suspects_only_liars,
+    operating.alarms_true,
+    operating.memory_bounded,
+    exercised,
+]
 
 
 def breaches(run: Run) -> dict[str, list[str]]:
-    return {rule.__name__: found for rule in RULES if (found := list(rule(run)))}
+    rules = COMMAND_RULES if run.mesh.commands else RULES
+    return {rule.__name__: found for rule in rules if (found := list(rule(run)))}
 
 
 def summary(run: Run) -> Line:
@@ -81,7 +103,8 @@ def summary(run: Run) -> Line:
         "not_sent": len(run.published("not_sent")),
         "unknown": len(run.published("unknown")),
         "delivered": len(run.batches),
-        "expired": sum(gap["next"] - gap["first"] for gap in gaps),
+        "expired": sum(gap["next"] - gap["first"] for gap in gaps if gap["cause"] != "PASSED"),
+        **({"receipts": receipts.count(run)} if run.mesh.commands else {}),
         "subscriptions": len(run.subscribers),
         "outages": Counter(line["how"] for line in only(log, "down")),
         "changes_of_cuts": len([*only(log, "cuts")]) - len([*only(log, "begin")]),

@@ -37,6 +37,12 @@ UPLINKS = {
     "sub-6": ["edge-3", "edge-4"],
 }
 """Two receivers have one uplink each, so no plan can steer them clear of its lies."""
+GROUPS = {"even": ["sub-2", "sub-4", "sub-6"], "twice-fed": ["sub-3", "sub-4", "sub-5", "sub-6"]}
+
+
+def members(names: list[str] | None) -> set[str]:
+    """The receivers that an address stands for."""
+    return {receiver for name in names or UPLINKS for receiver in GROUPS.get(name, [name])}
 
 
 @dataclass(frozen=True)
@@ -80,6 +86,8 @@ class Mesh:
     conditions: Conditions = field(default_factory=Conditions)
     turns: bool = False
     """Narrows the busier stream's ways into the mesh, until its flights must take turns among them."""
+    commands: bool = False
+    """Its clients use addresses, receipts and replies, and standbys take over by themselves."""
 
     @property
     def isolated(self) -> bool:
@@ -129,7 +137,7 @@ class Mesh:
 
     def topology(self, deployment: str, operator: str, keys: dict[str, str]) -> str:
         settings = {"deployment": deployment, "operators": [operator], "t": T, "retention_s": RETENTION}
-        settings["failover"] = "manual"
+        settings["failover"] = "auto" if self.commands else "manual"
         plan = {"plan": "n-1" if self.seed % 3 == 0 else "lean", "quarantine": self.seed % 2 == 0}
         tables = [_keys(**settings, **plan)]
         for stream in self.streams:
@@ -139,6 +147,8 @@ class Mesh:
         for name, role in self.roles.items():
             address = f"{self.hosts[self.host(name)]}:{self.port(name)}"
             tables.append("[[node]]\n" + _keys(name=name, role=role, key=keys[name], address=address))
+            if self.commands and (groups := [group for group in GROUPS if name in GROUPS[group]]):
+                tables[-1] += _keys(groups=groups)
         for a, b in self.links:
             cap = {"capacity_mbit": mbit} if (mbit := self.capacity_mbit(a, b)) < math.inf else {}
             tables.append("[[link]]\n" + _keys(name=f"{a}--{b}", ends=[a, b], **cap))

@@ -22,7 +22,7 @@ SLOW = ["sub-1", "sub-5"]
 """These have a second subscriber, which reads ten events a second and so falls ever further behind."""
 
 
-def _hash(payload: bytes) -> str:
+def digest_of(payload: bytes) -> str:
     return hashlib.sha256(payload).hexdigest()[:32]
 
 
@@ -33,7 +33,7 @@ def _batch(name: str) -> tuple[bytes, float | None]:
     return rng.randbytes(size), rng.choice([None, 0.5, 2.0])
 
 
-def _due_times(rng: random.Random, rate: float, start: float, end: float) -> Iterator[float]:
+def due_times(rng: random.Random, rate: float, start: float, end: float) -> Iterator[float]:
     """Random arrivals at 95% of the rate, in spells from near silence to well past what is admitted."""
     at = spell_end = start
     while at < end:
@@ -58,12 +58,12 @@ class _Offers:
         attempt = self._tries.setdefault(request, 0)
         payload, valid_for = _batch(f"{self._name} {request} {attempt}")
         self.highest = max(self.highest, request)
-        batch = {"hash": _hash(payload), "size": len(payload), "valid_for": valid_for}
+        batch = {"hash": digest_of(payload), "size": len(payload), "valid_for": valid_for}
         self.log.add("offer", request=request, attempt=attempt, **batch)
         called = time.time()
         receipt = publisher.send(payload, valid_for=valid_for)
         call = {"called": called, "returned": time.time()}
-        receipt.add_done_callback(partial(self._settle, receipt, _hash(payload), call))
+        receipt.add_done_callback(partial(self._settle, receipt, digest_of(payload), call))
         return receipt
 
     def _settle(self, receipt: rankcast.Receipt, digest: str, call: Line, _: object) -> None:
@@ -86,7 +86,7 @@ def publish(mesh: Mesh, stream: Stream, publisher_id: str, work: Path, records: 
     share, patience = (0.8, 600) if publisher_id == "bulk" else (0.2, 1)
     end = zero + mesh.duration
     rate = stream.rate * share * mesh.offered
-    due = _due_times(random.Random(f"{mesh.seed} {name}"), rate, max(zero, time.time()), end)
+    due = due_times(random.Random(f"{mesh.seed} {name}"), rate, max(zero, time.time()), end)
     sources = [work / source for source in stream.sources]
     while True:
         try:
@@ -110,7 +110,7 @@ def publish(mesh: Mesh, stream: Stream, publisher_id: str, work: Path, records: 
             continue
 
 
-def _record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.Event]:
+def record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.Event]:
     """Each event was returned at some moment from `since` to `at`."""
     try:
         since = time.time()
@@ -123,12 +123,21 @@ def _record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.
                     origin = {"publisher": event.publisher, "request": event.request}
                     age = {"age": event.age, "stale": event.stale, "valid_for": event.valid_for}
                     position = str(event.position)
-                    add("batch", seq=event.seq, hash=_hash(event.payload), position=position, **origin, **age)
+                    add(
+                        "batch",
+                        seq=event.seq,
+                        hash=digest_of(event.payload),
+                        position=position,
+                        **origin,
+                        **age,
+                    )
                 case rankcast.Gap() if not event.seqs:
                     add("unvouched", next=event.seqs.stop)
                 case rankcast.Gap():
                     seqs = {"first": event.seqs.start, "next": event.seqs.stop}
                     add("gap", **seqs, cause=event.cause.name, position=str(event.position))
+                case rankcast.Passed():
+                    add("gap", first=event.seqs.start, next=event.seqs.stop, cause="PASSED")
                 case rankcast.StateChange():
                     add("state", state=event.state.name)
             yield event
@@ -151,7 +160,7 @@ def _follow(
     log.add("asked", receiver=receivers[0], start="oldest", lasting=len(receivers) == 1, recorder=name)
     starts = [_resume(past, stream.name) for stream in mesh.streams]
     subscriber = rankcast.Subscriber([work / receiver for receiver in receivers], starts)
-    return log, _record(subscriber, log)
+    return log, record(subscriber, log)
 
 
 def subscribe(mesh: Mesh, receiver: str, work: Path, records: Path) -> None:
@@ -202,7 +211,7 @@ def join_late(mesh: Mesh, host: int, work: Path, records: Path) -> None:
         )
         with rankcast.Subscriber([work / receiver], [start], headers=True) as subscriber:
             Timer(2, subscriber.close).start()
-            events = [*itertools.islice(_record(subscriber, log), 50)]
+            events = [*itertools.islice(record(subscriber, log), 50)]
         for batch in [event for event in events if isinstance(event, rankcast.Batch)][-1:]:
             _save(batch, records / "saved")
         time.sleep(1)
