@@ -241,8 +241,10 @@ impl Publisher {
     ) -> impl Future<Output = proto::Outcome> + use<> {
         let proto::Offer { request, payload, valid_for_ms, made_us, to } = offer;
         let answer = check(request, payload.len()).and_then(|()| {
+            // A repeat keeps the addressees that it was committed with, and its names may have gone since.
+            let repeats = request <= opened.last;
             let to = names
-                .addressees(&self.node, self.stream, &to)
+                .addressees(&self.node, self.stream, if repeats { &[] } else { &to })
                 .map_err(|reason| Outcome::NotSent { reason, retry: false })?;
             let (epoch, made) = (
                 Some(opened.term.epoch),
@@ -252,7 +254,7 @@ impl Publisher {
                 publisher: self.id.clone(),
                 request,
                 resumes,
-                repeats: request <= opened.last,
+                repeats,
                 epoch,
                 valid_for_ms,
                 made,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use super::Pending;
+use super::{Pending, names_bytes};
 use crate::{
     Client, Endpoint, Error,
     clock::{self, StreamClock},
@@ -19,7 +19,7 @@ use crate::{
 const BUNDLE_BYTES: usize = 150_000;
 /// Smaller batches share generations, so a few more of them fill no flight.
 const SMALL_BYTES: usize = 4096;
-/// What an offer takes beyond its batch, at most.
+/// What an offer takes beyond its batch and its addressees, at most.
 const OFFER_BYTES: usize = 48;
 /// Timers count milliseconds, so a shorter wait is not worth one. A longer is not worth the delay.
 const LEAST_GAP: Duration = Duration::from_millis(1);
@@ -90,7 +90,7 @@ impl Call {
         pending.in_doubt += 1;
         let made_us = self.clock.stamp(pending.made);
         self.bundle.push(proto::Offer { made_us, ..pending.offer.clone() });
-        self.bundle_bytes += pending.offer.payload.len() + OFFER_BYTES;
+        self.bundle_bytes += pending.offer.payload.len() + names_bytes(&pending.offer.to) + OFFER_BYTES;
         if self.bundle_bytes >= BUNDLE_BYTES {
             self.send();
         }

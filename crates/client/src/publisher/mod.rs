@@ -29,6 +29,14 @@ use crate::{
 
 /// The largest batch.
 pub const MAX_BATCH_BYTES: usize = 49_152;
+/// The most that the names of a batch's addressees may take. With the rest of a bundle they fit the 1 MiB that a source
+/// reads at once.
+const MAX_NAMES_BYTES: usize = 750_000;
+
+/// What these names take in an offer, at most.
+fn names_bytes(names: &[String]) -> usize {
+    names.iter().map(|name| name.len() + 4).sum()
+}
 
 /// The settings of a [`Publisher`].
 #[derive(Debug)]
@@ -249,6 +257,11 @@ impl Publisher {
         }
         let to = match to {
             Some(to) if to.is_empty() => return Err(Error::NotSent("it is addressed to nobody".into())),
+            Some(to) if names_bytes(&to) > MAX_NAMES_BYTES => {
+                return Err(Error::NotSent(format!(
+                    "its addressees' names take more than {MAX_NAMES_BYTES} bytes; name groups instead"
+                )));
+            }
             Some(_) if !self.addresses => {
                 return Err(Error::NotSent("the source knows no addresses; upgrade it".into()));
             }

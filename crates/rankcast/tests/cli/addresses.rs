@@ -1,14 +1,14 @@
 //! `publish --to`, and what subscribers elsewhere see of such a batch.
 
 use rankcast_client::{
-    Kind, Start, Subscriber,
+    Error, Kind, Outcome, Start, Subscriber,
     proto::{self, event, rankcast_client::RankcastClient},
 };
 use tokio_stream::StreamExt;
 
 use crate::{
     grid::Grid,
-    outcomes::channel,
+    outcomes::{channel, open},
     receipts::{failure, with_a_group},
 };
 
@@ -91,5 +91,42 @@ async fn a_client_that_does_not_know_passed_gets_a_gap_that_it_can_read() {
                 assert_eq!(std::mem::replace(&mut next, seqs.end), seqs.start);
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_is_committed_although_its_group_has_gone() {
+    let grid = with_a_group();
+    grid.pipe("publish source-1 --timeout 50s --id p --to east", b"a");
+    grid.edit("topology.toml", "groups = ['East']\n", "");
+    grid.ok("topology apply --yes --wait 50s");
+    let publisher = Some(proto::Publisher { id: "p".into(), ..Default::default() });
+    let repeat = proto::PublishRequest {
+        open: Some(proto::Open { publisher, ..Default::default() }),
+        offers: vec![proto::Offer {
+            request: 1,
+            payload: "a".into(),
+            to: vec!["east".into()],
+            ..Default::default()
+        }],
+    };
+    let mut client = RankcastClient::new(channel(&grid, "source-1/api.sock").await);
+    let replies = client.publish(tokio_stream::once(repeat)).await.unwrap().into_inner();
+    let outcome = replies.filter_map(|reply| reply.unwrap().outcomes.pop()).next().await.unwrap();
+    assert_eq!(Outcome::from(outcome), Outcome::Committed(Some(1)));
+}
+
+#[tokio::test]
+async fn small_batches_with_long_lists_of_addressees_can_be_sent_together() {
+    let grid = Grid::running();
+    let (mut publisher, mut receipts) = (open(&grid, "source-1").await, Vec::new());
+    for _ in 0..100 {
+        receipts.push(publisher.send_to(["receiver-1"; 1000], "a".into(), None).await.unwrap());
+    }
+    let too_long = publisher.send_to(vec!["receiver-1"; 100_000], "a".into(), None).await;
+    assert!(matches!(too_long, Err(Error::NotSent(_))));
+    receipts.push(publisher.send_to(vec!["receiver-1"; 53_000], "a".into(), None).await.unwrap());
+    for receipt in receipts {
+        receipt.await.unwrap();
     }
 }
