@@ -3,7 +3,7 @@
 use std::{
     env,
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     mem,
     path::PathBuf,
     process::Stdio,
@@ -238,6 +238,55 @@ fn commands_from_before_the_logs_upgrade_keep_their_ages_at_the_releases_receive
     grid.pipe(publish, b"after");
     let events = grid.ok("subscribe receiver-1 --from oldest --format json --count 2");
     assert_eq!(events.matches(r#""stale":false"#).count(), 2, "{events}");
+}
+
+/// The release's source loses its quorum with a command on its way, which keeper-3 has stored and may have a commit mark for.
+/// The source is upgraded seconds after the keepers.
+fn a_command_outlasts_a_halt(is_marked: bool) {
+    let (mut grid, today) = released_mesh();
+    let publish = "publish source-1 --standby standby-1 --format lines --valid-for 60s --timeout 60s --quiet";
+    let mut publisher = Running(grid.command(publish).stdin(Stdio::piped()).spawn().unwrap());
+    let mut input = publisher.0.stdin.take().unwrap();
+    let mut subscribers = RECEIVERS
+        .map(|receiver| grid.spawn(&format!("subscribe {receiver} --from oldest --format json --count 2")));
+    writeln!(input, "before").unwrap();
+    subscribers.iter_mut().for_each(|subscriber| subscriber.prints(r#""stale":false"#));
+
+    // Nothing shows how far a commit has come, so each step gets ample time.
+    let step = || thread::sleep(Duration::from_millis(200));
+    grid.kill("keeper-1");
+    grid.node(if is_marked { "keeper-3" } else { "keeper-2" }).signal(Signal::STOP);
+    writeln!(input, "across").unwrap();
+    step();
+    grid.node("keeper-2").signal(Signal::STOP);
+    grid.node("keeper-3").signal(Signal::CONT);
+    step();
+    grid.kill("keeper-2 keeper-3");
+    grid.binary = today;
+    grid.start("keeper-1 keeper-2 keeper-3");
+    thread::sleep(Duration::from_secs(4));
+    grid.kill("source-1");
+    grid.start("source-1");
+
+    drop(input);
+    assert!(publisher.wait().success());
+    for mut subscriber in subscribers {
+        assert!(subscriber.wait().success());
+        let events = io::read_to_string(subscriber.0.stdout.take().unwrap()).unwrap();
+        assert!(events.contains(r#""stale":false"#), "{events}");
+    }
+}
+
+#[test]
+#[ignore = "needs a release's binary"]
+fn a_command_that_was_only_stored_when_the_upgrade_halted_the_log_keeps_its_age() {
+    a_command_outlasts_a_halt(false);
+}
+
+#[test]
+#[ignore = "needs a release's binary"]
+fn a_command_that_was_marked_but_unsent_when_the_upgrade_halted_the_log_keeps_its_age() {
+    a_command_outlasts_a_halt(true);
 }
 
 #[test]
