@@ -179,3 +179,38 @@ alone had not: `start` had become `restart` in tests of ages, which looks like a
 - Tests of formats below 4, and of releases before 0.4.0, went with that code.
 
 0.4.0's own Python client passed its own tests against the new nodes: 67, and three of its six expected failures.
+
+# Tests that changed after b3d5d784
+
+A second reader read each hunk that removes or alters a line of a test, scenario, harness or checker, up to 18a81624.
+
+## Weaker, and restored
+
+| test | what changed | now |
+| --- | --- | --- |
+| three tests in `link/tests/link/liveness.rs` | They ran only on links of the log | They run on both kinds. On other links a one-way fault may take 900 ms to show at both ends, where it was 250 ms: the cost of fewer pulses |
+| `costs_no_command` in `sim/tests/mesh/ages.rs` | It skipped the cases in which all keepers boot and the receiver forgets | They run. An age may be unknown there, and never wrong |
+| `a_command_waits_for_a_tie…` | Its bound of 150 ms on an age's excess went | The bound is 1.5 s, which is still weaker than at first |
+| `a_lean_plan_without_caps_is_a_shallow_tree` | Any stage could decode | Only one that usually feeds nobody |
+| `nor_does_one_that_merges_into_a_sparse_feed…` (f4c68b35) | An expected failure got larger batches and a wider link | The earlier load is a second expected failure. It fails at seed 9 |
+| `a_writer_takes_no_batch_once…` (895d5d87) | It gained a cut, and 300 ms for 200 ms | The earlier steps run too, within 200 ms |
+
+## Weaker, and left so
+
+| test | what changed | why |
+| --- | --- | --- |
+| `kill-in-a-stall-on-a-faded-link.toml` (7c6d7931) | Back in `failing/`, with the same load and limits. Seed 82 loses owed batches and is tried first, so the other 95 are no longer checked | An open bug. That seed must lose nothing with the default `keep_s` |
+| `hidden_stops.rs`, and four tests in `stopped_clocks.rs` | After boots, or stops of most machines, a late receiver may have no age. One test restarts keepers that it booted | The cost of giving no age that is too low. Five expected failures in `unwatched.rs` now pass |
+| the nemesis's probes (570e9110) | "Not sent" is not judged for a request that a source's snapshot holds | [The manual](../docs/log.md#memory-that-goes-back-in-time) says that a restored source takes it up again |
+| the nemesis's recovery (570e9110) | It may order twice, and waits 12 s for 4 s if a key was revoked | A keeper's new run voids an order. Revoking is a new fault, so each seed now draws other faults. The limit on recovery is the same |
+| the log's `acknowledged_at` (7a26e3de) | What a writer answers on waking, if it was replaced while frozen, dates from the freeze | It cannot be told from a freeze just before the answer left |
+| tests of `n-1` plans | They run at format 4 | Format 5 plans dormant feeds in their place. `dormant.rs` checks reach after any one failure, and not rank |
+| the grids of `cli` and `hosts` | They choose manual failover, which is no longer the default | Their steps name the writer. `cli/failover.rs` and three sweeps of the nemesis have the default |
+
+## As strict
+
+- Three scenarios left `failing/` with their loads and limits, and `relay-death-lean.toml` allows 50 ms for 500 ms.
+- The lab's checker dates each batch of a streak by the streak's longest delay. It also demands commits where a standby can take over.
+- The second checker's earlier runs have the same rules. Only runs of commands allow a `passed` gap.
+- `what_a_stalled_node_drops…` became two tests, each with one thread and with two. `starved.rs` tries one more share first.
+- `traffic_goes_around_a_dead_relay…` measures further down each path, since a standby relay is now fed.

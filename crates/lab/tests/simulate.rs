@@ -84,6 +84,16 @@ fn receivers_that_fall_behind_after_a_cut_further_up_do_not_report_their_own_upl
 #[test]
 #[should_panic(expected = "known bug: a sound uplink is reported")]
 fn nor_does_one_that_merges_into_a_sparse_feed_a_few_seconds_later() {
+    merge_into_a_sparse_feed("17000", "2.1");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a sound uplink is reported")]
+fn a_receiver_that_merges_into_a_sparse_feed_of_small_batches_does_not_report_its_uplink() {
+    merge_into_a_sparse_feed("3000", "0.8");
+}
+
+fn merge_into_a_sparse_feed(size: &str, mbit: &str) {
     let file = tempfile::NamedTempFile::new().unwrap();
     let text = "duration = 30
         node = [
@@ -96,12 +106,12 @@ fn nor_does_one_that_merges_into_a_sparse_feed_a_few_seconds_later() {
         link = [
             { ends = ['hq', 'core'] },
             { ends = ['core', 'near'] },
-            { ends = ['core', 'edge'], delay_ms = 122, capacity_mbit = 2.1 },
+            { ends = ['core', 'edge'], delay_ms = 122, capacity_mbit = MBIT },
             { ends = ['edge', 'far'] },
         ]
-        traffic = { rate = 5, size = 17000 }
+        traffic = { rate = 5, size = SIZE }
         fault = [{ kind = 'partition', nodes = ['edge', 'far'], at = 3, for = 15 }]";
-    fs::write(&file, text).unwrap();
+    fs::write(&file, text.replace("SIZE", size).replace("MBIT", mbit)).unwrap();
     for seed in 1..=30 {
         let summary = check(&simulate(&recipe(file.path()).scenario(seed).unwrap()).unwrap());
         assert!(summary.ok, "{summary}");

@@ -18,10 +18,18 @@ fn refusal(world: &mut World) -> String {
 
 #[test]
 fn a_writer_takes_no_batch_once_it_and_its_keepers_have_had_no_relay_for_as_long_as_the_log_keeps_one() {
+    // Behind the cut, the last keeper's word reaches the source by way of its peers.
+    stops_without_relays(false, ms(200));
+    stops_without_relays(true, ms(300));
+}
+
+fn stops_without_relays(is_cut: bool, within: std::time::Duration) {
     let (world, load) = &mut busy(3);
     world.order(|stream| stream.sources.truncate(1));
     [SOURCE, KEEPER, KEEPER + 1].into_iter().for_each(|host| world.set_relay(host, false));
-    world.cut = [(SOURCE, KEEPER + 2), (KEEPER + 2, SOURCE)].into();
+    if is_cut {
+        world.cut = [(SOURCE, KEEPER + 2), (KEEPER + 2, SOURCE)].into();
+    }
     load.run(2 * RETENTION.as_millis() as u64, world);
     assert!(flows(world, load), "one keeper still serves the mesh, and copies from its peers");
     world.cut.clear();
@@ -30,7 +38,7 @@ fn a_writer_takes_no_batch_once_it_and_its_keepers_have_had_no_relay_for_as_long
     let since = world.now;
     load.run(2 * RETENTION.as_millis() as u64, world);
     let went_on = world.checker.released.last_key_value().unwrap().1.since(since);
-    assert!(went_on.abs_diff(RETENTION) < ms(300), "{went_on:?}");
+    assert!(went_on.abs_diff(RETENTION) < within, "{went_on:?}");
     assert!(refusal(world).contains("reached a relay"));
 
     world.set_relay(SOURCE, true);

@@ -212,7 +212,9 @@ fn a_command_waits_for_a_tie_while_the_log_is_halted_and_not_while_it_goes_on() 
     world.start("s-k1");
     world.run(secs(2));
     world.assert_complete(x);
-    assert!(world.clients[x].batches.iter().all(|got| !got.stale));
+    for got in &world.clients[x].batches {
+        assert!(!got.stale && got.age.is_some_and(|age| age < got.latency + ms(1500)), "{:?}", got.age);
+    }
 
     world.liars.insert(world.id("b"), Liar::Withholds);
     world.load(50, 100, secs(20));

@@ -45,6 +45,10 @@ fn a_lean_plan_without_caps_is_a_shallow_tree() {
             .iter()
             .all(|stage| Feed::usual(&stage.feeds).count() == 1 && stage.width == 49 && stage.need >= 44)
     );
+    // Only a standby that feeds nobody may decode.
+    assert!(
+        feeds(&plan).all(|(_, feed)| feed.parent == 0 || plan.stages[usize::from(feed.parent)].need == 44)
+    );
     assert!(plan.stages.iter().all(|stage| stages_at(&mesh, &plan, &mesh.node_name(stage.node)) == 1));
     let mut depths = vec![0];
     plan.stages[1..].iter().for_each(|stage| depths.push(depths[usize::from(stage.feeds[0].parent)] + 1));

@@ -47,6 +47,7 @@ struct Site {
     read: u64,
     subscription: u64,
     case: String,
+    may_lack_ages: bool,
 }
 
 impl Site {
@@ -58,7 +59,17 @@ impl Site {
             world.install(id, Sample::key(&node.name), mesh.clone());
             world.start(id);
         }
-        Self { world, sample, mesh, offers: 0, committed: 0, read: 0, subscription: 0, case }
+        Self {
+            world,
+            sample,
+            mesh,
+            offers: 0,
+            may_lack_ages: false,
+            committed: 0,
+            read: 0,
+            subscription: 0,
+            case,
+        }
     }
 
     fn id(&self, name: &str) -> NodeId {
@@ -139,8 +150,9 @@ impl Site {
                     let truth = self.world.now().since(decode::<Time>(batch.payload()).unwrap());
                     // It may have lain in the source's mailbox, and the reply in the receiver's.
                     let least = truth.saturating_sub(Duration::from_millis(2));
-                    let is_right =
-                        age.is_some_and(|age| (least..truth + Duration::from_secs(1)).contains(&age));
+                    let is_right = age.map_or(self.may_lack_ages, |age| {
+                        (least..truth + Duration::from_secs(1)).contains(&age)
+                    });
                     assert!(is_right, "{}: batch {} is {truth:?} old, not {age:?}", self.case, batch.seq());
                     self.read = batch.seq();
                 }
@@ -154,12 +166,9 @@ fn costs_no_command(rounds: &[&[Step]]) {
     // If all keepers boot at once and the receiver forgets too, nothing shows that the source's clock ran meanwhile. Real
     // processes remember that through a restart or a new key, which the simulator's do not.
     let has = |wanted: fn(&Step) -> bool| rounds.concat().iter().any(wanted);
-    if has(|step| matches!(step, Step::Restart(KEEPERS)))
-        && has(|step| matches!(step, Step::Restart(["x"]) | Step::Rotate(["x"])))
-    {
-        return;
-    }
     let mut site = Site::new(format!("{rounds:?}"));
+    site.may_lack_ages = has(|step| matches!(step, Step::Restart(KEEPERS)))
+        && has(|step| matches!(step, Step::Restart(["x"]) | Step::Rotate(["x"])));
     site.subscribe();
     site.load(3000);
     for steps in rounds {
