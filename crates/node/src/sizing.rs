@@ -14,7 +14,7 @@ const BUNDLED_OVERHEAD: u64 = 300;
 const BUSY_FLIGHT_RATE: u32 = 250;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The declared bytes a second that one thread is given to seal and send, summed over links.
-const SENT_BYTES_A_THREAD: u64 = 800_000_000;
+const SENT_BYTES_A_THREAD: u64 = 1_100_000_000;
 /// Under N-1 a relay opens a second feed, and on a ring mixes twice. That is the work of sending on this many links.
 const SECOND_PATH_LINKS: u64 = 5;
 /// The same for a source's hashing and cutting of batches for its log.
@@ -113,14 +113,13 @@ pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Pl
     }
 }
 
-/// The fewest threads that are each less than half busy at the declared rates. Each further one costs wake-ups.
+/// The fewest threads that are each about half busy at the declared rates. Each further one costs wake-ups.
 fn default_threads(mesh: &Mesh, node: NodeId, cores: usize) -> usize {
     let role = mesh.nodes[&node].role;
     // What fills that half by itself, in bytes a second and in flights a second.
     let (bytes, flights) = match role {
-        Role::Source => (150e6, 1_000.0),
-        Role::Keeper => (200e6, 1_000.0),
-        Role::Relay => (750e6 / (3 + most_links_of_work(mesh, node).min(10)) as f64, 2_000.0),
+        Role::Source | Role::Keeper => (200e6, 1_000.0),
+        Role::Relay => (900e6 / (3 + most_links_of_work(mesh, node).min(10)) as f64, 2_000.0),
         Role::Receiver | Role::Monitor => (200e6, 2_000.0),
     };
     let work = |stream: &Stream| {
@@ -164,8 +163,8 @@ mod tests {
             let mesh = sample.mesh();
             default_threads(&mesh, mesh.node_named(name).unwrap(), cores)
         };
-        assert_eq!([10, 250, 700, 2_000].map(|rate| threads(rate, "r", 32)), [1, 2, 3, 7]);
-        assert_eq!([10, 2_000, 4_000].map(|rate| threads(rate, "a", 32)), [1, 1, 3]);
+        assert_eq!([10, 300, 900, 3_000].map(|rate| threads(rate, "r", 32)), [1, 2, 3, 7]);
+        assert_eq!([10, 3_000, 4_000].map(|rate| threads(rate, "a", 32)), [1, 1, 3]);
         assert_eq!([1, 2, 32].map(|cores| threads(2_000, "x", cores)), [1, 2, 7]);
     }
 
@@ -189,7 +188,7 @@ mod tests {
         let mut sample = ["x", "y", "z"]
             .iter()
             .fold(Sample::new().stream("s", &["r"]), |sample, name| sample.receiver(name, &["r"]));
-        sample.draft.streams[0].rate = 15_000;
+        sample.draft.streams[0].rate = 20_000;
         let mesh = sample.mesh();
         let placement = super::place(&mesh, mesh.node_named("r").unwrap(), NonZeroU8::new(3));
         assert_eq!(placement.senders.into_values().collect::<Vec<_>>(), [1, 1]);
@@ -199,7 +198,7 @@ mod tests {
     fn a_busy_streams_worker_leaves_seals_to_others() {
         let place = |plan, name| {
             let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
-            (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 3_000);
+            (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 4_000);
             sample.draft.format = Some(rankcast_topology::Format::Four);
             let mesh = sample.mesh();
             let node = mesh.node_named(name).unwrap();
