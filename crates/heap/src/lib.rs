@@ -1,0 +1,64 @@
+//! Takes a heavily loaded node's memory from the system at its start. See journal/driver.md.
+
+use std::hint::black_box;
+
+use mimalloc::sys::mi_option_purge_delay;
+use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
+
+/// A huge page on x86-64, and a multiple of any machine's small ones.
+const HUGE_PAGE: usize = 2 << 20;
+
+/// Touches so many bytes of the heap, and has mimalloc, the allocator of `rankcast`, keep all freed pages from now on.
+///
+/// These bytes get huge pages where the system has them. Later ones do not, as a new huge page stalls its thread for long.
+pub fn prepare(bytes: usize) {
+    if bytes < HUGE_PAGE {
+        return;
+    }
+    mimalloc::option_set(mi_option_purge_delay, -1);
+    let mut block = Vec::<u8>::with_capacity(bytes + HUGE_PAGE);
+    let room = block.spare_capacity_mut();
+    let start = room.as_ptr().align_offset(HUGE_PAGE);
+    let pages = &mut room[start..][..bytes - bytes % HUGE_PAGE];
+    // Small pages do the same job, so none of these calls need succeed.
+    let were_disabled = transparent_huge_pages_are_disabled().unwrap_or(true);
+    _ = disable_transparent_huge_pages(false);
+    // SAFETY: the range is whole pages of a live allocation, and this advice changes neither their contents nor their access.
+    unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_HUGEPAGE) };
+    // Zeros might leave the pages untouched.
+    block.resize(bytes + HUGE_PAGE, 1);
+    drop(black_box(block));
+    _ = disable_transparent_huge_pages(were_disabled);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+    /// The page faults of a new thread that allocates and keeps 32 MB of packets.
+    fn faults_of_a_load() -> u64 {
+        let faults = || {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.rsplit_once(") ").unwrap().1.split(' ').nth(7).unwrap().parse::<u64>().unwrap()
+        };
+        let load = move || {
+            let before = faults();
+            black_box(vec![vec![1_u8; 80_000]; 400]).leak();
+            faults() - before
+        };
+        std::thread::spawn(load).join().unwrap()
+    }
+
+    #[test]
+    fn another_thread_finds_the_prepared_pages_in_place() {
+        let cold = faults_of_a_load();
+        prepare(160 << 20);
+        // What is left of the regions that the allocator had begun goes first.
+        faults_of_a_load();
+        let warm = faults_of_a_load();
+        assert!(10 * warm < cold, "{warm} faults, against {cold}");
+    }
+}
