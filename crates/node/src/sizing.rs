@@ -29,6 +29,11 @@ pub(crate) fn load(mesh: &Mesh, node: NodeId) -> u64 {
     carried(mesh, node).map(|(_, stream)| stream_load(mesh, stream)).sum()
 }
 
+/// The same of the busiest of them.
+pub(crate) fn busiest_load(mesh: &Mesh, node: NodeId) -> u64 {
+    carried(mesh, node).map(|(_, stream)| stream_load(mesh, stream)).max().unwrap_or(0)
+}
+
 fn stream_load(mesh: &Mesh, stream: &Stream) -> u64 {
     let (generations, len) = mesh.generations(stream);
     generations * (len as u64 + BATCH_OVERHEAD) + (u64::from(stream.rate) - generations) * BUNDLED_OVERHEAD
@@ -140,8 +145,7 @@ fn default_threads(mesh: &Mesh, node: NodeId, cores: usize) -> usize {
 /// A stream has one thread, so where sending it on every link would fill that, other threads send.
 fn default_senders(mesh: &Mesh, node: NodeId) -> usize {
     let links = outbound(mesh, node).count() as u64;
-    let busiest = carried(mesh, node).map(|(_, stream)| stream_load(mesh, stream)).max().unwrap_or(0);
-    if busiest * most_links_of_work(mesh, node) <= SENT_BYTES_A_THREAD {
+    if busiest_load(mesh, node) * most_links_of_work(mesh, node) <= SENT_BYTES_A_THREAD {
         return 0;
     }
     ((load(mesh, node) * links).div_ceil(SENT_BYTES_A_THREAD).min(links) as usize).min(MAX_DEFAULT_THREADS)

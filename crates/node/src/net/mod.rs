@@ -8,6 +8,7 @@ mod reader;
 mod shelf;
 mod socket;
 mod sockets;
+mod spill;
 mod steering;
 mod upkeep;
 

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use rankcast_driver::{Datagrams, Route};
-use rankcast_wire::Time;
+use rankcast_wire::{Time, earliest};
 
-use super::{Batch, Socket, shelf::Shelf};
+use super::{Batch, Socket, shelf::Shelf, spill};
 use crate::{clock, shared::Shared};
 
 /// The causes of drops cost tens of microseconds to look up, so drops gather for this long, well short of when a gap
@@ -13,11 +13,24 @@ use crate::{clock, shared::Shared};
 const GATHER: Duration = Duration::from_millis(20);
 /// Or until there are this many. Twice as many full batches overrun the replay window, and count at once.
 const GATHERED: u64 = 32;
+/// A socket that has brought nothing for this long is not worth waking for.
+const QUIET: Duration = Duration::from_millis(100);
 
 pub(crate) struct Reader {
     worker: usize,
     sockets: Vec<Arc<Socket>>,
     version: u64,
+    intake: Intake,
+    /// The declared bytes a second of the node's busiest stream.
+    load: u64,
+    /// For worker 0: the other workers' sockets that may need a [spill], how often to look in on them, and when next.
+    watched: Vec<(usize, Arc<Socket>)>,
+    period: Duration,
+    watch_at: Time,
+}
+
+/// What it takes to read any socket.
+struct Intake {
     shelf: Shelf,
     bytes_read: usize,
     /// Drops whose cause has yet to be looked up, and when to.
@@ -26,21 +39,66 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(worker: usize, stocked_bytes: usize) -> Self {
-        let (sockets, version, drops, explain_at) = Default::default();
-        Self { bytes_read: 0, worker, sockets, version, shelf: Shelf::new(stocked_bytes), drops, explain_at }
+    pub(crate) fn new(worker: usize, stocked_bytes: usize, load: u64) -> Self {
+        let (sockets, version, watched, period, watch_at) = Default::default();
+        let intake = Intake {
+            shelf: Shelf::new(stocked_bytes),
+            bytes_read: 0,
+            drops: Vec::new(),
+            explain_at: Time(0),
+        };
+        Self { worker, sockets, version, intake, load, watched, period, watch_at }
     }
 
     /// The sockets to wait for, in the order in which [`Reader::read`] numbers them.
     pub(crate) fn sockets(&mut self, shared: &Shared) -> &[Arc<Socket>] {
-        if let Some(sockets) = shared.sockets.changed(self.worker, &mut self.version) {
-            self.sockets = sockets;
+        if let Some(mut all) = shared.sockets.changed(&mut self.version) {
+            self.sockets =
+                all.extract_if(.., |(worker, _)| *worker == self.worker).map(|(_, it)| it).collect();
+            let buffer = all.iter().map(|(_, socket)| socket.buffer_bytes).min().filter(|_| self.worker == 0);
+            let period = buffer.and_then(|bytes| spill::period(bytes, self.load));
+            (self.watched, self.period) = period.map(|period| (all, period)).unwrap_or_default();
         }
         &self.sockets
     }
 
+    /// The sockets that worker 0 has read for this one, of which the kernel says nothing.
+    pub(crate) fn spilled(&self) -> impl Iterator<Item = usize> {
+        (0..self.sockets.len()).filter(|&socket| !self.sockets[socket].spill.is_empty())
+    }
+
     pub(crate) fn read(&mut self, socket: usize, shared: &Shared) -> Option<Datagrams> {
         let socket = &self.sockets[socket];
+        socket.spill.next(|| self.intake.read(socket, shared))
+    }
+
+    /// How many bytes it has read since the last call.
+    pub(crate) fn take_count(&mut self) -> usize {
+        std::mem::take(&mut self.intake.bytes_read)
+    }
+
+    /// Does what is due, and returns when more will be.
+    pub(crate) fn advance(&mut self, now: Time, shared: &Shared) -> Option<Time> {
+        if self.watch_at <= now {
+            self.watch_at = now + self.period;
+            for (worker, socket) in &self.watched {
+                if now.since(socket.spill.latest()) > self.period {
+                    socket.spill.fill(|| self.intake.read(socket, shared));
+                }
+                if !socket.spill.is_empty() {
+                    shared.mailboxes[*worker].ring();
+                }
+            }
+        }
+        self.intake.explain_drops(now, shared);
+        let is_busy = self.watched.iter().any(|(_, socket)| now.since(socket.spill.latest()) < QUIET);
+        let has_drops = !self.intake.drops.is_empty();
+        earliest([is_busy.then_some(self.watch_at), has_drops.then_some(self.intake.explain_at)])
+    }
+}
+
+impl Intake {
+    fn read(&mut self, socket: &Arc<Socket>, shared: &Shared) -> Option<Datagrams> {
         let near = socket.address;
         let batch = socket.receive(&mut self.shelf.buffer).unwrap_or_else(|error| {
             shared.events.log("receive_error", format!("cannot receive on {near}: {error}"));
@@ -59,18 +117,8 @@ impl Reader {
         Some(Datagrams { route: Route { near, far: from }, read: self.shelf.take(len), segment, reached })
     }
 
-    /// How many bytes it has read since the last call.
-    pub(crate) fn take_count(&mut self) -> usize {
-        std::mem::take(&mut self.bytes_read)
-    }
-
-    /// When [`Reader::explain_drops`] is next due.
-    pub(crate) fn deadline(&self) -> Option<Time> {
-        (!self.drops.is_empty()).then_some(self.explain_at)
-    }
-
-    pub(crate) fn explain_drops(&mut self, now: Time, shared: &Shared) {
-        if self.deadline().is_some_and(|due| due <= now) {
+    fn explain_drops(&mut self, now: Time, shared: &Shared) {
+        if !self.drops.is_empty() && self.explain_at <= now {
             self.explain_at = now + GATHER;
             shared.sockets.explain_drops(std::mem::take(&mut self.drops), now, shared);
         }

@@ -26,7 +26,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use super::Steering;
+use super::{Steering, spill::Spill};
 use crate::clock;
 
 /// Asked of the kernel, which may cap it. Only what is queued takes memory.
@@ -40,6 +40,7 @@ pub(crate) struct Socket {
     pub(crate) only: Option<SocketAddr>,
     /// The smaller of the two buffers that the kernel granted.
     pub(crate) buffer_bytes: usize,
+    pub(super) spill: Spill,
     udp: UdpSocket,
     /// Some devices and tunnels refuse segmentation, which shows only when it is tried.
     segments: AtomicBool,
@@ -120,7 +121,8 @@ impl Socket {
         // The kernel reports them doubled, to cover its own bookkeeping.
         let buffer_bytes =
             sockopt::socket_recv_buffer_size(&udp)?.min(sockopt::socket_send_buffer_size(&udp)?) / 2;
-        Ok(Self { address, only, buffer_bytes, udp, segments: true.into(), dropped: 0.into() })
+        let spill = Spill::default();
+        Ok(Self { address, only, buffer_bytes, spill, udp, segments: true.into(), dropped: 0.into() })
     }
 
     /// Whether a link with these addresses can use it.

@@ -42,13 +42,10 @@ impl Sockets {
         Self { steering, open: Mutex::default(), version: 0.into(), ledger: Mutex::new(Ledger::new()) }
     }
 
-    /// A worker's sockets, unless they are still those of the `version` that it has.
-    pub(super) fn changed(&self, worker: usize, version: &mut u64) -> Option<Vec<Arc<Socket>>> {
+    /// Each socket with its worker, unless they are still those of this `version`.
+    pub(super) fn changed(&self, version: &mut u64) -> Option<Vec<(usize, Arc<Socket>)>> {
         let newest = self.version.load(SeqCst);
-        (std::mem::replace(version, newest) != newest).then(|| {
-            let open = lock(&self.open);
-            open.sockets.iter().filter(|(reader, _)| *reader == worker).map(|(_, it)| it.clone()).collect()
-        })
+        (std::mem::replace(version, newest) != newest).then(|| lock(&self.open).sockets.clone())
     }
 
     /// The first socket at an address.

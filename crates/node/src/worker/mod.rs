@@ -54,8 +54,9 @@ impl Worker {
         net: Option<Net>,
     ) -> Result<Self, Error> {
         let stock = sizing::stocked_bytes(&identity.mesh, identity.node, &shared.placement, index);
+        let load = sizing::busiest_load(&identity.mesh, identity.node);
         let known = net.as_ref().map(|net| net.known.clone()).unwrap_or_default();
-        let (reader, held, callers) = (Reader::new(index, stock), Held::default(), BTreeMap::new());
+        let (reader, held, callers) = (Reader::new(index, stock, load), Held::default(), BTreeMap::new());
         let mut thread = Thread { index, shared: shared.clone(), wrap, inbox, reader, held, callers, net };
         let driver = Driver::new(index, shared.placement.clone(), identity.clone(), &known, &mut thread);
         if let Some(net) = &mut thread.net {
@@ -72,8 +73,9 @@ impl Worker {
         driver.start(&mut thread);
         while !thread.shared.is_stopped() {
             let now = clock::now();
-            thread.reader.explain_drops(now, &thread.shared);
-            let deadline = earliest([driver.deadline(), thread.held.deadline(), thread.reader.deadline()]);
+            let reading = thread.reader.advance(now, &thread.shared);
+            let spilled = thread.reader.spilled().next().map(|_| now);
+            let deadline = earliest([driver.deadline(), thread.held.deadline(), reading, spilled]);
             let sleep = deadline.map_or(LONGEST_SLEEP, |at| at.since(now).min(LONGEST_SLEEP));
             let sockets = thread.reader.sockets(&thread.shared);
             if let Some(rest) = moderation.as_ref().and_then(|moderation| moderation.rest(now)) {
@@ -82,6 +84,7 @@ impl Worker {
             } else {
                 thread.inbox.wait(sockets, sleep, &mut readable);
             }
+            readable.splice(..0, thread.reader.spilled());
             let woke = moderation.as_mut().filter(|_| !sleep.is_zero()).map(|it| (it, clock::now()));
             thread.held.release(thread.index);
             driver.round(&readable, now + sleep, &mut thread);

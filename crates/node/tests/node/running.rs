@@ -1,4 +1,10 @@
-use std::{io::IoSliceMut, net::UdpSocket, os::fd::AsRawFd, sync::mpsc, time::Duration};
+use std::{
+    io::IoSliceMut,
+    net::{SocketAddr, UdpSocket},
+    os::fd::AsRawFd,
+    sync::mpsc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
@@ -222,6 +228,48 @@ fn events_are_stamped_and_written_at_once() {
     eventually("the event", || site.events("x").contains(r#","node":"x","event":"named","relay":"r""#));
 }
 
+/// Holds up the stream's thread until the result is dropped.
+fn stall(node: &Puppet) -> mpsc::SyncSender<()> {
+    let (resume, stall) = mpsc::sync_channel::<()>(0);
+    node.node
+        .handle()
+        .request(STREAM, |ticket| Request::Status { ticket }, move |_| stall.iter().for_each(drop))
+        .unwrap();
+    // This returns once the stall has begun.
+    resume.send(()).unwrap();
+    resume
+}
+
+/// Whether the kernel holds nothing for any socket at an IPv4 address.
+fn has_been_read(address: SocketAddr) -> bool {
+    let SocketAddr::V4(address) = address else { panic!("{address}") };
+    let local = format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port());
+    let table = std::fs::read_to_string("/proc/net/udp").unwrap();
+    let rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+    rows.filter(|row| row[1] == local).all(|row| row[4].ends_with(":00000000"))
+}
+
+#[test]
+fn a_heavy_streams_worker_can_stall_for_longer_than_its_socket_lasts() {
+    // So heavy that the largest buffer does not last.
+    let site = Site::with(|sample| {
+        sample.draft.streams[0].rate = 100_000;
+        sample.draft.links.iter_mut().find(|link| link.ends == ["r", "x"]).unwrap().delay_ms = 2000.0;
+    });
+    let (x, r, link) = (site.start("x", 2), site.start("r", 1), site.link("r--x"));
+    r.reaches(&x, STREAM, link);
+    let frames = Vec::from_iter((0..12_000_u32).map(|i| Bytes::from(i.to_le_bytes().repeat(350))));
+    let (early, late) = frames.split_at(11_960);
+    let stalled = stall(&x);
+    for frames in early.chunks(184) {
+        r.act(STREAM, [Action::Frames { link, frames: frames.to_vec() }]);
+        eventually("an empty socket", || has_been_read(site.address("x")));
+    }
+    r.act(STREAM, [Action::Frames { link, frames: late.to_vec() }]);
+    drop(stalled);
+    x.wait(STREAM, "every frame, in order", |seen| seen.frames.iter().map(|(_, frame)| frame).eq(&frames));
+}
+
 /// Has `overwhelm` make a receiver drop frames, which it is given the means to send.
 fn own_drops_are_counted(counter: Counter, overwhelm: impl Fn(&Puppet, &dyn Fn(usize))) {
     for threads in [1, 2] {
@@ -248,13 +296,7 @@ fn own_drops_are_counted(counter: Counter, overwhelm: impl Fn(&Puppet, &dyn Fn(u
 #[test]
 fn what_a_stalled_node_drops_is_counted_and_not_blamed_on_the_link() {
     own_drops_are_counted(Counter::Overflowed, |x, send| {
-        let (resume, stall) = mpsc::sync_channel::<()>(0);
-        x.node
-            .handle()
-            .request(STREAM, |ticket| Request::Status { ticket }, move |_| stall.iter().for_each(drop))
-            .unwrap();
-        // This returns once the stall has begun.
-        resume.send(()).unwrap();
+        let _stalled = stall(x);
         // More than the largest socket buffer. The kernel tells of its drops only after the stall.
         (0..100).for_each(|_| send(1_000));
     });
