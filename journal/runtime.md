@@ -1,5 +1,7 @@
 # Threads, sockets and memory of a node
 
+Threads have since been [rebuilt](driver.md).
+
 **Problem.** A receiver must take 600,000 datagrams a second on one core, a relay must spread over eight, and 1,100 idle nodes must
 fit on one machine.
 
