@@ -17,6 +17,9 @@ With eight of the grid's relays dying 2 s apart, the slowest batch now takes 39 
 
 A topology uses the same delta, for a neighbour that holds the version before. We forgot at first that former links let only listed kinds of message through, and thirteen tests said so.
 
+A reader refuses a delta that copies over twice its base, and at first the writer did not know that limit. So a version that added 300 receivers to a mesh of seven nodes never left the node that took it.
+A test of revocation found that by chance. The writer now inserts whatever it may no longer copy, so every delta that it makes can be applied.
+
 # Ten times the grid
 
 `lab sim` with one source, 1,600 relays, 9,000 receivers, 1% loss, a liar of rank 4, and 20 commands of 200 B in one second, on 20 cores that were busy with builds.

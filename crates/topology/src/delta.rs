@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 const BLOCK: usize = 8;
 /// A shorter copy takes as many bytes to describe as it saves.
 const LEAST_COPY: usize = 4;
+/// A delta copies at most this many times its base's length, so that a small one cannot take much memory.
+const MOST_COPIED: usize = 2;
 
 /// What turns a base into a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +36,7 @@ impl Delta {
         let (mut steps, mut new) = (Vec::new(), Vec::new());
         // Where the last copy ended in the base and in the result, and where the next is sought.
         let (mut copied, mut done, mut at) = (0, 0, 0);
+        let mut room = MOST_COPIED * base.len();
         while at < result.len() {
             let run = |from: usize| (shared(base.iter().skip(from), result[at..].iter()), from);
             let in_place = run(copied + at - done);
@@ -44,6 +47,8 @@ impl Delta {
                 continue;
             }
             let back = shared(base[..from].iter().rev(), result[done..at].iter().rev());
+            let Some(left) = room.checked_sub(back + len) else { break };
+            room = left;
             new.extend(&result[done..at - back]);
             let seek = (from - back) as i32 - copied as i32;
             steps.push(Step { insert: (at - back - done) as u32, seek, copy: (back + len) as u32 });
@@ -53,10 +58,10 @@ impl Delta {
         Self { steps, new: new.into() }
     }
 
-    /// The result. There is none if it would copy over twice the base's length, so a small delta cannot take much memory.
+    /// The result. There is none if the delta leaves its base, or copies more than [`Delta::between`] would.
     pub fn apply(&self, base: &[u8]) -> Option<Vec<u8>> {
         let copies: u64 = self.steps.iter().map(|step| u64::from(step.copy)).sum();
-        let copies = usize::try_from(copies).ok().filter(|&copies| copies <= 2 * base.len())?;
+        let copies = usize::try_from(copies).ok().filter(|&copies| copies <= MOST_COPIED * base.len())?;
         let (mut result, mut new, mut copied) =
             (Vec::with_capacity(copies + self.new.len()), &self.new[..], 0_usize);
         for step in &self.steps {
@@ -103,6 +108,14 @@ mod tests {
         let strings = [&[][..], &bytes[..3], &bytes[..20], &bytes[10..30], &bytes[30..], &[0; 20], &[0; 33]];
         for (base, result) in strings.iter().flat_map(|base| strings.map(|result| (base, result))) {
             assert_eq!(Delta::between(base, result).apply(base).as_deref(), Some(result));
+        }
+    }
+
+    #[test]
+    fn a_result_that_repeats_its_base_many_times_comes_back() {
+        let base = noise(100);
+        for result in [base.repeat(3), base[..20].repeat(500)] {
+            assert_eq!(Delta::between(&base, &result).apply(&base), Some(result));
         }
     }
 
