@@ -6,7 +6,11 @@ use rankcast_carry::Tallies;
 use rankcast_topology::{NodeId, StreamId};
 use rankcast_wire::{Lane, Time, charter::LogStatus};
 
-use crate::{Note, Output, mesh::progress, status::Standing};
+use crate::{
+    Note, Output,
+    mesh::progress,
+    status::{Standing, State},
+};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// A lane that no input wakes in time waits for the node's upkeep, which has this beat.
@@ -95,6 +99,8 @@ impl Bulletin {
     pub fn deadline(&self) -> Option<Time> {
         let due =
             if self.owed { Some(self.due) } else { self.standing.map(|(_, again)| again.max(self.due)) };
-        due.map(|due| due.next_beat(BEAT, self.node))
+        // A stream that was not live may be by now, and the node's next account should not say otherwise.
+        let is_urgent = self.owed && self.standing.is_some_and(|(told, _)| told.state != State::Live);
+        due.map(|due| if is_urgent { due } else { due.next_beat(BEAT, self.node) })
     }
 }
