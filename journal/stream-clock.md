@@ -112,6 +112,6 @@ Two runs that give every node the same inputs, at the same readings of its own c
 
 All keepers stop for 0.9 s, while the source stamps a batch and then boots. If no nonce made it poll meanwhile, that batch's age is 0.9 s too low. It showed when receivers' nonces changed their
 phase, and needs no running receiver, so it is older than that change. In another run nobody stops, and the source boots 0.9 s sooner: every clock and every poll is the same.
-Only the stored stamp differs, which lies ahead of the keepers' clock. So a new writer that began no lower than the log's last stamp would count the part of the stop before that stamp. Nothing can count the part after it.
-That is not built. `a_stop_of_all_keepers_between_two_polls_counts_across_a_boot_of_the_source` is its expected failure.
+Only the stored stamp differs, which lies ahead of the keepers' clock. So keepers now take each stored stamp as a lower bound, as they do a poll. One that is 0.1 s behind it knows that it stood still.
+Nothing can count a stop that begins after the last stamp, and ends after the boot: no clock spans it.
 A poll with each stamp, at most every 0.1 s, was tried. It did not mend that test, and broke two others.

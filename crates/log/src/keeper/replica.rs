@@ -13,7 +13,7 @@ use super::{
     telling::Telling, tenure::Tenure,
 };
 use crate::{
-    entry::Entry,
+    entry::{Body, Entry},
     epoch::{Fence, Position, era},
     group::{BEAT, Group, SILENCE},
     message::{Bequest, Gossip, Mark, Message, State},
@@ -45,6 +45,8 @@ pub struct Replica {
     /// The index up to which the log is known to be committed.
     pub commit: u64,
     pub oldest: Seq,
+    /// The epoch and the stamp of the last flight that this run has stored.
+    pub stamp: Option<(Epoch, Time)>,
     pub peers: BTreeMap<NodeId, Peer>,
     /// When each peer last spoke with a disk that answers reads.
     pub serving: BTreeMap<NodeId, Time>,
@@ -75,6 +77,7 @@ impl Replica {
             rng,
             commit,
             oldest: oldest.max(1),
+            stamp: None,
             peers: BTreeMap::new(),
             serving: BTreeMap::new(),
             catch_up,
@@ -305,6 +308,9 @@ impl Replica {
         }
         out.count(Counter::Handled, step.receipts.len() as u64);
         self.commit = self.commit.min(entry.at.index - 1);
+        if let Body::Flight(signed) = &entry.body {
+            self.stamp = signed.peek().ok().map(|header| (header.epoch, header.accepted));
+        }
         self.store.put(entry, step, frame);
         true
     }

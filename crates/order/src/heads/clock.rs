@@ -242,6 +242,13 @@ impl Clock {
         }
     }
 
+    /// Takes a stamp that a keeper has stored. Its writer may die before the next poll, so by rule 1 it must count at once.
+    pub fn stamped(&mut self, epoch: Epoch, time: Time, out: &mut Outbox) {
+        if let Some(own) = self.bounds(out.now).filter(|own| own.epoch == epoch && own.most < time) {
+            self.learn(Bounds { least: time, most: time + own.width(), ..own }, out);
+        }
+    }
+
     /// Takes bounds that hold now.
     fn learn(&mut self, told: Bounds, out: &mut Outbox) {
         let now = out.now;

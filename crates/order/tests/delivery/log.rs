@@ -31,6 +31,11 @@ pub struct Log {
 }
 
 impl Log {
+    pub fn stamp_before(&self, next: Seq) -> Option<(Epoch, Time)> {
+        let (_, (_, flight)) = self.flights.range(..next).next_back()?;
+        Some((flight.header().epoch, flight.header().accepted))
+    }
+
     pub fn new(writer: NodeId) -> Self {
         let mut noise = vec![0; 1 << 17];
         blake3::Hasher::new().finalize_xof().fill(&mut noise);

@@ -80,9 +80,8 @@ fn a_stop_of_all_keepers_that_a_relay_hides_counts_across_a_boot_of_the_source()
     assert_no_age_is_too_low(&mut world);
 }
 
-/// No nonce makes the source poll during the stop, so nothing of its clock outlives it.
+/// No nonce makes the source poll during the stop, so only the stamp outlives its clock.
 #[test]
-#[should_panic(expected = "known bug: an age is too low")]
 fn a_stop_of_all_keepers_between_two_polls_counts_across_a_boot_of_the_source() {
     let mut world = World::new(&chain(), 1);
     ["x", "y"].iter().for_each(|receiver| world.kill(receiver));

@@ -401,6 +401,7 @@ impl World {
                     .stuck
                     .get(&id)
                     .map_or((&self.log.extent, true), |(extent, counts)| (extent, *counts));
+                keeper.set_stamp(self.log.stamp_before(extent.next), out);
                 keeper.set_due(self.log.due);
                 let vote = Vote::stand_in(self.mesh.streams.values().next().unwrap());
                 keeper.set_extent(extent, 0, counts.then_some(vote), out);

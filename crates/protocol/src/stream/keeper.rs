@@ -76,6 +76,7 @@ impl Machine for Keeper {
             }
             _ => {}
         }
+        self.order.set_stamp(self.log.stamp(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());
         let extent = self.log.extent();
         if let Some((extent, (vote, roll))) = extent.as_ref().zip(self.log.ballot()) {
