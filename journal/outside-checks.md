@@ -2,6 +2,39 @@
 
 [Promises](../docs/promises.md) describes the runs, and gives today's results. This is what earlier runs found, and what we made of each breach.
 
+## Toward 0.5.0
+
+An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenarios for the simulator. It found no loss or wrong answer, and four halts. This entry has only that summary of it.
+
+### da3cfec3
+
+The check ran on 8 cores, with seeds from 1510001. **It found two false receipts,** and no lost batch, wrong bytes, number with two contents or honest relay named.
+
+| what ran | held | acknowledged, delivered |
+| --- | --- | --- |
+| The judge that is outside this repository, on a release build, for 60 s a run. Twenty runs had spares, and split the log's nodes, stopped sources near the failover timeout, and brought keepers back as they lost their seats. Ten had tiny batches, for bundles, and fifteen edited the topology, for deltas | 23 of 25 | 445,974, 4,975,138 |
+| `checker/run --commands`, which is new, on a debug build. Two runs had lossy links, and three had gaps. They judged 18,363 receipts | 7 of 7 | 19,939, 87,684 |
+| `checker/run`, on a debug build | 3 of 3 | 6,456, 49,980 |
+| Clients on the ring, through 91 kills and stops of them and their nodes | 1 of 1 | 91,739, 287,531 |
+| 22 scripted waits, through fallbacks, a changed group and a lost log, run twice | 19 of 22 | |
+| Drawn scenarios in the simulator, from 1510300 | 60 of 60 | |
+
+| what broke | how |
+| --- | --- |
+| A wait for `all` went by a group as it stood at the wait | A batch went to a group whose only receiver was dead, and a topology then gave the group to another. The wait succeeded, with `taken_by` too, though no consumer had the batch |
+| `taken_by` confirmed a batch that the consumer had only passed over | The wait named a receiver that was no addressee. It took no fault |
+| Publishing halted for good, in 1510024 | A keeper restarted before a needless `log restart` had opened, which voids the order. The manual says so, and so did the alarm |
+| Readers had not caught up 20 s after the faults, in 1510032 | We had overloaded the cores: the host's load average reached 200. We infer starvation |
+
+To trace the last, we ran 1510032 again on quieter cores, where it held. We also repeated 1510034, which had paused for 36 s in that overload. This time it halted on a void order, given within a second of a keeper's death.
+A seed does not fix how faults overlap, so neither run shows a cause.
+
+The first two runs of `--commands` failed by the recorder's fault, and are not counted. It ended when a wait raised `Unavailable` while both sources were dead. It now notes that, and the last command must still be confirmed by all.
+`--commands` would meet neither false receipt: it edits no topology, and waits only for addressees.
+
+**Not checked:** any later commit, the full load, runs C to J, real power cuts, an upgrade, a hostile client on the ring, and relays that forge or drop only letters.
+Dormant feeds and failover were judged for right answers, and not for their delays.
+
 ## Release 0.4.0
 
 Two judges ran release builds on 8 cores of a shared host, with every node as its own process. One is `checker/run`. The other, a second outside judge, is not in this repository and shares no code with it.
