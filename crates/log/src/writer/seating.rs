@@ -30,6 +30,8 @@ pub enum Step {
     /// Send a mark, to learn whether the keepers of the next seats still run.
     Ask,
     Enact(Charter),
+    /// End the epoch, so that a joint charter which no keeper holds is never sent.
+    Abandon,
 }
 
 /// What the writer knows of who should come and go.
@@ -40,6 +42,8 @@ pub struct Seating {
     candidates: BTreeMap<NodeId, (Run, Progress)>,
     /// The seats that it wants next, and since when.
     proposal: Option<(Seats, Time)>,
+    /// It has begun a change in this epoch, so a joint charter is not one that it inherited.
+    has_enacted: bool,
 }
 
 impl Seating {
@@ -66,6 +70,10 @@ impl Seating {
         self.follow_candidates(pipeline, reports, now);
 
         let proposal = self.proposal.take();
+        // The quorum that comes back may be one of the old seats alone, which the joint charter would halt.
+        if self.has_enacted && charter.leaving.is_some() && !pipeline.is_settled() && !has_quorum {
+            return Some(Step::Abandon);
+        }
         // Rule 7: one change at a time, in two steps.
         if !pipeline.is_settled() || !has_quorum {
             return None;
@@ -92,6 +100,7 @@ impl Seating {
                 Some((seats, since)).filter(|_| now.since(since) < SILENCE + group.longest_round_trip());
             return None;
         }
+        self.has_enacted = true;
         let (leaving, version) = (Some(charter.seats.clone()), charter.version.max(group.mesh.version));
         Some(Step::Enact(Charter { writer: charter.writer, seats, leaving, version }))
     }

@@ -235,3 +235,35 @@ fn a_keeper_and_a_source_say_that_a_member_runs_a_release_from_before_charters()
         assert!(out.actions.iter().any(says));
     }
 }
+
+#[test]
+fn a_change_of_seats_that_no_keeper_heard_of_does_not_halt_a_quorum_of_the_old_seats() {
+    let [a, b, c, d] = keepers();
+    let begin = || {
+        let (mut world, load) = busy(3);
+        world.relist(&[a, b, d]);
+        world.hosts[d].mesh = world.mesh.clone();
+        world.start(d);
+        (world, load)
+    };
+    let has_heard = |world: &World| {
+        let charter = |host| world.keeper(host)?.ballot()?.0?.charter;
+        [a, b, c].into_iter().filter_map(charter).any(|it| it.names(world.hosts[d].node))
+    };
+    // One run finds when a keeper first holds the joint charter. The others cut the writer off just before that.
+    let (step, mut steps, (mut world, _)) = (ms(1) / 10, 0u32, begin());
+    while !has_heard(&world) {
+        world.run(step);
+        steps += 1;
+    }
+    for moment in steps.saturating_sub(40)..steps {
+        let (world, load) = &mut begin();
+        (0..moment).for_each(|_| world.run(step));
+        split(world, &[SOURCE, STANDBY]);
+        world.run(ms(1500));
+        if !has_heard(world) {
+            split(world, &[SOURCE, STANDBY, b, c]);
+            assert!(flows(world, load), "cut {} steps before", steps - moment);
+        }
+    }
+}
