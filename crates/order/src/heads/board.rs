@@ -106,6 +106,12 @@ impl Board {
                 return None;
             }
         };
+        let epoch = |head: &Head| head.clock.map(|reading| reading.epoch);
+        if let Some(former) =
+            self.furthest.as_ref().filter(|it| it.signer != head.signer && epoch(it) < epoch(&head))
+        {
+            routes.forget(former.signer);
+        }
         routes.heard(link, distance, true, out.now);
         routes.note_log(&head.extent, out.now);
         self.overtaken.follow(&head);
