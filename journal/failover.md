@@ -1,0 +1,76 @@
+# Failover with no operator
+
+## The problem
+
+In 0.4.0 a stream halted until an operator ran `takeover`. Even with that command given at once, 2,000 small batches a second stalled for 0.1 s if the source was killed, for 1.3 s if a keeper died with it,
+and for 2.8 s if it froze. The second was the writer's lease, and the third the publisher's timeout. The aim was that no batch takes over 300 ms, or 500 ms with keepers 20 ms away and back.
+
+## What was built
+
+A claim is as safe whoever prompts it ([charters](charters.md)), so every choice here is one of timing. The rules are in [the manual](../docs/log.md#failover).
+The first four parts landed together in 8045b818, so what each gains alone is argued, and was not measured.
+
+| part | what it is for |
+| --- | --- |
+| keepers watch the writer, and a standby claims once a quorum invites it | two quorums meet, so a standby that is merely cut off from the writer deposes nobody |
+| a keeper invites only a standby that it hears | one that hears keepers and cannot reach them would keep others from winning |
+| the second half of the timeout is counted in three rounds | a keeper's own stall, with the writer's word still unread, counts as one round |
+| publishers keep a call waiting at each source | a frozen writer says nothing, and took 2.8 s to be missed |
+| the lease binds only sources that a keeper has not known for as long (db0721af) | a keeper that dies with the writer no longer adds 1.2 s |
+| a keeper's window counts its measured syncs (6dfd2d9f) | with syncs of 150 ms, 0.4.0 carried 68 of 100 batches a second |
+
+The timeout is three keep-alives of 50 ms, and a round trip. An aim of 200 ms would have needed a shorter one, which risks taking stalls for deaths. That was not tried.
+
+## What failed
+
+- **A back-off that began at 150 ms.** A source that is deposed again should let the other stall for two timeouts, but the silence begins at the last keep-alive, up to 50 ms before the stall. It now begins at 200 ms (4783e403).
+- **A standby whose first claim was granted, and whose promises were lost,** never won. Keepers that have granted a claim invite nobody. A grant of any of its attempts now counts as an invitation (7a26e3de).
+- **A fixed patience on narrow links.** Marks waited behind flights, so a healthy writer went unconfirmed. Marks now pass that queue, and patience follows the measured echoes (7a26e3de).
+  An opening also gave up before the queue behind its promises had drained (e479762e).
+
+## Measured
+
+`rankcast lab run scenarios/bench/failover-*.toml`: real processes of a release build, at exactly the declared 2,000 batches of 48,000 B a second. They had 8 of 32 virtual AMD EPYC cores.
+The other 24 were busy with other work, which shared the keepers' disk. The figures are the slowest batch of each of three runs, in ms.
+
+| the writer is | delivered | acknowledged | delivered, with far keepers | acknowledged |
+| --- | --- | --- | --- | --- |
+| killed | 287, 270, 275 | 191, 191, 196 | 394, 376, 388 | 386, 366, 372 |
+| killed with a keeper | 266, 261, 252 | 190, 187, 186 | 399, 366, 401 | 367, 359, 372 |
+| cut off | 290, 277, 265 | 203, 203, 190 | 416, 384, 397 | 400, 373, 382 |
+| frozen | **306, 315,** 248 | 203, 260, 192 | 400, 493, 399 | 381, 453, 384 |
+
+**Two of the 24 runs missed their aim.** Each run had one takeover, and delivered all 10,000 batches, right and in order.
+
+Admission still allows 1.2 times the declared rate, and a burst of 100 ms. The backlog is short only because the stall is: 200 ms should take 0.5 s to work off, and 380 ms 1.4 s.
+For the second that begins 2 s after the fault, the p99 was at most 38 ms with near keepers. With far ones it was 54 to 63 ms, as before the fault, but 107 and 115 ms in two runs.
+After a manual takeover that comes seconds late, the backlog still lasts five times the stall.
+
+| other aim | result |
+| --- | --- |
+| a spare is seated within 30 s, and no batch waits over 50 ms (`spare.toml`) | in one run, a second keeper could die 30 s after the first. The slowest acknowledgement took 36 ms |
+| with one keeper dead for 15 s, another may restart or freeze | a restart holds on real processes, and both do in `log/tests/sim/seating.rs`. `vouching.rs` has the short freeze just after a death |
+| syncs of 150 ms cost no rate | at 100 full batches a second for 20 s on real processes, the slowest took 664 ms. In 0.4.0 it passed 6 s |
+| no pattern of cuts makes two sources duel | holds in simulation for every set of one-way cuts between two sources and three keepers |
+| no failover in 20 minutes of full load on busy cores | **not run** |
+
+## The wait after the acknowledgement
+
+With near keepers, the slowest delivery came 55 to 103 ms after the slowest acknowledgement. Batches that the former writer committed and never sent come by repair, and the relay still took that writer for a way to the log.
+It now forgets a source on a heartbeat from its successor. The table above is from before that change, which was measured only with `lab sim`, on one seed:
+
+| the writer is | slowest batch before, ms | after |
+| --- | --- | --- |
+| killed | 217 | 186 |
+| cut off | 219 | 196 |
+| frozen | 217 | 191 |
+
+## A change of seats that nobody heard of
+
+Two new seeds of the nemesis, 702281 and 702424, halted a log that had a quorum. Neither lost a batch or gave a wrong answer. The writer was cut off just as it appended a joint charter, so only its own memory held that.
+Over a second later, it sent it to the first keepers that came back. They were a quorum of the old seats and not of the new, so nothing could be committed until another returned.
+
+Having the next seats answer first did not cover this: their answers were fresh when the charter was appended, and stale when it arrived. An entry cannot be taken back within its epoch, as a keeper may hold it.
+So a writer that loses its quorum with its own joint charter uncommitted now ends the epoch, and claims whatever the keepers hold. That costs publishers one more offer.
+If a keeper of that quorum did get the charter, the log still waits for a quorum of both lists.
+`a_change_of_seats_that_no_keeper_heard_of_does_not_halt_a_quorum_of_the_old_seats` fails without the change.
