@@ -182,7 +182,7 @@ alone had not: `start` had become `restart` in tests of ages, which looks like a
 
 # Tests that changed after b3d5d784
 
-A second reader read each hunk that removes or alters a line of a test, scenario, harness or checker, up to 18a81624.
+A second reader read each hunk that removes or alters a line of a test, scenario, harness or checker, up to 4b2adab4.
 
 ## Weaker, and restored
 
@@ -214,3 +214,4 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 - The second checker's earlier runs have the same rules. Only runs of commands allow a `passed` gap.
 - `what_a_stalled_node_drops…` became two tests, each with one thread and with two. `starved.rs` tries one more share first.
 - `traffic_goes_around_a_dead_relay…` measures further down each path, since a standby relay is now fed.
+- Two scenarios in `failing/` try more seeds, as their bugs moved (7f82220a): 1,000 for 48, and 20 for one. Loads, limits and words are the same, and the earlier seeds are among them.
