@@ -25,3 +25,14 @@ A program that stores its own position has the same need, so it can ask to see t
 ## Left open
 
 A request that is offered again with other addressees counts as the same one, as with another `valid_for`. A batch for others that expires unread still shows as a gap, since nothing says whom it was for.
+
+## Who counts in a wait
+
+At first the client put its `to` names in the place of `all`. An outside check got two false receipts from that. A group that had changed since the commit stood for other receivers, who confirmed a batch
+that its only addressee never had. And a consumer "took" a batch that it had only passed over.
+
+| option | why not |
+| --- | --- |
+| Receivers leave what they pass over out of their receipts | Most batches are for others, so runs would not be bounded. A group that has shrunk would still be confirmed. |
+| The outcome carries the addressees back to the client | A repeat at a new writer may have been committed with others. |
+| **The writer goes by the signed batch** | Chosen. It remembers its own latest, and fetches any other from the keepers, as for a repair. The clients lose their copy of the rule. |

@@ -45,12 +45,13 @@ fn waiting(out: &mut Outbox) -> (Tally, Bytes) {
     let wait = Wait {
         seq: 9,
         who: MESH.receivers(STREAM).collect(),
+        is_for_all: true,
         taken_by: None,
         replies: true,
         timeout: Duration::from_secs(1),
     };
     tally.request(Request::Wait { ticket: 0, wait }, out);
-    tally.pump(out);
+    tally.pump(|_, _| Some(Default::default()), out);
     let Some(Action::Message { bytes, .. }) = out.actions.pop() else { panic!("the writer sent no query") };
     (tally, bytes)
 }
@@ -104,7 +105,7 @@ fn lacking_after(data: &[u8]) -> Option<String> {
     tally.message(link("s"), &message, out);
     out.now = Time(2_000_000);
     forwarder.pump(out);
-    tally.pump(out);
+    tally.pump(|_, _| Some(Default::default()), out);
     let Some(Action::Reply(Reply { answer: Answer::Waited(Ok(waited)), .. })) = out.actions.pop() else {
         panic!("the wait did not run to its end");
     };

@@ -18,13 +18,11 @@ impl Confirmer {
         &self,
         seq: Option<u64>,
         who: Vec<String>,
-        to: Vec<String>,
         taken_by: Option<String>,
         replies: bool,
         #[pyo3(from_py_with = seconds)] timeout: Duration,
     ) -> PyResult<Wait> {
-        let (confirmer, wait) =
-            (self.0.clone(), rankcast_client::Wait::of(who).for_batch_to(&to).timeout(timeout));
+        let (confirmer, wait) = (self.0.clone(), rankcast_client::Wait::of(who).timeout(timeout));
         let wait = taken_by.into_iter().fold(wait, rankcast_client::Wait::taken_by);
         Wait::new(async move {
             let seq = Committed { seq }.number()?;

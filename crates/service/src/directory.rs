@@ -6,6 +6,10 @@ use rankcast_node::Handle;
 use rankcast_topology::{Directory, Hash, Mesh, NodeId, StreamId};
 use rankcast_wire::Addressees;
 
+pub fn is_all(name: &str) -> bool {
+    name.trim().eq_ignore_ascii_case("all")
+}
+
 /// One call's directory, which follows the topology.
 #[derive(Default)]
 pub struct Names(Option<((Hash, StreamId), Directory)>);
@@ -18,7 +22,7 @@ impl Names {
         stream: StreamId,
         names: &[String],
     ) -> Result<Addressees, String> {
-        if names.iter().all(|name| name.trim().eq_ignore_ascii_case("all")) {
+        if names.iter().all(|name| is_all(name)) {
             return Ok(Addressees::EVERYONE);
         }
         Addressees::only(self.resolve(&node.mesh(), stream, names)?.iter().copied()).ok_or_else(|| {

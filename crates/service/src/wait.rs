@@ -14,7 +14,7 @@ use rankcast_wire::{
 use tonic::{Status, Streaming};
 
 use crate::{
-    directory::Names,
+    directory::{Names, is_all},
     lanes::{ask, failure, own_stream},
 };
 
@@ -51,6 +51,7 @@ fn read(
         seq: request.seq,
         replies: request.replies,
         who: names.resolve(mesh, stream, &request.who)?,
+        is_for_all: request.who.iter().any(|name| is_all(name)),
         taken_by: taken_by.map_err(|refusal| refusal.to_string())?,
         timeout: Duration::from_millis(request.timeout_ms.into()).min(LONGEST),
     };

@@ -3,10 +3,10 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::NodeId;
+use rankcast_topology::{Mesh, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Seq};
+use crate::{Addressees, History, Seq};
 
 /// The refusal at an earlier topology format, whose nodes may know nothing of the way back.
 pub const NEEDS_FORMAT_5: &str =
@@ -72,12 +72,32 @@ pub struct Wait {
     pub seq: Seq,
     /// The receivers.
     pub who: Arc<[NodeId]>,
+    /// Whether they were named as `all`, which for an addressed batch means its addressees.
+    pub is_for_all: bool,
     /// The consumer, in lower case, whose acknowledgement counts in place of each receiver's own receipt.
     pub taken_by: Option<String>,
     /// Whether each must have replied too.
     pub replies: bool,
     /// When to answer anyway.
     pub timeout: Duration,
+}
+
+impl Wait {
+    /// Applies the addressees that the batch was signed with. Any other receiver only passes it over, and so has
+    /// nothing to confirm.
+    pub fn for_batch_to(self, to: &Addressees, mesh: &Mesh) -> Result<Self, String> {
+        if self.is_for_all {
+            return Ok(Self { who: to.receivers().map_or(self.who, Arc::from), ..self });
+        }
+        match self.who.iter().find(|&&node| !to.contains(node)) {
+            Some(&other) => Err(format!(
+                "batch {} is committed, but is not addressed to {}",
+                self.seq,
+                mesh.node_name(other)
+            )),
+            None => Ok(self),
+        }
+    }
 }
 
 /// How a [`Wait`] ended.

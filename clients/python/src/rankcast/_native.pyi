@@ -63,7 +63,6 @@ class Confirmer:
         self,
         seq: int | None,
         who: list[str],
-        to: list[str],
         taken_by: str | None,
         replies: bool,
         timeout: float,

@@ -76,7 +76,7 @@ class Publisher:
         """
         self._owner.check_threads(NotSent)
         addressees = None if to is None else names(to)
-        receipt = Receipt(self._owner, self._confirmer, addressees)
+        receipt = Receipt(self._owner, self._confirmer)
         receipt.request = wait(self._publisher.send, payload, valid_for, addressees, receipt)
         return receipt
 

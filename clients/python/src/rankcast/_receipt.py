@@ -57,7 +57,7 @@ class Receipt(Future[int | None]):
     # `Future` takes its lock in Python, where a signal's handler may leave it held, or wait while it is. The
     # receipt could then never be settled. So these methods take none: each leaves a note, then looks again.
 
-    def __init__(self, owner: Owner, confirmer: _native.Confirmer, to: list[str] | None) -> None:
+    def __init__(self, owner: Owner, confirmer: _native.Confirmer) -> None:
         # What `Future` would set up, at a third of the cost, and already running, so it cannot be cancelled.
         self._state, self._result, self._exception = "RUNNING", None, None
         self._waiters = []
@@ -65,7 +65,7 @@ class Receipt(Future[int | None]):
         self._condition = threading.RLock()  # type: ignore[assignment]
         self._cues: list[Cue] = []
         self._owner = owner
-        self._confirmer, self._to = confirmer, to
+        self._confirmer = confirmer
 
     def wait(
         self, who: str | Iterable[str] = "all", *, taken_by: str | None = None, timeout: float = 10
@@ -90,7 +90,7 @@ class Receipt(Future[int | None]):
         seq = self.result()
         self._owner.check_threads()
         lacking, fields = wait(
-            self._confirmer.wait, seq, names(who), self._to or [], taken_by, replies, timeout
+            self._confirmer.wait, seq, names(who), taken_by, replies, timeout
         )
         answers = [Reply(*each) for each in fields]
         if lacking:

@@ -13,7 +13,7 @@ pub struct Wait {
 }
 
 impl Wait {
-    /// Every receiver of the stream, or through a [`Receipt`](crate::Receipt), every addressee of its batch.
+    /// The batch's addressees, or every receiver of the stream if it has none.
     pub fn all() -> Self {
         Self::of(["all"])
     }
@@ -27,17 +27,6 @@ impl Wait {
     /// Counts a receiver only once this consumer has read the batch there, and acknowledged it.
     pub fn taken_by(mut self, consumer: impl Into<String>) -> Self {
         self.request.taken_by = Some(consumer.into());
-        self
-    }
-
-    /// Makes `all` stand for a batch's addressees, if it has any.
-    pub fn for_batch_to(mut self, addressees: &[String]) -> Self {
-        let who = &mut self.request.who;
-        if !addressees.is_empty()
-            && who.extract_if(.., |name| name.trim().eq_ignore_ascii_case("all")).count() > 0
-        {
-            who.extend_from_slice(addressees);
-        }
         self
     }
 

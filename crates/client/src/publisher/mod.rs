@@ -271,12 +271,12 @@ impl Publisher {
         let request = self.last_request + 1;
         let valid_for_ms = valid_for.map(|span| u32::try_from(span.as_millis()).unwrap_or(u32::MAX));
         let (outcome, receipt) = oneshot::channel();
-        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to: to.clone() };
+        let offer = proto::Offer { request, payload, valid_for_ms, made_us: None, to };
         if self.queue.send(Pending { offer, made, outcome, in_doubt: 0, slot }).is_err() {
             return Err(Error::NotSent(self.ended.get().map_or(RUNTIME_STOPPED, String::as_str).into()));
         }
         self.last_request = request;
-        Ok(Receipt { request, outcome: receipt, confirmer: self.confirmer.clone(), to })
+        Ok(Receipt { request, outcome: receipt, confirmer: self.confirmer.clone() })
     }
 }
 
@@ -311,20 +311,19 @@ pub struct Receipt {
     pub request: u64,
     outcome: oneshot::Receiver<Result<Committed, Error>>,
     confirmer: Confirmer,
-    to: Vec<String>,
 }
 
 impl Receipt {
     /// Waits until the batch is committed, and then until the receivers have it. Returns its number.
     pub async fn wait(self, wait: Wait) -> Result<u64, Unconfirmed> {
-        let (confirmer, wait) = (self.confirmer.clone(), wait.for_batch_to(&self.to));
+        let confirmer = self.confirmer.clone();
         let seq = self.await?.number()?;
         confirmer.wait(seq, &wait).await.map(|()| seq)
     }
 
     /// Waits until the batch is committed, and then for one reply from each of the receivers.
     pub async fn replies(self, wait: Wait) -> Result<Vec<crate::Reply>, Unconfirmed> {
-        let (confirmer, wait) = (self.confirmer.clone(), wait.for_batch_to(&self.to));
+        let confirmer = self.confirmer.clone();
         confirmer.replies(self.await?.number()?, &wait).await
     }
 }

@@ -78,6 +78,7 @@ impl Confirming {
             let wait = Wait {
                 seq: batch.seq,
                 who: batch.lacking.clone(),
+                is_for_all: false,
                 taken_by: None,
                 replies: false,
                 timeout: CONFIRM_SLICE,

@@ -25,7 +25,7 @@ pub struct Source {
     sender: Sender,
     /// Committed flights wait for a tick, so that their acknowledgements do not wait for the encoder.
     unsent: Vec<(Time, Flight)>,
-    order: rankcast_order::Source,
+    pub(super) order: rankcast_order::Source,
     plans: Plans,
     /// The newest rota, and the epoch in which it has been signed.
     draft: Option<(Vec<Plan>, Option<Epoch>)>,

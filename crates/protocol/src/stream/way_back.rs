@@ -86,13 +86,12 @@ impl Host for Source {
         let log = || Some(Log { extent: self.writer.extent()?, history: self.writer.history()? });
         tally.set_epoch(self.writer.epoch(), log, out);
         for flight in self.commits.drain(..) {
-            let header = flight.header();
-            tally.committed(header.seqs().end, header.lineage.unwrap_or_default().after, out.now);
+            tally.committed(&flight, out.now);
             if desk.is_watched() {
                 commits.push(&flight, out.wall);
             }
         }
-        tally.pump(out);
+        tally.pump(|seq, out| Some(self.order.look_up(seq, out)?.info().to.clone()), out);
         desk.pump(|ask| commits.answer(ask, self.writer.extent().map(|log| log.next)), out);
     }
 }

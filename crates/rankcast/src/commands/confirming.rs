@@ -46,10 +46,8 @@ impl Confirming {
             return Ok(None);
         }
         let wait = if args.wait.is_empty() { Wait::all() } else { Wait::of(&args.wait) };
-        let (confirmer, wait) = (
-            publisher.confirmer().clone(),
-            args.taken_by.iter().fold(wait, Wait::taken_by).timeout(timeout).for_batch_to(&args.to),
-        );
+        let (confirmer, wait) =
+            (publisher.confirmer().clone(), args.taken_by.iter().fold(wait, Wait::taken_by).timeout(timeout));
         confirmer.check(&wait).await?;
         Ok(Some(Self { confirmer, wait, replies: args.replies }))
     }

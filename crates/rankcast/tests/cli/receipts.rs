@@ -101,3 +101,31 @@ async fn a_wait_outlasts_a_frozen_writer_and_a_restart_of_the_log() {
     assert_eq!(waiting.await.unwrap(), Ok(1));
     grid.pipe("publish standby-1 --timeout 50s --wait all", b"c");
 }
+
+#[tokio::test]
+async fn a_wait_goes_by_the_signed_addressees_after_their_group_has_changed_and_at_a_new_writer() {
+    let mut grid = with_a_group();
+    let mut publisher = crate::outcomes::open(&grid, "source-1").await;
+    let confirmer = publisher.confirmer().clone();
+    let (member, other) = ("receiver-1", "receiver-2");
+    grid.kill(member);
+    publisher.send_to(["east"], "a".into(), None).await.unwrap().await.unwrap();
+    grid.edit("topology.toml", "groups = ['East']\n", "");
+    let name = format!("name = \"{other}\"\n");
+    grid.edit("topology.toml", &name, &format!("{name}groups = ['East']\n"));
+    // The dead receiver keeps this from succeeding.
+    grid.command("topology apply --yes --wait 1s").output().unwrap();
+    while confirmer.check(&Wait::of(["east"])).await.unwrap() != [other] {}
+
+    let long = Duration::from_secs(50);
+    for _ in ["the batch's writer", "a later one"] {
+        let refusal = confirmer.wait(1, &Wait::of([other]).timeout(long)).await.unwrap_err();
+        assert!(refusal.to_string().contains("is not addressed to"), "{refusal}");
+        let lacking = confirmer.wait(1, &Wait::all().timeout(long / 25)).await;
+        assert_eq!(lacking, Err(Unconfirmed::Lacking { seq: 1, receivers: vec![member.into()] }));
+        grid.kill("source-1");
+        grid.start("source-1");
+    }
+    grid.start(member);
+    confirmer.wait(1, &Wait::all().timeout(long)).await.unwrap();
+}

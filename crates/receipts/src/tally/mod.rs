@@ -1,5 +1,6 @@
 //! A source's part.
 
+mod addresses;
 mod commits;
 mod keys;
 mod replies;
@@ -11,11 +12,12 @@ use std::{
     time::Duration,
 };
 
+use addresses::Addresses;
 use commits::Commits;
 use keys::Keys;
 use rankcast_topology::{Format, LinkId, Mesh, NodeId, StreamId, Verified};
 use rankcast_wire::{
-    Counter, Epoch, Extent, History, Identity, Outbox, Seq, Time,
+    Addressees, Counter, Epoch, Extent, Flight, History, Identity, Outbox, Seq, Time,
     api::{Answer, Reply, Request, Ticket},
     earliest,
     receipt::{NEEDS_FORMAT_5, Wait},
@@ -39,6 +41,8 @@ const LEAST_GAP: Duration = Duration::from_millis(20);
 const MAX_WAITS: usize = 32_768;
 /// Each consumer that a query names makes every letter longer.
 const MAX_CONSUMERS: usize = 16;
+/// How long the keepers get to return a batch whose addressees a wait needs. Clients allow 1.5 s for a late answer.
+const LOOKUP: Duration = Duration::from_secs(1);
 const NOT_WRITER: &str = "this source is not the stream's writer";
 
 /// The log as its writer has committed it.
@@ -63,6 +67,9 @@ struct Term {
     epoch: Epoch,
     voids: Vec<Range<Seq>>,
     commits: Commits,
+    addresses: Addresses,
+    /// The waits that have not begun, as their batches' addressees are not known yet. Each has the time when it came.
+    pending: Vec<(Ticket, Wait, Time)>,
     waits: Waits,
     /// What queries ask for, each with until when.
     needs: BTreeMap<Need, Time>,
@@ -89,17 +96,21 @@ impl Tally {
             ended
                 .waits
                 .tickets()
+                .chain(ended.pending.iter().map(|&(ticket, ..)| ticket))
                 .for_each(|ticket| out.reply(Reply { ticket, answer: Answer::Failed(NOT_WRITER.into()) }));
         }
         if let (None, Some(epoch)) = (&self.term, epoch)
             && let Some(Log { extent, history }) = log()
         {
-            let (waits, needs, queried, replies_from, has_news, review) = Default::default();
+            let (addresses, pending, waits, needs, queried, replies_from, has_news, review) =
+                Default::default();
             let commits = Commits::new(extent.next, history, out.now);
             self.term = Some(Term {
                 epoch,
                 voids: extent.voids,
                 commits,
+                addresses,
+                pending,
                 waits,
                 needs,
                 queried,
@@ -110,16 +121,21 @@ impl Tally {
         }
     }
 
-    /// Takes the log's end and its history after each flight that has been committed.
-    pub fn committed(&mut self, next: Seq, history: History, now: Time) {
-        self.term.iter_mut().for_each(|term| term.commits.push(next, history, now));
+    /// Takes each flight that has been committed.
+    pub fn committed(&mut self, flight: &Flight, now: Time) {
+        let (Some(term), header) = (&mut self.term, flight.header()) else { return };
+        if header.first >= term.commits.next() {
+            flight.batches().for_each(|batch| term.addresses.push(batch.seq(), &batch.info().to));
+        }
+        term.commits.push(header.seqs().end, header.lineage.unwrap_or_default().after, now);
     }
 
-    /// Does what is due.
-    pub fn pump(&mut self, out: &mut Outbox) {
+    /// Does what is due. `look_up` gives an older batch's addressees, or else begins to fetch that batch.
+    pub fn pump(&mut self, look_up: impl FnMut(Seq, &mut Outbox) -> Option<Addressees>, out: &mut Outbox) {
         self.forwarder.pump(out);
         self.keys.work_ahead(&self.me, self.stream, out.now);
         let Some(term) = &mut self.term else { return };
+        term.begin_waits(&self.me.mesh, look_up, out);
         if term.review.is_some_and(|due| due <= out.now)
             && let Some(query) = term.review(&self.me, self.stream, out)
         {
@@ -130,19 +146,52 @@ impl Tally {
 }
 
 impl Term {
-    /// Returns the answer if the wait cannot begin.
-    fn wait(&mut self, ticket: Ticket, wait: Wait, out: &mut Outbox) -> Option<Answer> {
-        let (Wait { seq, who, taken_by, replies, timeout }, now) = (wait, out.now);
-        let need = Need { taken_by, reply: replies };
-        let is_new = !self.needs.contains_key(&need);
+    /// Queues a wait, or returns why it cannot.
+    fn admit(&mut self, ticket: Ticket, wait: Wait, now: Time) -> Option<Answer> {
+        let seq = wait.seq;
         if !(1..self.commits.next()).contains(&seq) {
             // A later writer may have.
             return Some(Answer::Failed(format!("this source has committed no batch as number {seq}")));
         } else if self.voids.iter().any(|void| void.contains(&seq)) {
             return Some(Answer::Waited(Err(format!("a restart of the log has given up number {seq}"))));
-        } else if self.waits.len() >= MAX_WAITS {
+        } else if self.waits.len() + self.pending.len() >= MAX_WAITS {
             return Some(Answer::Failed(format!("this source has {MAX_WAITS} waits open")));
-        } else if is_new && need.taken_by.is_some() && self.consumers().len() >= MAX_CONSUMERS {
+        }
+        self.pending.push((ticket, wait, now));
+        None
+    }
+
+    fn begin_waits(
+        &mut self,
+        mesh: &Mesh,
+        mut look_up: impl FnMut(Seq, &mut Outbox) -> Option<Addressees>,
+        out: &mut Outbox,
+    ) {
+        for (ticket, wait, came) in std::mem::take(&mut self.pending) {
+            let answer = match self.addresses.get(wait.seq).or_else(|| look_up(wait.seq, out)) {
+                Some(to) => match wait.for_batch_to(&to, mesh) {
+                    Ok(wait) => self.begin(ticket, wait, came, out),
+                    Err(refusal) => Some(Answer::Waited(Err(refusal))),
+                },
+                None if out.now < came + LOOKUP => {
+                    self.pending.push((ticket, wait, came));
+                    None
+                }
+                None => Some(Answer::Failed(format!(
+                    "no keeper has returned batch {}, so this source cannot tell whom it is for",
+                    wait.seq
+                ))),
+            };
+            answer.into_iter().for_each(|answer| out.reply(Reply { ticket, answer }));
+        }
+    }
+
+    /// Returns the answer if the wait cannot begin.
+    fn begin(&mut self, ticket: Ticket, wait: Wait, came: Time, out: &mut Outbox) -> Option<Answer> {
+        let (Wait { seq, who, taken_by, replies, timeout, .. }, now) = (wait, out.now);
+        let need = Need { taken_by, reply: replies };
+        let is_new = !self.needs.contains_key(&need);
+        if is_new && need.taken_by.is_some() && self.consumers().len() >= MAX_CONSUMERS {
             return Some(Answer::Waited(Err(format!(
                 "a stream's publishers may wait for {MAX_CONSUMERS} consumers' names at a time"
             ))));
@@ -151,7 +200,7 @@ impl Term {
             (self.has_news, self.review) = (true, earliest([self.review, Some(self.queried.1 + LEAST_GAP)]));
         }
         self.needs.insert(need.clone(), now + LINGER);
-        self.waits.add((seq, ticket), need, &who, now + timeout, out);
+        self.waits.add((seq, ticket), need, &who, came + timeout, out);
         None
     }
 
@@ -235,7 +284,7 @@ impl Part for Tally {
         let answer = match &mut self.term {
             _ if self.me.mesh.format < Format::Five => Answer::Waited(Err(NEEDS_FORMAT_5.into())),
             None => Answer::Failed(NOT_WRITER.into()),
-            Some(term) => term.wait(ticket, wait, out)?,
+            Some(term) => term.admit(ticket, wait, out.now)?,
         };
         out.reply(Reply { ticket, answer });
         None
@@ -252,7 +301,9 @@ impl Part for Tally {
     }
 
     fn deadline(&self) -> Option<Time> {
-        let term = self.term.iter().flat_map(|term| [term.review, term.waits.deadline()]);
+        let term = self.term.iter().flat_map(|term| {
+            [term.review, term.waits.deadline(), term.pending.first().map(|&(.., came)| came + LOOKUP)]
+        });
         earliest(term.chain([self.forwarder.deadline()]))
     }
 }

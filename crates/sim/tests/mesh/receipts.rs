@@ -24,6 +24,7 @@ pub fn wait_for(rig: &Rig, seq: Seq, who: &[&str]) -> Wait {
     Wait {
         seq,
         who: who.iter().map(|name| rig.id(name)).collect(),
+        is_for_all: false,
         taken_by: None,
         replies: false,
         timeout: Duration::from_secs(3),

@@ -59,6 +59,17 @@ impl Addressees {
         }
     }
 
+    /// Their ids in order, unless it is everyone.
+    pub fn receivers(&self) -> Option<Vec<NodeId>> {
+        Some(match self.form()? {
+            Form::Runs(bytes) => runs(bytes).flatten().map(|id| NodeId(id as u32)).collect(),
+            Form::Bitmap(lowest, bits) => (0..8 * bits.len() as u32)
+                .filter(|&bit| is_set(bits, bit))
+                .map(|bit| NodeId(lowest + bit))
+                .collect(),
+        })
+    }
+
     /// Bytes that are in neither form name nobody.
     fn form(&self) -> Option<Form<'_>> {
         Some(postcard::from_bytes(self.0.as_ref()?).unwrap_or(Form::Runs(&[])))
