@@ -89,9 +89,7 @@ class Receipt(Future[int | None]):
     ) -> list[Reply]:
         seq = self.result()
         self._owner.check_threads()
-        lacking, fields = wait(
-            self._confirmer.wait, seq, names(who), taken_by, replies, timeout
-        )
+        lacking, fields = wait(self._confirmer.wait, seq, names(who), taken_by, replies, timeout)
         answers = [Reply(*each) for each in fields]
         if lacking:
             raise Unconfirmed(seq, lacking, answers)
