@@ -11,7 +11,10 @@ from rankcast import Client, Publisher, Refused
 def test_a_batch_is_traced_and_audited(mesh: Mesh) -> None:
     began = time.time()
     with Publisher("dispatch", [mesh / "source-1"]) as publisher:
-        publisher.send(b"open", to="receiver-1").wait(["receiver-1", "receiver-2"], timeout=50)
+        sent = publisher.send(b"open", to="receiver-1")
+        sent.wait(timeout=50)
+        with pytest.raises(Refused, match="not addressed to receiver-2"):
+            sent.wait(["receiver-1", "receiver-2"], timeout=50)
     with Client(mesh / "monitor", timeout=50) as monitor:
         while not (record := monitor.trace("north", 1)[0]) or None in record.received.values():
             assert time.time() < began + 60
