@@ -83,7 +83,7 @@ The same mesh for 15 s at 3,000 batches a second, in turns, on a shared 32-core 
 
 6115b2a ran on a busier host, whose cores waited 27 to 91 s in each run, against about 1 s here. Its p99.9 was 39, 51 and 91 ms against df1fb0e's 46, 63 and 39, and 501 against 92 in a warm-up.
 677f52f ran on a busy host too: 65, 52 and 30 ms against 94, 45 and 42, and 433 against 102 in a warm-up, for 377, 375 and 392 s of processor time against 352, 379 and 381.
-8dedae4 gave 26, 28 and 30 ms against 25, 29 and 27, for 393, 397 and 394 s against 373, 382 and 382. [The manual](../docs/performance.md#beside-the-last-release) has 69e566e.
+8dedae4 gave 26, 28 and 30 ms against 25, 29 and 27, for 393, 397 and 394 s against 373, 382 and 382. [The manual](#040-beside-df1fb0e) has 69e566e.
 
 ## Runs of earlier builds
 
@@ -142,3 +142,50 @@ At 9b85a3a each ran for seven minutes on crowded cores, and found nothing.
 | | `lane` | `link` | `pulse` | `offers` | `disk` | `proof` | `progress` | `topology` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | inputs | 169,000 | 85,000 | 52,000 | 28,000 | 114,000 | 5,092,000 | 11,908,000 | 1,396,000 |
+
+## The small mesh with 0.3.0
+
+On an idle 32-core Zen 5, in runs of 15 s.
+
+| load | batches a second | p99.9 of each run, ms | by repair |
+| --- | --- | --- | --- |
+| R = 2,000 | 12,000 | 30, 34, 36 | under 0.01% |
+| the same with `--seed 7`, which is another mesh | 12,000 | **68** | under 0.01% |
+| R = 2,250 | 13,500 | 42, 48 | under 0.01% |
+| R = 2,500 | 15,000 | 2,524, 106 | 1.8%, 0.02% |
+| R = 2,750 | 16,500 | 2,302 | 13% |
+| `scenarios/bench/uneven-sources.toml`, and last with `--seed 8` | 12,000 | 29, 43, 30, 36 | under 0.01% |
+| `scenarios/bench/twelve-hops.toml`, before 0.3.0 | 2,000 | 33, 34, 30 | under 0.01% |
+
+The most exposed receiver corrects 39.9% of its receptions at rank 4. At R = 2,000 a batch costs a source 310 µs, a keeper 110, a relay 210
+and a receiver 110, and about a quarter of the cores are idle. [The journal](full-load.md) has the profile and the designs tried.
+
+Past the limit, or beside other work, deliveries stay exact. The mesh goes on at about the most that it carries, and its delay grows until the load falls. A node that gets
+the retention time behind has expiry notices. [Delivery](delivery-figures.md#past-the-limit) has the figures for overload, pauses and deaths.
+
+### 0.4.0 beside df1fb0e
+
+The same command at R = 500, with 0.4.0 (69e566e) and df1fb0e taking turns on a shared 32-core EPYC.
+
+| at 3,000 batches a second | 0.4.0 | df1fb0e |
+| --- | --- | --- |
+| p99.9 of each run, ms | 27, 30, 30 | 28, 26, 27 |
+| the same in a warm-up before those | 38 | 42 |
+| processor time of each run, s | 392, 391, 390 | 391, 383, 381 |
+| a relay's memory in each run, MB | 188, 186, 187 | 120, 119, 118 |
+
+On such a host df1fb0e did not hold 6,000 a second: its p99.9 was 223, 1,269 and 6,400 ms, and 0.3.0's beside it 63, 138 and 5,455.
+No build since 0.3.0 has been timed on a machine that holds 12,000. [The journal](baselines.md) compares earlier builds.
+
+### The whole grid on one machine with 0.3.0
+
+Every run kept every promise and named the liar. **The machine keeps up with a rate of 7, and a Zen 3 without GFNI with 2.** The slowest batches
+come with the audits and plans that follow the first lie. Near the limit those can put it behind for most of the run.
+
+| rate | the worst receiver's median | the slowest batch |
+| --- | --- | --- |
+| 3 | 82, 89, 94 ms | 0.55, 0.53, 0.58 s |
+| 5 | 95 ms | 1.4 s |
+| 7 | 91 ms | 3.0 s |
+| 10 | 9.2 s | 17.5 s |
+| 2, on the Zen 3 | 0.18 s | 1.4 s |
