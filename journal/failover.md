@@ -74,3 +74,8 @@ Having the next seats answer first did not cover this: their answers were fresh 
 So a writer that loses its quorum with its own joint charter uncommitted now ends the epoch, and claims whatever the keepers hold. That costs publishers one more offer.
 If a keeper of that quorum did get the charter, the log still waits for a quorum of both lists.
 `a_change_of_seats_that_no_keeper_heard_of_does_not_halt_a_quorum_of_the_old_seats` fails without the change.
+
+With the change, the nemesis held on 7,499 seeds from 700000 on, and on 2,559 of the 2,560 from 720000 on. Half had automatic failover.
+
+Seed 720145 reported a lost batch, and the judge was wrong. The operator had dropped the only running keeper that held the log, and ordered a restart on two empty ones, which gives the log up.
+One of them had heard where the others' logs began, so its extent ended there. The judge took that for holding the earlier batches, which had also expired. It now leaves out keepers with no entry, and the seed holds.

@@ -81,6 +81,8 @@ impl Judge {
         let named = members(world)
             .into_iter()
             .filter(|&host| seats.get(&world.hosts[host].node).is_some_and(Option::is_some));
+        // An empty keeper's extent ends where it has heard that the others' logs begin, though it holds none of that.
+        let named = named.filter(|&host| vote(world, host).is_none_or(|vote| vote.tip != (0, 0)));
         let held = named.filter_map(|host| world.extent(host)).map(|extent| extent.next).max();
         self.kept.insert(world.mesh.streams[&STREAM].era, held.unwrap_or(0));
     }

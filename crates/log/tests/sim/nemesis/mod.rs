@@ -358,4 +358,5 @@ sweeps! {
     no_promise_breaks_with_failover_0 "210..240" Auto
     no_promise_breaks_with_failover_1 "240..270" Auto
     no_promise_breaks_with_failover_2 "270..300" Auto
+    no_promise_breaks_if_an_order_names_only_empty_keepers "720145..720146" Auto
 }
