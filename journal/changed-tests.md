@@ -216,5 +216,6 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 - `traffic_goes_around_a_dead_relay…` measures further down each path, since a standby relay is now fed.
 - Two scenarios in `failing/` try more seeds, as their bugs moved (7f82220a): 1,000 for 48, and 20 for one. Loads, limits and words are the same, and the earlier seeds are among them.
 
-Two later changes have had no second reader. `kill-in-a-stall-on-a-faded-link.toml` is an ordinary scenario again, so all its 96 seeds must hold.
+A second reader accepted three later changes. [The nemesis's judge](failover.md) no longer takes an empty keeper for one that holds batches.
+`kill-in-a-stall-on-a-faded-link.toml` is an ordinary scenario again, so all its 96 seeds must hold.
 `test_a_batch_is_traced_and_audited` waited for a receiver that was no addressee, and now asserts that this is refused. It still demands both receivers in the trace.

@@ -74,4 +74,4 @@ On a slow path that has been found full, a message may wait for one packet's gap
 
 **Since 0.5.0.** At the default `keep_s` no seed loses a batch. See [complete or timely](../complete-or-timely.md).
 
-`kill-in-a-stall-on-a-faded-link` failed on about one seed in 100. At da3cfec3 it held on 3,000 of 3,000, so it is now an ordinary scenario. We did not find which change mended it.
+`kill-in-a-stall-on-a-faded-link` failed on about one seed in 100. At da3cfec3 it held on 3,000 of 3,000, so it is now an ordinary scenario. We did not find which change mended it, nor rule out that the lab changed.

@@ -19,6 +19,7 @@ def test_a_batch_is_traced_and_audited(mesh: Mesh) -> None:
         while not (record := monitor.trace("north", 1)[0]) or None in record.received.values():
             assert time.time() < began + 60
         assert (record.publisher, record.size, set(record.addressees)) == ("dispatch", 4, {"receiver-1"})
+        assert {"receiver-1", "receiver-2"} <= set(record.received)
         assert began < record.committed <= min(at or 0 for at in record.received.values())
         audit = monitor.audit(began)
         assert list(audit) == [record]
