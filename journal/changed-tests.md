@@ -171,7 +171,7 @@ alone had not: `start` had become `restart` in tests of ages, which looks like a
 
 - Every scenario has its load, limits and seeds. The lab keeps batches for `retention_s` alone unless told otherwise, so the losing ones still fail as they did.
   The check with `keep` covers only the first failing seed of each. The three that left `failing/` changed only in comments.
-- The second checker's `north` keeps the earlier bound, and `south` owes more. Both checkers gained rules on naming. Neither judges an `unvouched` gap.
+- The second checker's `north` keeps the earlier bound, and `south` owes more. Both checkers gained rules on naming.
 - `revoking.rs` demands that nothing is lost, where it listed the losses. `stored.rs` opens 0.4.0's folders as they were left.
 - The Python tests that patched private classes use a proxy or a preloaded clock, and two now demand a known age. The interrupted read stops at its twentieth place.
 - The log's checker is the same. Its world signs an order with each rise of the era, and checks invariants after each input. It runs only format 5.
@@ -219,3 +219,15 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 A second reader accepted three later changes. [The nemesis's judge](failover.md) no longer takes an empty keeper for one that holds batches.
 `kill-in-a-stall-on-a-faded-link.toml` is an ordinary scenario again, so all its 96 seeds must hold.
 `test_a_batch_is_traced_and_audited` waited for a receiver that was no addressee, and now asserts that this is refused. It still demands both receivers in the trace.
+
+# The checkers, read again at 7f353f32
+
+| what was weaker | now |
+| --- | --- |
+| `south` keeps batches for 600 s, which outlasts a run. So a second reader could hang on it and pass | What would have fitted into the retention time is owed by the end, as before. A doctored record shows it |
+| `south`'s keepers could hold 1 GB, where the limit had been 66 MB | They may hold the earlier limit and what was written, since they keep all of that. A doctored record shows it |
+| The recorder took any empty gap for `unvouched` | It reads the cause |
+| Runs with `--commands` were judged by 14 of the 35 usual rules | By all of them. A `passed` gap counts as delivered, and needs no `expired` event |
+| The lab's two tests of streaks were in no module, and never ran | They run |
+
+Both checkers fail an `unvouched` gap that follows a batch. The lab's excuses one after the lab itself has restarted, since it then keeps only a position's number.

@@ -32,7 +32,9 @@ class _Commander:
         payload = self._rng.randbytes(self._rng.choice([8, 8, 60, 60, 900, 16_000, 16_001]))
         own = {"request": self._publisher.last_request + 1, "hash": digest_of(payload)}
         self._log.add("offer", size=len(payload), valid_for=None, to=to, **own)
+        called = time.time()
         receipt = self._publisher.send(payload, to=to)
+        own |= {"called": called, "returned": time.time()}
         receipt.add_done_callback(lambda _: self._log.add("ack", seq=receipt.result(), **own))
         self.sent.append((receipt, to))
 

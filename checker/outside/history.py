@@ -166,7 +166,9 @@ def _reader(run: Run, name: str, batches: dict[tuple[str, int], Batch]) -> Reade
         return {batch: at for batch, at in known if batch}
 
     got = times((line, line["seq"]) for line in only(lines, "batch"))
-    told = times((gap, seq) for gap in only(lines, "gap") for seq in range(gap["first"], gap["next"]))
+    gaps = [(gap, seq) for gap in only(lines, "gap") for seq in range(gap["first"], gap["next"])]
+    got |= times(each for each in gaps if each[0]["cause"] == "PASSED")
+    told = times(each for each in gaps if each[0]["cause"] != "PASSED")
     pauses = [(nap["at"], nap["until"]) for nap in only(lines, "nap")]
     if name != receiver:
         events = itertools.pairwise(only(lines, "batch", "gap", "state"))

@@ -67,20 +67,7 @@ COMMAND_RULES: list[Callable[[Run], Iterator[str]]] = [
     receipts.never_across_a_gap,
     receipts.replies_true,
     receipts.confirmed_at_last,
-    delivery.exact,
-    delivery.one_number,
-    delivery.send_order,
-    delivery.in_order,
-    delivery.needs_majority,
-    delivery.early_expiry,
-    delivery.goes_on,
-    delivery.no_failure,
-    naming.honest_never_named,
-    naming.monitors_name_on_proof,
-    naming.suspects_only_liars,
-    operating.alarms_true,
-    operating.memory_bounded,
-    exercised,
+    *RULES,
 ]
 
 

@@ -3,10 +3,11 @@
 import itertools
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 
 from .delivery import SLACK
 from .hearing import PATIENCE
-from .mesh import MONITORS, RETENTION, UPLINKS
+from .mesh import BESIDE_A_BATCH, MONITORS, RETENTION, UPLINKS
 from .records import only
 from .run import Run
 from .schedule import NAP
@@ -86,7 +87,7 @@ def expiry_reported(run: Run) -> Iterator[str]:
     for receiver in UPLINKS:
         logged = [line["event"] for line in only(run.events[receiver], "expired")]
         running = run.timeline.spans(lambda now: receiver in now.up)  # noqa: B023
-        for gap in only(run.subscribers[receiver], "gap"):
+        for gap in (gap for gap in only(run.subscribers[receiver], "gap") if gap["cause"] != "PASSED"):
             own = (event for event in logged if event["stream"] == gap["stream"])
             told = {seq for event in own for seq in range(event["first"], event["last"] + 1)}
             if not told.issuperset(range(gap["first"], gap["next"])) and covers(
@@ -109,7 +110,10 @@ def disk_bounded(run: Run) -> Iterator[str]:
     """A keeper fits the room that the manual asks for, however often its sources restart."""
     for stream in run.mesh.streams:
         publishers = sum(name.startswith(f"{stream.name}.") for name in run.publishers)
-        room = stream.room(publishers)
+        offers = (line for request, line in run.published("offer") if request[0] == stream.name)
+        written = sum(line["size"] + BESIDE_A_BATCH for line in offers)
+        # No run fills the default bound, so a log that keeps more is held to what was written.
+        room = min(stream.room(publishers), replace(stream, keeps=False).room(publishers) + written)
         for line in (line for line in only(run.log, "disk") if line["node"] in stream.keepers):
             if line["bytes"] > room:
                 yield f"{line['node']} held {line['bytes']} B at {run.when(line['at'])}, with room for {room}"

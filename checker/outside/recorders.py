@@ -131,7 +131,7 @@ def record(subscriber: rankcast.Subscriber, log: Journal) -> Iterator[rankcast.E
                         **origin,
                         **age,
                     )
-                case rankcast.Gap() if not event.seqs:
+                case rankcast.Gap(cause=rankcast.GapCause.UNVOUCHED) if not event.seqs:
                     add("unvouched", next=event.seqs.stop)
                 case rankcast.Gap():
                     seqs = {"first": event.seqs.start, "next": event.seqs.stop}

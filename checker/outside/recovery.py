@@ -16,6 +16,7 @@ from .timeline import Spans, covers
 
 REACTION = 3
 ROUND_TRIPS = 3
+HAD_ROOM = "there was room for it"
 EVER = 4000
 """Longer than any batch is kept, so the mesh's last state may be cut off there."""
 
@@ -136,7 +137,7 @@ def _unexcused(past: History, reader: Reader) -> Iterator[tuple[Batch, str]]:
             fits = batch in fed or max(unused) >= Volume(1, batch.size).fetched
             could_be_told = ends_connected or room.ready(batch.acked + life) < end
             if promised and in_time and fits and not held_up:
-                yield batch, "there was room for it"
+                yield batch, HAD_ROOM
             elif batch not in reader.told and could_be_told and not unread:
                 yield batch, "had no notice"
             else:
@@ -144,9 +145,13 @@ def _unexcused(past: History, reader: Reader) -> Iterator[tuple[Batch, str]]:
 
 
 def unexcused(past: History) -> Iterator[tuple[Reader, Batch, str]]:
+    shortest = replace(past, lives=dict.fromkeys(past.lives, past.retention))
     for reader in past.readers:
         if any(batch not in reader.got for batch in past.batches):
-            yield from ((reader, *loss) for loss in _unexcused(past, reader))
+            # A life may outlast the run. What fitted into the retention time is owed by the end all the same.
+            brief = _unexcused(shortest, reader) if shortest.lives != past.lives else ()
+            owed = {batch: why for batch, why in brief if why == HAD_ROOM}
+            yield from ((reader, *loss) for loss in (owed | dict(_unexcused(past, reader))).items())
 
 
 def recoverable(run: Run) -> Iterator[str]:

@@ -256,6 +256,15 @@ def outgrow_disk(run: Run) -> None:
     run.log.append(line(60, "disk", node="north-k1", bytes=3_504_801))
 
 
+def outgrow_what_was_written(run: Run) -> None:
+    run.log.append(line(60, "disk", node="south-k1", bytes=17_000_000))
+
+
+def hang_in_a_log_that_keeps(run: Run) -> None:
+    lines = run.subscribers["sub-5"]
+    run.subscribers["sub-5.slow"] = [it for it in lines if it.get("stream") != "south" or it["at"] < 80]
+
+
 def find_damage(run: Run, *outages: str) -> None:
     for at, how in enumerate(outages, 40):
         stop(run, "north-k1", how, at, back_at=at + 0.5)
@@ -366,6 +375,8 @@ DOCTORED: list[tuple[str, Callable[[Run], object]]] = [
     ("progress_holds", lambda run: next(only(run.log, "progress")).update(holds=False)),
     ("progress_holds", lambda run: next(only(run.log, "progress"))["by"].pop()),
     ("disk_bounded", outgrow_disk),
+    ("disk_bounded", outgrow_what_was_written),
+    ("recoverable", hang_in_a_log_that_keeps),
     ("exercised", lambda run: run.confessions.clear()),
     ("exercised", lambda run: setattr(run, "mesh", replace(MESH, turns=True))),
     ("exercised", lambda run: impose(run, Conditions(delay_ms=1))),

@@ -2,6 +2,7 @@
 
 mod receipts;
 mod recovery;
+mod streaks;
 
 use rankcast_topology::text::Text;
 use rankcast_wire::{Event, LinkFault};
