@@ -74,7 +74,8 @@ fn rare(input: &Input, sender: NodeId) -> Option<Input> {
             encode(&RepairMessage::Lost(header.peek().ok()?.seqs().collect()))
         }
         Topic::Gossip if let Some(MeshMessage::Hello { .. }) = decode(bytes) => {
-            let findings = Findings { links: Default::default(), starved: vec![StreamId(0)] };
+            let findings =
+                Findings { links: Default::default(), starved: vec![StreamId(0)], ..Findings::default() };
             let report = Report { deployment: mesh.deployment, node: sender, number: 1, findings };
             let report = Verified::sign(report, &Sample::key(&mesh.node_name(sender)));
             encode(&MeshMessage::Excuse(report.signed().clone()))

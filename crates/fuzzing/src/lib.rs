@@ -23,6 +23,7 @@ mod pulse;
 mod receipts;
 mod recording;
 mod ring;
+mod tables;
 
 pub use hostile::{
     run as hostile_mesh, run_unavoidable as hostile_cut, run_with_copiers as hostile_copiers,
@@ -71,8 +72,10 @@ pub const RECEIPTS: Target = Target { name: "receipts", run: receipts::run, seed
 pub const RING: Target = Target { name: "ring", run: ring::run, seeds: ring::seeds };
 /// A monitor's history: its files, and the questions and answers that make it.
 pub const HISTORY: Target = Target { name: "history", run: history::run, seeds: history::seeds };
+/// An inventory's tables.
+pub const TABLES: Target = Target { name: "tables", run: tables::run, seeds: tables::seeds };
 /// Every target.
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     BUNDLE, LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING,
-    HISTORY, RECEIPTS,
+    HISTORY, RECEIPTS, TABLES,
 ];

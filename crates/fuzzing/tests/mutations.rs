@@ -5,8 +5,8 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TOPOLOGY,
-    Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
+    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TABLES,
+    TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -47,6 +47,11 @@ fn nothing_on_the_wire_gets_through_a_link() {
 #[test]
 fn no_changed_attestation_vouches_for_another_batch_and_no_shared_generation_harms_a_reader() {
     mutated(BUNDLE, 0, 3000);
+}
+
+#[test]
+fn whatever_tables_import_is_written_as_it_was_checked() {
+    mutated(TABLES, 0, 3000);
 }
 
 #[test]

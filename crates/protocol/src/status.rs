@@ -91,6 +91,9 @@ pub struct NodeStatus {
     pub heard_ms_ago: Option<u64>,
     /// Whether that is too long ago to believe the rest.
     pub unheard: bool,
+    /// Whether it is a receiver that has never been heard, here or by its neighbours.
+    #[serde(default)]
+    pub unstarted: bool,
     /// Its topology's version.
     pub version: Option<u64>,
     /// Its totals since it started, where they are not zero.

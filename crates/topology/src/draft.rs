@@ -239,8 +239,8 @@ impl Stream {
 
 impl Node {
     /// A node with the default settings.
-    pub fn new(name: &str, role: Role, key: PublicKey, address: SocketAddr) -> Self {
-        let (name, key, address) = (name.into(), key.to_string(), Some(address));
+    pub fn new(name: &str, role: Role, key: PublicKey, address: impl Into<Option<SocketAddr>>) -> Self {
+        let (name, key, address) = (name.into(), key.to_string(), address.into());
         Self {
             name,
             role,

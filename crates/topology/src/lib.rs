@@ -49,4 +49,4 @@ pub use sample::Sample;
 pub use search::{Way, Ways};
 pub use signed::{Rejected, Signable, Signed, Unverified, Verified, encode};
 pub use tagged::{Tagged, Tail, or_default_at_end};
-pub use validate::{MAX_HOPS, MAX_PROOF_BYTES};
+pub use validate::{MAX_HOPS, MAX_PROOF_BYTES, name as check_name};

@@ -286,6 +286,14 @@ impl Board {
         })
     }
 
+    /// Whether each of a receiver's neighbours says that it has never been in touch.
+    pub fn is_unstarted(&self, mesh: &Mesh, receiver: NodeId) -> bool {
+        let says_so = |far: &Neighbour| {
+            self.held.get(&far.node).is_some_and(|held| held.findings.more.never_up.contains(&far.link))
+        };
+        mesh.neighbours(receiver).iter().all(says_so)
+    }
+
     /// The nodes that say that they are starved, and of which streams.
     pub fn starved(&self) -> impl Iterator<Item = (NodeId, StreamId)> {
         self.held

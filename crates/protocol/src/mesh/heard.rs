@@ -6,6 +6,7 @@ use rankcast_topology::{Mesh, NodeId, Role, Verified};
 use rankcast_wire::{Event, Standing, State, Time};
 
 use super::{
+    board::Board,
     missed,
     progress::{ALARM_SHOWN, PERIOD, Progress, TOPOLOGY_HASH, alarm_counter, is_word, unheard_after},
 };
@@ -68,7 +69,7 @@ impl Heard {
     }
 }
 
-pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) -> NodeStatus {
+pub fn node_status(mesh: &Mesh, board: &Board, node: NodeId, heard: Option<&Heard>, now: Time) -> NodeStatus {
     let role = mesh.nodes[&node].role;
     let silence = heard.map(|heard| now.since(heard.at));
     let mut counters: BTreeMap<_, _> =
@@ -95,6 +96,7 @@ pub fn node_status(mesh: &Mesh, node: NodeId, heard: Option<&Heard>, now: Time) 
         role,
         heard_ms_ago: silence.map(|silence| silence.as_millis() as u64),
         unheard: !heard.is_some_and(|heard| heard.is_current(mesh, now)),
+        unstarted: heard.is_none() && board.is_unstarted(mesh, node),
         version: heard.map(|heard| heard.progress.version),
         streams: streams.map(|(id, standing)| (mesh.stream_name(id), standing)).collect(),
         missed: missed.unwrap_or(0),

@@ -147,7 +147,8 @@ impl Overview {
             ..bad_link(mesh, direction, kind)
         };
         let nodes = mesh.nodes.keys().filter(|&&node| everyone || node == me.node);
-        let nodes = Vec::from_iter(nodes.map(|&node| node_status(mesh, node, self.heard.get(&node), now)));
+        let nodes =
+            Vec::from_iter(nodes.map(|&node| node_status(mesh, board, node, self.heard.get(&node), now)));
         let suspected = Vec::from_iter(self.suspicions.all(mesh).map(|it| suspected(mesh, it)));
         let named = self.named(mesh, docket, &suspected);
         let liars = named.iter().filter_map(|named| mesh.node_named(&named.relay)).collect();

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_plan::Loss;
-use rankcast_topology::{DeploymentId, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Verified};
+use rankcast_topology::{
+    DeploymentId, LinkId, Mesh, NodeId, Rejected, Signable, Signed, StreamId, Tail, Verified,
+};
 use rankcast_wire::LinkFault;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +23,9 @@ impl Report {
     /// Accepts a report that its node signed, and that holds no more than an honest one can.
     pub(super) fn verify(signed: Signed<Self>, mesh: &Mesh) -> Result<Verified<Self>, Rejected> {
         signed.verify(|report| {
-            let Findings { links, starved } = &report.findings;
+            let Findings { links, starved, more } = &report.findings;
             let modest = links.len() <= 2 * mesh.neighbours(report.node).len() + 8
+                && more.never_up.len() <= links.len()
                 && starved.len() <= 255
                 && links.iter().all(|(_, f)| f.withheld.len() <= 255);
             mesh.key(report.node).filter(|_| modest && report.deployment == mesh.deployment)
@@ -50,6 +53,15 @@ pub struct Findings {
     pub links: Vec<(LinkId, Finding)>,
     /// Streams of which the node got too little to pass on, so its own silence is not its fault.
     pub starved: Vec<StreamId>,
+    pub more: Tail<MoreFindings>,
+}
+
+/// What only formats from 5 can say.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MoreFindings {
+    /// The links to receivers that are down, and have not been up since this node started.
+    pub never_up: Vec<LinkId>,
 }
 
 impl Findings {

@@ -173,8 +173,8 @@ impl Steer {
     }
 
     /// A new rota of plans, if one is due and it differs from the one in force.
-    pub fn plan(&mut self, me: &Identity, out: &mut Outbox) -> Option<Vec<Plan>> {
-        self.tell_unserved(me, out);
+    pub fn plan(&mut self, me: &Identity, board: &Board, out: &mut Outbox) -> Option<Vec<Plan>> {
+        self.tell_unserved(me, board, out);
         let (conditions, _) = self.wanted.take_if(|(_, due)| *due <= out.now)?;
         self.planner.take_if(|planner| planner.mesh().hash() != me.mesh.hash());
         let planner = self.planner.get_or_insert_with(|| Planner::new(&me.mesh));
@@ -217,7 +217,7 @@ impl Steer {
         self.unserved = all.into_iter().map(dated).collect();
     }
 
-    fn tell_unserved(&mut self, me: &Identity, out: &mut Outbox) {
+    fn tell_unserved(&mut self, me: &Identity, board: &Board, out: &mut Outbox) {
         // A plan that is still to be made may serve them.
         if self.wanted.is_some() {
             return;
@@ -225,6 +225,7 @@ impl Steer {
         let due = self
             .unserved
             .values_mut()
+            .filter(|(it, due)| due.is_some() && !board.is_unstarted(&me.mesh, it.receiver))
             .filter_map(|(it, due)| due.take_if(|due| *due <= out.now).and(Some(&*it)));
         for unserved in Vec::from_iter(due).into_iter().take(20) {
             let cut: Vec<_> = unserved.cut.iter().map(|&link| me.mesh.link_name(link)).collect();

@@ -51,12 +51,12 @@ fn uplinks(me: &Identity) -> [LinkId; 2] {
 
 fn down(links: &[LinkId]) -> Findings {
     let links = links.iter().map(|&link| (link, Finding { down: true, ..Finding::default() }));
-    Findings { links: links.collect(), starved: Vec::new() }
+    Findings { links: links.collect(), starved: Vec::new(), ..Findings::default() }
 }
 
 fn withheld(link: LinkId) -> Findings {
     let finding = Finding { withheld: vec![STREAM], ..Finding::default() };
-    Findings { links: vec![(link, finding)], starved: Vec::new() }
+    Findings { links: vec![(link, finding)], starved: Vec::new(), ..Findings::default() }
 }
 
 fn first_report(me: &Identity, findings: Findings) -> Signed<Report> {
@@ -95,7 +95,7 @@ impl Source {
         let mut floods = 0;
         for _ in 0..millis / STEP_MS {
             self.out.now = self.out.now + Duration::from_millis(STEP_MS);
-            if let Some(rota) = self.steer.plan(&self.me, &mut self.out) {
+            if let Some(rota) = self.steer.plan(&self.me, &self.board, &mut self.out) {
                 (self.rota, floods) = (rota, floods + 1);
             }
         }

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, mem::replace, time::Duration};
 
 use rankcast_carry::Tallies;
 use rankcast_plan::Loss;
-use rankcast_topology::{LinkId, Mesh, NodeId, PublicKey, Role, StreamId};
+use rankcast_topology::{Format, LinkId, Mesh, NodeId, PublicKey, Role, StreamId, Tail};
 use rankcast_wire::{LinkHealth, Time};
 
 use super::{
-    report::{Finding, Findings},
+    report::{Finding, Findings, MoreFindings},
     starvation::{EXCUSE, Starvation, Yield},
 };
 
@@ -51,6 +51,8 @@ struct Seen {
     failures: u32,
     /// Whether one of its ends is a monitor. No plan uses such a link, so it is not held down.
     to_monitor: bool,
+    /// Whether it leads to a receiver, and has yet to be up. Format 4 cannot say that.
+    never_up: bool,
     loss_from: LinkHealth,
     loss: Option<(Loss, Time)>,
     damage_from: u64,
@@ -92,7 +94,8 @@ impl Watch {
         let grace = START_GRACE.max(START_GRACE_EACH * mesh.nodes.len() as u32);
         for neighbour in mesh.neighbours(node) {
             let to_monitor = [node, neighbour.node].iter().any(|end| mesh.nodes[end].role == Role::Monitor);
-            let unseen = Seen { down: (now + grace, None), to_monitor, ..Seen::default() };
+            let never_up = neighbour.role == Role::Receiver && mesh.format >= Format::Five;
+            let unseen = Seen { down: (now + grace, None), to_monitor, never_up, ..Seen::default() };
             let (seen, key) = (self.links.entry(neighbour.link).or_insert(unseen), mesh.key(neighbour.node));
             if seen.key != key {
                 (seen.key, seen.false_at) = (key, None);
@@ -108,6 +111,7 @@ impl Watch {
         let Some(seen) = self.links.get_mut(&link) else { return };
         (seen.up, seen.sampled, seen.suspected) = (up, None, None);
         if up {
+            seen.never_up = false;
             let hold = seen.failures.checked_sub(1).map(|more| FIRST_HOLD * (1 << more.min(MOST_DOUBLINGS)));
             seen.down.1 = Some(now + hold.filter(|_| !seen.to_monitor).unwrap_or_default());
         } else {
@@ -252,9 +256,11 @@ impl Watch {
         };
         let links = self.links.iter().map(|(&link, seen)| (link, finding(seen)));
         let starved = self.streams.iter().filter(|(_, stream)| within(stream.starvation.at, FEED_MEMORY));
+        let never_up = self.links.iter().filter(|(_, seen)| seen.never_up && seen.is_down(now));
         Findings {
             links: links.filter(|(_, finding)| *finding != Finding::default()).collect(),
             starved: starved.map(|(&id, _)| id).collect(),
+            more: Tail(MoreFindings { never_up: never_up.map(|(&link, _)| link).collect() }),
         }
     }
 }

@@ -2,22 +2,23 @@
 
 use std::{
     fs,
-    net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
     path::PathBuf,
 };
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use rankcast_node::{Config, ConsoleConfig, Folder, folder};
-use rankcast_topology::{Draft, Failover, Role, SecretKey, draft};
+use rankcast_node::folder;
+use rankcast_topology::{Draft, Failover, Role, draft};
 
 use crate::{
     gitignore,
-    operator::{self, Desk},
+    operator::{self, Desk, NewKeys, Tables},
 };
 
 const STREAMS: [&str; 6] = ["north", "south", "east", "west", "central", "coast"];
+const RATE: u32 = 2000;
 const PREAMBLE: &str = "\
 # The whole deployment. Edit it, try it with `rankcast topology check`, and put it in force with
 # `rankcast topology apply`.
@@ -28,6 +29,13 @@ const PREAMBLE: &str = "\
 pub struct Args {
     /// A new or empty folder
     folder: PathBuf,
+    /// A table of nodes to make, with the columns name, role, address, site, groups, stream and key
+    #[arg(long, value_name = "CSV", requires = "links")]
+    #[arg(conflicts_with_all = ["streams", "relays", "receivers", "address"])]
+    nodes: Option<PathBuf>,
+    /// A table of their links, with the columns from, to, capacity_mbit, delay_ms and loss
+    #[arg(long, value_name = "CSV", requires = "nodes")]
+    links: Option<PathBuf>,
     /// Streams, each with a source, a standby and three keepers
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=6))]
     streams: u8,
@@ -37,9 +45,10 @@ pub struct Args {
     /// Receivers, each linked to two relays
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=200))]
     receivers: u8,
-    /// The batches a second that each stream declares
-    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(1..=1_000_000))]
-    rate: u32,
+    /// The batches a second that each stream declares [default: 2000, or with --nodes what the links have room
+    /// for, up to 100]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    rate: Option<u32>,
     /// An address of this machine, on which each node gets a free UDP port
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
     address: IpAddr,
@@ -58,19 +67,29 @@ pub fn run(args: Args) -> Result<()> {
     let key = folder::new_key()?;
     let failover = args.manual_failover.then_some(Failover::Manual);
     let draft = Draft { failover, ..Draft::new(operator::new_deployment()?, key.public()) };
-    let mut layout = Layout { draft, address: args.address, keys: Vec::new(), ports: Vec::new() };
-    layout.fill(&args)?;
-    let mesh = layout.draft.sign(None, &key)?;
+    let (draft, keys) = match args.nodes.clone().zip(args.links.clone()) {
+        Some((nodes, links)) => Tables { nodes, links }.import(root, &draft, None, args.rate)?,
+        None => {
+            let mut layout =
+                Layout { draft, address: args.address, keys: NewKeys::default(), ports: Vec::new() };
+            layout.fill(&args)?;
+            (layout.draft, layout.keys)
+        }
+    };
+    let mesh = draft.sign(None, &key)?;
 
     fs::create_dir_all(root).with_context(|| format!("cannot make {}", root.display()))?;
     gitignore::add_key(&root.join(operator::KEY))?;
     folder::write_key(&root.join(operator::KEY), &key)?;
-    fs::write(root.join(operator::DRAFT), PREAMBLE.to_owned() + &layout.draft.to_toml())?;
+    keys.write(root, &draft)?;
+    fs::write(root.join(operator::DRAFT), PREAMBLE.to_owned() + &draft.to_toml())?;
     Desk::open(root)?.save(&mesh)?;
-    for (node, key) in layout.draft.nodes.iter().zip(&layout.keys) {
-        let console = (node.role == Role::Monitor).then(|| console(args.address)).transpose()?;
-        Folder::create(root.join(&node.name), &Config { console, ..Config::new(&node.name) }, key, &mesh)?;
-        gitignore::add_key(&root.join(&node.name).join(folder::KEY))?;
+    if args.nodes.is_some() {
+        draft
+            .streams
+            .iter()
+            .for_each(|it| println!("Stream {} declares {} batches a second.", it.name, it.rate));
+        operator::review(None, &mesh);
     }
     let root = root.display();
     println!("Wrote {} nodes and {} links to {root}. Run them with:", mesh.nodes.len(), mesh.links.len());
@@ -78,17 +97,10 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The console has no login, so it stays on loopback.
-fn console(address: IpAddr) -> Result<ConsoleConfig> {
-    let loopback = if address.is_loopback() { address } else { Ipv4Addr::LOCALHOST.into() };
-    Ok(ConsoleConfig { listen: TcpListener::bind((loopback, 0))?.local_addr()?, remote: None })
-}
-
 struct Layout {
     draft: Draft,
     address: IpAddr,
-    /// In the order of the draft's nodes.
-    keys: Vec<SecretKey>,
+    keys: NewKeys,
     /// Held, so that no port is given out twice.
     ports: Vec<UdpSocket>,
 }
@@ -105,7 +117,7 @@ impl Layout {
             sources.iter().for_each(|source| self.link(source, &keepers));
             keepers.iter().enumerate().for_each(|(at, keeper)| self.link(keeper, &keepers[at + 1..]));
             sources.iter().chain(&keepers).for_each(|node| self.link(node, &relays));
-            self.draft.streams.push(draft::Stream::new(name, sources, keepers, args.rate));
+            self.draft.streams.push(draft::Stream::new(name, sources, keepers, args.rate.unwrap_or(RATE)));
         }
 
         for (at, receiver) in self.nodes("receiver", Role::Receiver, 1..=args.receivers)?.iter().enumerate() {
@@ -126,9 +138,7 @@ impl Layout {
         let port = UdpSocket::bind(SocketAddr::new(self.address, 0)).with_context(|| {
             format!("cannot listen on {}; give --address one of this machine's", self.address)
         })?;
-        let key = folder::new_key()?;
-        self.draft.nodes.push(draft::Node::new(name, role, key.public(), port.local_addr()?));
-        self.keys.push(key);
+        self.draft.nodes.push(draft::Node::new(name, role, self.keys.make(name)?, port.local_addr()?));
         self.ports.push(port);
         Ok(())
     }

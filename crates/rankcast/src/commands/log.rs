@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
+use rankcast_inventory::field;
 use rankcast_node::folder;
 use rankcast_topology::{Format, draft::Order};
 use tokio::time::Instant;
@@ -144,10 +145,6 @@ pub(super) fn with_key(text: &str, stream: &str, key: &str, new: Value) -> Optio
         None => drop(tables[at].insert(key, new.into())),
     }
     Some(document.to_string())
-}
-
-fn field<'a>(table: &'a mut dyn TableLike, name: &str) -> Option<&'a mut Item> {
-    table.iter_mut().find(|(key, _)| key.eq_ignore_ascii_case(name)).map(|(_, item)| item)
 }
 
 #[cfg(test)]

@@ -9,13 +9,27 @@ use rankcast_topology::Topology;
 
 use crate::{
     block_on,
-    operator::{ApplyArgs, Desk, Session, review},
+    operator::{ApplyArgs, Desk, Session, Tables, review},
 };
 
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Check topology.toml, and show how it differs from the last signed version
     Check(File),
+    /// Bring topology.toml up to date with two tables, keeping its keys and settings, and show what changes
+    Import {
+        #[command(flatten)]
+        file: File,
+        /// The table of nodes, as for `rankcast init`
+        #[arg(long, value_name = "CSV")]
+        nodes: PathBuf,
+        /// The table of links
+        #[arg(long, value_name = "CSV")]
+        links: PathBuf,
+        /// The batches a second that a new stream declares [default: what the links have room for, up to 100]
+        #[arg(long)]
+        rate: Option<u32>,
+    },
     /// Sign topology.toml as the next version, into topology.signed beside it
     Sign {
         #[command(flatten)]
@@ -46,6 +60,11 @@ pub struct File {
 pub fn run(args: Args) -> Result<()> {
     match args {
         Args::Check(file) => check(&Desk::open(&file.topology)?),
+        Args::Import { file, nodes, links, rate } => {
+            let mut desk = Desk::open(&file.topology)?;
+            desk.import(&Tables { nodes, links }, rate)?;
+            check(&desk)
+        }
         Args::Sign { file, key, merge } => {
             let desk = Desk::open(&file.topology)?;
             check(&desk)?;

@@ -17,7 +17,7 @@ use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
 
-use super::{Desk, KEY, MONITOR, changes, check_source_stays, review, seats::check_quorum_stays};
+use super::{Desk, KEY, changes, check_source_stays, review, seats::check_quorum_stays};
 use crate::connect::TlsArgs;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -28,8 +28,8 @@ const HANDOUT_POLLS: usize = 25;
 
 #[derive(clap::Args)]
 pub struct ApplyArgs {
-    /// The node to go through, best a monitor: its folder, or tls://HOST:PORT [default: the folder
-    /// "monitor" beside topology.toml]
+    /// The node to go through, best a monitor: its folder, or tls://HOST:PORT [default: a monitor's
+    /// folder beside topology.toml]
     #[arg(long, value_name = "NODE")]
     via: Option<String>,
     /// The operator's key [default: operator.key beside topology.toml]
@@ -63,6 +63,8 @@ pub struct ApplyArgs {
 pub struct Session<'a> {
     pub desk: Desk,
     pub in_force: Mesh,
+    /// The version that was in force when the session began.
+    began_with: Mesh,
     node: Client,
     args: &'a ApplyArgs,
 }
@@ -72,12 +74,12 @@ impl<'a> Session<'a> {
         let mut node = match &args.via {
             Some(via) => args.tls.connect(via).await?,
             None => {
-                let monitor = desk.folder.join(MONITOR).display().to_string();
+                let monitor = desk.monitor().display().to_string();
                 args.tls.connect(&monitor).await.context("name a running node with --via")?
             }
         };
         let in_force = followed(&desk, &mut node).await?;
-        Ok(Self { desk, in_force, node, args })
+        Ok(Self { desk, began_with: in_force.clone(), in_force, node, args })
     }
 
     /// The file as a signed version, which is not saved.
@@ -162,18 +164,22 @@ impl<'a> Session<'a> {
         }
 
         let deadline = Instant::now() + wait;
-        let mut behind = self.nodes_without(next).await?;
+        let [mut behind, mut unstarted] = self.nodes_without(next).await?;
         while !behind.is_empty() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
-            behind = self.nodes_without(next).await?;
+            [behind, unstarted] = self.nodes_without(next).await?;
         }
-        let total = next.nodes.len();
+        if !unstarted.is_empty() {
+            println!("Not started yet: {}.", unstarted.join(", "));
+        }
+        let (total, other) =
+            (next.nodes.len() - unstarted.len(), if unstarted.is_empty() { "" } else { " other" });
         if behind.is_empty() {
-            println!("All {total} nodes have version {version}.");
+            println!("All {total}{other} nodes have version {version}.");
             return Ok(());
         }
         println!(
-            "{} of {total} nodes have it. Those with an earlier one get it when they are next in touch:",
+            "{} of {total}{other} nodes have it. Those with an earlier one get it when they are next in touch:",
             total - behind.len()
         );
         behind.iter().for_each(|node| println!("  {node}"));
@@ -305,14 +311,20 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    async fn nodes_without(&mut self, mesh: &Mesh) -> Result<Vec<String>> {
+    /// The nodes that lack a version: those to wait for, and the receivers that have yet to start.
+    async fn nodes_without(&mut self, mesh: &Mesh) -> Result<[Vec<String>; 2]> {
         let describe = |node: NodeStatus| match node.version {
             Some(version) if version >= mesh.version => {
                 format!("{} (has another version {version})", node.name)
             }
             _ => node.name,
         };
-        Ok(self.nodes().await?.into_iter().filter(|node| !node.holds(mesh)).map(describe).collect())
+        let lacking = self.nodes().await?.into_iter().filter(|node| !node.holds(mesh));
+        let (unstarted, behind): (Vec<_>, _) = lacking.partition(|node| {
+            let is_new = node.role == Role::Receiver && self.began_with.node_named(&node.name).is_none();
+            !self.args.all && node.version.is_none() && (is_new || node.unstarted)
+        });
+        Ok([behind, unstarted].map(|nodes| nodes.into_iter().map(describe).collect()))
     }
 
     pub async fn nodes(&mut self) -> Result<Vec<NodeStatus>> {

@@ -5,6 +5,7 @@ mod capacity;
 mod changes;
 mod eras;
 mod history;
+mod import;
 mod order;
 mod seats;
 mod slips;
@@ -15,7 +16,7 @@ use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
 use rankcast_node::folder;
 use rankcast_topology::{
-    DeploymentId, Draft, Format, Mesh, NodeId, PublicKey, StreamId, Topology,
+    DeploymentId, Draft, Format, Mesh, NodeId, PublicKey, Role, StreamId, Topology,
     text::{self, Text},
 };
 
@@ -23,6 +24,7 @@ use self::history::History;
 pub use self::{
     apply::{ApplyArgs, Session},
     history::in_history,
+    import::{NewKeys, Tables},
 };
 
 /// The topology as operators write it.
@@ -113,6 +115,15 @@ impl Desk {
         }
     }
 
+    /// The first monitor's folder beside the file.
+    fn monitor(&self) -> PathBuf {
+        let nodes = self.signed.iter().flat_map(|signed| signed.nodes.values());
+        let mut folders =
+            nodes.filter(|node| node.role == Role::Monitor).map(|node| self.folder.join(&node.name));
+        let usual = self.folder.join(MONITOR);
+        if usual.exists() { usual } else { folders.find(|folder| folder.exists()).unwrap_or(usual) }
+    }
+
     pub fn draft(&self) -> Result<Draft> {
         Ok(text::parse(&self.text)?)
     }
@@ -187,9 +198,14 @@ impl Desk {
         Ok(folder::write_topology(&self.history.other_side_file(merged.version), other)?)
     }
 
-    /// Keeps a signed version beside the file, and in the history with the one that it was made from.
+    /// Keeps a signed version beside the file, and in the history with the one that it was made from. A node's folder
+    /// beside the file gets it too, if that has no topology yet.
     pub fn save(&self, mesh: &Mesh) -> Result<()> {
         self.signed.iter().chain([mesh]).try_for_each(|version| self.history.keep(version))?;
-        Ok(folder::write_topology(&self.folder.join(folder::TOPOLOGY), mesh)?)
+        let nodes = mesh.nodes.values().map(|node| self.folder.join(&node.name));
+        let new =
+            nodes.filter(|node| node.join(folder::KEY).exists() && !node.join(folder::TOPOLOGY).exists());
+        let mut folders = [self.folder.clone()].into_iter().chain(new);
+        Ok(folders.try_for_each(|to| folder::write_topology(&to.join(folder::TOPOLOGY), mesh))?)
     }
 }

@@ -9,6 +9,7 @@ mod defaults;
 mod failover;
 mod grid;
 mod history;
+mod importing;
 #[cfg(feature = "lab")]
 mod lab;
 mod leases;

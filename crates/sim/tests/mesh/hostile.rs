@@ -137,7 +137,7 @@ pub fn tell_monitor(me: &Identity, progress: Progress, out: &mut Output) {
 }
 
 pub fn report(me: &Identity, beat: u64, links: Vec<(LinkId, Finding)>, out: &mut Output) {
-    let findings = Findings { links, starved: Vec::new() };
+    let findings = Findings { links, starved: Vec::new(), ..Findings::default() };
     let report = Report { deployment: me.mesh.deployment, node: me.node, number: beat << 8, findings };
     tell_all(me, &MeshMessage::Report(Verified::sign(report, &me.key).signed().clone()), out);
 }

@@ -51,7 +51,7 @@ fn send_excuse(me: &Identity, number: u64, cause: Option<&(&str, Finding)>, out:
     let neighbours = me.mesh.neighbours(me.node);
     let link = |name| neighbours.iter().find(|far| me.mesh.node_name(far.node) == name).unwrap().link;
     let links = cause.iter().map(|(name, finding)| (link(*name), finding.clone())).collect();
-    let findings = Findings { links, starved: vec![STREAM] };
+    let findings = Findings { links, starved: vec![STREAM], ..Findings::default() };
     let report = Report { deployment: me.mesh.deployment, node: me.node, number, findings };
     let excuse = MeshMessage::Report(Verified::sign(report, &me.key).signed().clone());
     neighbours.iter().for_each(|far| out.io.send(far.link, Topic::Gossip, &excuse));

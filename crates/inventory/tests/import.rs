@@ -1,0 +1,104 @@
+//! Two tables become a topology, however they were saved.
+
+use rankcast_inventory::{Inventory, rewrite};
+use rankcast_topology::{
+    DeploymentId, Draft, Sample,
+    draft::Capacity,
+    text::{self, Text},
+};
+
+const NODES: &str = "name,role,address,groups,stream
+s,source,10.0.0.1:7,,north
+t,source,10.0.0.2:7,,north
+k1,keeper,10.0.0.3:7,,north
+k2,keeper,10.0.0.4:7,,north
+k3,keeper,10.0.0.5:7,,north
+r,relay,10.0.0.6:7,,
+x,receiver,10.0.0.7:7,west,
+";
+const LINKS: &str = "from,to,capacity_mbit,delay_ms\ns,r,1000,0.5\nx,r,10,1.5\n";
+
+fn text(file: &str, text: &str) -> Text {
+    Text { file: file.into(), text: text.into() }
+}
+
+fn import_over(before: &Draft, nodes: &str, links: &str) -> Result<Draft, String> {
+    let inventory = Inventory::parse(&text("nodes", nodes), &text("links", links));
+    let imported = inventory.and_then(|it| it.import(before, None, |name| Ok(Sample::key(name).public())));
+    let imported = imported.map_err(|error| error.to_string())?;
+    match imported.draft.compile(None, Sample::key("operator").public()) {
+        Ok(_) => Ok(imported.draft),
+        Err(mistake) => Err(imported.locate(&mistake).unwrap().to_string()),
+    }
+}
+
+fn import(nodes: &str, links: &str) -> Result<Draft, String> {
+    import_over(&Draft::new(DeploymentId([7; 16]), Sample::key("operator").public()), nodes, links)
+}
+
+#[test]
+fn sources_and_keepers_get_their_links_and_a_stream_a_rate_that_fits() {
+    let draft = import(NODES, LINKS).unwrap();
+    // Two are listed. Each source has three keepers, those have each other, and four lack a relay.
+    assert_eq!(draft.links.len(), 2 + 6 + 3 + 4);
+    assert_eq!((draft.links[1].capacity_mbit, draft.links[1].delay_ms), (Some(Capacity::Both(10.0)), 1.5));
+    assert_eq!(draft.streams[0].rate, 8);
+}
+
+#[test]
+fn a_spreadsheets_file_says_the_same_as_a_clean_one() {
+    for separator in [";", "\t"] {
+        let nodes =
+            format!("Knoten, Januar\n\n{}\n\n", NODES.replace(',', separator).replace("keeper", " KEEPER"));
+        let links = "sep=;\n;;\nNote;Delay (ms);TO;From;Capacity Mbit/s\n\"two\nlines\";0,5;R;s;1000\n;;;;\n;1,50;r;X;10;";
+        assert_eq!(import(&nodes, &links.replace(';', separator)), import(NODES, LINKS));
+    }
+}
+
+#[test]
+fn a_mistake_names_its_file_its_row_and_its_cause() {
+    for (from, to, expected) in [
+        ("r,relay", "\n\nr,router", "nodes:9: its `role`, \"router\""),
+        (",role,", ",kind,", "nodes:1: the header has no column `role`"),
+        ("groups", "Name", "nodes:1: two columns"),
+        ("k2,", "K1,", "nodes:5: K1 is listed twice: row 4"),
+        ("k2,", "../k2,", "nodes:5: \"../k2\" is not a name"),
+        ("0.4:7", "0.4", "nodes:5: its `address`"),
+        ("0.4:7", "0.3:7", "nodes:5: k2 has the same address as row 4"),
+        ("k3,keeper,10.0.0.5:7,,north\n", "", "nodes:2: stream north: it needs 3 or 5 keepers"),
+        ("6:7,,", "6:7,,\"", "nodes:7: a quote is not closed"),
+        ("west,", "west,south", "nodes:8: node x: no stream is named"),
+        ("x,r,10,1.5\n", "", "nodes:8: node x: it has no link"),
+        ("x,r,", "x,q,", "links:3: no node is named \"q\""),
+        ("x,r,", "r,s,", "links:3: r and s are linked twice: row 2"),
+        ("1000", "1.000", "links:2: its `capacity_mbit`, \"1.000\", may have decimals or thousands"),
+        (",1.5", ",1,5", "links:3: it has more cells"),
+        (",1.5", ",-1", "links:3: link x--r: delay_ms is -1"),
+    ] {
+        let error = import(&NODES.replacen(from, to, 1), &LINKS.replacen(from, to, 1)).unwrap_err();
+        assert!(error.starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+fn an_import_changes_only_what_the_tables_say_anew() {
+    let mut before = import(NODES, LINKS).unwrap();
+    (before.t, before.streams[0].rate, before.nodes[6].store_mb) = (3, 5, Some(20));
+    before.nodes[6].key = Sample::key("rotated").public().to_string();
+    (before.links[1].capacity_mbit, before.links[2].delay_ms) = (Some(Capacity::Each([2.0, 10.0])), 7.0);
+    let written = before.to_toml().replace("delay_ms = 1.5", "# By radio.\nDelay_MS = 1.5 # measured");
+    let again = |nodes: &str, links: &str| {
+        rewrite(&written, &before, &import_over(&before, nodes, links).unwrap()).unwrap()
+    };
+
+    let mut sorted = Vec::from_iter(NODES.lines());
+    sorted[1..].reverse();
+    assert_eq!(again(&sorted.join("\n").to_uppercase().replace("WEST", "west"), LINKS), written);
+    assert_eq!(again(NODES, &LINKS.replace("1.5", "2.5")), written.replace("= 1.5", "= 2.5"));
+    assert_eq!(again(&NODES.replace("west", ""), LINKS), written.replace("groups = [\"west\"]\n", ""));
+
+    let (nodes, links) = (NODES.replace("x,", "y,"), LINKS.replace("x,", "y,"));
+    let mut expected = import_over(&before, &nodes, &links).unwrap();
+    expected.links[1..].rotate_left(1);
+    assert_eq!(text::parse(&text("topology", &again(&nodes, &links))), Ok(expected));
+}
