@@ -60,7 +60,9 @@ impl Table {
         }
 
         let (mut places, mut unread) = (Vec::new(), Vec::new());
-        for (place, heading) in header.iter().enumerate().filter(|(_, heading)| !heading.is_empty()) {
+        for (place, heading) in
+            header.iter().map(str::trim).enumerate().filter(|(_, heading)| !heading.is_empty())
+        {
             match columns.required.iter().chain(columns.optional).find(|name| heads(heading, name)) {
                 Some(name) if places.iter().any(|(seen, _)| seen == name) => {
                     return Err(fail(Some(at), format!("two columns are headed `{name}`")));
@@ -75,7 +77,7 @@ impl Table {
         for (number, row) in &rows {
             if row.iter().any(|cell| cell.lines().skip(1).any(is_a_row)) {
                 return Err(fail(Some(*number), "a quote is not closed, and takes in the next rows".into()));
-            } else if row.iter().skip(header.len()).any(|cell| !cell.is_empty()) {
+            } else if row.iter().skip(header.len()).any(|cell| !cell.trim().is_empty()) {
                 let separator = char::from(separator);
                 let cause =
                     format!("it has more cells than the header; quote any cell that holds {separator:?}");
@@ -103,7 +105,7 @@ impl<'a> Row<'a> {
     /// A cell, if the table has that column.
     pub fn cell(&self, column: &str) -> Option<&'a str> {
         let &(_, place) = self.table.places.iter().find(|(name, _)| *name == column)?;
-        Some(self.cells.get(place).unwrap_or_default())
+        Some(self.cells.get(place).unwrap_or_default().trim())
     }
 
     /// A cell that is not empty.
@@ -158,7 +160,7 @@ fn heads(heading: &str, column: &str) -> bool {
 /// The rows that are not empty, each with its number.
 fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringRecord)> {
     let mut reader = csv::ReaderBuilder::new();
-    reader.delimiter(separator).has_headers(false).flexible(true).trim(csv::Trim::All);
+    reader.delimiter(separator).has_headers(false).flexible(true);
     let rows = reader.from_reader(text.as_bytes()).into_records();
     let numbered = rows.scan(0, |number, row| {
         let row = row.expect("text in memory, in rows of any length, always reads");
@@ -167,5 +169,5 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringReco
         *number += 1 + text.bytes().skip(start).take_while(|&byte| byte == b'\n').count();
         Some((*number, row))
     });
-    numbered.filter(|(_, row)| row.iter().any(|cell| !cell.is_empty()))
+    numbered.filter(|(_, row)| row.iter().any(|cell| !cell.trim().is_empty()))
 }
