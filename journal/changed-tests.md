@@ -231,3 +231,6 @@ A second reader accepted three later changes. [The nemesis's judge](failover.md)
 | The lab's two tests of streaks were in no module, and never ran | They run |
 
 Both checkers fail an `unvouched` gap that follows a batch. The lab's excuses one after the lab itself has restarted, since it then keeps only a position's number.
+
+[Batches now cross a fork](across-a-fork.md), so `a_fork_across_a_sources_new_key_costs_no_batch_however_late_its_merge` must pass. `apply` no longer refuses a source's new key during a split.
+The test of that refusal gave way to one that makes such a fork on real processes, and demands every batch beyond it.

@@ -27,6 +27,21 @@ The fourth needs a count as well. A side chooses its era from what it alone know
 | A counter that survives restores, in a TPM or an outside service | A virtual TPM is restored with its machine. An outside service is one more keeper, with the same limit |
 | Choose the era by the order's writer | Both sides often name the same writer, and would then always meet |
 | More than 64 eras to leap to | Numbers pass 2^53 at era 512, where JSON's readers round them. That trades a wrong answer after two operators' orders for one after a few ordinary ones |
+| Choose the era by the first keeper that survives on that side, as sides share none | It fails where both have replaced all. And a second order must not land on the other side's first, which takes five leaps that are far apart and no sums of each other: 40 to 80 eras, beside the 64 |
+| Begin at a random number within the era | Its 2^44 numbers last 200 days at a million small batches a second. Each halving of the odds halves that |
+
+## Halts
+
+Here the bad run must be stopped, so the sound one stops too. None loses a batch or gives a wrong answer. Publishers are refused, the source raises an alarm, and an order ends it.
+
+| sound run that halts | bad run that looks the same | expected failure in `log/tests/sim` |
+| --- | --- | --- |
+| Most keepers move while stopped | They are backups, set up at new addresses, and the originals commit beyond a split | `keepers_that_were_stopped_through_a_move_go_on` |
+| Most keepers get new keys after an era is raised by hand, and before it opens | They are new machines, and the old ones have opened it. `log restart` names runs, and has no such halt | `an_order_that_names_no_runs_outlasts_its_keepers_new_keys` |
+| A keeper's machine stands still for longer than a lease, just as a peer dies | It was put back to a snapshot, and had helped that peer and a twin of the source to commit. A longer lease only moves the line | `a_keeper_that_froze_for_long_just_as_another_died_counts_again` |
+
+The first table's expected failures are the two `a_restored_keeper_stays_out_though_…` for its first row, two in `put_back.rs` for the second, `keepers_that_are_restored_across_a_split_…` for the third,
+and `the_sides_of_a_split_order_different_eras_…` for the fourth. There, [both writers stop](across-a-fork.md#two-orders-for-one-era) once the sides meet.
 
 ## Who is told
 

@@ -20,8 +20,7 @@ the rotating side has revoked the old one already, or the node was no source bef
 The expected failure is `below_format_four_a_sources_new_key_outlasts_a_stale_side_that_gives_it_another`.
 
 **While such a fork stands,** the far side does not know the source's new key, so its receivers cannot read what that signs. A tester on real processes lost 199 batches in 45 s, with a notice, and `topology_fork` was raised.
-A merge within `retention_s` loses none. It stays because a node trusts only the keys of the version that it holds, and only an operator can join two sides. No fix was tried.
-The expected failure is `a_fork_across_a_sources_new_key_costs_no_batch_while_it_waits_for_its_merge`, in `sim/tests/mesh/forks.rs`.
+That was [fixed later](../across-a-fork.md).
 
 **Cost.** Such a meeting now raises `topology_fork`, and needs a merge. No format changes.
 A node also sees a fork if it goes in one step over an older release's undoing and revoking of a rotation, or over a lowering from format 4 and a source's revocation. A merge at format 4 ends that.

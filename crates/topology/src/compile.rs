@@ -83,6 +83,7 @@ impl Draft {
                 ..Additions::default()
             },
             extensions: Extensions::default(),
+            rival_keys: Default::default(),
         };
         let histories = nodes.entries(&self.nodes, NodeId, |node| match node.history_mb {
             Some(_) if node.role != crate::Role::Monitor => Err("only a monitor has `history_mb`".into()),

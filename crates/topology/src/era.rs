@@ -47,16 +47,25 @@ impl Topology {
         self.turnover(id).is_some_and(|turnover| turnover.new_keepers.contains(&keeper))
     }
 
+    /// Whether the two sides of a split have each given an order, and chosen the same era.
+    pub(crate) fn shares_era_with_another_order(&self, id: StreamId, other: &Self) -> bool {
+        self.order(id).zip(other.order(id)).is_some_and(|(own, theirs)| own != theirs)
+            && other.stream_named(&self.stream_name(id)) == Some(id)
+            && self.streams.get(&id).map(|own| own.era) == Some(other.streams[&id].era)
+    }
+
     /// Takes a stream's era from the `other` side of a fork if that is ahead, with its order and the keepers that it
-    /// was given to. A namesake's era is passed, since the name's numbers must not be used again.
+    /// was given to. A namesake's era is passed, since the name's numbers must not be used again. So is one that both
+    /// sides have ordered.
     pub(crate) fn merge_era(&mut self, id: StreamId, other: &Self) {
         let Some(namesake) = other.stream_named(&self.streams[&id].name) else { return };
-        let era = other.streams[&namesake].era.saturating_add((namesake != id).into());
+        let is_passed = namesake != id || self.shares_era_with_another_order(id, other);
+        let era = other.streams[&namesake].era.saturating_add(is_passed.into());
         if era <= self.streams[&id].era {
             return;
         }
         self.extensions.orders.remove(&id);
-        if namesake == id {
+        if !is_passed {
             self.extensions.orders.extend(other.order(id).map(|order| (id, order.clone())));
             let mut turnover = other.turnover(id).cloned().unwrap_or(Turnover { era, ..Turnover::default() });
             let is_new = |&&keeper: &&NodeId| !other.lists_keeper(id, keeper, self);

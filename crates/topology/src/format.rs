@@ -225,6 +225,7 @@ mod tests {
         let [one, four] = [Format::One, Format::Four].map(|format| Topology {
             format,
             extensions: Extensions::default(),
+            rival_keys: Default::default(),
             ..new.clone()
         });
         let bytes = postcard::to_stdvec(&one).unwrap();

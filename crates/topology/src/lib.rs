@@ -18,6 +18,7 @@ mod lineage;
 mod model;
 mod moves;
 mod rewiring;
+mod rivals;
 #[cfg(feature = "sample")]
 mod sample;
 mod search;
@@ -44,6 +45,7 @@ pub use model::{
     Stream, Topology,
 };
 pub use rewiring::{KnownLinks, Wiring};
+pub use rivals::{Office, RivalKeys};
 #[cfg(feature = "sample")]
 pub use sample::Sample;
 pub use search::{Way, Ways};

@@ -35,7 +35,9 @@ impl Topology {
         keeps_ids("stream", [&self.streams, &earlier.streams], unused.2, |stream| &stream.name)?;
         for (&id, stream) in &self.streams {
             let Some(namesake) = earlier.stream_named(&stream.name) else { continue };
-            if u32::from(stream.era) < u32::from(earlier.streams[&namesake].era) + u32::from(namesake != id) {
+            if u32::from(stream.era) < u32::from(earlier.streams[&namesake].era) + u32::from(namesake != id)
+                || self.shares_era_with_another_order(id, earlier)
+            {
                 return Err(format!("stream {} would use its numbers again", stream.name));
             }
         }

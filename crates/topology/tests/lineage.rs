@@ -1,6 +1,6 @@
 //! What a version remembers of those before it.
 
-use rankcast_topology::{Format, Mesh, PublicKey, Role, Sample};
+use rankcast_topology::{Format, Mesh, PublicKey, Role, Sample, draft::Order};
 
 fn sample() -> Sample {
     Sample::new().stream("north", &["r1"]).link("r1", "r2").receiver("sub", &["r2"])
@@ -243,4 +243,52 @@ fn a_version_that_deletes_a_stream_and_does_not_know_its_era_is_a_fork() {
         assert_eq!([&deleted, &restarted].map(|side| merged.descends_from(side)), [Ok(()), Ok(())]);
         assert_eq!(one.after(&both.after(&both.after(&restarted))).descends_from(&restarted), Ok(()));
     }
+}
+
+fn rekeyed(node: &str, new: &str) -> Sample {
+    let mut sample = sample();
+    sample.draft.nodes.iter_mut().find(|it| it.name == node).unwrap().key = key(new).to_string();
+    sample
+}
+
+#[test]
+fn a_version_that_was_replaced_outbid_or_merged_is_no_rival_however_long_ago() {
+    let first = sample().mesh();
+    let (outbid, rival) = (rekeyed("north-k1", "other").after(&first), rekeyed("north", "new").after(&first));
+    let own = rekeyed("north-k1", "own");
+    let mut unmerged = own.after(&own.after(&first));
+    let mut merged = own.draft.sign(Some(&unmerged.merged_with(&rival)), &Sample::key("operator")).unwrap();
+    for _ in 0..40 {
+        assert_eq!([&first, &outbid, &rival].map(|other| unmerged.is_rival(other)), [false, false, true]);
+        assert!(![&first, &outbid, &rival].iter().any(|other| merged.is_rival(other)));
+        (unmerged, merged) = (own.after(&unmerged), own.after(&merged));
+    }
+}
+
+#[test]
+fn a_rival_brings_back_no_revoked_key() {
+    let (first, mut own) = (sample().mesh(), rekeyed("north", "new"));
+    let keys = |own: &Sample| own.after(&first).keys_of_rivals(&[sample().after(&first)]).len();
+    assert_eq!(keys(&own), 1);
+    own.draft.revoked.push(key("north").to_string());
+    assert_eq!(keys(&own), 0);
+}
+
+#[test]
+fn two_orders_for_one_era_are_a_fork_that_stops_both_writers_and_whose_merge_leaves_that_era() {
+    let first = sample().mesh();
+    let [one, other] = ["1", "2"].map(|run| {
+        let mut ordered = sample();
+        let stream = &mut ordered.draft.streams[0];
+        let runs = stream.keepers.iter().map(|keeper| (keeper.clone(), run.into())).collect();
+        (stream.era, stream.order) = (9, Some(Order { era: 9, writer: None, runs }));
+        ordered.after(&first)
+    });
+    assert!(sample().after(&one).descends_from(&other).unwrap_err().contains("numbers again"));
+    let source = first.node_named("north").unwrap();
+    assert!(one.is_overruled(source, &other) && other.is_overruled(source, &one));
+    let merged = sample().draft.sign(Some(&one.merged_with(&other)), &Sample::key("operator")).unwrap();
+    assert_eq!([&one, &other].map(|side| merged.descends_from(side)), [Ok(()), Ok(())]);
+    let id = merged.stream_named("north").unwrap();
+    assert!(merged.streams[&id].era == 10 && merged.founding(id).is_some());
 }

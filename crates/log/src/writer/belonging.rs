@@ -10,6 +10,8 @@ use crate::group::SILENCE;
 pub struct Belonging {
     /// The version that has dismissed this source's key.
     dismissed_by: u64,
+    /// The last version under which one beyond a fork has overruled it.
+    overruled_under: u64,
     /// When it, or a keeper that it hears, last had a link to a relay. It gets the benefit of the doubt at its start.
     linked_at: Option<Time>,
     /// Since when it has had none itself.
@@ -41,9 +43,20 @@ impl Writer {
         self.settle(out);
     }
 
+    /// Takes word that it must not write under this version, because of another beyond a fork.
+    pub fn overrule(&mut self, version: u64, out: &mut Outbox) {
+        self.belonging.overruled_under = version.max(self.belonging.overruled_under);
+        self.settle(out);
+    }
+
     /// Why it must not be the writer, until it has the version that dismissed it and the key that this lists.
     pub(super) fn dismissal(&self) -> Option<String> {
         let mesh = &self.group.mesh;
+        if self.belonging.overruled_under >= mesh.version {
+            let cause = "the topology has forked, and the other side has restarted this log or revoked this source's key. Sign \
+                         a version with `--merge`, and apply it";
+            return Some(cause.into());
+        }
         let version = self.belonging.dismissed_by.max(mesh.version);
         (version > mesh.version || mesh.key(self.group.me) != Some(self.key.public())).then(|| {
             format!(

@@ -13,6 +13,7 @@ use rankcast_wire::{
 use crate::{
     chaos::run_seeds,
     checker::{Survivor, check_converged},
+    keeping::contents,
     publisher::{Load, publish},
     world::{KEEPER, RETENTION, SOURCE, STANDBY, STREAM, World, ms},
 };
@@ -262,4 +263,35 @@ fn segments_of_tiny_batches_stay_of_one_size_while_none_is_removed() {
     let Ok(disk::Outcome::Listed(files)) = world.hosts[KEEPER].disk.apply(list).result else { panic!() };
     let longest = files.iter().map(|&(_, len)| len).max().unwrap();
     assert!(longest < 200_000, "{longest} B");
+}
+
+/// Expiry is one mark, so to pass that batch it would have to give up the sound ones before it.
+#[test]
+#[should_panic(expected = "known bug: a subscriber waits")]
+fn an_archived_batch_that_is_damaged_at_every_keeper_is_given_up_with_no_operator() {
+    let (world, load) = (&mut keeping(1, 600, None), &mut Load::new());
+    load.run(2000, world);
+    load.finish(world);
+    let seq = world.extent(SOURCE).unwrap().next;
+    let publish = Publish { payload: vec![7; 4000].into(), ..publish("marked", 1) };
+    world.ask(SOURCE, |ticket| Request::Publish { ticket, publish });
+    world.run(2 * RETENTION);
+    for host in KEEPERS {
+        let disk = &mut world.hosts[host].disk;
+        let batch = contents(disk).windows(4000).position(|bytes| bytes == [7; 4000]).unwrap();
+        disk.damage(8 * batch as u64);
+    }
+    for _ in 0..20 {
+        KEEPERS.into_iter().for_each(|host| world.read(host, seq..seq + 1));
+        world.run(ms(1000));
+    }
+    assert!(KEEPERS.into_iter().all(|host| world.alarmed(host, "disk_damaged")));
+    let unaided = world.extent(KEEPER).unwrap();
+    assert_eq!(unaided.oldest, 1);
+    world.amend(|topology| {
+        topology.extensions.keeping.entry(STREAM).or_default().expire_before = Some(seq + 1)
+    });
+    world.run(ms(500));
+    assert_eq!(oldest(world), seq + 1);
+    assert!(unaided.voids.iter().any(|void| void.contains(&seq)), "known bug: a subscriber waits");
 }

@@ -19,7 +19,7 @@ const WORK_BURST: u64 = 20_000;
 /// What it costs to check or send a proof or a topology, or to carry an excuse.
 const HEAVY: u64 = 200;
 /// A lasting fork is reported again this often, which is twice in the time that a monitor shows an alarm.
-const REMIND: Duration = Duration::from_secs(300);
+pub(super) const REMIND: Duration = Duration::from_secs(300);
 
 /// Each has a budget of its own on each link. What an honest neighbour passes on for others then cannot
 /// crowd out proofs and topologies.
@@ -80,6 +80,7 @@ impl MeshLane {
             Message::Hello { version, topology, named } => {
                 let digest = following(rest)?;
                 self.compare(link, (version, topology), &named, &mut out.io);
+                self.show_rivals(link, &mut out.io);
                 if let Some(digest) = digest.filter(|_| topology == self.me.mesh.hash())
                     && self.afford(link, HEAVY, &out.io)
                 {
@@ -95,6 +96,7 @@ impl MeshLane {
                     self.take_topology(link, self.me.mesh.signed().changed_by(&delta, signature)?, out);
                 }
             }
+            Message::Rival(signed) => self.take_rival(link, signed, out),
             Message::Report(signed) => {
                 self.board.offer(&self.me.mesh, link, signed, &mut out.io).ok()?;
                 self.review_soon(out.io.now);
@@ -122,11 +124,26 @@ impl MeshLane {
     }
 
     fn take_topology(&mut self, link: LinkId, signed: Signed<Topology>, out: &mut Output) {
-        match self.versions.offer(&self.me.mesh, signed, &mut out.io) {
+        match self.versions.offer(&self.me.mesh, signed.clone(), &mut out.io) {
             Offer::Newer(mesh) => self.adopt(mesh, out),
-            Offer::Fork(cause) => self.report_fork(link, &cause, &mut out.io),
+            Offer::Fork(cause) => {
+                self.report_fork(link, &cause, &mut out.io);
+                self.take_rival(link, signed, out);
+                self.show_rivals(link, &mut out.io);
+            }
             Offer::Same | Offer::Refused(_) => {}
         }
+    }
+
+    fn take_rival(&mut self, link: LinkId, signed: Signed<Topology>, out: &mut Output) {
+        if self.rivals.offer(&self.me.mesh, link, signed, out.io.now) {
+            self.heed_rivals(out);
+            self.links_up().into_iter().for_each(|link| self.show_rivals(link, &mut out.io));
+        }
+    }
+
+    fn show_rivals(&mut self, link: LinkId, out: &mut Outbox) {
+        self.rivals.show(self.forks.contains_key(&link).then_some(&self.me.mesh), link, out);
     }
 
     /// A receiver keeps no such report, since it would never hear of the next.

@@ -43,4 +43,6 @@ pub enum Message {
         delta: Delta,
         signature: Signature,
     },
+    /// A version that is in force on one side of a fork, for the other side's nodes to check batches by.
+    Rival(Signed<Topology>),
 }

@@ -155,6 +155,7 @@ impl Machine for Source {
             Input::Note(Note::Plan(plans)) => self.draft = Some((plans, None)),
             Input::Memo(memo) => self.order.recall(&memo, io.now),
             Input::Note(Note::Dismissed(version)) => self.writer.dismiss(version, io),
+            Input::Note(Note::Overruled(version)) => self.writer.overrule(version, io),
             Input::Tick => {
                 self.send(io);
                 self.sender.tick(io);

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
 use rankcast_protocol::status::{NodeStatus, Status};
-use rankcast_topology::{Mesh, Role, Wiring};
+use rankcast_topology::{Mesh, Wiring};
 use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
@@ -49,12 +49,6 @@ pub struct ApplyArgs {
     // measured: journal/bugs/68-apply-reports-a-forked-version.md has how nodes are counted.
     #[arg(long)]
     pub all: bool,
-    /// Give a source a new key even though part of the mesh is out of reach
-    // On, a key can be replaced while relays and receivers are away. Off by default, as a version that is applied
-    // among those meanwhile makes a fork, and they cannot read what the new key signs until it is merged. Turn it on
-    // if nobody else applies versions. See journal/bugs/topology-forks-forget-a-sources-key.md.
-    #[arg(long)]
-    despite_split: bool,
     #[command(flatten)]
     tls: TlsArgs,
 }
@@ -114,7 +108,6 @@ impl<'a> Session<'a> {
         self.check_reach(&next).await?;
         self.check_keepers(&next).await?;
         self.check_removed(&next)?;
-        self.check_new_signers(&next).await?;
         println!("From version {} to {}:", self.in_force.version, next.version);
         review(Some(&self.in_force), &next);
         changes::renewed(&self.in_force, &next)
@@ -238,40 +231,6 @@ impl<'a> Session<'a> {
                 verdict => return verdict,
             }
         }
-    }
-
-    /// Receivers beyond a split could be given another version there, and would then never learn of a source's new key.
-    /// A revocation cannot wait for them.
-    async fn check_new_signers(&mut self, next: &Mesh) -> Result<()> {
-        let in_force = self.in_force.clone();
-        let is_new = |id, source| in_force.source_key(id, source) != next.key(source);
-        let streams = next.streams.iter().filter(|&(&id, stream)| {
-            in_force.streams.contains_key(&id) && stream.sources.iter().any(|&source| is_new(id, source))
-        });
-        let streams = Vec::from_iter(streams.map(|(&id, _)| id));
-        if streams.is_empty()
-            || self.args.despite_split
-            || next.additions.past.revoked != in_force.additions.past.revoked
-        {
-            return Ok(());
-        }
-        self.check_nodes(|nodes| {
-            let away = nodes.iter().filter(|node| node.unheard && node.version.is_some());
-            let away = || away.clone().filter_map(|node| Some((node, next.node_named(&node.name)?)));
-            let way_in = away().find(|(node, _)| matches!(node.role, Role::Relay | Role::Monitor));
-            let takes = |id| streams.iter().any(|&stream| next.carries(id, stream));
-            match way_in.zip(away().find(|&(node, id)| node.role == Role::Receiver && takes(id))) {
-                Some(((way_in, _), (receiver, _))) => bail!(
-                    "nothing was applied: this gives a source a new key while {} and {} are out of reach. If another \
-                     version is applied on their side, its receivers miss what that key signs. Wait for them, or add \
-                     --despite-split if nobody applies versions there",
-                    way_in.name,
-                    receiver.name
-                ),
-                None => Ok(()),
-            }
-        })
-        .await
     }
 
     /// A stream that is deleted with all its nodes passes, as they cannot stay without one.

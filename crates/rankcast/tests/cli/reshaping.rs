@@ -170,20 +170,24 @@ fn a_spare_from_the_shelf_gets_the_versions_that_it_missed() {
 }
 
 #[test]
-fn a_source_gets_a_new_key_during_a_split_only_on_purpose_or_with_a_revocation() {
+fn a_receiver_on_the_far_side_of_a_fork_gets_what_a_sources_new_key_signs() {
     let mut mesh = Watched::new();
     mesh.grid.ok(APPLY);
-    mesh.grid.kill("relay-2 receiver-2");
+    mesh.grid.kill("receiver-2");
+    fs::create_dir(mesh.grid.path("far")).unwrap();
+    for file in ["topology.toml", "topology.signed", "operator.key"] {
+        fs::copy(mesh.grid.path(file), mesh.grid.path("far").join(file)).unwrap();
+    }
+    mesh.grid.edit("far/topology.toml", "\nt = 4", "\nt = 2");
+    mesh.grid.ok("topology sign far");
+    fs::copy(mesh.grid.path("far/topology.signed"), mesh.grid.path("receiver-2/topology.signed")).unwrap();
+
     let keys = [key(&mesh.grid, "source-1"), mesh.grid.ok("keygen rotate source-1")];
     mesh.grid.edit("topology.toml", &keys[0], keys[1].trim());
-    let says = |grid: &Grid, command: &str, words: &str| grid.run(command, b"").err.contains(words);
-    eventually("the refusal", || {
-        says(&mesh.grid, "topology apply", "relay-2 and receiver-2 are out of reach")
-    });
-    assert!(says(&mesh.grid, "topology apply --despite-split", "add --yes"));
-    mesh.grid
-        .write("topology.toml", format!("revoked = ['{}']\n{}", keys[0], mesh.grid.read("topology.toml")));
     mesh.apply("topology apply --yes --wait 0s");
+    mesh.grid.start("receiver-2");
+    mesh.delivered_all("receiver-2");
+    eventually("the alarm", || mesh.grid.read("receiver-2/events.jsonl").contains("topology_fork"));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Two operators sign on either side of a cut.
 
+use std::time::Duration;
+
 use rankcast_sim::Conditions;
-use rankcast_topology::{Mesh, Role, Sample};
+use rankcast_topology::{Mesh, Role, Sample, SecretKey};
 use rankcast_wire::{Counter, Event, api::Answer};
 
 use crate::rig::{Rig, two_paths};
@@ -78,6 +80,13 @@ fn a_stale_version_of_a_former_operator_is_reported_as_a_fork_and_heals_after_a_
     assert_eq!(holders(&rig, &healed).len(), healed.nodes.len());
 }
 
+fn cut(rig: &mut Rig, blocked: bool) {
+    for (from, to) in [("a", "b"), ("b", "a")] {
+        rig.set(from, to, Conditions { blocked, ..Conditions::default() });
+    }
+    rig.wait(3000);
+}
+
 /// The source gets a new key on its side of a cut, while the receiver's side signs a version of its own. Returns how many
 /// batches expire, of those that are offered once the cut has healed, if the merge comes so much later.
 fn expired_before_a_merge(after_ms: u64, keep_s: Option<u32>) -> u64 {
@@ -88,12 +97,6 @@ fn expired_before_a_merge(after_ms: u64, keep_s: Option<u32>) -> u64 {
     let source = rotated.draft.nodes.iter_mut().find(|node| node.name == "s").unwrap();
     source.key = Sample::key("new").public().to_string();
     let mut rig = Rig::new(&first);
-    let cut = |rig: &mut Rig, blocked| {
-        for (from, to) in [("a", "b"), ("b", "a")] {
-            rig.set(from, to, Conditions { blocked, ..Conditions::default() });
-        }
-        rig.wait(3000);
-    };
     cut(&mut rig, true);
     let stale = first.after(&rig.mesh);
     assert!(matches!(rig.apply("b", &stale), Answer::Applied(2)));
@@ -121,9 +124,94 @@ fn a_fork_across_a_sources_new_key_costs_no_batch_that_the_log_still_keeps_at_it
     assert_eq!([expired_before_a_merge(30_000, Some(0)), expired_before_a_merge(60_000, None)], [0, 0]);
 }
 
-/// `apply` refuses the new key during a split, unless it comes with a revocation or goes through another node than a monitor.
 #[test]
-#[should_panic(expected = "known bug: the far side's batches expire")]
 fn a_fork_across_a_sources_new_key_costs_no_batch_however_late_its_merge() {
-    assert_eq!(expired_before_a_merge(60_000, Some(0)), 0, "known bug: the far side's batches expire");
+    assert_eq!(expired_before_a_merge(60_000, Some(0)), 0);
+}
+
+/// The cut will be between `a` and `b`, two hops from the receiver.
+fn chain() -> Sample {
+    let relays =
+        Sample::new().stream("s", &["a"]).attach("b", Role::Relay, &["a"]).attach("c", Role::Relay, &["b"]);
+    relays.receiver("x", &["c"]).attach("m", Role::Monitor, &["a"])
+}
+
+fn new_key(name: &str) -> SecretKey {
+    Sample::key(&format!("{name}+"))
+}
+
+fn rotated(names: &[&str], revokes: bool) -> Sample {
+    let mut sample = chain();
+    for node in sample.draft.nodes.iter_mut().filter(|node| names.contains(&node.name.as_str())) {
+        let old = std::mem::replace(&mut node.key, new_key(&node.name).public().to_string());
+        sample.draft.revoked.extend(revokes.then_some(old));
+    }
+    sample
+}
+
+const SITE: [&str; 4] = ["s", "s-k1", "s-k2", "s-k3"];
+
+/// Applies versions on both sides of a cut, and heals it. Returns the far side's last too.
+fn forked(near: &[Sample], far: &[Sample]) -> (Rig, Mesh) {
+    let mut rig = Rig::new(&chain());
+    SITE.into_iter().for_each(|name| rig.world.prepare_key(rig.id(name), new_key(name)));
+    cut(&mut rig, true);
+    let theirs = far.iter().fold(rig.mesh.clone(), |last, sample| sample.after(&last));
+    assert!(matches!(rig.apply("b", &theirs), Answer::Applied(_)));
+    near.iter().for_each(|sample| rig.change(sample, "operator"));
+    rig.wait(3000);
+    cut(&mut rig, false);
+    assert_eq!(holders(&rig, &theirs).len(), 3);
+    (rig, theirs)
+}
+
+#[test]
+fn batches_cross_an_unmerged_fork_whichever_side_is_higher_and_whoever_restarts_or_moves_on() {
+    for site in [rotated(&["s"], false), rotated(&SITE, true)] {
+        for (near, far) in [(1, 1), (1, 3), (3, 1)] {
+            // A version that revokes a key is not given up for a higher one.
+            let mut other = chain();
+            other.draft.revoked.push(Sample::key("lost").public().to_string());
+            let (mut rig, theirs) = forked(&vec![site.clone(); near], &vec![other.clone(); far]);
+            rig.load(1000);
+            assert!(rig.drain() < Duration::from_secs(1), "{near} against {far}");
+            for relay in ["b", "c"] {
+                rig.world.kill(rig.id(relay));
+                rig.world.start(rig.id(relay));
+                rig.load(1000);
+                rig.drain();
+            }
+            assert!(matches!(rig.apply("c", &other.after(&theirs)), Answer::Applied(_)));
+            rig.load(1000);
+            rig.drain();
+        }
+    }
+}
+
+#[test]
+fn batches_cross_a_fork_whose_far_side_has_replaced_keys_that_are_still_in_use() {
+    let (mut rig, _) = forked(&[chain()], &[rotated(&SITE, false)]);
+    rig.load(1000);
+    rig.drain();
+}
+
+#[test]
+fn a_source_that_the_far_side_has_revoked_or_overtaken_acknowledges_nothing_until_the_merge() {
+    let mut overtaking = chain();
+    overtaking.draft.streams[0].era = 1;
+    for far in [rotated(&["s"], true), overtaking] {
+        let (mut rig, theirs) = forked(&[chain()], std::slice::from_ref(&far));
+        let acknowledged = |rig: &mut Rig| {
+            rig.offered.clear();
+            rig.load(200);
+            rig.wait(5000);
+            rig.world.counters(rig.id("s"))[Counter::Acknowledged]
+        };
+        assert_eq!(acknowledged(&mut rig), 0);
+        let merged = far.draft.sign(Some(&rig.mesh.merged_with(&theirs)), &Sample::key("operator")).unwrap();
+        assert!(matches!(rig.apply("m", &merged), Answer::Applied(3)));
+        rig.wait(8000);
+        assert_eq!(acknowledged(&mut rig), 10);
+        rig.drain();
+    }
 }

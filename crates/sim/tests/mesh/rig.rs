@@ -35,7 +35,7 @@ pub struct Rig {
     pub mesh: Mesh,
     pub events: Vec<(String, Event)>,
     /// When each batch was offered.
-    offered: Vec<Time>,
+    pub offered: Vec<Time>,
     /// When each receiver got each batch.
     pub delivered: BTreeMap<NodeId, Vec<Time>>,
     pub answer: Option<Answer>,

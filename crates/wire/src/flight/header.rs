@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use rankcast_topology::{
-    Code, DeploymentId, Hash, NodeId, Rejected, Signable, Signed, StreamId, Topology, Unverified, Verified,
+    Code, DeploymentId, Hash, NodeId, Office, Rejected, Signable, Signed, StreamId, Topology, Unverified,
+    Verified,
 };
 use serde::{Deserialize, Serialize};
 
@@ -104,13 +105,12 @@ impl FlightHeader {
         stream: StreamId,
     ) -> Result<Verified<Self>, Rejected> {
         let signer = claimed.signer;
-        let ours = topology
-            .streams
-            .get(&stream)
-            .filter(|_| claimed.deployment == topology.deployment && claimed.stream == stream);
-        let former =
-            ours.ok_or(Rejected::Signer)?.former_keys.iter().rev().filter(|(node, _)| *node == signer);
-        let keys = topology.source_key(stream, signer).into_iter().chain(former.map(|&(_, key)| key));
+        if (claimed.deployment, claimed.stream) != (topology.deployment, stream) {
+            return Err(Rejected::Signer);
+        }
+        let keys = [Office::Source, Office::FormerSource]
+            .into_iter()
+            .flat_map(|it| topology.keys_in(it, stream, signer));
         let header = claimed.verify(keys)?;
         let sized = |generation: &GenerationInfo| {
             (1..=MAX_BATCH_BYTES).contains(&(generation.len as usize))
