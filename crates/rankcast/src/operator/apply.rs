@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rankcast_client::Client;
 use rankcast_node::folder;
 use rankcast_protocol::status::{NodeStatus, Status};
-use rankcast_topology::{Mesh, Wiring};
+use rankcast_topology::{Mesh, Role, Wiring};
 use rankcast_wire::{decode, encode};
 
 use tokio::time::{Instant, sleep};
