@@ -71,6 +71,8 @@ If the log goes on and nonces get no answer, the batches behind would expire, so
 
 ## Upper bounds that fell
 
+[Stamps that keepers hold](held-stamps.md) have since replaced the first three parts here, and count the short stops under "What stays".
+
 Two stops that 0.4.0 counted were lost, and had one cause. A slow exchange leaves a wide bound, a stop hides within it, and a quicker exchange then lowers the upper bound.
 A quicker way with no stop brings the same messages. So what was stamped before must keep the higher bound, and only later stamps may have the lower.
 

@@ -11,6 +11,7 @@ use rankcast_lab::{
     scenario::{Flags, Recipe, Scenario},
     sim::simulate,
 };
+use rankcast_topology::{Sample, StreamId};
 use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 
 type Judge = fn(&File) -> Result<(), Failed>;
@@ -78,16 +79,18 @@ fn shows_its_known_bug_and_no_other(file: &File) -> Result<(), Failed> {
     let breaches = Vec::from_iter(summary.broken.values().flat_map(|breaches| &breaches.examples));
     println!("{}: seed {}: {}", file.path.file_name().unwrap().display(), summary.seed, breaches[0]);
     if breaches.iter().all(|breach| file.marked("# Known bug: ").any(|words| breach.contains(words))) {
-        return file
-            .number("# Holds with keep: ")
-            .map_or(Ok(()), |keep| holds_when_kept(file, summary.seed, keep));
+        let loses = breaches.iter().any(|breach| breach.contains("and there was room for it"));
+        return if loses { holds_when_kept(file, summary.seed) } else { Ok(()) };
     }
     Err(format!("it fails in another way\n{summary}").into())
 }
 
-/// The seed that loses batches at the retention time must break no rule in a log that keeps them for longer.
-fn holds_when_kept(file: &File, seed: u64, keep: u64) -> Result<(), Failed> {
-    let scenario = Scenario { keep: keep as u32, ..file.recipe().scenario(seed).unwrap() };
+/// The seed that loses batches at the retention time must break no rule at the default bound on keeping.
+fn holds_when_kept(file: &File, seed: u64) -> Result<(), Failed> {
+    let mut sample = Sample::new().stream("s", &["r"]);
+    sample.draft.streams[0].keep_s = None;
+    let keep = sample.mesh().keep(StreamId(0)).as_secs() as u32;
+    let scenario = Scenario { keep, keep_mb: None, ..file.recipe().scenario(seed).unwrap() };
     let summary = check(&simulate(&scenario).unwrap());
     if summary.ok && summary.expired == 0 {
         Ok(())

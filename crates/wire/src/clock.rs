@@ -80,13 +80,15 @@ pub struct Ties {
     pub list: Vec<Tie>,
     /// No command waits for a tie past this local time, since the log goes on without giving one.
     pub patience: Time,
+    /// The latest tie came late, so until this local time a batch that looks stale waits for a tighter one.
+    pub loose_until: Time,
     /// What ages count on top of them.
     pub slips: Slips,
 }
 
 impl Default for Ties {
     fn default() -> Self {
-        Self { list: Vec::new(), patience: Time::NEVER, slips: Slips::default() }
+        Self { list: Vec::new(), patience: Time::NEVER, loose_until: Time(0), slips: Slips::default() }
     }
 }
 
@@ -117,6 +119,11 @@ impl Ties {
         now: Time,
     ) -> Result<Option<Duration>, Time> {
         match self.age(batch.header().epoch, batch.header().accepted, now) {
+            Age::AtMost(age)
+                if now < self.loose_until && batch.valid_for().is_some_and(|valid| age > valid) =>
+            {
+                Err(self.loose_until)
+            }
             Age::AtMost(age) => {
                 *waiting = None;
                 Ok(Some(age))

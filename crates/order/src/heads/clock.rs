@@ -3,14 +3,15 @@
 //! A machine that is paused with its clock can only fall behind. So the writer advances the stream clock by its own, and
 //! raises it to whatever a keeper shows that it must have reached. The others hold bounds on it, which polls keep tight.
 //!
-//! 1. A stamp is at most the writer's reading, and a fresh head gives the highest upper bound of its poll.
+//! 1. A stamp is at most the lower bound that most keepers are known to hold, and a fresh head gives at least the lower
+//!    bounds of its poll. Those never fall, so no stop of the writer is too short to count.
 //! 2. The writer is raised to a lower bound, so slow answers do not put the clock forward.
 //! 3. A new writer goes on from an upper bound, so takeovers never put it back. Earlier ties do not date its batches.
 //! 4. Each remembers the clock until its machine boots again. If nobody does, the writer starts another.
 //! 5. No machine sees its own stops, so the clock counts as watched only while two hold it. One that is shown to
-//!    have stood still vouches for nothing before, until it inherits the watch of two others.
-//! 6. A stop can hide within wide bounds, and narrowing them from above would forget it. So a new writer whose polls grow
-//!    quicker moves up to the keepers' upper bounds. Whoever's upper bound falls all the same vouches for nothing before.
+//!    have stood still vouches for nothing before, until it inherits the watch of two others. The clock then leaps by
+//!    all that a stop could have hidden in that poll.
+//! 6. A publisher that is ahead of the writer may have run through its stop, so nothing is stamped until keepers have answered.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,15 +20,17 @@ use rankcast_topology::{LinkId, NodeId, Tagged};
 use rankcast_wire::{Counter, DRIFT, Epoch, Outbox, StreamClock, Time, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::stamper::Stamper;
+
 /// A clock that loses less than this is not worth a word to operators, or to readers.
 pub(crate) const LEAST_STOP: Duration = Duration::from_millis(100);
 /// A clock starts at random below this, so its readings stay exact in a client's doubles. Should a writer revive a clock
 /// that a later one had replaced, the stamps of that later one then lie years away, and pass for nothing recent.
 const ORIGINS: u128 = 1 << 52;
-/// A stop can hide in a poll's round trip, and each heir would forget it. So only a poll this quick hands the watch on.
+/// A stop can hide in a poll's round trip, and each heir adds that to earlier ages. So only a poll this quick hands the watch on.
 const QUICK: Duration = Duration::from_millis(10);
-/// A memo is renewed when it is this far out, which drift makes it every 10 s.
-const MEMO_ERROR: Duration = Duration::from_millis(10);
+/// A memo is renewed when it is this far out, which drift makes it every second or two.
+pub(super) const MEMO_ERROR: Duration = Duration::from_millis(1);
 
 /// Bounds on a stream clock at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,11 +50,6 @@ pub struct Bounds {
 impl Bounds {
     fn width(&self) -> Duration {
         self.most.since(self.least)
-    }
-
-    /// Whether a stop that matters could hide within them.
-    fn is_wide(&self) -> bool {
-        self.width() > LEAST_STOP
     }
 
     /// The same bounds once they have been up to this long on their way.
@@ -99,10 +97,8 @@ pub(crate) struct Clock {
     /// The same, as its last memo has them.
     noted: Option<(Bounds, Time)>,
     duty: Duty,
-    /// How far the writer may move up by rule 6: its first polls' round trip, and no further than any of its heads allows.
-    headroom: Duration,
-    /// How far it has, less what only made up for a stop that keepers went on to prove.
-    moved: Duration,
+    /// The least by which the writer's stamps have lagged its readings.
+    lag: Duration,
     /// By each keeper's link since it came up: the quickest round trip of a poll, and when that began.
     trips: BTreeMap<LinkId, (Duration, Time)>,
     /// By the same: a clock, and the watch on it that the keeper inherits.
@@ -117,7 +113,7 @@ enum Duty {
     /// It has had an epoch since `began`, and asks the keepers where the clock stands.
     Seeks { epoch: Epoch, began: Time, remembers: BTreeMap<NodeId, bool> },
     /// It is the writer.
-    Leads(StreamClock),
+    Leads(Stamper),
 }
 
 impl Clock {
@@ -132,9 +128,19 @@ impl Clock {
         });
     }
 
-    /// The clock that it stamps batches by, once it has settled on one.
+    /// The writer's clock, once it has settled on one.
     pub fn led(&self) -> Option<StreamClock> {
-        if let Duty::Leads(clock) = self.duty { Some(clock) } else { None }
+        if let Duty::Leads(writer) = &self.duty { Some(writer.clock) } else { None }
+    }
+
+    /// The clock that it stamps batches by.
+    pub fn stamps(&self, now: Time) -> Option<StreamClock> {
+        if let Duty::Leads(writer) = &self.duty { writer.stamps(now) } else { None }
+    }
+
+    /// Takes a publisher's stamp. Returns whether that calls for a poll.
+    pub fn doubt(&mut self, stamp: Time, now: Time) -> bool {
+        if let Duty::Leads(writer) = &mut self.duty { writer.doubt(stamp, now) } else { false }
     }
 
     /// Since when it has sought the clock.
@@ -184,34 +190,20 @@ impl Clock {
     /// Takes the answers to one poll. All who took part inherit what two of them vouch for. Returns whether that is news
     /// to any keeper.
     pub fn overlap(&mut self, answers: &BTreeMap<LinkId, Bounds>, polled: Time, now: Time) -> bool {
-        let narrow = answers.values().filter(|told| !told.is_wide());
-        let Some(Bounds { since, watched, .. }) = self.combine(now, narrow).filter(|_| now <= polled + QUICK)
-        else {
-            return false;
-        };
+        let (trip, combined) = (now.since(polled), self.testify(now, answers));
+        let Some(Bounds { since, watched, .. }) = combined.filter(|_| trip <= QUICK) else { return false };
         self.known.iter_mut().for_each(|(known, _)| known.watched = known.watched.min(watched));
         let mut is_news = false;
-        for (&link, told) in answers.iter().filter(|(_, told)| told.since == since) {
-            // One with wide bounds is about to lose its own watch.
-            if self.has_heard(link) && (told.watched > watched || told.is_wide()) {
-                is_news |= self.watched.insert(link, (since, watched)) != Some((since, watched))
-                    && told.watched > watched;
+        for (&link, told) in answers {
+            if told.since == since && told.watched > watched && self.has_heard(link) {
+                is_news |= self.watched.insert(link, (since, watched)) != Some((since, watched));
             }
         }
-        is_news
-    }
-
-    /// Takes the answers to one poll of so many `keepers`. Their upper bounds are still ahead of the writer when they
-    /// arrive only if this poll was quicker than those before, and by as much as a stop could have hidden in those.
-    pub fn move_up(&mut self, answers: &BTreeMap<LinkId, Bounds>, keepers: usize, now: Time) {
-        let Duty::Leads(clock) = &mut self.duty else { return };
-        let told = answers.values().filter(|told| (told.since, told.epoch) == (clock.since, clock.epoch));
-        let ahead = Vec::from_iter(told.map(|told| told.most.since(clock.at(now))));
-        let by = ahead.iter().copied().fold(self.headroom - self.moved, Duration::min);
-        if 2 * ahead.len() > keepers && by > LEAST_STOP {
-            clock.set(clock.at(now) + by, now);
-            self.moved += by;
+        if let (Duty::Leads(writer), true) = (&mut self.duty, is_news) {
+            // The others' answers have taken up to a round trip, and so will the word to the heir.
+            writer.leap(2 * trip, now);
         }
+        is_news
     }
 
     /// A keeper's bound is as good as its best poll made it, less what the clocks may have drifted since.
@@ -253,29 +245,26 @@ impl Clock {
     fn learn(&mut self, told: Bounds, out: &mut Outbox) {
         let now = out.now;
         let is_alike = |own: &Bounds| (own.since, own.epoch) == (told.since, told.epoch);
-        let before = self.bounds(now).filter(is_alike);
-        let has_stopped = before.is_some_and(|own| own.most + LEAST_STOP < told.least);
+        let has_stopped =
+            self.bounds(now).filter(is_alike).is_some_and(|own| own.most + LEAST_STOP < told.least);
         match &mut self.duty {
-            Duty::Leads(clock) if told.since == clock.since && told.least > clock.at(now) => {
+            Duty::Leads(Stamper { clock, .. }) if told.since == clock.since && told.least > clock.at(now) => {
                 out.count(Counter::ClockStops, has_stopped.into());
-                self.moved = self.moved.saturating_sub(told.least.since(clock.at(now)));
                 clock.set(told.least, now);
             }
             Duty::Leads(_) => {}
             Duty::Seeks { epoch, .. } if told.epoch > *epoch => {}
             _ => self.known = Some((self.bounds(now).map_or(told, |own| own.merge(told)), now)),
         }
-        let has_fallen =
-            before.zip(self.bounds(now)).is_some_and(|(old, new)| new.most + LEAST_STOP < old.most);
-        self.known.iter_mut().filter(|_| has_fallen).for_each(|(known, _)| known.watched = told.watched);
         self.known.iter_mut().filter(|_| has_stopped).for_each(|(known, _)| known.watched = told.most);
     }
 
-    /// Takes a keeper's answer to the poll that began at `polled`.
+    /// Takes the answer of one of so many `keepers` to the poll that began at `polled`.
     pub fn answered(
         &mut self,
         link: LinkId,
         keeper: NodeId,
+        keepers: usize,
         told: Option<Bounds>,
         polled: Time,
         out: &mut Outbox,
@@ -293,10 +282,17 @@ impl Clock {
         }
         told.into_iter()
             .for_each(|told| self.learn(Bounds { watched: told.most + trip, ..told.delayed(trip) }, out));
-        if let Duty::Seeks { began, remembers, .. } = &mut self.duty
-            && polled >= *began
-        {
-            remembers.insert(keeper, told.is_some());
+        match &mut self.duty {
+            Duty::Seeks { began, remembers, .. } if polled >= *began => {
+                _ = remembers.insert(keeper, told.is_some())
+            }
+            Duty::Leads(writer) => {
+                writer.answered(keeper, keepers, told, polled, out.now);
+                if let Some(stamps) = writer.stamps(out.now) {
+                    self.lag = self.lag.min(writer.clock.at(out.now).since(stamps.at(out.now)));
+                }
+            }
+            _ => {}
         }
     }
 
@@ -316,32 +312,19 @@ impl Clock {
         let mut clock = StreamClock { since: known.since, epoch, ahead: 0 };
         clock.set(known.most, out.now);
         self.known = Some((Bounds { epoch, ..known }, out.now));
-        (self.duty, self.moved) = (Duty::Leads(clock), Duration::ZERO);
-        self.headroom =
-            self.trips.keys().filter_map(|&link| self.round_trip(link, out.now)).max().unwrap_or_default();
+        (self.duty, self.lag) = (Duty::Leads(Stamper::new(clock)), Duration::MAX);
         true
     }
 
     /// The bounds for a fresh head, whose poll began at `polled` and brought these answers. Any one clock that has run on
     /// makes them right.
-    pub fn testify(&mut self, polled: Time, answers: &BTreeMap<LinkId, Bounds>) -> Option<Bounds> {
-        let mut bounds = self.combine(polled, answers.values())?;
-        if self.led().is_some() {
-            self.headroom = self.headroom.min(self.moved + bounds.width());
-        } else {
-            // The writer does not know of this head, and may yet move up.
-            let all = answers.values().copied().chain(self.bounds(polled));
-            let wide = all.filter(|told| told.since == bounds.since && told.is_wide());
-            bounds.most = wide.map(|told| told.most + told.width()).fold(bounds.most, Time::max);
-        }
-        Some(bounds)
-    }
-
-    /// The highest upper bound among its own and these, and the watch of two.
-    fn combine<'a>(&self, polled: Time, answers: impl Iterator<Item = &'a Bounds>) -> Option<Bounds> {
+    pub fn testify(&self, polled: Time, answers: &BTreeMap<LinkId, Bounds>) -> Option<Bounds> {
         let own = self.bounds(polled)?;
-        let mut all = Vec::from_iter(answers.copied().chain([own]).filter(|told| told.since == own.since));
-        let most = all.iter().map(|told| told.most).fold(own.most, Time::max);
+        let mut all = Vec::from_iter(answers.values().chain([&own]).filter(|told| told.since == own.since));
+        // A keeper that is further than most may hold less than was stamped, so what is left of its upper bound counts too.
+        let lag = self.led().map_or(Duration::ZERO, |_| self.lag);
+        let most =
+            all.iter().map(|told| told.least + told.width().saturating_sub(lag)).fold(own.most, Time::max);
         all.sort_by_key(|told| told.watched);
         Some(Bounds { most, watched: all.get(1).map_or(most, |second| second.watched), ..own })
     }

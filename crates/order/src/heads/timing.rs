@@ -11,7 +11,7 @@ use crate::{fetch::ASK_LIFE, routes::Routes};
 pub(crate) const TIE_LIFE: Duration = Duration::from_secs(2);
 /// Half of a tie's life. The other half is for the next nonce's round trip, with any detours.
 pub(crate) const RENEWAL: Duration = Duration::from_secs(1);
-/// The most that a renewal is put off to meet its phase. It comes forward by twice that at most, which bounds what a relay's delays can do to their rate.
+/// The most that a renewal is put off to meet its phase. It comes forward by twice that at most.
 pub(crate) const MAX_SHIFT: Duration = Duration::from_millis(100);
 
 /// How long this node's ties last. No tie could be current on a way whose round trip takes all of [`TIE_LIFE`],

@@ -84,22 +84,23 @@ impl Nonces {
         Some(nonce)
     }
 
-    /// The latest of the nonces that a head answers.
-    pub fn answered(&mut self, head: &Head, nonces: &[Nonce], now: Time) -> Option<Drawn> {
+    /// The latest of the nonces that a head answers. If it was late another is due at once, and comes with when that
+    /// will have been answered.
+    pub fn answered(&mut self, head: &Head, nonces: &[Nonce], now: Time) -> Option<(Drawn, Option<Time>)> {
         let drawn = self.open.extract_if(.., |drawn| nonces.contains(&drawn.nonce)).last()?;
+        let took = now.since(drawn.at);
+        let usual = self.took.map(|last| 2 * last + LATE).filter(|&usual| took > usual);
         if let Some(reading) = head.clock.filter(|_| drawn.number + 1 == self.drawn) {
-            // To the start of a second, about a second later. A nonce that was late brings the next one forward, so that
-            // it is answered before the last quick tie lapses.
-            let took = now.since(drawn.at);
-            let was_late = self.took.replace(took).is_some_and(|last| took > 2 * last + LATE);
+            // To the start of a second, about a second later.
             let wait = match drawn.wall {
-                Some(_) if was_late => RENEWAL - MAX_SHIFT,
                 Some(wall) => to_next_second(wall, MAX_SHIFT + Duration::from_micros(1)),
                 None => to_next_second(reading.time.0, RENEWAL / 4).max(RENEWAL - 2 * MAX_SHIFT),
             };
             self.next_tie = drawn.at + wait.min(RENEWAL + MAX_SHIFT);
         }
-        Some(drawn)
+        self.took = Some(took);
+        self.next_tie = if usual.is_some() { now } else { self.next_tie };
+        Some((drawn, usual.map(|usual| now + usual)))
     }
 
     /// The source has signed a heartbeat. Its serial is nearly always its wall clock.

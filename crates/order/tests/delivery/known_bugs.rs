@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rankcast_topology::draft::Capacity;
+use rankcast_topology::{StreamId, draft::Capacity};
 use rankcast_wire::api::Start;
 
 use crate::{
@@ -33,6 +33,13 @@ fn lost_after_a_job(mbit: f64, delay_ms: f64, keep: Duration) -> u64 {
         client.next
     );
     client.gaps.iter().map(|(seqs, _)| seqs.end.saturating_sub(seqs.start.max(after))).sum()
+}
+
+#[test]
+fn the_tests_keep_batches_for_as_long_as_a_topology_does_by_default() {
+    let mut sample = chain();
+    sample.draft.streams[0].keep_s = None;
+    assert_eq!(sample.mesh().keep(StreamId(0)), KEEP);
 }
 
 #[test]

@@ -237,13 +237,17 @@ impl World {
 
     /// Commits one flight, if the writer runs, and sends it live.
     pub fn publish(&mut self, count: u64, len: usize) {
-        // A writer takes no batch until it has a clock for its epoch.
+        self.await_clock();
+        self.publish_stamped(count, len, self.now, Time::NEVER);
+    }
+
+    /// A writer takes no batch while it has no clock to stamp it by.
+    fn await_clock(&mut self) {
         let limit = self.now + secs(2);
         while self.nodes.contains_key(&self.log.writer) && self.reading().is_none() && self.now < limit {
             self.input(self.log.writer, Input::Tick);
             self.run(ms(1));
         }
-        self.publish_stamped(count, len, self.now, Time::NEVER);
     }
 
     /// The stream clock, as the writer shows it to publishers.
@@ -251,13 +255,19 @@ impl World {
         let writer = self.nodes.get(&self.log.writer)?;
         let Side::Source(source) = &writer.side else { return None };
         source
-            .clock()
+            .clock(writer.clock(self.now))
             .filter(|clock| clock.epoch == self.log.epoch)
             .map(|clock| clock.at(writer.clock(self.now)))
     }
 
     /// Commits batches that were made at an earlier true time, to which their publisher gave this stamp.
     pub fn publish_stamped(&mut self, count: u64, len: usize, made: Duration, stamp: Time) {
+        if let Some(writer) = self.nodes.get_mut(&self.log.writer).filter(|_| stamp != Time::NEVER)
+            && let (now, Side::Source(source)) = (writer.clock(self.now), &mut writer.side)
+            && source.doubts(stamp, now)
+        {
+            self.await_clock();
+        }
         let Some(reading) = self.reading() else { return };
         let flight = self.log.commit(count, len, &self.mesh, stamp.min(reading), made);
         self.input(self.log.writer, Input::Committed(flight.clone()));

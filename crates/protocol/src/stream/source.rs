@@ -109,6 +109,12 @@ impl Source {
 impl Machine for Source {
     fn handle(&mut self, input: Input, out: &mut Output) {
         let io = &mut out.io;
+        if let Input::Request(Request::Publish { publish, .. }) = &input
+            && publish.made.is_some_and(|stamp| self.order.doubts(stamp, io.now))
+        {
+            // A clock of no epoch makes requests wait.
+            self.writer.set_clock(Default::default(), io);
+        }
         match input {
             Input::Request(Request::Publish { ticket, publish }) if self.writer.is_boarding() => {
                 return self.writer.enqueue(ticket, publish, io);
@@ -173,7 +179,7 @@ impl Machine for Source {
         self.order.set_roll(self.writer.roll());
         self.order.set_writing(self.writing(), io);
         out.memo = self.order.memo(io.now).or(out.memo.take());
-        if let Some(clock) = self.order.clock() {
+        if let Some(clock) = self.order.clock(io.now) {
             self.writer.set_clock(clock, io);
             out.clock = Some(clock);
         }

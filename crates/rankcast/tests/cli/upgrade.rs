@@ -241,11 +241,12 @@ fn commands_from_before_the_logs_upgrade_keep_their_ages_at_the_releases_receive
 }
 
 /// The release's source loses its quorum with a command on its way, which keeper-3 has stored and may have a commit mark for.
-/// The source is upgraded seconds after the keepers.
-fn a_command_outlasts_a_halt(is_marked: bool) {
+/// The source is upgraded so many `seconds` after the keepers.
+fn a_command_outlasts_a_halt(is_marked: bool, seconds: u64) {
     let (mut grid, today) = released_mesh();
-    let publish = "publish source-1 --standby standby-1 --format lines --valid-for 60s --timeout 60s --quiet";
-    let mut publisher = Running(grid.command(publish).stdin(Stdio::piped()).spawn().unwrap());
+    let publish = "publish source-1 --standby standby-1 --format lines --quiet";
+    let publish = format!("{publish} --valid-for {0}s --timeout {0}s", seconds + 56);
+    let mut publisher = Running(grid.command(&publish).stdin(Stdio::piped()).spawn().unwrap());
     let mut input = publisher.0.stdin.take().unwrap();
     let mut subscribers = RECEIVERS
         .map(|receiver| grid.spawn(&format!("subscribe {receiver} --from oldest --format json --count 2")));
@@ -264,7 +265,7 @@ fn a_command_outlasts_a_halt(is_marked: bool) {
     grid.kill("keeper-2 keeper-3");
     grid.binary = today;
     grid.start("keeper-1 keeper-2 keeper-3");
-    thread::sleep(Duration::from_secs(4));
+    thread::sleep(Duration::from_secs(seconds));
     grid.kill("source-1");
     grid.start("source-1");
 
@@ -280,13 +281,48 @@ fn a_command_outlasts_a_halt(is_marked: bool) {
 #[test]
 #[ignore = "needs a release's binary"]
 fn a_command_that_was_only_stored_when_the_upgrade_halted_the_log_keeps_its_age() {
-    a_command_outlasts_a_halt(false);
+    a_command_outlasts_a_halt(false, 4);
 }
 
 #[test]
 #[ignore = "needs a release's binary"]
 fn a_command_that_was_marked_but_unsent_when_the_upgrade_halted_the_log_keeps_its_age() {
-    a_command_outlasts_a_halt(true);
+    a_command_outlasts_a_halt(true, 4);
+}
+
+#[test]
+#[ignore = "needs a release's binary"]
+fn a_command_keeps_its_age_through_a_halt_of_over_a_minute() {
+    a_command_outlasts_a_halt(true, 65);
+}
+
+/// Publishes a command, kills and upgrades some of the log, and reads the command once the release's ties have lapsed.
+fn assert_fresh_after_half_an_upgrade(killed: &str, upgraded: &str) {
+    let (mut grid, today) = released_mesh();
+    grid.pipe("publish source-1 --format lines --valid-for 1h --timeout 50s", b"before");
+    grid.delivers("receiver-1", "before");
+    grid.binary = today;
+    grid.kill(killed);
+    grid.start(upgraded);
+    thread::sleep(Duration::from_secs(3));
+    let events = grid.ok("subscribe receiver-1 --from oldest --format json --count 1");
+    assert!(events.contains(r#""stale":false"#), "known bug: it counts as stale: {events}");
+}
+
+/// Only the release's code handles the command, from the log to the subscriber.
+#[test]
+#[ignore = "needs a release's binary"]
+#[should_panic(expected = "known bug: it counts as stale")]
+fn a_command_keeps_its_age_while_the_release_serves_it_from_a_halted_log() {
+    assert_fresh_after_half_an_upgrade("keeper-1 keeper-2", "keeper-1 keeper-2");
+}
+
+/// The receiver knows the old writer's clock and the old keepers' runs, and none of those is left.
+#[test]
+#[ignore = "needs a release's binary"]
+#[should_panic(expected = "known bug: it counts as stale")]
+fn a_command_keeps_its_age_if_its_writer_does_not_come_back_from_the_upgrade() {
+    assert_fresh_after_half_an_upgrade(LOG, "keeper-1 keeper-2 keeper-3 standby-1");
 }
 
 #[test]

@@ -48,6 +48,8 @@ struct Site {
     subscription: u64,
     case: String,
     may_lack_ages: bool,
+    /// What publishers stamp their offers with.
+    stamp: Option<Time>,
 }
 
 impl Site {
@@ -65,6 +67,7 @@ impl Site {
             mesh,
             offers: 0,
             may_lack_ages: false,
+            stamp: None,
             committed: 0,
             read: 0,
             subscription: 0,
@@ -126,7 +129,7 @@ impl Site {
                 resumes: false,
                 repeats: false,
                 epoch: None,
-                made: None,
+                made: self.stamp,
                 valid_for_ms: Some(60_000),
                 to: Default::default(),
                 payload: encode(&self.world.now()),
@@ -183,6 +186,16 @@ fn costs_no_command(rounds: &[&[Step]]) {
     assert!(site.committed > before && site.read >= site.committed, "{}: it has halted", site.case);
     let stops = ["s", "t"].map(|source| site.world.counters(site.id(source))[Counter::ClockStops]);
     assert_eq!(stops, [0; 2], "{}", site.case);
+}
+
+#[test]
+fn a_publisher_whose_stamps_lie_ahead_halts_nothing_and_makes_no_command_younger() {
+    let mut site = Site { stamp: Some(Time(1 << 60)), ..Site::new("ahead".into()) };
+    site.subscribe();
+    site.wait(3000);
+    site.load(4000);
+    site.wait(100);
+    assert_eq!((site.committed, site.read), (20, 20));
 }
 
 #[test]

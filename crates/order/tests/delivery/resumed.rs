@@ -1,0 +1,64 @@
+//! Fresh commands that follow a pause of the log's machines must not count as stale.
+
+use std::time::Duration;
+
+use rankcast_wire::{Time, api::Start};
+
+use crate::{
+    chain,
+    world::{World, ms, secs},
+};
+
+const LOG: [&str; 4] = ["s", "s-k1", "s-k2", "s-k3"];
+
+/// How many commands come as stale, of those that are made in the 2 s after a pause and are valid for 0.1 s. Their publisher
+/// has run on, and `stamps` them by its last reading. Or else it leaves that to the source.
+fn stale_after(paused: &[&str], span: Duration, stamps: bool) -> usize {
+    let mut world = World::new(&chain(), 1);
+    world.log.valid_for_ms = Some(100);
+    let x = world.subscribe("x", Start::At(1));
+    world.load(50, 100, secs(3));
+    let (read, reading) = (world.now, world.reading().unwrap());
+    paused.iter().for_each(|node| world.stop(node, span));
+    world.halted = true;
+    world.run(span);
+    world.halted = false;
+    for _ in 0..100 {
+        let stamp = stamps.then(|| reading + (world.now - read).mul_f64(0.999));
+        world.publish_stamped(1, 100, world.now, stamp.unwrap_or(Time::NEVER));
+        world.run(ms(20));
+    }
+    world.run(secs(2));
+    world.assert_complete(x);
+    assert_eq!(world.clients[x].batches.len(), 250);
+    world.clients[x].batches.iter().filter(|got| got.stale).count()
+}
+
+fn assert_none_is_stale(paused: &[&str], stamps: bool) {
+    let spans = (300..12_000).step_by(370).map(ms);
+    let stale = spans.map(|span| (span, stale_after(paused, span, stamps))).filter(|&(_, stale)| stale > 0);
+    assert_eq!(Vec::from_iter(stale), [], "known bug: fresh commands count as stale");
+}
+
+#[test]
+fn no_fresh_command_is_stale_after_a_pause_of_the_source() {
+    assert_none_is_stale(&LOG[..1], true);
+}
+
+#[test]
+fn no_fresh_command_is_stale_after_a_pause_of_the_source_and_a_keeper() {
+    assert_none_is_stale(&LOG[..2], true);
+}
+
+#[test]
+fn no_fresh_command_is_stale_after_a_pause_of_most_or_all_keepers() {
+    assert_none_is_stale(&LOG[1..], true);
+    assert_none_is_stale(&LOG[2..], false);
+}
+
+/// The source sees the same if the command has lain in its socket since the pause began.
+#[test]
+#[should_panic(expected = "known bug: fresh commands count as stale")]
+fn no_fresh_command_is_stale_that_only_a_paused_clock_has_dated() {
+    assert_none_is_stale(&LOG[..1], false);
+}

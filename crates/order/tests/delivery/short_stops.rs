@@ -1,0 +1,72 @@
+//! Stops of the source that are too short to tell from a slow poll, or from drift. [`Client`](crate::client::Client)
+//! checks that no age is too low.
+
+use rankcast_wire::api::Start;
+
+use crate::{
+    chain,
+    liar::Liar,
+    world::{World, ms, secs},
+};
+
+const KEEPERS: [&str; 3] = ["s-k1", "s-k2", "s-k3"];
+
+/// No receiver asks, so nothing but the log's own polls can see a stop.
+fn unasked(seed: u64) -> World {
+    let mut world = World::new(&chain(), seed);
+    ["x", "y"].iter().for_each(|receiver| world.kill(receiver));
+    world
+}
+
+fn assert_every_batch_has_an_age(world: &mut World) {
+    world.liars.clear();
+    world.run(ms(700));
+    world.start("x");
+    world.run(ms(2500));
+    let x = world.subscribe("x", Start::At(1));
+    world.run(secs(1));
+    world.assert_complete(x);
+    assert!(world.clients[x].batches.iter().all(|got| got.age.is_some()));
+}
+
+#[test]
+fn stops_count_that_each_hide_in_a_new_writers_slow_polls() {
+    for (stop, writers) in [(90, 1), (30, 1), (90, 10), (15, 10)] {
+        let mut world = unasked(1);
+        for _ in 0..writers {
+            world.liars.insert(world.id("s"), Liar::Delays(ms(stop)));
+            world.start("s");
+            world.publish(1, 100);
+            world.stop("s", ms(stop));
+            world.liars.clear();
+            world.run(ms(400));
+        }
+        assert_every_batch_has_an_age(&mut world);
+    }
+}
+
+#[test]
+fn a_stop_counts_that_hides_in_the_drift_between_two_polls_although_all_keepers_restart() {
+    for (seed, restarted) in (0..20).flat_map(|seed| [(seed, 0), (seed, 3)]) {
+        let mut world = unasked(seed);
+        world.run(secs(9));
+        world.publish(1, 100);
+        world.stop("s", ms(25));
+        KEEPERS[..restarted].iter().for_each(|keeper| world.restart(keeper));
+        assert_every_batch_has_an_age(&mut world);
+    }
+}
+
+#[test]
+fn stops_count_that_each_hide_in_the_quick_poll_by_which_a_booted_keeper_inherits_the_watch() {
+    let mut world = unasked(1);
+    world.publish(1, 100);
+    world.liars.extend(KEEPERS.map(|keeper| (world.id(keeper), Liar::Delays(ms(7)))));
+    for keeper in KEEPERS.iter().cycle().take(30) {
+        world.stop("s", ms(6));
+        world.run(ms(10));
+        world.start(keeper);
+        world.run(ms(100));
+    }
+    assert_every_batch_has_an_age(&mut world);
+}
