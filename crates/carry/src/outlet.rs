@@ -123,7 +123,7 @@ fn parcel(terms: &Terms, feed: &Feed, emitted: &Emitted, framing: Framing) -> Pa
         stage: feed.parent,
         generations: emitted.generations().0,
         packets: feed.packets.clone(),
-        max_frame: terms.plan().plan.extensions.narrowed.map_or(framing.max_frame(), |_| Label::INLINE),
+        max_frame: if terms.plan().plan.is_narrowed() { Label::INLINE } else { framing.max_frame() },
     };
     pack(emitted.serial, &label, &emitted.emission.voucher(&feed.packets), &emitted.sheets, framing)
 }

@@ -29,7 +29,7 @@ pub struct Route {
     /// The longest that a flight should take to get here: the declared delays and the waits on its way.
     pub transit: Duration,
     /// Each is made when the first such flight comes.
-    narrow: [OnceLock<Option<Arc<Self>>>; NARROW_K.len()],
+    narrow: [OnceLock<Arc<Self>>; NARROW_K.len()],
 }
 
 /// How long a child waits for a flight that a dormant parent has.
@@ -61,18 +61,11 @@ impl Route {
     pub fn new(plan: BoundPlan, node: NodeId) -> Self {
         let micros = |wait: u32| Duration::from_micros(wait.into());
         let sink = plan.plan.sink(node);
-        let mut feeds = sink.map_or_else(Vec::new, |sink| sink.feeds.clone());
+        let mut feeds = sink.as_ref().map_or_else(Vec::new, |sink| sink.feeds.clone());
         let mut stages = Vec::new();
-        for (id, stage) in (0..=StageId::MAX).zip(&plan.plan.stages).filter(|(_, stage)| stage.node == node) {
-            let of_relays =
-                (0..=StageId::MAX).zip(&plan.plan.stages).map(|(id, stage)| (&stage.feeds, Some(id)));
-            let inputs = of_relays.chain(plan.plan.sinks.iter().map(|sink| (&sink.feeds, None)));
-            let is_child = |feed: &&Feed| feed.parent == id && feed.packets.end <= stage.width;
-            let (dormant, children): (Vec<_>, Vec<_>) = inputs
-                .flat_map(|(feeds, child)| {
-                    feeds.iter().filter(is_child).map(move |feed| (feed.clone(), child))
-                })
-                .partition(|(feed, _)| feed.is_dormant());
+        for (id, stage) in plan.plan.stages_of(node) {
+            let children = plan.children(id).into_iter().filter(|(feed, _)| feed.packets.end <= stage.width);
+            let (dormant, children): (Vec<_>, Vec<_>) = children.partition(|(feed, _)| feed.is_dormant());
             let below = Vec::from_iter(children.iter().filter_map(|&(_, child)| child));
             let dormant =
                 dormant.into_iter().map(|(feed, child)| Dormant::new(&plan, feed, child, &below)).collect();
@@ -91,39 +84,35 @@ impl Route {
         let top_ups = feeds.iter().filter_map(|feed| feed.link.zip(plan.top_ups(feed))).collect();
         let wait = waits.max().unwrap_or_default();
 
-        let reached = |emitted: &[Duration], feeds: &[Feed]| {
-            let delay = |feed: &Feed| Some(plan.mesh.links.get(&feed.link?)?.delay);
-            let comes =
-                |feed: &Feed| Some(*emitted.get(usize::from(feed.parent))? + delay(feed).unwrap_or_default());
-            Feed::usual(feeds).filter_map(comes).max().unwrap_or_default()
+        let delay = |feed: Option<&Feed>| {
+            feed.and_then(|feed| plan.mesh.links.get(&feed.link?)).map_or(Duration::ZERO, |link| link.delay)
         };
-        let mut emitted = Vec::new();
-        for stage in &plan.plan.stages {
-            emitted.push(reached(&emitted, &stage.feeds) + micros(stage.wait_us));
-        }
+        let emitted = plan.plan.emitted(&feeds, |stage, feed| delay(feed) + micros(stage.wait_us));
+        let transit = reached(&emitted, &feeds, |feed| delay(Some(feed))) + wait;
         let dormant = patience(&plan, &feeds);
-        Self {
-            wait,
-            transit: reached(&emitted, &feeds) + wait,
-            plan,
-            feeds,
-            top_ups,
-            dormant,
-            stages,
-            narrow: Default::default(),
-        }
+        Self { wait, transit, plan, feeds, top_ups, dormant, stages, narrow: Default::default() }
     }
 
     /// The route of flights with this code.
-    pub fn for_code(self: &Arc<Self>, code: Code, node: NodeId) -> Option<Arc<Self>> {
-        let Some(at) = narrowness(&self.plan.mesh, code) else { return Some(Arc::clone(self)) };
-        self.narrow[at].get_or_init(|| Some(Arc::new(Self::new(self.plan.for_code(code)?, node)))).clone()
+    pub fn for_code(self: &Arc<Self>, code: Code, node: NodeId) -> Arc<Self> {
+        let Some(at) = narrowness(&self.plan.mesh, code) else { return Arc::clone(self) };
+        self.narrow[at].get_or_init(|| Arc::new(Self::new(self.plan.for_code(code), node))).clone()
     }
 
     /// The node that fills one of [`Route::feeds`].
     pub fn parent(&self, feed: usize) -> Option<NodeId> {
-        Some(self.plan.plan.stages.get(usize::from(self.feeds[feed].parent))?.node)
+        Some(self.plan.plan.stage(self.feeds[feed].parent)?.node)
     }
+}
+
+/// When the last of a node's usual feeds has come.
+fn reached(
+    emitted: &BTreeMap<StageId, Duration>,
+    feeds: &[Feed],
+    takes: impl Fn(&Feed) -> Duration,
+) -> Duration {
+    let comes = |feed: &Feed| Some(*emitted.get(&feed.parent)? + takes(feed));
+    Feed::usual(feeds).filter_map(comes).max().unwrap_or_default()
 }
 
 /// For each dormant one of a node's feeds. Where the usual way is the longer or the narrower, that is no lateness.
@@ -135,23 +124,16 @@ fn patience(BoundPlan { plan, mesh }: &BoundPlan, feeds: &[Feed]) -> BTreeMap<Li
     let bits = 2 * 8 * Tariff::new(mesh, stream, 1.0).packet_bytes();
     let crossing = |feed: &Feed| {
         let link = mesh.links.get(&feed.link?)?;
-        let capacity = link.seen_from(plan.stages.get(usize::from(feed.parent))?.node)?.0.capacity;
+        let capacity = link.seen_from(plan.stage(feed.parent)?.node)?.0.capacity;
         let sending = capacity.map_or(0.0, |rate| (bits * feed.packets.len()) as f64 / rate.max(1) as f64);
         Some((link.delay, Duration::from_secs_f64(sending)))
     };
-    let reached = |emitted: &[Duration], feeds: &[Feed]| {
-        let comes = |feed: &Feed| {
-            let (delay, sending) = crossing(feed).unwrap_or_default();
-            Some(*emitted.get(usize::from(feed.parent))? + delay + sending)
-        };
-        Feed::usual(feeds).filter_map(comes).max().unwrap_or_default()
-    };
-    let mut emitted = Vec::new();
-    plan.stages.iter().for_each(|stage| emitted.push(reached(&emitted, &stage.feeds)));
-    let usual = reached(&emitted, feeds);
+    let takes = |feed: &Feed| crossing(feed).map_or(Duration::ZERO, |(delay, sending)| delay + sending);
+    let emitted = plan.emitted(feeds, |_, feed| feed.map(takes).unwrap_or_default());
+    let usual = reached(&emitted, feeds, takes);
     let patience = |feed: &Feed| {
         let (delay, sending) = crossing(feed)?;
-        let first = Feed::GRACE + usual.saturating_sub(*emitted.get(usize::from(feed.parent))? + delay);
+        let first = Feed::GRACE + usual.saturating_sub(*emitted.get(&feed.parent)? + delay);
         Some((feed.link?, Patience { first, again: Feed::GRACE + 2 * delay + sending }))
     };
     feeds.iter().filter(|feed| feed.is_dormant()).filter_map(patience).collect()

@@ -74,7 +74,7 @@ impl Sender {
         self.routes.retain(|&at, route| at != place || route.plan.plan.hash() == plan.plan.hash());
         let route =
             self.routes.entry(place).or_insert_with(|| Route::new(plan.clone(), self.outlet.node).into());
-        let route = route.for_code(flight.header().code, self.outlet.node)?;
+        let route = route.for_code(flight.header().code, self.outlet.node);
         let terms = Terms::new(flight.header().clone(), route.plan.clone())?;
         let stage = route.stages.first().filter(|stage| stage.id == 0)?;
         let fed = self.outlet.muted.fed(stage.children.iter(), out.now);

@@ -25,7 +25,7 @@ impl Terms {
         if header.plan != plan.plan.hash() || plan.plan.topology != plan.mesh.hash() {
             return None;
         }
-        let plan = plan.for_code(header.code)?;
+        let plan = plan.for_code(header.code);
         let (k, t) = (header.code.k.into(), header.code.t.into());
         let shapes = header.generations.iter().map(|batch| Shape::for_len(k, t, batch.len as usize).ok());
         Some(Self(Arc::new(Parts { shapes: shapes.collect::<Option<_>>()?, header, plan })))
@@ -53,7 +53,7 @@ impl Terms {
 
     /// One of the plan's stages.
     pub fn stage(&self, stage: StageId) -> Option<&Stage> {
-        self.0.plan.plan.stages.get(usize::from(stage))
+        self.0.plan.plan.stage(stage)
     }
 
     /// Whether a stage must decode, and mix the true batch as the source does.
@@ -63,8 +63,8 @@ impl Terms {
 
     /// Whether a stage must pass on its inputs as they came. One that should decode does so where it fails to.
     pub fn copies(&self, stage: StageId) -> bool {
-        let copiers = &self.0.plan.plan.extensions.copiers;
-        self.format() >= Format::Five && (self.decodes(stage) || copiers.binary_search(&stage).is_ok())
+        let is_copier = self.0.plan.plan.traits(stage).is_some_and(|traits| traits.copies);
+        self.format() >= Format::Five && (self.decodes(stage) || is_copier)
     }
 
     /// Whether a stage that mixes so many packets must [`stir`](rankcast_codec::stir) them.
@@ -73,7 +73,7 @@ impl Terms {
         self.format() >= Format::Five
             && packets >= self.header().code.n()
             && (packets + 1..2 * packets).contains(&width)
-            && self.0.plan.plan.extensions.stirrers.binary_search(&stage).is_ok()
+            && self.0.plan.plan.traits(stage).is_some_and(|traits| traits.stirs)
     }
 
     /// The most packets that a stage may use in a generation. One that has failed to decode passes on too few for

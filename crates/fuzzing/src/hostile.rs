@@ -126,7 +126,7 @@ impl Machine for Garbler {
 
 pub fn plan_in(input: &Input, held: &[Signed<Plan>]) -> Option<Signed<Plan>> {
     let Input::Message { topic: Topic::Plan, bytes, .. } = input else { return None };
-    let held = |hash| held.iter().find(|plan| plan.hash() == hash)?.peek().ok();
+    let held = |hash| held.iter().find(|plan| plan.hash() == hash).cloned();
     Some(decode::<PlanMessage>(bytes)?.plan(held)?.signed().clone())
 }
 

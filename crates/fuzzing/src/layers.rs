@@ -103,7 +103,7 @@ impl Forger<'_> {
 
     fn parcel(&self, link: LinkId, mut parcel: Parcel, layer: Layer, change: Change) -> Option<Vec<Bytes>> {
         let header = parcel.label.header.peek().ok()?;
-        let mut plan = self.plans.iter().find(|plan| plan.hash() == header.plan)?.peek().ok()?;
+        let mut plan = self.plans.iter().find(|plan| plan.hash() == header.plan)?.peek().ok()?.unpacked();
         plan.narrow(self.mesh, header.code);
         let feeds = plan.stages.iter().flat_map(|stage| &stage.feeds);
         let mut feeds = feeds.chain(plan.sinks.iter().flat_map(|sink| &sink.feeds));

@@ -18,6 +18,7 @@ mod mutate;
 mod offers;
 mod parts;
 mod pieces;
+mod plan;
 mod progress;
 mod pulse;
 mod receipts;
@@ -74,8 +75,10 @@ pub const RING: Target = Target { name: "ring", run: ring::run, seeds: ring::see
 pub const HISTORY: Target = Target { name: "history", run: history::run, seeds: history::seeds };
 /// An inventory's tables.
 pub const TABLES: Target = Target { name: "tables", run: tables::run, seeds: tables::seeds };
+/// A plan under its source's key.
+pub const PLAN: Target = Target { name: "plan", run: plan::run, seeds: plan::seeds };
 /// Every target.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 17] = [
     BUNDLE, LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING,
-    HISTORY, RECEIPTS, TABLES,
+    HISTORY, RECEIPTS, TABLES, PLAN,
 ];

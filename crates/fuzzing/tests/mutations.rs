@@ -5,7 +5,7 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, LANE, LINK, OFFERS, PROGRESS, PROOF, PULSE, TABLES,
+    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, LANE, LINK, OFFERS, PLAN, PROGRESS, PROOF, PULSE, TABLES,
     TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
 };
 
@@ -47,6 +47,11 @@ fn nothing_on_the_wire_gets_through_a_link() {
 #[test]
 fn no_changed_attestation_vouches_for_another_batch_and_no_shared_generation_harms_a_reader() {
     mutated(BUNDLE, 0, 3000);
+}
+
+#[test]
+fn no_plan_harms_the_node_that_reads_it() {
+    mutated(PLAN, 0, 3000);
 }
 
 #[test]

@@ -7,12 +7,12 @@
 mod conditions;
 mod contain;
 mod dealer;
-mod delta;
 mod division;
 mod flow;
 #[cfg(feature = "generate")]
 pub mod generate;
 mod graph;
+mod indexed;
 mod layout;
 mod leeway;
 mod loss;
@@ -22,14 +22,17 @@ mod planner;
 pub mod report;
 mod rota;
 mod stirring;
+mod table;
 pub mod tariff;
 mod top_ups;
 
 pub use conditions::Conditions;
 pub use dealer::Dealer;
+pub use indexed::{BoundPlan, IndexedPlan};
 pub use leeway::Leeway;
 pub use loss::Loss;
-pub use model::{BoundPlan, Extensions, Feed, Plan, Sink, Stage, StageId, Turn, copy_order};
+pub use model::{Extensions, Feed, Heading, Plan, Sink, Stage, StageId, Turn, copy_order};
 pub use narrow::{NARROW_K, cheapest_code, narrowness};
 pub use planner::{Planner, Planning, Unserved, plan};
+pub use table::{Table, Traits};
 pub use top_ups::TopUps;

@@ -3,13 +3,13 @@
 use std::{ops::Range, time::Duration};
 
 use rankcast_topology::{
-    Hash, LinkId, Mesh, NodeId, PublicKey, Rejected, Signable, Signed, StreamId, Tail, Topology, Verified,
+    Hash, LinkId, NodeId, PublicKey, Rejected, Signable, Signed, StreamId, Tail, Topology, Verified,
     or_default_at_end,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
-    Loss, TopUps,
+    Loss, Table,
     tariff::{LEAF, LONGEST_CROSSING, OPENING, Tariff},
 };
 
@@ -49,13 +49,13 @@ pub struct Extensions {
     /// The stages that pass packets on as they came, in [`copy_order`], since they get a convicted liar's and too
     /// few to decode. Sorted.
     pub copiers: Vec<StageId>,
-    /// The code that this copy has been [scaled to](Plan::narrow). It never travels.
-    #[serde(skip)]
-    pub narrowed: Option<rankcast_topology::Code>,
     /// The stages that may stir, which is a cheaper mix, since each child takes the whole rank from them. Sorted.
     pub stirrers: Vec<StageId>,
     /// About how long a flight takes by the longest way round a failure, the wait for its usual feed included.
     pub detour_ms: u16,
+    /// In a [packed](Plan::packed) plan, this stands for the stages, the sinks, the copiers and the stirrers.
+    #[serde(skip_serializing_if = "Table::is_empty")]
+    pub table: Table,
 }
 
 impl Serialize for Plan {
@@ -189,7 +189,7 @@ impl Feed {
         feeds.iter().filter(|feed| !feed.is_dormant())
     }
 
-    /// Whether [`TopUps`] cover its loss, in place of spares and parity.
+    /// Whether [`crate::TopUps`] cover its loss, in place of spares and parity.
     pub fn has_top_ups(&self) -> bool {
         self.packets.len() == usize::from(self.flow) + Self::SPARES_WITH_TOP_UPS
     }
@@ -203,14 +203,20 @@ impl Feed {
 impl Plan {
     /// Accepts a plan that one of the stream's sources signed for this topology.
     pub fn verify(signed: Signed<Self>, topology: &Verified<Topology>) -> Result<Verified<Self>, Rejected> {
-        signed.verify(|plan| plan.signer(topology))
+        signed.verify(|plan| plan.heading().signer(topology))
     }
 
-    /// The key that must have signed it, if it is for this topology.
-    pub fn signer(&self, topology: &Verified<Topology>) -> Option<PublicKey> {
-        topology
-            .source_key(self.stream, self.stages.first()?.node)
-            .filter(|_| self.topology == topology.hash())
+    /// Its heading, whether it is [packed](Plan::packed) or not.
+    pub fn heading(&self) -> Heading {
+        let Self { stream, topology, number, turn, .. } = *self;
+        let source = self.extensions.table.nodes().next().or(self.stages.first().map(|stage| stage.node));
+        Heading { stream, topology, number, turn, source }
+    }
+
+    /// The feeds of all stages, and then those of all receivers.
+    pub(crate) fn feeds(&self) -> impl Iterator<Item = &Feed> {
+        let of_stages = self.stages.iter().flat_map(|stage| &stage.feeds);
+        of_stages.chain(self.sinks.iter().flat_map(|sink| &sink.feeds))
     }
 
     /// The most batches that a flight should hold. A larger one would stay on the fullest link so long that
@@ -240,20 +246,25 @@ impl Plan {
     }
 }
 
-/// A plan with the topology that it names. A statement is judged only under both.
-#[derive(Clone, Debug)]
-pub struct BoundPlan {
-    /// The plan.
-    pub plan: Verified<Plan>,
-    /// Its topology.
-    pub mesh: Mesh,
+/// What a plan says besides its stages and sinks. [`Plan`] explains the fields.
+#[derive(Clone, Copy, Debug)]
+pub struct Heading {
+    /// The stream.
+    pub stream: StreamId,
+    /// The hash of its topology.
+    pub topology: Hash,
+    /// Its number.
+    pub number: (u64, u32),
+    /// Its turn.
+    pub turn: Turn,
+    /// The node of stage 0.
+    pub source: Option<NodeId>,
 }
 
-impl BoundPlan {
-    /// The timing of a feed's top-ups, if it has them.
-    pub fn top_ups(&self, feed: &Feed) -> Option<TopUps> {
-        let parent = self.plan.stages.get(usize::from(feed.parent)).filter(|_| feed.has_top_ups())?;
-        TopUps::new(&self.mesh, feed.link?, parent.node, feed.loss)
+impl Heading {
+    /// The key that must have signed the plan, if it is for this topology.
+    pub fn signer(&self, topology: &Verified<Topology>) -> Option<PublicKey> {
+        topology.source_key(self.stream, self.source?).filter(|_| self.topology == topology.hash())
     }
 }
 

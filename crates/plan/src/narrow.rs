@@ -4,9 +4,11 @@
 //! size. A narrow flight follows the same plan with every flow scaled down. Each node works that out for itself, and
 //! statements are judged by it, so it is part of topology format 5.
 
+use std::ops::Range;
+
 use rankcast_topology::{Code, Format, Topology};
 
-use crate::{BoundPlan, Feed, Plan, Stage, tariff::LEAF};
+use crate::{Feed, Plan, Stage, Traits, table::Slice, tariff::LEAF};
 
 /// The k that a narrow flight may have. Nodes keep a plan for each that is in use.
 pub const NARROW_K: [u8; 3] = [2, 6, 16];
@@ -35,62 +37,71 @@ impl Plan {
     /// Whether narrow flights are as safe under it as others. Stages that decode or copy count on the full widths.
     /// But nobody counts on a standby that decodes.
     pub fn suits_narrow_flights(&self) -> bool {
-        let inputs =
-            self.stages.iter().map(|stage| &stage.feeds).chain(self.sinks.iter().map(|sink| &sink.feeds));
-        let mut parents = inputs
-            .flat_map(|feeds| Feed::usual(feeds))
-            .filter_map(|feed| self.stages.get(usize::from(feed.parent)));
+        let usual = self.feeds().filter(|feed| !feed.is_dormant());
+        let mut parents = usual.filter_map(|feed| self.stages.get(usize::from(feed.parent)));
         self.extensions.copiers.is_empty() && parents.all(|stage| stage.need != Stage::DECODE)
     }
 
-    /// Scales a signed plan to a code, if that is narrow. Flows are rounded up, so every cut keeps its share of the rank.
+    /// Scales a whole plan to a code, if that is narrow.
     pub fn narrow(&mut self, topology: &Topology, code: Code) {
-        if narrowness(topology, code).is_none() {
-            return;
-        }
-        let scale = |packets: usize| (packets * code.n()).div_ceil(topology.code.n()).min(code.n());
-        // Each slice keeps its first packets, so slices that were apart stay so.
-        let mut kept = vec![[false; 256]; self.stages.len()];
-        for feed in self.feeds_mut() {
-            let (had, flow) = (feed.packets.len(), usize::from(feed.flow));
-            let len = if flow == 0 {
-                scale(had) + SPARES
-            } else {
-                scale(flow) + had.saturating_sub(flow).min(SPARES)
-            };
-            (feed.packets.end, feed.flow) = (feed.packets.start + len.min(had) as u8, scale(flow) as u8);
-            if let Some(kept) = kept.get_mut(usize::from(feed.parent)) {
-                kept[feed.packets.start.into()..feed.packets.end.into()].fill(true);
-            }
-        }
-        let place = |stage: usize, packet: u8| {
-            kept.get(stage)
-                .map_or(packet, |kept| kept[..packet.into()].iter().filter(|&&is| is).count() as u8)
-        };
-        for Feed { parent, packets, .. } in self.feeds_mut() {
-            *packets = place((*parent).into(), packets.start)..place((*parent).into(), packets.end);
-        }
-        for (id, stage) in self.stages.iter_mut().enumerate() {
-            stage.width = place(id, stage.width).max(1);
-            if stage.need != Stage::DECODE {
-                stage.need = scale(stage.need.into()) as u8;
-            }
-        }
-        self.extensions.narrowed = Some(code);
-    }
-
-    fn feeds_mut(&mut self) -> impl Iterator<Item = &mut Feed> {
+        let Some(scale) = Scale::new(topology, code) else { return };
+        let traits = Traits::of(self);
+        self.stages.iter_mut().zip(&traits).for_each(|(stage, traits)| scale.stage(stage, &traits.slices));
         let of_stages = self.stages.iter_mut().flat_map(|stage| &mut stage.feeds);
-        of_stages.chain(self.sinks.iter_mut().flat_map(|sink| &mut sink.feeds))
+        for feed in of_stages.chain(self.sinks.iter_mut().flat_map(|sink| &mut sink.feeds)) {
+            scale.feed(feed, traits.get(usize::from(feed.parent)).map_or(&[], |parent| &parent.slices));
+        }
     }
 }
 
-impl BoundPlan {
-    /// The same signed plan, as flights of this code follow it.
-    pub fn for_code(&self, code: Code) -> Option<Self> {
-        if self.plan.extensions.narrowed == narrowness(&self.mesh, code).and(Some(code)) {
-            return Some(self.clone());
+/// From a topology's n to a narrow flight's. Flows are rounded up, so every cut keeps its share of the rank.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Scale {
+    full: usize,
+    narrow: usize,
+}
+
+impl Scale {
+    pub fn new(topology: &Topology, code: Code) -> Option<Self> {
+        narrowness(topology, code).map(|_| Self { full: topology.code.n(), narrow: code.n() })
+    }
+
+    /// Scales all but the feeds of a stage whose children take these `slices`.
+    pub fn stage(self, stage: &mut Stage, slices: &[Slice]) {
+        stage.width = self.place(stage.width, slices).max(1);
+        if stage.need != Stage::DECODE {
+            stage.need = self.of(stage.need.into()) as u8;
         }
-        Some(Self { plan: self.plan.derive(|plan| plan.narrow(&self.mesh, code))?, ..self.clone() })
+    }
+
+    /// Scales a feed, given all the `slices` of its parent.
+    pub fn feed(self, feed: &mut Feed, slices: &[Slice]) {
+        let kept = self.kept(&(feed.packets.clone(), feed.flow));
+        feed.packets = self.place(kept.start, slices)..self.place(kept.end, slices);
+        feed.flow = self.of(feed.flow.into()) as u8;
+    }
+
+    fn of(self, packets: usize) -> usize {
+        (packets * self.narrow).div_ceil(self.full).min(self.narrow)
+    }
+
+    /// Each slice keeps its first packets, so slices that were apart stay so.
+    fn kept(self, (packets, flow): &Slice) -> Range<u8> {
+        let (had, flow) = (packets.len(), usize::from(*flow));
+        let len = if flow == 0 {
+            self.of(had) + SPARES
+        } else {
+            self.of(flow) + had.saturating_sub(flow).min(SPARES)
+        };
+        packets.start..packets.start + len.min(had) as u8
+    }
+
+    /// How many of the packets before this one any slice keeps. The slices are sorted by their starts.
+    fn place(self, packet: u8, slices: &[Slice]) -> u8 {
+        let count = |(count, counted): (u8, u8), kept: Range<u8>| {
+            let end = kept.end.min(packet);
+            (count + end.saturating_sub(kept.start.max(counted)), counted.max(end))
+        };
+        slices.iter().map(|slice| self.kept(slice)).fold((0, 0), count).0
     }
 }

@@ -81,6 +81,11 @@ impl<T: Signable> Signed<T> {
         self.signature
     }
 
+    /// The same bytes, in this value's memory if its encoding ends with them.
+    pub fn share_end(&self, bytes: Bytes) -> Bytes {
+        self.body.strip_suffix(&bytes[..]).map_or(bytes, |start| self.body.slice(start.len()..))
+    }
+
     /// What makes this value of `base`.
     pub fn delta_from(&self, base: &Self) -> Delta {
         Delta::between(&base.body, &self.body)
@@ -208,11 +213,6 @@ impl<T> Verified<T> {
     /// The form that travels.
     pub fn signed(&self) -> &Signed<T> {
         &self.0.signed
-    }
-
-    /// Whether anything else holds this copy.
-    pub fn has_clones(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
     }
 
     /// The key that signed it.

@@ -38,15 +38,13 @@ impl Dormant {
         below: &[StageId],
     ) -> Self {
         let first = |feeds: &[Feed]| Feed::usual(feeds).next().map(|feed| feed.parent);
-        let parent =
-            |&id: &StageId| first(&plan.stages.get(usize::from(id))?.feeds).filter(|&parent| parent < id);
+        let parent = |&id: &StageId| first(&plan.stage(id)?.feeds).filter(|&parent| parent < id);
         // A stage that decodes starts a new trail, which says nothing of those above it.
-        let mixes =
-            |id: &&StageId| plan.stages.get(usize::from(**id)).is_some_and(|it| it.need != Stage::DECODE);
+        let mixes = |id: &&StageId| plan.stage(**id).is_some_and(|it| it.need != Stage::DECODE);
         let cited = |id: &StageId| Some(id).filter(mixes).and_then(parent);
         let above = Vec::from_iter(successors(cited(&feed.parent), cited));
         let uplink = || {
-            let receiver = mesh.neighbour(plan.stages.get(usize::from(feed.parent))?.node, feed.link?)?.node;
+            let receiver = mesh.neighbour(plan.stage(feed.parent)?.node, feed.link?)?.node;
             first(&plan.sink(receiver)?.feeds)
         };
         let shared = successors(stage, parent).chain(uplink()).find(|id| above.contains(id));

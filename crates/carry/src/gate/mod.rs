@@ -252,7 +252,7 @@ impl Gate {
                 return Err(State::AwaitingPlan);
             }
         };
-        let route = route.for_code(claimed.code, self.node).ok_or(State::Refused)?;
+        let route = route.for_code(claimed.code, self.node);
         feed_of(&route, link, label).filter(|_| inbox.forgeries.has(out.now, 1)).ok_or(State::Refused)?;
         let header = FlightHeader::verify_read(claimed, &self.mesh, self.stream).ok();
         let Some(terms) = header.and_then(|header| Terms::new(header, route.plan.clone())) else {

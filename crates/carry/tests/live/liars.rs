@@ -41,7 +41,7 @@ fn send_polluted(net: &mut Net, flight: &Flight, children: &[&str], change: impl
     let mut coded: Vec<_> = Truth::new(SHAPE, &flight.payloads()[0]).packets().flatten().copied().collect();
     change(&mut coded);
     let (len, mut emitter) = (SHAPE.packet_len(), Emitter::new(&terms, 0, &key).unwrap());
-    let mut mixed = vec![0; usize::from(net.plan.plan.stages[0].width) * len];
+    let mut mixed = vec![0; usize::from(net.plan.plan.whole().stages[0].width) * len];
     emitter.mix_source(0, &coded, &mut mixed, len);
     let (emission, mixed) = (emitter.sign().unwrap(), Bytes::from(mixed));
     for child in children {

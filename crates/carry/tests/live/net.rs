@@ -132,7 +132,7 @@ impl Sketch {
             extensions: Default::default(),
             turn: rankcast_plan::Turn::ONLY,
         };
-        BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh: mesh.clone() }
+        BoundPlan { plan: Verified::sign(plan, &Sample::key("s")).into(), mesh: mesh.clone() }
     }
 }
 
@@ -429,8 +429,8 @@ impl Net {
 
     /// Signs the same plan again under a higher number, and gives it to these nodes.
     pub fn replan(&mut self, told: &[&str]) {
-        let plan = Plan { number: (1, self.plan.plan.number.1 + 1), ..Plan::clone(&self.plan.plan) };
-        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        let plan = Plan { number: (1, self.plan.plan.number.1 + 1), ..self.plan.plan.whole() };
+        self.plan.plan = Verified::sign(plan, &Sample::key("s")).into();
         told.iter().for_each(|name| self.hand(name, Input::Plan(self.plan.clone())));
     }
 
@@ -451,7 +451,7 @@ impl Net {
     }
 
     pub fn framing(&self, from: &str, to: &str) -> Framing {
-        let (link, plan) = (self.link(from, to), &self.plan.plan);
+        let (link, plan) = (self.link(from, to), self.plan.plan.whole());
         let mut feeds = plan
             .stages
             .iter()

@@ -149,11 +149,11 @@ impl Inquiries {
         let (terms, generation, replayed) = (&replay.terms, replay.generation, &replay.steps[&at]);
         let plan = terms.plan();
         // A crowd's answers would come in one burst, on top of the proofs and the new plan, and delay live traffic.
-        let is_crowd = plan.plan.sinks.len() as u64 > DRAWN;
+        let is_crowd = plan.plan.sinks() > DRAWN;
         let spare = Hold::spare_time(&plan.mesh, terms.header().stream);
         let at = if is_crowd { out.now + spare * (self.asks.draw() % 1000) as u32 / 1000 } else { out.now };
-        let convicted = plan.plan.stages.iter().map(|stage| stage.node);
-        let convicted = convicted.filter(|&node| plan.mesh.key(node).is_some_and(|key| liars.contains(&key)));
+        let convicted =
+            plan.plan.nodes().filter(|&node| plan.mesh.key(node).is_some_and(|key| liars.contains(&key)));
         let shunned = convicted.chain([suspect.1]).collect();
         for (index, input) in
             replayed.mixed.inputs.iter().enumerate().filter(|(index, _)| cited[*index].is_none())
@@ -166,7 +166,7 @@ impl Inquiries {
                 slice: feed.packets.clone(),
                 used: input.used.to_vec(),
             };
-            let holder = plan.plan.stages[usize::from(feed.parent)].node;
+            let holder = terms.stage(feed.parent).expect("an entry's parents fit the plan").node;
             self.asks.send(terms, (holder, &shunned), &want, ((number, index), at), out);
         }
         out.count(Counter::Inquiries, 1);
@@ -222,8 +222,7 @@ impl Inquiries {
 }
 
 fn suspect(terms: &Terms, Place { stage, .. }: Place) -> Suspect {
-    let stages = &terms.plan().plan.stages;
-    let node = stages[usize::from(stage)].node;
-    let earlier = stages[..usize::from(stage)].iter().filter(|earlier| earlier.node == node);
+    let node = terms.stage(stage).expect("a replayed statement fits the plan").node;
+    let earlier = terms.plan().plan.stages_of(node).take_while(|&(earlier, _)| earlier < stage);
     (terms.header().stream, node, earlier.count())
 }

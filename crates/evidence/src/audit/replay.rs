@@ -97,7 +97,8 @@ impl Replay {
     }
 
     pub fn feed(&self, entry: &Entry, input: &Input) -> &Feed {
-        &self.terms.plan().plan.stages[usize::from(entry.statement().stage)].feeds[usize::from(input.feed)]
+        let stage = self.terms.stage(entry.statement().stage).expect("an entry fits the plan");
+        &stage.feeds[usize::from(input.feed)]
     }
 
     /// The indices, in the parent's emission, of the packets that an input used.

@@ -102,7 +102,7 @@ impl Trail {
     }
 
     fn deepest(&self) -> usize {
-        self.terms.plan().plan.stages.len()
+        self.terms.plan().plan.nodes().len()
     }
 
     /// A proof that [`Trail::admit`] came upon, against a relay that signed what is not admissible. Ask

@@ -76,7 +76,7 @@ impl ProofFile {
         }
         let mesh = Mesh::trust(self.topology.clone()).map_err(|_| BadFile::Damaged)?;
         let plan = Plan::verify(self.plan.clone(), &mesh).map_err(|_| BadFile::Damaged)?;
-        let plan = BoundPlan { plan, mesh };
+        let plan = BoundPlan { plan: plan.into(), mesh };
         Ok((self.proof.verify(&plan).map_err(BadFile::Unproven)?, plan))
     }
 }

@@ -102,7 +102,7 @@ impl Proof {
     /// The relay and key that it would convict. This checks nothing, so use it only to skip a proof against
     /// a relay that is already named.
     pub fn accused(&self, plan: &BoundPlan) -> Option<(NodeId, PublicKey)> {
-        let node = plan.plan.stages.get(usize::from(self.statement.peek().ok()?.stage))?.node;
+        let node = plan.plan.stage(self.statement.peek().ok()?.stage)?.node;
         Some((node, plan.mesh.key(node)?))
     }
 

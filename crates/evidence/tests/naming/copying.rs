@@ -62,7 +62,8 @@ fn a_copier_that_forges_its_parents_statement_is_convicted() {
 fn any_change_to_the_openings_is_an_offence_that_a_saved_proof_shows() {
     let grid = grid(Format::Five);
     let flight = Flight::new(&grid, 1, &[("a", Act::Lies(1))]);
-    let (feed, width) = (&grid.plan.plan.stages[B + 1].feeds[0], grid.plan.plan.stages[B].width);
+    let (feed, width) =
+        (&grid.plan.plan.whole().stages[B + 1].feeds[0], grid.plan.plan.whole().stages[B].width);
     let honest = flight.variants[B][0].voucher(feed);
     let (rewrite, _) = Rewrite::new(&honest).unwrap();
     let openings = rewrite.statement.copied.openings.to_vec();

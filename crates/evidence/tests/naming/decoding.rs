@@ -73,7 +73,8 @@ fn no_batch_but_the_true_one_counts_against_it() {
 fn passing_on_enough_to_decode_is_an_offence() {
     let grid = grid();
     let flight = Flight::new(&grid, 1, &[("a", Act::Lies(1))]);
-    let (feed, width) = (&grid.plan.plan.stages[B + 1].feeds[0], grid.plan.plan.stages[B].width);
+    let (feed, width) =
+        (&grid.plan.plan.whole().stages[B + 1].feeds[0], grid.plan.plan.whole().stages[B].width);
     let honest = flight.variants[B][0].voucher(feed);
     let (mut rewrite, _) = Rewrite::new(&honest).unwrap();
     rewrite.statement.generations[2].inputs[1].used = vec![0b11, 0].into();

@@ -33,7 +33,7 @@ impl<'a> Desk<'a> {
 
     /// Audits one generation of a flight that has just gone by.
     pub fn audit(&mut self, flight: &Flight, job: Job) {
-        for (stage, variants) in self.grid.plan.plan.stages.iter().zip(&flight.variants) {
+        for (stage, variants) in self.grid.plan.plan.whole().stages.iter().zip(&flight.variants) {
             if let Some(witness) = self.witnesses.get_mut(&stage.node) {
                 variants.iter().for_each(|variant| witness.keep(variant.sent.clone(), &mut self.out));
             }

@@ -192,8 +192,8 @@ impl Flight {
     /// One generation as the receiver got it.
     pub fn job(&mut self, generation: u8) -> Job {
         let (terms, batch) = (self.terms.clone(), self.batches[usize::from(generation)].clone());
-        let arrivals =
-            terms.plan().plan.sinks[0].feeds.iter().filter_map(|feed| self.arrive(feed, generation));
+        let plan = terms.plan().plan.whole();
+        let arrivals = plan.sinks[0].feeds.iter().filter_map(|feed| self.arrive(feed, generation));
         Job { arrivals: arrivals.collect(), terms, generation, batch, finding: Finding::Dirty }
     }
 }

@@ -74,50 +74,50 @@ impl Grid {
 
     /// The same, under a plan in which these stages must copy.
     pub fn copying_at(mut self, copies: impl FnMut(&String) -> bool) -> Self {
-        let mut plan = Plan::clone(&self.plan.plan);
+        let mut plan = self.plan.plan.whole();
         let marks = (0..).zip(self.stages.iter().map(copies)).skip(1);
         plan.extensions.copiers = marks.filter_map(|(stage, copies)| copies.then_some(stage)).collect();
-        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self.plan.plan = Verified::sign(plan, &Sample::key("s")).into();
         self
     }
 
     /// The same, under a plan in which every stage may stir.
     pub fn stirring(mut self) -> Self {
-        let mut plan = Plan::clone(&self.plan.plan);
+        let mut plan = self.plan.plan.whole();
         for (id, stage) in (0..).zip(&mut plan.stages) {
             let inputs = stage.feeds.iter().map(|feed| feed.packets.len()).sum::<usize>();
             stage.width = stage.width.max(inputs as u8 + 1);
             plan.extensions.stirrers.push(id);
         }
-        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self.plan.plan = Verified::sign(plan, &Sample::key("s")).into();
         self
     }
 
     /// The same, under a plan in which one stage must decode.
     pub fn decoding_at(mut self, name: &str) -> Self {
-        let mut plan = Plan::clone(&self.plan.plan);
+        let mut plan = self.plan.plan.whole();
         plan.stages[self.stages.iter().position(|stage| stage == name).unwrap()].need = Stage::DECODE;
-        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self.plan.plan = Verified::sign(plan, &Sample::key("s")).into();
         self
     }
 
     /// The same, with the relays' stages numbered backwards, so that every feed is a dormant one from a later stage.
     pub fn against_the_tree(mut self) -> Self {
-        let (mut plan, count) = (Plan::clone(&self.plan.plan), self.stages.len() as u16);
+        let (mut plan, count) = (self.plan.plan.whole(), self.stages.len() as u16);
         plan.stages[1..].reverse();
         self.stages[1..].reverse();
         for feed in plan.stages.iter_mut().flat_map(|stage| &mut stage.feeds).chain(&mut plan.sinks[0].feeds)
         {
             (feed.parent, feed.flow) = ((count - feed.parent) % count, 0);
         }
-        self.plan.plan = Verified::sign(plan, &Sample::key("s"));
+        self.plan.plan = Verified::sign(plan, &Sample::key("s")).into();
         self
     }
 
     /// Each stage and its name, parents first.
     pub fn in_order(&self) -> Vec<(u16, &String)> {
         let mut stages = Vec::from_iter((0..).zip(&self.stages));
-        if self.plan.plan.sinks[0].feeds.iter().any(Feed::is_dormant) {
+        if self.plan.plan.whole().sinks[0].feeds.iter().any(Feed::is_dormant) {
             stages[1..].reverse();
         }
         stages
@@ -128,8 +128,8 @@ impl Grid {
         let links = self.sample.draft.links.iter_mut().filter(|link| !link.ends.contains(&"s".into()));
         links.for_each(|link| link.capacity_mbit = Some(Capacity::Both(mbit)));
         let mesh = self.sample.mesh();
-        let plan = Plan { topology: mesh.hash(), ..Plan::clone(&self.plan.plan) };
-        self.plan = BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh };
+        let plan = Plan { topology: mesh.hash(), ..self.plan.plan.whole() };
+        self.plan = BoundPlan { plan: Verified::sign(plan, &Sample::key("s")).into(), mesh };
         self
     }
 
@@ -214,5 +214,5 @@ fn plan(mesh: Mesh, names: &[String], edges: &[(&str, &str)]) -> BoundPlan {
         extensions: Default::default(),
         turn: rankcast_plan::Turn::ONLY,
     };
-    BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh }
+    BoundPlan { plan: Verified::sign(plan, &Sample::key("s")).into(), mesh }
 }

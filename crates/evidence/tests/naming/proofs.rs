@@ -44,9 +44,9 @@ fn successors(grid: &Grid) -> [Grid; 2] {
     let relays = rotated.draft.nodes.iter_mut().filter(|node| node.name.starts_with('r'));
     relays.for_each(|relay| relay.key = Sample::key(&format!("new {}", relay.name)).public().to_string());
     [grid.plan.mesh.clone(), rotated.after(&grid.plan.mesh)].map(|mesh| {
-        let mut plan = Plan { topology: mesh.hash(), number: (1, 2), ..Plan::clone(&grid.plan.plan) };
+        let mut plan = Plan { topology: mesh.hash(), number: (1, 2), ..grid.plan.plan.whole() };
         plan.stages.iter_mut().for_each(|stage| stage.feeds.reverse());
-        let plan = BoundPlan { plan: Verified::sign(plan, &Sample::key("s")), mesh };
+        let plan = BoundPlan { plan: Verified::sign(plan, &Sample::key("s")).into(), mesh };
         Grid { sample: grid.sample.clone(), plan, stages: grid.stages.clone() }
     })
 }

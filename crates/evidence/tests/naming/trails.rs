@@ -19,7 +19,7 @@ use crate::{
 fn a_packet_passes_only_at_its_own_index_and_length() {
     let grid = Grid::new("s>a s>b a>x b>x");
     let flight = Flight::new(&grid, 1, &[]);
-    let (feed, source) = (&grid.plan.plan.stages[2].feeds[0], &flight.variants[0][0]);
+    let (feed, source) = (&grid.plan.plan.whole().stages[2].feeds[0], &flight.variants[0][0]);
     let voucher = Trail::new(flight.terms.clone()).admit(feed, &source.voucher(feed)).unwrap();
     let all = &source.packets[&0];
     let offered = [
@@ -39,7 +39,7 @@ fn a_packet_passes_only_at_its_own_index_and_length() {
 fn a_trail_must_be_whole_and_hold_nothing_else() {
     let grid = Grid::new("s>a s>b a>c b>x c>x");
     let flight = Flight::new(&grid, 1, &[]);
-    let feed = &grid.plan.plan.sinks[0].feeds[1];
+    let feed = &grid.plan.plan.whole().sinks[0].feeds[1];
     let voucher = flight.variants[3][0].voucher(feed);
     let (trail, leaves) = postcard::take_from_bytes::<Vec<Signed<Statement>>>(&voucher).unwrap();
     let stranger = Rewrite::new(&flight.variants[2][0].sent.emission.voucher(&(0..1))).unwrap().0;
@@ -78,10 +78,10 @@ fn a_forgery_is_thrown_out_where_it_meets_the_truth_whichever_came_first() {
 #[test]
 fn no_stage_mixes_what_has_been_through_it_and_whoever_fakes_that_is_convicted() {
     let mut grid = Grid::new("s>a a>b s>c b>x c>x");
-    let mut plan = rankcast_plan::Plan::clone(&grid.plan.plan);
+    let mut plan = grid.plan.plan.whole();
     let back = rankcast_plan::Feed { parent: 2, flow: 0, ..plan.stages[2].feeds[0].clone() };
     plan.stages[1].feeds.push(back.clone());
-    grid.plan.plan = rankcast_topology::Verified::sign(plan, &Sample::key("s"));
+    grid.plan.plan = rankcast_topology::Verified::sign(plan, &Sample::key("s")).into();
     for (act, guilty) in [(Act::Honest, &[][..]), (Act::Malforms(Malformation::ForgedParent), &["b"])] {
         let flight = Flight::new(&grid, 1, &[("b", act)]);
         let mut trail = Trail::new(flight.terms.clone());
@@ -95,7 +95,7 @@ fn no_stage_mixes_what_has_been_through_it_and_whoever_fakes_that_is_convicted()
 fn a_link_brings_two_statements_for_a_slot_at_most() {
     let grid = Grid::new("s>a a>b b>x");
     let flight = Flight::new(&grid, 1, &[("a", Act::Equivocates)]);
-    let (feed, mut trail) = (&grid.plan.plan.stages[2].feeds[0], Trail::new(flight.terms.clone()));
+    let (feed, mut trail) = (&grid.plan.plan.whole().stages[2].feeds[0], Trail::new(flight.terms.clone()));
     let mut admit = |variant: usize| trail.admit(feed, &flight.variants[1][variant].voucher(feed)).err();
     assert_eq!([0, 1, 2, 1].map(&mut admit), [None, None, Some(Flaw::Conflict), None]);
 }
@@ -105,7 +105,8 @@ fn a_trail_with_more_variants_than_any_honest_one_is_false_and_no_conflict() {
     let grid = Grid::new("s>first first>a a>b b>x");
     let mut flight = Flight::of(5, &grid, 1, &[]);
     let (terms, honest, key) = (flight.terms.clone(), flight.variants[2][0].clone(), Sample::key("b"));
-    let (feed, mut emitter) = (&grid.plan.plan.stages[3].feeds[0], Emitter::new(&terms, 3, &key).unwrap());
+    let (feed, mut emitter) =
+        (&grid.plan.plan.whole().stages[3].feeds[0], Emitter::new(&terms, 3, &key).unwrap());
     for generation in 0..5 {
         let variant = flight.spoil(&honest, Act::Lies(1), &Sample::key("a"));
         let voucher = Trail::new(terms.clone()).admit(feed, &variant.voucher(feed)).unwrap();
@@ -114,7 +115,7 @@ fn a_trail_with_more_variants_than_any_honest_one_is_false_and_no_conflict() {
         let len = terms.shape(generation).unwrap().packet_len();
         assert!(emitter.mix(generation, &[&intake], &mut vec![0; 255 * len], len));
     }
-    let feed = &grid.plan.plan.sinks[0].feeds[0];
+    let feed = &grid.plan.plan.whole().sinks[0].feeds[0];
     let voucher = emitter.sign().unwrap().voucher(&feed.packets);
     assert_eq!(Trail::new(terms).admit(feed, &voucher).err(), Some(Flaw::False));
 }
@@ -139,7 +140,7 @@ proptest! {
     fn no_damaged_voucher_is_admitted_or_convicts_anyone(at: prop::sample::Index, flip in 1..=255u8, cut: bool) {
         let grid = Grid::new("s>a a>b b>x");
         let flight = Flight::new(&grid, 1, &[]);
-        let feed = &grid.plan.plan.sinks[0].feeds[0];
+        let feed = &grid.plan.plan.whole().sinks[0].feeds[0];
         let mut bytes = flight.variants[2][0].voucher(feed).to_vec();
         let at = at.index(bytes.len());
         if cut { bytes.truncate(at) } else { bytes[at] ^= flip }

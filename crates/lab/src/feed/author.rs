@@ -56,7 +56,7 @@ impl Author {
             rankcast_plan::plan(&source.mesh, stream, source.node, &Conditions::default()).plans.remove(0);
         let plan = Verified::sign(Plan { number: (EPOCH, 1), ..draft }, &source.key);
         Ok(Self {
-            plan: BoundPlan { plan, mesh: source.mesh.clone() },
+            plan: BoundPlan { plan: plan.into(), mesh: source.mesh.clone() },
             offers: Vec::new(),
             sender: Sender::new(&source),
             source,

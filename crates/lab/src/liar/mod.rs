@@ -95,13 +95,13 @@ impl Relay {
             Input::Link { link, up: false } => _ = self.up.remove(link),
             Input::Topology(mesh) => self.me.mesh = mesh.clone(),
             Input::Message { topic: Topic::Plan, bytes, .. } => {
-                let held = |hash| self.plans.iter().find(|held| held.0 == hash).map(|held| held.2.clone());
+                let held = |hash| self.plans.iter().find(|held| held.0 == hash).map(|held| held.1.clone());
                 let Some(plan) = decode(bytes).and_then(|message: PlanMessage| message.plan(held)) else {
                     return;
                 };
                 let hash = plan.hash();
                 if self.plans.iter().all(|held| held.0 != hash) {
-                    self.plans.push_front((hash, plan.signed().clone(), Plan::clone(&plan)));
+                    self.plans.push_front((hash, plan.signed().clone(), Plan::clone(&plan).unpacked()));
                     self.plans.truncate(PLANS_KEPT);
                 }
             }

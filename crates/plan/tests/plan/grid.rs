@@ -62,8 +62,9 @@ fn usual_delta(relays: usize) -> usize {
     let (mesh, key) = (generated((1, relays, relays * 900 / 160), 1).mesh(), Sample::key("source1"));
     let (planner, source) = (Planner::new(&mesh), mesh.node_named("source1").unwrap());
     let mut conditions = Conditions::default();
-    let plan =
-        |conditions: &_| Verified::sign(planner.plan(StreamId(0), source, conditions).plans.remove(0), &key);
+    let plan = |conditions: &_| {
+        Verified::sign(planner.plan(StreamId(0), source, conditions).plans[0].packed(), &key)
+    };
     let (mut last, mut sizes) = (plan(&conditions), Vec::new());
     for number in 1..=15 {
         let dead = mesh.node_named(&format!("relay{}", 10 * number)).unwrap();
@@ -71,8 +72,8 @@ fn usual_delta(relays: usize) -> usize {
             .down
             .extend(mesh.neighbours(dead).iter().flat_map(|far| [(far.link, far.node), (far.link, dead)]));
         let next = plan(&conditions);
-        let delta = next.delta_from(&last);
-        assert_eq!(last.changed_by(&delta, next.signed().signature()).unwrap().signed(), next.signed());
+        let delta = next.signed().delta_from(last.signed());
+        assert_eq!(&last.signed().changed_by(&delta, next.signed().signature()).unwrap(), next.signed());
         sizes.push(postcard::to_stdvec(&delta).unwrap().len());
         last = next;
     }

@@ -6,6 +6,7 @@ mod conditions;
 mod containing;
 mod dormant;
 mod grid;
+mod indexed;
 mod judge;
 mod meshes;
 mod report;

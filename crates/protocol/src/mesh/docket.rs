@@ -82,7 +82,7 @@ impl Docket {
             Mesh::trust(signed.clone()).ok().filter(earlier).or_else(|| mesh.vouch(signed).ok())
         });
         let then = then.ok_or(Bogus)?;
-        let plan = BoundPlan { plan: Plan::verify(plan, &then).map_err(|_| Bogus)?, mesh: then };
+        let plan = BoundPlan { plan: Plan::verify(plan, &then).map_err(|_| Bogus)?.into(), mesh: then };
         // Keys that the mesh does not list could be made up without end.
         let (_, key) = proof.accused(&plan).ok_or(Bogus)?;
         holder(mesh, key).map_or(Ok(None), |_| self.admit(mesh, proof, &plan, out))
@@ -111,7 +111,7 @@ impl Docket {
         let ProofFile { proof, plan, topology } = ProofFile::from_bytes(bytes).map_err(|_| Bogus)?;
         let then =
             Mesh::trust(topology).ok().filter(|then| then.deployment == mesh.deployment).ok_or(Bogus)?;
-        let plan = BoundPlan { plan: Plan::verify(plan, &then).map_err(|_| Bogus)?, mesh: then };
+        let plan = BoundPlan { plan: Plan::verify(plan, &then).map_err(|_| Bogus)?.into(), mesh: then };
         let (_, key) = proof.accused(&plan).ok_or(Bogus)?;
         Ok(self.open(mesh, proof, &plan, file)?.map(|_| key))
     }

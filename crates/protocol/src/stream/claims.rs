@@ -3,23 +3,23 @@
 //! A plan grows with the mesh, and every node holds it. So where one process runs many nodes, as the simulator does, those
 //! that are sent the same bytes share one copy, or memory would grow with the square of the mesh.
 
-use std::{ops::Deref, sync::Mutex};
+use std::sync::Mutex;
 
-use rankcast_plan::Plan;
-use rankcast_topology::{Hash, PublicKey, Signed, Unverified, Verified};
+use rankcast_plan::{Heading, IndexedPlan, Plan};
+use rankcast_topology::{Hash, PublicKey, Signed, Unverified};
 
 use super::plans::Change;
 
-/// A plan of this size is for about 2,000 nodes, whose own copies would take a gigabyte.
-const LEAST_SHARED_BYTES: usize = 32 << 10;
+/// A plan of this size is for about 2,000 nodes, whose own copies of four plans would take half a gigabyte.
+const LEAST_SHARED_BYTES: usize = 64 << 10;
 
 /// The large plans that lanes hold, each with the change that it came as, if it did.
-static SHARED: Mutex<Vec<(Verified<Plan>, Option<Change>)>> = Mutex::new(Vec::new());
+static SHARED: Mutex<Vec<(IndexedPlan, Option<Change>)>> = Mutex::new(Vec::new());
 
 /// A plan that this node has yet to accept.
 pub(super) enum Claim {
     New(Box<Unverified<Plan>>),
-    Shared(Verified<Plan>),
+    Shared(IndexedPlan),
 }
 
 impl Claim {
@@ -37,6 +37,13 @@ impl Claim {
         shared.or_else(|| read().map(Box::new).map(Self::New))
     }
 
+    pub fn heading(&self) -> Heading {
+        match self {
+            Self::New(plan) => plan.heading(),
+            Self::Shared(plan) => **plan,
+        }
+    }
+
     pub fn signed(&self) -> &Signed<Plan> {
         match self {
             Self::New(plan) => plan.signed(),
@@ -45,9 +52,9 @@ impl Claim {
     }
 
     /// Accepts it if `signer` signed it.
-    pub fn verify(self, signer: Option<PublicKey>, came_as: Option<&Change>) -> Option<Verified<Plan>> {
+    pub fn verify(self, signer: Option<PublicKey>, came_as: Option<&Change>) -> Option<IndexedPlan> {
         let plan = match self {
-            Self::New(plan) => plan.verify(signer).ok()?,
+            Self::New(plan) => IndexedPlan::from(plan.verify(signer).ok()?),
             Self::Shared(plan) => return Some(plan).filter(|plan| Some(plan.signed_by()) == signer),
         };
         if plan.signed().size() >= LEAST_SHARED_BYTES
@@ -57,16 +64,5 @@ impl Claim {
             shared.push((plan.clone(), came_as.cloned()));
         }
         Some(plan)
-    }
-}
-
-impl Deref for Claim {
-    type Target = Plan;
-
-    fn deref(&self) -> &Plan {
-        match self {
-            Self::New(plan) => plan,
-            Self::Shared(plan) => plan,
-        }
     }
 }

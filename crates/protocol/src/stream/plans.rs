@@ -51,7 +51,7 @@ pub struct Change {
 
 impl Message {
     /// The plan that it brings to a node which has `held` these.
-    pub fn plan(self, held: impl FnOnce(Hash) -> Option<Plan>) -> Option<Unverified<Plan>> {
+    pub fn plan(self, held: impl FnOnce(Hash) -> Option<Signed<Plan>>) -> Option<Unverified<Plan>> {
         match self {
             Self::Plan(signed) => signed.read().ok(),
             Self::Change(change) => change.applied_to(&held(change.base)?),
@@ -61,8 +61,8 @@ impl Message {
 }
 
 impl Change {
-    fn applied_to(&self, base: &Plan) -> Option<Unverified<Plan>> {
-        base.changed_by(&self.delta, self.signature).filter(|plan| plan.hash() == self.hash)
+    fn applied_to(&self, base: &Signed<Plan>) -> Option<Unverified<Plan>> {
+        base.changed_by(&self.delta, self.signature)?.read().ok().filter(|plan| plan.hash() == self.hash)
     }
 }
 
@@ -127,10 +127,9 @@ impl Plans {
         let plan = &bound.plan;
         let same_turn = self.held.iter().find(|held| held.plan.turn.place == plan.turn.place);
         let base = same_turn.or(self.held.front()).filter(|_| bound.mesh.format >= Format::Five);
-        let change = base.and_then(|BoundPlan { plan: base, .. }| {
-            let (delta, signature) = (plan.delta_from(base), plan.signed().signature());
-            let change = Change { hash: plan.hash(), base: base.hash(), delta, signature };
-            change.applied_to(base).map(|_| change)
+        let change = base.map(|BoundPlan { plan: base, .. }| {
+            let (delta, signature) = (plan.signed().delta_from(base.signed()), plan.signed().signature());
+            Change { hash: plan.hash(), base: base.hash(), delta, signature }
         });
         self.add(bound, None, change, out);
     }
@@ -199,7 +198,7 @@ impl Plans {
             return None;
         };
         self.budget(link).charge(out.now, (base.signed().size() / BYTES_PER_TOKEN) as u64);
-        let claimed = Claim::of(change.hash, Some(&change), || change.applied_to(&base));
+        let claimed = Claim::of(change.hash, Some(&change), || change.applied_to(base.signed()));
         self.judge(link, claimed, Some(change), out)
     }
 
@@ -238,16 +237,17 @@ impl Plans {
         change: Option<Change>,
         out: &mut Outbox,
     ) -> Option<BoundPlan> {
-        let Some(claimed) = claimed.filter(|plan| plan.stream == self.stream) else {
+        let Some(claimed) = claimed.filter(|plan| plan.heading().stream == self.stream) else {
             out.count(Counter::Malformed, 1);
             return None;
         };
+        let heading = claimed.heading();
         let crowded =
-            self.held.iter().filter(|held| held.plan.number == claimed.number).count() >= Turn::MOST;
-        if crowded || Some(claimed.number) < self.oldest_kept() {
+            self.held.iter().filter(|held| held.plan.number == heading.number).count() >= Turn::MOST;
+        if crowded || Some(heading.number) < self.oldest_kept() {
             return None;
         }
-        let Some(mesh) = self.mesh(claimed.topology).cloned() else {
+        let Some(mesh) = self.mesh(heading.topology).cloned() else {
             let early = self.early.entry(link).or_default();
             early.insert(
                 0,
@@ -259,15 +259,14 @@ impl Plans {
             }
             return None;
         };
-        let signer = claimed.signer(&mesh);
+        let signer = heading.signer(&mesh);
         // A key that the newest topology has dropped must not sign new plans under an older one.
-        let current = |plan: &Plan| {
-            let source = plan.stages[0].node;
-            self.meshes[0].source_key(self.stream, source) == mesh.key(source)
-        };
+        let is_current = heading
+            .source
+            .is_some_and(|source| self.meshes[0].source_key(self.stream, source) == mesh.key(source));
         let plan = claimed.verify(signer, change.as_ref());
         out.count(Counter::Malformed, plan.is_none().into());
-        let bound = BoundPlan { plan: plan.filter(|plan| current(plan))?, mesh };
+        let bound = BoundPlan { plan: plan.filter(|_| is_current)?, mesh };
         self.add(bound.clone(), Some(link), change, out);
         Some(bound)
     }
@@ -328,7 +327,7 @@ mod tests {
             entropy: [0; 32],
         };
         let (mut plans, mut out) = (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))));
-        plans.publish(BoundPlan { plan, mesh }, &mut out);
+        plans.publish(BoundPlan { plan: plan.into(), mesh }, &mut out);
         plans.message(link, &want, &mut out);
         assert_eq!(out.actions.len(), 1);
         plans.link(link, true, &mut out);
@@ -363,8 +362,8 @@ mod tests {
             Planner::new(&mesh).plan(StreamId(0), source.0.node, &Conditions::default()).plans.remove(0);
         let link = draft.stages[1].feeds[0].link.unwrap();
         let publish = |(plans, out): &mut (Plans, Outbox), count, signer| {
-            let plan = Verified::sign(Plan { number: (1, count), ..draft.clone() }, &Sample::key(signer));
-            plans.publish(BoundPlan { plan: plan.clone(), mesh: mesh.clone() }, out);
+            let plan = Verified::sign(Plan { number: (1, count), ..draft.packed() }, &Sample::key(signer));
+            plans.publish(BoundPlan { plan: plan.clone().into(), mesh: mesh.clone() }, out);
             plan.hash()
         };
         publish(&mut source, 1, "s");

@@ -4,7 +4,7 @@ use rankcast_carry::Sender;
 use rankcast_log::Writer;
 use rankcast_order::Writing;
 use rankcast_plan::{BoundPlan, Dealer, Leeway, Plan};
-use rankcast_topology::{StreamId, Verified};
+use rankcast_topology::{Format, StreamId, Verified};
 use rankcast_wire::{Epoch, Flight, Identity, Outbox, Time, Topic, api::Request, earliest};
 
 use super::{
@@ -83,10 +83,10 @@ impl Source {
         let (fill_permille, largest_flight) = (first.fill_permille, largest.unwrap_or(1));
         let mut signed = Vec::new();
         for draft in drafts {
-            let plan =
-                Verified::sign(Plan { number: (epoch, self.plans_signed), ..draft.clone() }, &self.me.key);
+            let draft = if self.me.mesh.format >= Format::Five { draft.packed() } else { draft.clone() };
+            let plan = Verified::sign(Plan { number: (epoch, self.plans_signed), ..draft }, &self.me.key);
             signed.push((plan.hash(), plan.turn));
-            self.plans.publish(BoundPlan { plan, mesh: self.me.mesh.clone() }, out);
+            self.plans.publish(BoundPlan { plan: plan.into(), mesh: self.me.mesh.clone() }, out);
         }
         if let Some(dealer) = Dealer::new(signed) {
             let rota = Rota { dealer, fill_permille, largest_flight, leeway };

@@ -8,7 +8,8 @@ use crate::records::Streaks;
 
 /// A real run of 12 s, with 20 batches in each.
 fn busy() -> Records {
-    let mut records = clean_run(&MESH.replace("duration = 100", "duration = 12").replace("rate = 1,", "rate = 20,"));
+    let mut records =
+        clean_run(&MESH.replace("duration = 100", "duration = 12").replace("rate = 1,", "rate = 20,"));
     records.manifest.simulated = false;
     records
 }
@@ -55,7 +56,8 @@ fn doctored_records_break_the_same_rules_when_folded() {
             }
         }
         // A wrong batch leaves its whole streak unaccounted for, so only the rules are the same, and not their counts.
-        let [whole, folded] = [check(&records), check(&folded(records))].map(|it| Vec::from_iter(it.broken.into_keys()));
+        let [whole, folded] =
+            [check(&records), check(&folded(records))].map(|it| Vec::from_iter(it.broken.into_keys()));
         assert_eq!(whole, folded, "seed {seed}");
         seen.extend(whole);
     }
