@@ -23,3 +23,8 @@ An unclosed quote is the worst slip, as the reader takes all later rows for one 
 To its source it looks like one that has died: all its links are down. The source cannot tell by its own memory, since a link counts as up for its first 3 s, and a standby has none.
 So relays now say in their reports which links have never been up, and `unserved` and `apply` pass over a receiver of which all say so.
 The cost: if every relay of a dead substation restarts, the source no longer raises `unserved` for it. A monitor still shows it as unheard. `apply --all` still waits, as its promise is older.
+
+## Measured
+
+Of 114 spellings of two sample tables, none was misread. One was refused for no good reason, a row with only a remark in a further column, which is now passed over.
+In a debug build on a busy machine, `init` took 3.8 s for 900 substations and 113 s for 9,000, and `import` 0.3 s and 4.7 s. The difference is writing and syncing each node's files.

@@ -113,7 +113,7 @@ impl<O: Clone> Driver<O> {
             match (entry, &mut self.links) {
                 (Entry::Message(message), _) => self.worker.hear(message, host),
                 (Entry::Run(run), Some(links)) if run.lane().is_none() => {
-                    links.hear(run.link, run.reached, run.datagrams(), &mut self.worker, host);
+                    links.hear(run.link, run.reached, None, run.datagrams(), &mut self.worker, host);
                 }
                 (Entry::Run(run), _) => self.worker.open(run, host),
             }

@@ -11,7 +11,7 @@ use rankcast_topology::{
 use crate::{Columns, Listed, Row, Table, fold, streams::members, table::number};
 
 pub const COLUMNS: Columns =
-    Columns { required: &["from", "to"], optional: &["capacity_mbit", "delay_ms", "loss"] };
+    Columns { required: &["from", "to"], optional: &["capacity_mbit", "delay_ms", "loss", "metered"] };
 
 /// Two nodes' folded names, in order.
 type Pair = [String; 2];
@@ -89,9 +89,18 @@ fn update(link: &mut Link, row: Row<'_>) -> Result<(), FileError> {
         }
     })?;
     row.update("delay_ms", number, |delay| link.delay_ms = delay.unwrap_or(usual.delay_ms))?;
+    row.update("metered", yes_or_no, |metered| link.metered = metered.unwrap_or(usual.metered))?;
     row.update("loss", share, |loss| link.loss = loss.unwrap_or(usual.loss))
 }
 
 fn share(cell: &str) -> Result<f64, &'static str> {
     cell.strip_suffix('%').map_or_else(|| number(cell), |percent| Ok(number(percent.trim_end())? / 100.0))
+}
+
+fn yes_or_no(cell: &str) -> Result<bool, &'static str> {
+    match &*fold(cell) {
+        "yes" | "true" | "1" | "x" => Ok(true),
+        "no" | "false" | "0" => Ok(false),
+        _ => Err("must be yes or no"),
+    }
 }

@@ -72,7 +72,7 @@ impl Table {
             }
         }
 
-        let rows = Vec::from_iter(records(&text.text, separator).skip_while(|&(number, _)| number <= at));
+        let mut rows = Vec::from_iter(records(&text.text, separator).skip_while(|&(number, _)| number <= at));
         let is_a_row = |line: &str| line.split(char::from(separator)).count() >= header.len();
         for (number, row) in &rows {
             if row.iter().any(|cell| cell.lines().skip(1).any(is_a_row)) {
@@ -84,6 +84,9 @@ impl Table {
                 return Err(fail(Some(*number), cause));
             }
         }
+        rows.retain(|(_, row)| {
+            places.iter().filter_map(|&(_, place)| row.get(place)).any(|it| !it.trim().is_empty())
+        });
         if rows.is_empty() {
             return Err(fail(Some(at), "no row follows the header".into()));
         }

@@ -50,7 +50,7 @@ fn a_spreadsheets_file_says_the_same_as_a_clean_one() {
     for separator in [";", "\t"] {
         let nodes =
             format!("Knoten, Januar\n\n{}\n\n", NODES.replace(',', separator).replace("keeper", " KEEPER"));
-        let links = "sep=;\n;;\nNote;Delay (ms);TO;From;Capacity Mbit/s\n\"two\nlines\";0,5;R;s;1000\n;;;;\n;1,50;r;X;10;";
+        let links = "sep=;\n;;\nNote;Delay (ms);TO;From;Capacity Mbit/s\n\"two\nlines\";0,5;R;s;1000\nsee above;;;;\n;1,50;r;X;10;";
         assert_eq!(import(&nodes, &links.replace(';', separator)), import(NODES, LINKS));
     }
 }

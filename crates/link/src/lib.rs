@@ -6,6 +6,7 @@
 //! [`Channel`] to seal and open frames. The [`Gate`] is what those threads share: the pacer and
 //! the health counts. [`runs`] sorts arriving datagrams between the two.
 
+mod caller;
 mod datagram;
 mod frames;
 mod gate;
@@ -15,6 +16,7 @@ mod messages;
 mod pacer;
 mod terms;
 
+pub use caller::unlabel;
 pub use datagram::{Kind, MAX_BATCH_BYTES, MAX_BATCH_DATAGRAMS, runs};
 pub use frames::{Channel, Cipher, Session};
 pub use gate::Gate;

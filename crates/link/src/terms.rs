@@ -2,7 +2,9 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use rankcast_topology::{DeploymentId, Link, LinkId, Mesh, NodeId, PublicKey, Role, SEAL_BYTES, Topology};
+use rankcast_topology::{
+    DeploymentId, Link, LinkId, Mesh, NodeId, PublicKey, Role, SEAL_BYTES, Topology, is_stand_in,
+};
 
 use crate::Cipher;
 
@@ -40,6 +42,8 @@ pub struct Terms {
     pub sparse: bool,
     /// Whether the neighbour is a receiver. Nobody else waits for one, so there is no hurry to find it gone.
     pub to_receiver: bool,
+    /// Whether its bytes are paid for.
+    pub metered: bool,
     /// The declared round trip.
     pub round_trip: Duration,
     /// The declared loss, in thousandths.
@@ -83,7 +87,8 @@ impl Terms {
             far: far.address,
             peer: topology.key(far.node)?,
             ciphers: Cipher::offered(),
-            dials: node < far.node,
+            dials: is_stand_in(near.address) || !is_stand_in(far.address) && node < far.node,
+            metered: topology.is_metered(id),
             at_source: topology.nodes.get(&node).is_some_and(|node| node.role == Role::Source),
             carries_log: [near, far].into_iter().all(|end| {
                 topology
@@ -105,6 +110,11 @@ impl Terms {
     /// The terms of each of a node's links.
     pub fn all(mesh: &Mesh, node: NodeId) -> Vec<Self> {
         mesh.neighbours(node).iter().filter_map(|next| Self::new(mesh, node, next.link)).collect()
+    }
+
+    /// The largest datagram of QUIC's, which leaves a caller room for its label.
+    pub(crate) fn max_quic(&self) -> u16 {
+        (self.max_datagram - if is_stand_in(self.near) { crate::caller::LABEL_BYTES } else { 0 }) as u16
     }
 
     /// The cap in bytes a second.

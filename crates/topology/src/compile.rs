@@ -91,6 +91,8 @@ impl Draft {
         })?;
         topology.extensions.histories =
             histories.into_iter().filter_map(|(node, mb)| Some((node, mb?))).collect();
+        let metered = links.entries(&self.links, LinkId, |link| Ok(link.metered))?;
+        topology.extensions.metered = metered.into_iter().filter_map(|(id, is)| is.then_some(id)).collect();
         let is_node = |name: &str| nodes.find(name).is_ok();
         for (id, groups) in
             nodes.entries(&self.nodes, NodeId, |node| crate::groups::compile(node, is_node))?
@@ -146,9 +148,13 @@ impl Draft {
     }
 
     fn compile_link(&self, link: &draft::Link, nodes: &Names) -> Result<Link, String> {
+        let listed = |side: usize| -> Result<_, String> {
+            Ok(link.addresses.map(|pair| pair[side]).or(self.nodes[nodes.find(&link.ends[side])?.0].address))
+        };
         let end = |side: usize| -> Result<End, String> {
             let (entry, id) = nodes.find(&link.ends[side])?;
-            let address = link.addresses.map(|pair| pair[side]).or(self.nodes[entry].address);
+            let dialled = listed(1 - side)?.filter(|_| self.nodes[entry].role == crate::Role::Receiver);
+            let address = listed(side)?.or(dialled.map(|far| crate::stand_in(NodeId(id), far)));
             let mbit =
                 link.capacity_mbit.map(|mbit| within("capacity_mbit", mbit.each_way()[side], 0.01, 1e7));
             Ok(End {

@@ -101,7 +101,7 @@ pub struct Node {
     pub role: Role,
     /// Its public key, in hex.
     pub key: String,
-    /// The address of its links, where a link names none.
+    /// The address of its links, where a link names none. A receiver with none dials out.
     pub address: Option<SocketAddr>,
     pub site: Option<String>,
     pub position: Option<[f32; 2]>,
@@ -146,6 +146,10 @@ pub struct Link {
     // The gain was not measured. See journal/planner.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drained: bool,
+    // On, an idle receiver moves a tenth of the bytes. Off by default, as `silent` comes 15 s later, and a command after
+    // a pause waits a round trip. Turn it on where bytes are paid for. See journal/dial-out.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub metered: bool,
 }
 
 /// A link's capacity in Mbit/s.
@@ -270,6 +274,7 @@ impl Link {
             capacity_mbit: None,
             mtu: defaults::mtu(),
             dscp: 0,
+            metered: false,
             drained: false,
         }
     }

@@ -60,6 +60,9 @@ pub struct Extensions {
     pub dismissed: Vec<crate::Dismissed>,
     /// The sources that have left a stream, each with that stream.
     pub left: BTreeSet<(NodeId, StreamId)>,
+    /// The links that are `metered`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub metered: BTreeSet<LinkId>,
     /// Who replaces a writer that has failed.
     #[serde(skip_serializing_if = "is_default")]
     pub failover: Failover,

@@ -1,6 +1,7 @@
 //! Who is in a mesh: its nodes, links and streams, their keys, and values signed with those keys.
 
 mod bundling;
+mod cellular;
 mod compile;
 mod decoding;
 mod delta;
@@ -28,6 +29,7 @@ pub mod text;
 mod validate;
 
 pub use bundling::{BundledFlight, MAX_BUNDLED_BYTES, RECORD_BYTES, flight_gap};
+pub use cellular::{METERED_PERIOD, is_stand_in, stand_in};
 pub use decoding::take_decoded;
 pub use delta::Delta;
 pub use dismissal::{Dismissal, Dismissed};

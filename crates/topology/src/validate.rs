@@ -159,9 +159,24 @@ fn links(topology: &Topology) -> Result<Adjacent, (Place, String)> {
             link.mtu,
             topology.code.k
         );
+        let receives = |end: &crate::End| topology.nodes[&end.node].role == Role::Receiver;
+        require!(
+            !topology.is_metered(id) || receives(a) || receives(b),
+            at,
+            "only a receiver's link is `metered`"
+        );
         for (near, far) in [(a, b), (b, a)] {
+            let dials_out = receives(near)
+                && is_unicast(far.address)
+                && near.address == crate::stand_in(near.node, far.address);
             require!(
-                is_unicast(near.address),
+                !dials_out || topology.format >= Format::Five,
+                at,
+                "give {} an `address`: a receiver can do without one only under `format = 5`",
+                topology.node_name(near.node)
+            );
+            require!(
+                dials_out || is_unicast(near.address),
                 at,
                 "{} is not an address that a neighbour can send to",
                 near.address

@@ -1,11 +1,12 @@
 //! The node's links, which worker 0 runs.
 
+mod callers;
 mod change;
 mod dismissals;
 mod known;
 mod search;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 pub use known::is_former;
 use known::{Known, may_linger};
@@ -25,6 +26,8 @@ pub(crate) struct Links<O> {
     known: Known,
     slots: BTreeMap<LinkId, Slot<O>>,
     routes: BTreeMap<Route, LinkId>,
+    /// For the true route of each neighbour that dials out, the one with its stand-in.
+    callers: BTreeMap<Route, Route>,
     dismissals: dismissals::Dismissals,
     buffer: Vec<u8>,
     beat_at: Time,
@@ -46,9 +49,9 @@ struct Slot<O> {
 
 impl<O: Clone> Links<O> {
     pub fn new(identity: &Identity, known: &[u8]) -> Self {
-        let (slots, routes, dismissals, buffer, beat_at) = Default::default();
+        let (slots, routes, callers, dismissals, buffer, beat_at) = Default::default();
         let known = Known::new(identity.node, &identity.mesh, known);
-        Self { known, slots, routes, dismissals, buffer, beat_at, retry_at: Time::NEVER }
+        Self { known, slots, routes, callers, dismissals, buffer, beat_at, retry_at: Time::NEVER }
     }
 
     pub fn deadline(&self) -> Time {
@@ -70,8 +73,12 @@ impl<O: Clone> Links<O> {
         if let Some(notice) = dismissals::parse(&read.bytes[..segment.min(read.bytes.len())]) {
             return self.take_dismissal(notice, route.far, local, host);
         }
+        if self.sort_labelled(&datagrams, local, host) {
+            return;
+        }
         self.dismiss_caller(route, &local.identity.mesh, host);
-        let Some(&link) = self.routes.get(&route).filter(|_| !read.bytes.is_empty()) else {
+        let link = self.routes.get(&route).or_else(|| self.routes.get(self.callers.get(&route)?));
+        let Some(&link) = link.filter(|_| !read.bytes.is_empty()) else {
             self.known.note_stray(route.near, route.far, reached);
             return host.count(Counter::Stray, datagrams.count());
         };
@@ -80,7 +87,7 @@ impl<O: Clone> Links<O> {
             let run = |read| Run::new(link, kind, read, segment, reached);
             let taken = match kind {
                 _ if local.backlog.is_passed_by(kind) => {
-                    self.hear(link, reached, read.bytes.chunks(segment), local, host);
+                    self.hear(link, reached, Some(route.far), read.bytes.chunks(segment), local, host);
                     true
                 }
                 Kind::Frames(lane) if !local.runs(lane) => {
@@ -102,6 +109,7 @@ impl<O: Clone> Links<O> {
         &mut self,
         link: LinkId,
         reached: Time,
+        from: Option<SocketAddr>,
         datagrams: impl Iterator<Item = &'a [u8]>,
         local: &mut Worker<O>,
         host: &mut dyn Host<O>,
@@ -110,7 +118,7 @@ impl<O: Clone> Links<O> {
         let (Some(slot), now) = (self.slots.get_mut(&link), host.now()) else { return };
         for datagram in datagrams {
             host.spend(Work::LinkDatagram, 1, 0);
-            host.count(Counter::Stray, (!slot.link.receive(now, reached, datagram)).into());
+            host.count(Counter::Stray, (!slot.link.receive_from(now, reached, from, datagram)).into());
         }
         (slot.due, slot.heard) = (now, reached);
         // Frames right behind these may need the session that these began.
@@ -183,6 +191,7 @@ impl<O: Clone> Links<O> {
 
     /// Passes a link's events on.
     fn dispatch(&mut self, link: LinkId, local: &mut Worker<O>, host: &mut dyn Host<O>) {
+        self.follow_caller(link);
         while let Some(slot) = self.slots.get_mut(&link)
             && let Some(event) = slot.link.event()
         {
@@ -264,7 +273,10 @@ impl<O> Slot<O> {
         self.link.advance(now);
         while let Some(segment) = self.link.transmit(now, buffer) {
             host.spend(Work::LinkDatagram, buffer.len().div_ceil(segment), 0);
-            host.send(&self.outlet, Duration::ZERO, buffer, segment);
+            match self.link.destination() {
+                Some(far) => host.send_unlinked(Route { near: self.link.terms().near, far }, buffer),
+                None => host.send(&self.outlet, Duration::ZERO, buffer, segment),
+            }
         }
         self.due = self.link.deadline();
     }

@@ -31,7 +31,7 @@ pub(crate) struct Connection {
     pub(crate) quic: quinn_proto::Connection,
     pub(crate) incoming: Incoming,
     /// Known once the handshake has finished.
-    numbering: Option<Numbering>,
+    pub(super) numbering: Option<Numbering>,
     sorter: Sorter<ConnectionEvent>,
     /// When the oldest packet since the last [`Connection::sort`] reached the machine.
     unanswered: Option<Time>,

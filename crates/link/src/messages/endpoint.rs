@@ -57,8 +57,8 @@ pub(crate) struct Endpoint {
     round_trip: Duration,
     /// What a handshake's own datagrams add to that.
     full_exchange: Duration,
-    /// Single datagrams that belong to no living connection.
-    loose: VecDeque<Vec<u8>>,
+    /// Single datagrams that belong to no living connection, each with where it goes.
+    loose: VecDeque<(Vec<u8>, SocketAddr)>,
     /// Where datagrams are copied to be opened, and how large each allocation for them is.
     inbox: BytesMut,
     inbox_bytes: usize,
@@ -113,10 +113,12 @@ impl Endpoint {
         }
     }
 
-    /// Passes a datagram to its connection. Returns whether it had one.
+    /// Passes a datagram to its connection. Returns whether it had one. Only a handshake is told where a datagram is
+    /// `from`, so QUIC never sees a caller move.
     pub(crate) fn receive(
         &mut self,
         arrival: Arrival,
+        from: Option<SocketAddr>,
         datagram: &[u8],
         live: Option<&mut Connection>,
     ) -> bool {
@@ -126,7 +128,8 @@ impl Endpoint {
         }
         self.inbox.extend_from_slice(datagram);
         let mut response = Vec::new();
-        match self.quic.handle(now, self.far, None, None, self.inbox.split(), &mut response) {
+        let from = from.or_else(|| Some(live.as_ref()?.quic.remote_address())).unwrap_or(self.far);
+        match self.quic.handle(now, from, None, None, self.inbox.split(), &mut response) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(found) = live.into_iter().chain(&mut self.attempts).find(|c| c.handle == handle) {
                     // The handshake begins again, and needs as long as a new one.
@@ -144,7 +147,7 @@ impl Endpoint {
             }
             Some(DatagramEvent::Response(_)) | None => {}
         }
-        self.send_loose(response);
+        self.send_loose(response, from);
         false
     }
 
@@ -203,24 +206,27 @@ impl Endpoint {
 
     /// Ends a connection, with one datagram to tell the neighbour.
     pub(crate) fn end(&mut self, now: Instant, mut connection: Connection, why: Option<&ConnectionError>) {
+        let to = if connection.numbering.is_some() { self.far } else { connection.quic.remote_address() };
         self.refusal = why.and_then(explain);
         self.round_trip = connection.quic.min_rtt();
         connection.quic.close(now, 0_u32.into(), Bytes::new());
         let mut farewell = Vec::new();
         if connection.quic.poll_transmit(now, 1, &mut farewell).is_some() {
             self.loose.truncate(MAX_LOOSE);
-            self.loose.push_front(farewell);
+            self.loose.push_front((farewell, to));
         }
         self.forget(connection);
     }
 
-    /// Puts one datagram in `buffer`, if there is one to send.
-    pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> bool {
-        if let Some(datagram) = self.loose.pop_front() {
+    /// Puts one datagram in `buffer`, if there is one to send, and returns where it goes.
+    pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        if let Some((datagram, to)) = self.loose.pop_front() {
             buffer.extend(datagram);
-            return true;
+            return Some(to);
         }
-        self.attempts.iter_mut().any(|attempt| attempt.quic.poll_transmit(now, 1, buffer).is_some())
+        self.attempts
+            .iter_mut()
+            .find_map(|attempt| Some(attempt.quic.poll_transmit(now, 1, buffer)?.destination))
     }
 
     pub(crate) fn deadline(&mut self) -> Option<Instant> {
@@ -278,9 +284,9 @@ impl Endpoint {
         self.quic.handle_event(connection.handle, EndpointEvent::drained());
     }
 
-    fn send_loose(&mut self, datagram: Vec<u8>) {
+    fn send_loose(&mut self, datagram: Vec<u8>, to: SocketAddr) {
         if !datagram.is_empty() && self.loose.len() < MAX_LOOSE {
-            self.loose.push_back(datagram);
+            self.loose.push_back((datagram, to));
         }
     }
 }

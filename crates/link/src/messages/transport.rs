@@ -22,7 +22,7 @@ pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
     // When full datagrams keep getting lost, QUIC falls back to 1,200 B. It must, since the topology that corrects a
     // wrong MTU comes this way. Discovery then takes it back up, and sends nothing while it is at the declared size.
     let mut discovery = MtuDiscoveryConfig::default();
-    discovery.upper_bound(terms.max_datagram as u16).black_hole_cooldown(REDISCOVERY).interval(REDISCOVERY);
+    discovery.upper_bound(terms.max_quic()).black_hole_cooldown(REDISCOVERY).interval(REDISCOVERY);
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0_u32.into())
@@ -34,7 +34,7 @@ pub(super) fn config(terms: &Terms, gate: Arc<Gate>) -> Arc<TransportConfig> {
         // The sorter lets a few packets come late, so only time tells loss from reordering.
         .packet_threshold(u32::MAX)
         .initial_rtt(terms.round_trip + terms.full_exchange() + HOST_DELAY)
-        .initial_mtu(terms.max_datagram as u16)
+        .initial_mtu(terms.max_quic())
         .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(Yielding::new(terms, gate)));

@@ -1,5 +1,6 @@
 //! Pairs of link ends in virtual time.
 
+mod callers;
 mod congestion;
 mod disorder;
 mod fades;

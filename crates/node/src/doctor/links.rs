@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc, thread::sleep, time::Duration};
 
 use rankcast_link::{Event, FullSize, Keyring, Link, Terms};
+use rankcast_topology::is_stand_in;
 
 use super::{Finding, Verdict, finding};
 use crate::{
@@ -12,6 +13,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Three of a relay's beats.
+const METERED_PATIENCE: Duration = Duration::from_secs(12);
 /// On a slow link, the full datagrams each way that a handshake and a padded pulse take, with room for a loss.
 const EXCHANGES: u32 = 8;
 const STEP: Duration = Duration::from_micros(500);
@@ -33,6 +36,13 @@ pub(super) fn probe(folder: &Folder) -> Vec<Finding> {
         let socket =
             find_or_bind(&mut sockets, terms.near).map_err(Error::listen(terms.near, subject(&terms)));
         match socket.and_then(|socket| Ok((socket, folder::random()?))) {
+            Ok(_) if is_stand_in(terms.far) => {
+                findings.push(finding(
+                    Verdict::Good,
+                    subject(&terms),
+                    "its receiver dials out, so try it from there",
+                ));
+            }
             Ok((socket, seed)) => {
                 let link = Link::new(clock::now(), terms, &keys, *seed);
                 probes.push(Probe { outlet: Outlet::new(&link, socket, Vec::new()), link, refusal: None });
@@ -67,8 +77,10 @@ fn buffers(socket: &Socket, needed: usize) -> Finding {
 
 fn run(sockets: &[Arc<Socket>], probes: &mut [Probe]) {
     let slowest = probes.iter().map(|probe| probe.link.terms().full_exchange()).max().unwrap_or_default();
+    let is_metered = probes.iter().any(|probe| probe.link.terms().metered);
+    let patience = if is_metered { METERED_PATIENCE } else { PATIENCE };
     let (until, mut read, mut buffer) =
-        (clock::now() + PATIENCE + EXCHANGES * slowest, vec![0; READ_BYTES], Vec::new());
+        (clock::now() + patience + EXCHANGES * slowest, vec![0; READ_BYTES], Vec::new());
     while clock::now() < until && probes.iter().any(|probe| probe.link.full_size() != BOTH_WAYS) {
         sleep(STEP);
         for socket in sockets {

@@ -8,6 +8,7 @@ use std::{
 use nix::errno::Errno;
 use rankcast_driver::Route;
 use rankcast_link::{Gate, Link};
+use rankcast_topology::is_stand_in;
 use rankcast_wire::Time;
 
 use super::Socket;
@@ -44,7 +45,9 @@ impl Outlet {
 
     /// Sends a batch, past any shaper.
     pub(crate) fn wire(&self, batch: &[u8], segment: usize) {
-        if let Err(error) = self.socket.send(self.route.far, self.dscp, batch, segment) {
+        let listed = Some(self.route.far).filter(|&far| !is_stand_in(far));
+        let Some(far) = listed.or_else(|| self.gate.caller()) else { return };
+        if let Err(error) = self.socket.send(far, self.dscp, batch, segment) {
             let mut errors = lock(&self.errors);
             *errors = Some((errors.map_or(1, |(count, _)| count + 1), error));
         }

@@ -17,6 +17,7 @@ use nix::{
     sys::time::{TimeVal, TimeValLike},
 };
 use rankcast_driver::Route;
+use rankcast_topology::is_stand_in;
 use rankcast_wire::Time;
 use rustix::{
     net::{
@@ -60,9 +61,15 @@ pub(crate) struct Batch<'a> {
 }
 
 impl Socket {
-    /// The first socket at an address. It fails if any other has the address.
+    /// The first socket at an address. It fails if any other has the address. For a stand-in, it takes a free port at
+    /// whichever addresses the machine comes to have.
     pub(crate) fn bind(address: SocketAddr) -> io::Result<Self> {
-        Self::new(UdpSocket::bind(address)?, address, None)
+        let any = if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };
+        Self::new(
+            if is_stand_in(address) { UdpSocket::bind(any) } else { UdpSocket::bind(address) }?,
+            address,
+            None,
+        )
     }
 
     /// Makes this first socket the head of a group, and returns the others in it. Linux lets only the same user join.
@@ -70,7 +77,7 @@ impl Socket {
         let sibling = |_| {
             let udp = UdpSocket::from(unbound(self.address, SocketType::DGRAM)?);
             [&self.udp, &udp].into_iter().try_for_each(|udp| sockopt::set_socket_reuseport(udp, true))?;
-            rustix::net::bind(&udp, &self.address)?;
+            rustix::net::bind(&udp, &self.udp.local_addr()?)?;
             Self::new(udp, self.address, None)?.spare()
         };
         let others = (1..steering.readers.len()).map(sibling).collect::<io::Result<Vec<_>>>()?;
@@ -83,6 +90,9 @@ impl Socket {
 
     /// A second socket at this address, which takes what `far` sends into a buffer of its own.
     pub(crate) fn branch(&self, far: SocketAddr) -> io::Result<Self> {
+        if is_stand_in(self.address) || is_stand_in(far) {
+            return Err(io::Error::other("it would tie a node that dials out to its present address"));
+        }
         let udp = UdpSocket::from(unbound(self.address, SocketType::DGRAM)?);
         // While the first socket refuses to share, no other process can take the port.
         sockopt::set_socket_reuseaddr(&self.udp, true)?;

@@ -4,9 +4,14 @@
 //! Most copies go to receivers, and each wakes both ends. So a relay lets those wait for a beat of its own where
 //! they can, and then all streams' go together.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
-use rankcast_topology::{LinkId, NodeId, Rejected, Role, Signed, Verified};
+use rankcast_topology::{LinkId, METERED_PERIOD, NodeId, Rejected, Role, Signed, Verified};
 use rankcast_wire::{Outbox, Seq, Time, Topic, encode, era_of};
 
 use super::{HEARTBEAT, overtaken::Overtaken};
@@ -37,6 +42,8 @@ pub(super) struct Board {
     overtaken: Overtaken,
     /// The signers whose latest heartbeat receivers have yet to be sent, and when they will be.
     waiting: BTreeMap<NodeId, Time>,
+    /// Those of them whose heartbeat also crosses metered links.
+    worth_paying: BTreeSet<NodeId>,
     forgeries: Forgeries,
     /// The log's extent is looked at once in each heartbeat's period: when it last was, and what it was then.
     look: Option<(Time, Range<Seq>)>,
@@ -127,6 +134,7 @@ impl Board {
         if passes_on(routes) {
             let onward = routes.peers().filter(|&(other, peer)| other != link && peer.role != Role::Receiver);
             send(&head, onward.map(|(link, _)| link), routes, out);
+            self.worth_paying.extend(is_worth_paying(&head, before.as_deref()).then_some(head.signer));
             let due = receivers_turn(&head, before.as_deref(), routes, out.now);
             self.waiting.entry(head.signer).and_modify(|at| *at = due.min(*at)).or_insert(due);
             self.flush(routes, out);
@@ -179,7 +187,10 @@ impl Board {
     pub fn flush(&mut self, routes: &Routes, out: &mut Outbox) {
         let now = out.now;
         for (signer, _) in self.waiting.extract_if(.., |_, due| *due <= now) {
-            let receivers = routes.peers().filter(|(_, peer)| peer.role == Role::Receiver);
+            let is_for_all = self.worth_paying.remove(&signer);
+            let receivers = routes.peers().filter(|&(link, peer)| {
+                peer.role == Role::Receiver && (is_for_all || !routes.mesh.is_metered(link))
+            });
             if let Some(head) = self.latest.get(&signer) {
                 send(head, receivers.map(|(link, _)| link), routes, out);
             }
@@ -275,10 +286,20 @@ fn pass_on(head: &Verified<Head>, from: LinkId, routes: &Routes, out: &mut Outbo
     send(head, onward.filter(|_| passes_on(routes)).map(|(link, _)| link), routes, out);
 }
 
+fn says_the_same(head: &Head, before: &Head) -> bool {
+    let epoch = |head: &Head| head.clock.map(|reading| reading.epoch);
+    before.extent == head.extent && epoch(before) == epoch(head)
+}
+
+/// Metered links get news, and the first heartbeat of each period. Periods go by serials, so all relays pick the same.
+fn is_worth_paying(head: &Head, before: Option<&Head>) -> bool {
+    let period = |head: &Head| head.serial / METERED_PERIOD.as_micros() as u64;
+    before.is_none_or(|before| !says_the_same(head, before) || period(head) != period(before))
+}
+
 /// When to send receivers a heartbeat that follows `before`.
 fn receivers_turn(head: &Head, before: Option<&Head>, routes: &Routes, now: Time) -> Time {
-    let epoch = |head: &Head| head.clock.map(|reading| reading.epoch);
-    if before.is_some_and(|before| before.extent == head.extent && epoch(before) == epoch(head)) {
+    if before.is_some_and(|before| says_the_same(head, before)) {
         now.next_beat(IDLE_BEAT, routes.node)
     } else if routes.rate() < SPARSE_RATE {
         now.next_beat(SPARSE_BEAT, routes.node)

@@ -64,6 +64,8 @@ pub(super) struct Cursor {
     behind: bool,
     /// Whether a batch has come for it with no current tie, and so perhaps after a stop of the local clock.
     pub awaits_tie: bool,
+    /// When it last had a batch to date.
+    pub dated: Option<Time>,
     /// The end of the log when the cursor last reached its goal, and when that was.
     goal: Option<(Seq, Time)>,
     held_until: Option<Time>,
@@ -100,6 +102,7 @@ impl Cursor {
             live_until: Time::NEVER,
             behind: true,
             awaits_tie: false,
+            dated: None,
             goal: None,
             held_until: None,
             ageless: None,
@@ -224,7 +227,7 @@ impl Cursor {
 
     fn deliver(&mut self, batch: Batch, out: &mut Outbox) {
         let dated = self.ties.date(&batch, &mut self.ageless, out.now);
-        self.held_until = dated.err();
+        (self.held_until, self.dated) = (dated.err(), Some(out.now));
         if let Ok(age) = dated {
             let history = batch.history();
             self.send(Delivery::Batch { stale: batch.is_stale(age), batch, age }, out);

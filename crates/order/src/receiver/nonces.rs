@@ -45,12 +45,28 @@ pub(super) struct Nonces {
     sources_wall: Option<u64>,
     /// How long the latest answer took.
     took: Option<Duration>,
+    /// On metered links: how long an answer serves while no batch needs a tie, when the last has, and until when one may.
+    pub rest: Duration,
+    rests_until: Time,
+    needed_until: Time,
 }
 
 impl Nonces {
     pub fn new(secret: [u8; 32]) -> Self {
         let (open, drawn, next_tie, sought_until, sources_wall, took) = Default::default();
-        Self { secret, open, drawn, next_tie, sought_until, sources_wall, took }
+        let (rest, rests_until, needed_until) = Default::default();
+        Self {
+            secret,
+            open,
+            drawn,
+            next_tie,
+            sought_until,
+            sources_wall,
+            took,
+            rest,
+            rests_until,
+            needed_until,
+        }
     }
 
     /// The number of the next nonce.
@@ -99,6 +115,7 @@ impl Nonces {
             self.next_tie = drawn.at + wait.min(RENEWAL + MAX_SHIFT);
         }
         self.took = Some(took);
+        self.rests_until = if usual.is_some() { now } else { drawn.at + self.rest };
         self.next_tie = if usual.is_some() { now } else { self.next_tie };
         Some((drawn, usual.map(|usual| now + usual)))
     }
@@ -110,15 +127,22 @@ impl Nonces {
 
     /// Something signed has come. If it shows that a tie is `urgent`, that is due at once.
     pub fn heard(&mut self, urgent: bool, now: Time) {
-        self.sought_until = now + SOUGHT_FOR;
+        self.sought_until = now + SOUGHT_FOR + self.rest;
         if urgent {
-            self.next_tie = now;
+            (self.next_tie, self.rests_until) = (now, now);
         }
+    }
+
+    /// A batch may need a tie until then.
+    pub fn need_until(&mut self, until: Time) {
+        self.needed_until = self.needed_until.max(until);
     }
 
     /// When a nonce is next due. However slow the answers are, that is once a second.
     pub fn deadline(&self) -> Option<Time> {
-        Some(self.next_tie).filter(|&due| due < self.sought_until)
+        let rests = self.next_tie > self.needed_until;
+        Some(if rests { self.next_tie.max(self.rests_until) } else { self.next_tie })
+            .filter(|&due| due < self.sought_until)
     }
 }
 

@@ -22,6 +22,8 @@ const REMEMBERED: usize = 16;
 const PASSED: (f64, u64) = (1.0, 8);
 /// A way has failed when this many calls in a row say so. One may have left before the first word could take it.
 const TRIAL: u64 = 2;
+/// A receiver that is heard gets one call in this time over a metered link, so what it quotes is still remembered.
+const METERED_US: u64 = 60_000_000;
 /// These take 4 KB on every link.
 const MOST_UNHEARD: usize = 2000;
 
@@ -75,12 +77,12 @@ impl Calls {
             return;
         }
         let number = self.held.get(&me.node).map_or(0, |last| last.number.saturating_add(1)).max(out.wall);
-        let listened = out.now.since(*self.began.get_or_insert(out.now)) >= unheard_after(&me.mesh);
+        let listened = out.now.since(*self.began.get_or_insert(out.now)) >= unheard_after(&me.mesh, me.node);
         let nodes = me.mesh.nodes.keys().copied();
         let unheard = nodes.filter(|&node| listened && !is_heard(node)).take(MOST_UNHEARD).collect();
         let call = Call { deployment: me.mesh.deployment, monitor: me.node, number, unheard };
         let call = Verified::sign(call, &me.key);
-        flood(me, &call, None, out);
+        flood(me, &call, None, None, out);
         self.held.insert(me.node, call);
         self.renewed = out.now;
         self.made.truncate(REMEMBERED - 1);
@@ -111,7 +113,7 @@ impl Calls {
         if call.monitor == me.node {
             self.due = out.now;
         } else if has_role(&me.mesh, me.node, Role::Relay) && passed.take(out.now, 1) {
-            flood(me, &call, Some(link), out);
+            flood(me, &call, self.held.get(&call.monitor), Some(link), out);
         }
         let near = me.mesh.neighbours(me.node).iter().map(|far| far.node).chain([me.node]);
         for node in BTreeSet::from_iter(near) {
@@ -206,9 +208,19 @@ fn has_role(mesh: &Mesh, node: NodeId, role: Role) -> bool {
     mesh.nodes.get(&node).is_some_and(|node| node.role == role)
 }
 
-fn flood(me: &Identity, call: &Verified<Call>, from: Option<LinkId>, out: &mut Outbox) {
+fn flood(
+    me: &Identity,
+    call: &Verified<Call>,
+    before: Option<&Verified<Call>>,
+    from: Option<LinkId>,
+    out: &mut Outbox,
+) {
     let message = encode(&Message::Call(call.signed().clone()));
-    for far in me.mesh.neighbours(me.node).iter().filter(|far| Some(far.link) != from) {
+    let is_for_all = before.is_none_or(|before| before.number / METERED_US != call.number / METERED_US);
+    let onward = me.mesh.neighbours(me.node).iter().filter(|far| Some(far.link) != from);
+    for far in
+        onward.filter(|far| is_for_all || !me.mesh.is_metered(far.link) || call.unheard.contains(&far.node))
+    {
         out.send_bytes(far.link, Topic::Gossip, message.clone());
     }
 }

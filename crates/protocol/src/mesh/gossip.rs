@@ -18,6 +18,8 @@ const WORK_PER_SECOND: f64 = 4_000.0;
 const WORK_BURST: u64 = 20_000;
 /// What it costs to check or send a proof or a topology, or to carry an excuse.
 const HEAVY: u64 = 200;
+/// A metered link gets one in this many of the hellos that only make up for dropped messages.
+const METERED_HELLOS: u64 = 6;
 /// A lasting fork is reported again this often, which is twice in the time that a monitor shows an alarm.
 pub(super) const REMIND: Duration = Duration::from_secs(300);
 
@@ -53,7 +55,9 @@ impl MeshLane {
     /// Says hello to every neighbour, and asks for any link reports that have been lost on the way.
     pub(super) fn greet_all(&self, out: &mut Outbox) {
         let hello = self.greeting();
-        for far in self.me.mesh.neighbours(self.me.node) {
+        let is_for_all = (out.now.0 / super::HELLO_PERIOD.as_micros() as u64).is_multiple_of(METERED_HELLOS);
+        let neighbours = self.me.mesh.neighbours(self.me.node).iter();
+        for far in neighbours.filter(|far| is_for_all || !self.me.mesh.is_metered(far.link)) {
             out.send(far.link, Topic::Gossip, &(&hello, self.board.digest(&self.me, far.link)));
         }
     }

@@ -50,7 +50,7 @@ impl Heard {
     }
 
     pub fn is_current(&self, mesh: &Mesh, now: Time) -> bool {
-        now.since(self.at) <= unheard_after(mesh)
+        now.since(self.at) <= unheard_after(mesh, self.progress.node)
     }
 
     fn rates(&self) -> BTreeMap<String, f32> {

@@ -101,9 +101,14 @@ pub fn period(mesh: &Mesh) -> Duration {
     PERIOD * nodes.max(BRISK_NODES) / BRISK_NODES
 }
 
+/// The same for one node, whose links may be metered.
+fn period_of(mesh: &Mesh, node: NodeId) -> Duration {
+    period(mesh).max(mesh.metered_rest(node))
+}
+
 /// A node that has said nothing for this long is unheard.
-pub fn unheard_after(mesh: &Mesh) -> Duration {
-    4 * period(mesh)
+pub fn unheard_after(mesh: &Mesh, node: NodeId) -> Duration {
+    4 * period_of(mesh, node)
 }
 
 /// The first 48 bits of a topology's hash, which every reader of JSON holds exactly.
@@ -233,7 +238,7 @@ impl Teller {
         let has_news = self.told < FIRST_WORDS
             || !self.sightings.is_empty()
             || self.events.iter().any(|event| event.repeats > 0);
-        self.due = out.now + if has_news { PERIOD } else { period(&me.mesh) };
+        self.due = out.now + if has_news { PERIOD } else { period_of(&me.mesh, me.node) };
         // Nodes that started together must not go on speaking together.
         if self.told == FIRST_WORDS {
             self.due =

@@ -29,11 +29,11 @@ const PREAMBLE: &str = "\
 pub struct Args {
     /// A new or empty folder
     folder: PathBuf,
-    /// A table of nodes to make, with the columns name, role, address, site, groups, stream and key
+    /// A table of nodes to make, with the columns name, role, address, site, groups, stream, key and store_mb
     #[arg(long, value_name = "CSV", requires = "links")]
     #[arg(conflicts_with_all = ["streams", "relays", "receivers", "address"])]
     nodes: Option<PathBuf>,
-    /// A table of their links, with the columns from, to, capacity_mbit, delay_ms and loss
+    /// A table of their links, with the columns from, to, capacity_mbit, delay_ms, loss and metered
     #[arg(long, value_name = "CSV", requires = "nodes")]
     links: Option<PathBuf>,
     /// Streams, each with a source, a standby and three keepers

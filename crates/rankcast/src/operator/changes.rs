@@ -89,10 +89,11 @@ fn node(topology: &Topology, id: NodeId, node: &Node) -> Fields {
 }
 
 fn link(topology: &Topology, id: LinkId, link: &Link) -> Fields {
+    let address = |it| if rankcast_topology::is_stand_in(it) { "dials out".into() } else { format!("{it}") };
     let mbit = |bits: Option<u64>| bits.map_or("uncapped".into(), |bits| (bits as f64 / 1e6).to_string());
     vec![
         ("ends", names(topology, link.ends.iter().map(|end| &end.node))),
-        ("addresses", list(link.ends.iter().map(|end| end.address))),
+        ("addresses", list(link.ends.iter().map(|end| address(end.address)))),
         ("capacity_mbit", list(link.ends.iter().map(|end| mbit(end.capacity)))),
         ("delay_ms", (link.delay.as_nanos() as f64 / 1e6).to_string()),
         ("loss", link.loss.to_string()),
@@ -100,6 +101,7 @@ fn link(topology: &Topology, id: LinkId, link: &Link) -> Fields {
         ("mtu", link.mtu.to_string()),
         ("dscp", link.dscp.to_string()),
         ("drained", link.drained.to_string()),
+        ("metered", topology.is_metered(id).to_string()),
     ]
 }
 

@@ -114,16 +114,16 @@ class Grid:
             self.nodes[name].kill()
             self.nodes.pop(name).wait()
 
-    def far_machine(self) -> list[str]:
-        """Makes a machine at 10.9.0.2, which this one's `near` reaches from 10.9.0.1. Returns its prefix."""
+    def far_machine(self, net: str = "10.9.0", behind: Sequence[str] = ()) -> list[str]:
+        """Makes a machine at NET.2, which `near` on another reaches from NET.1. Returns its prefix."""
         holder = self.process(
             ["unshare", "--net", "sh", "-c", "echo; exec sleep inf"], stdout=subprocess.PIPE
         )
         assert holder.stdout and holder.stdout.readline()
         far = ["nsenter", "--net", f"--target={holder.pid}"]
-        sh(f"ip link add near type veth peer name far netns {holder.pid}")
-        sh("ip address add 10.9.0.1/24 dev near", "ip link set near up")
-        sh("ip address add 10.9.0.2/24 dev far", "ip link set far up", "ip link set lo up", under=far)
+        sh(f"ip link add near type veth peer name far netns {holder.pid}", under=behind)
+        sh(f"ip address add {net}.1/24 dev near", "ip link set near up", under=behind)
+        sh(f"ip address add {net}.2/24 dev far", "ip link set far up", "ip link set lo up", under=far)
         return far
 
     def publish(self, *lines: str) -> None:

@@ -8,6 +8,7 @@ mod growth;
 mod history;
 mod hostile;
 mod junk;
+mod metered;
 mod monitoring;
 mod parts;
 mod positions;
