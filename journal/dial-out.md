@@ -19,6 +19,7 @@ Only the last was built. The replay window is not freshness: a pulse that was he
 A relay cannot knock at a caller that it has not met. Dialling on a timer costs 1,200 B and its repeats for each try, so the caller knocks, and the relay knocks back with fewer bytes.
 
 The simulator uses stand-ins as true addresses, and so passed a driver that sent no handshake's answer at all. The test behind the kernel's NAT found that at once.
+There a batch of 48,000 B, sent as the address changed, was confirmed after 0.26 to 0.44 s, and 1.0 to 1.7 s on metered links.
 
 ## Metered links
 
@@ -31,6 +32,9 @@ The simulator uses stand-ins as true addresses, and so passed a driver that sent
 | padded pulses | 240 beats | 10 | at one in 10 they alone took two thirds of the budget |
 | heartbeats, a tie, progress | 15 s | 100 | `silent` waits for them |
 | hellos, monitors' calls | 60 s | 20 | a monitor remembers 64 s of calls |
+
+In the simulator, at 1% loss, ten idle minutes came to 18.7 MB a day. Real nodes in their first minute came to 135, against 262 with no `metered`: each of a session's first 16 beats had
+a padded twin, and those now take a minute. On a line that often drops, that would have been most of the bill. They now end once one has crossed.
 
 Ties still lapse after 2 s. Longer ones would have saved a command its round trip, and let a paused machine call old commands fresh for 15 s.
 Relays pick heartbeats by their serials, since a link that lacks the heartbeat which the other brought is not taken for a way to the log.
