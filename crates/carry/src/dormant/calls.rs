@@ -10,6 +10,7 @@ use std::{
 use rankcast_topology::LinkId;
 use rankcast_wire::{Counter, Outbox, Seq, Time};
 
+use super::breaker::Breaker;
 use crate::{format::Signal, route::Patience};
 
 /// The flights that one link may have waiting: those of a few notices.
@@ -25,6 +26,7 @@ pub struct Calls {
     floor: Seq,
     had: BTreeSet<Seq>,
     parents: BTreeMap<LinkId, Parent>,
+    pub breaker: Breaker,
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +46,13 @@ impl Calls {
                 let due = now + patience.first.saturating_sub(Duration::from_millis(age.into()));
                 parent.wanted.entry(end).or_insert((due, 0));
             }
+        }
+    }
+
+    /// A dormant feed has begun to bring the flight that ends there. It is dismissed if this node could do without that.
+    pub fn fed(&self, link: LinkId, end: Seq, out: &mut Outbox) {
+        if self.has(end) || out.now < self.breaker.open_until() {
+            out.frames(link, Signal::DISMISSAL.frames());
         }
     }
 
@@ -72,6 +81,9 @@ impl Calls {
 
     /// Makes the calls that are due.
     pub fn tick(&mut self, out: &mut Outbox) {
+        if out.now < self.breaker.open_until() {
+            return;
+        }
         for (&link, parent) in &mut self.parents {
             let mut call = Vec::new();
             parent.wanted.retain(|&end, (due, round)| {
@@ -90,6 +102,7 @@ impl Calls {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.parents.values().flat_map(|parent| parent.wanted.values()).map(|&(due, _)| due).min()
+        let wanted = self.parents.values().flat_map(|parent| parent.wanted.values());
+        wanted.map(|&(due, _)| due).min().map(|due| due.max(self.breaker.open_until()))
     }
 }

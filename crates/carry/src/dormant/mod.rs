@@ -5,7 +5,11 @@
 //! interchangeable, so nothing has to be agreed, and the child's usual feed stays as it is.
 //!
 //! Only the first hop of a detour waits. After it, the flight's own trail shows who else must lack it ([`Need`]).
+//!
+//! A second copy is work, and a shortage of processor time must not bring more work. So a child *dismisses* a feed whose
+//! copy came second, and makes no calls while flights are late by every way ([`breaker`]).
 
+mod breaker;
 mod calls;
 mod child;
 mod offers;

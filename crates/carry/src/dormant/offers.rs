@@ -19,8 +19,8 @@ const KEEP: Duration = Duration::from_millis(100);
 const LEAST_KEPT: usize = 4;
 /// A call that comes within this time of a spell's end continues the spell.
 const RELAPSE: Duration = Feed::GRACE.saturating_mul(4);
-/// The longest that a feed stays awake with no call.
-const LONGEST_AWAKE: Duration = Duration::from_millis(500);
+/// The longest that a feed stays awake or dismissed with no word from its child.
+const LONGEST_STATE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub struct Offers {
@@ -36,9 +36,37 @@ struct Child {
     untold: Option<Time>,
     /// The latest flights that it has called for. What is emitted of them later goes at once.
     called: VecDeque<Seq>,
-    /// A spell of calls. The feed stays awake for as long again as that has lasted, so a hiccup costs few bytes, and
-    /// an outage few waits.
-    awake: (Time, Time),
+    state: State,
+}
+
+/// What a child gets without calling for it. Once `until` has passed, the feed is as if dormant.
+#[derive(Clone, Copy, Debug, Default)]
+enum State {
+    /// The flights that it is certain to lack.
+    #[default]
+    Dormant,
+    /// Every flight, for as long again as its spell of calls has lasted. So a hiccup costs few bytes, and an outage few waits.
+    Awake { since: Time, until: Time },
+    /// Nothing.
+    Dismissed { until: Time },
+}
+
+impl State {
+    fn sends_uncalled(self, need: Need, now: Time) -> bool {
+        match self {
+            Self::Awake { until, .. } if now < until => true,
+            Self::Dismissed { until } if now < until => false,
+            _ => need == Need::Certain,
+        }
+    }
+
+    fn after_call(self, now: Time) -> Self {
+        let since = match self {
+            Self::Awake { since, until } if now < until + RELAPSE => since,
+            _ => now,
+        };
+        Self::Awake { since, until: now + now.since(since).min(LONGEST_STATE) }
+    }
 }
 
 #[derive(Debug)]
@@ -65,10 +93,10 @@ impl Offers {
             && child.kept.pop_front_if(|kept| now.since(kept.made) > KEEP + 2 * delay).is_some()
         {}
         let mut kept = Kept { end, made: now, need, parcel, sent: (0, now) };
-        if need == Need::Certain || now < child.awake.1 || child.called.contains(&end) {
+        if child.state.sends_uncalled(need, now) || child.called.contains(&end) {
             kept.send(link, out);
         }
-        let is_urgent = need == Need::Likely && kept.sent.0 == 0;
+        let is_urgent = need != Need::Unlikely && kept.sent.0 == 0;
         child.kept.push_back(kept);
         // The child waits this long in any case, so that flights can share a notice at no cost in time.
         if is_urgent || now >= child.told + Feed::GRACE {
@@ -78,15 +106,17 @@ impl Offers {
         }
     }
 
-    /// Answers a child's call. It gets no parcel more than [`ROUNDS`] times.
+    /// Answers a child's call, or takes its dismissal. It gets no parcel more than [`ROUNDS`] times.
     pub fn call(&mut self, link: LinkId, flights: Vec<(Seq, u8)>, out: &mut Outbox) {
         let (child, now) = (self.children.entry(link).or_default(), out.now);
+        if flights.is_empty() {
+            child.state = State::Dismissed { until: now + LONGEST_STATE };
+        }
         for (end, round) in flights {
             if !child.called.contains(&end) {
                 child.called.truncate(Signal::MOST_FLIGHTS);
                 child.called.push_front(end);
-                let since = if now < child.awake.1 + RELAPSE { child.awake.0 } else { now };
-                child.awake = (since, now + now.since(since).min(LONGEST_AWAKE));
+                child.state = child.state.after_call(now);
             }
             for kept in child.kept.iter_mut().filter(|kept| kept.end == end) {
                 let (times, last) = kept.sent;

@@ -84,3 +84,39 @@ fn flights_share_notices_and_none_waits_longer_for_one_than_its_child_would() {
         matches!(notices.last(), Some(Some(Signal::Notice(last))) if last[..4] == [(95, 7), (94, 8), (93, 9), (92, 10)])
     );
 }
+
+#[test]
+fn a_dismissed_feed_sends_only_what_is_called_for() {
+    let (mut offers, mut out) = (Offers::default(), outbox());
+    offers.call(LIAR, vec![(1, 0)], &mut out);
+    out.now = out.now + Feed::GRACE;
+    offers.call(LIAR, vec![(2, 0)], &mut out);
+    offer(&mut offers, 3, &mut out);
+    offers.call(LIAR, Vec::new(), &mut out);
+    offer(&mut offers, 4, &mut out);
+    let parcels = |out: &Outbox| sent(out, LIAR).iter().filter(|signal| signal.is_none()).count();
+    assert_eq!(parcels(&out), 1, "it was awake for the third flight only");
+    offers.call(LIAR, vec![(4, 0)], &mut out);
+    assert_eq!(parcels(&out), 2);
+}
+
+/// How long a child waits to call, after flights 30 ms apart whose first copies took so many ms, by a usual feed or not.
+fn wait_after(flights: &[(u64, bool)]) -> u128 {
+    let (mut calls, mut now) = (Calls::default(), outbox().now);
+    for &(took, by_usual_feed) in flights {
+        now = now + Duration::from_millis(30);
+        calls.breaker.arrived(Time(now.0 - 1000 * took), by_usual_feed, now);
+    }
+    calls.notice(HONEST, vec![(7, 0)], PATIENCE, now);
+    calls.deadline().unwrap().since(now).as_millis()
+}
+
+#[test]
+fn calls_wait_only_while_every_way_is_late_and_the_usual_feed_lives() {
+    let late = [(5, true), (105, true), (105, true), (105, true)];
+    assert_eq!(wait_after(&late), 100);
+    assert_eq!(wait_after(&late[..3]), 10, "a hiccup");
+    assert_eq!(wait_after(&[&late[..], &[(20, false)]].concat()), 10, "a detour is on time");
+    assert_eq!(wait_after(&late.map(|(took, _)| (took, false))), 10, "the usual feed is dead");
+    assert_eq!(wait_after(&[&late[..], &[(105, true); 400]].concat()), 10, "the way has become longer");
+}

@@ -22,6 +22,8 @@ pub enum Signal {
 impl Signal {
     /// So many flights fit the frame of the smallest MTU. Any more are left out.
     pub const MOST_FLIGHTS: usize = 48;
+    /// A call for nothing: the child wants no flight that it has not called for.
+    pub const DISMISSAL: Self = Self::Call(Vec::new());
 
     pub fn parse(frame: &[u8]) -> Option<Self> {
         let signal = match Head::parse(frame).filter(|head| head.kind == Kind::Request)?.generation {

@@ -190,7 +190,7 @@ impl Gate {
         if matches!(slot.state, State::Unlabelled) && slot.unpacker.has_manifest() {
             slot.state = match slot.unpacker.label() {
                 Some(label) => match self.admit_header(link, inbox, &label, passed, out) {
-                    Ok(header) => self.place(link, header, &label, &mut slot.unpacker, &mut packets, out.now),
+                    Ok(header) => self.place(link, header, &label, &mut slot.unpacker, &mut packets, out),
                     Err(state) => state,
                 },
                 None => State::Refused,
@@ -253,13 +253,17 @@ impl Gate {
             }
         };
         let route = route.for_code(claimed.code, self.node);
-        feed_of(&route, link, label).filter(|_| inbox.forgeries.has(out.now, 1)).ok_or(State::Refused)?;
+        let feed =
+            feed_of(&route, link, label).filter(|_| inbox.forgeries.has(out.now, 1)).ok_or(State::Refused)?;
         let header = FlightHeader::verify_read(claimed, &self.mesh, self.stream).ok();
         let Some(terms) = header.and_then(|header| Terms::new(header, route.plan.clone())) else {
             inbox.forgeries.take(out.now, 1);
             out.count(Counter::Malformed, 1);
             return Err(State::Refused);
         };
+        if !stale {
+            self.calls.breaker.arrived(terms.header().accepted, !route.feeds[feed].is_dormant(), out.now);
+        }
         let flight = self.window.insert(terms.clone(), Arc::clone(&route), stale, out.now);
         passed.opened.extend((!stale).then_some(Opened { flight, terms, route }));
         Ok(hash)
@@ -272,7 +276,7 @@ impl Gate {
         label: &Label,
         unpacker: &mut Unpacker,
         packets: &mut Vec<Packet>,
-        now: Time,
+        out: &mut Outbox,
     ) -> State {
         let place = self.window.get(&header).and_then(|fresh| {
             // False bytes are held against the key that the plan lists, so that must be the one that sealed them.
@@ -281,8 +285,12 @@ impl Gate {
             let generations =
                 Generations(label.generations) & Generations::below(fresh.terms.header().generations.len());
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
-            let ends = fresh.route.stages.is_empty() || self.calls.has(fresh.terms.header().seqs().end);
-            let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, ends, now);
+            let end = fresh.terms.header().seqs().end;
+            if fresh.route.feeds[feed].is_dormant() {
+                self.calls.fed(link, end, out);
+            }
+            let ends = fresh.route.stages.is_empty() || self.calls.has(end);
+            let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, ends, out.now);
             let untallied = if fresh.stale || late && ends { Generations::NONE } else { untallied };
             unpacker.open(label, fresh.terms.header(), packets);
             let (slice_len, slice_end) = (label.packets.len(), label.packets.end.into());
