@@ -116,6 +116,15 @@ impl Recent {
         }
     }
 
+    /// Takes out the latest emission of the generation that holds `seq`.
+    pub fn remove(&mut self, seq: Seq) -> Option<Packets> {
+        self.packets.front().filter(|(_, oldest)| oldest.header.first <= seq)?;
+        let at = self.packets.iter().rposition(|(_, packets)| packets.seqs().contains(&seq))?;
+        let (_, packets) = self.packets.remove(at)?;
+        self.bytes -= weight(packets.bytes());
+        Some(packets)
+    }
+
     pub fn take(&mut self) -> Vec<Packets> {
         self.bytes = 0;
         self.packets.drain(..).map(|(_, packets)| packets).collect()
