@@ -1,20 +1,40 @@
-//! Takes a heavily loaded node's memory from the system at its start. See journal/driver.md.
+//! Takes a heavily loaded node's memory from the system at its start, and gives others' back beside their work.
+//! See journal/driver.md and journal/failover.md.
 
-use std::hint::black_box;
+use std::{hint::black_box, io, thread, time::Duration};
 
 use mimalloc::sys::mi_option_purge_delay;
 use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 
 /// A huge page on x86-64, and a multiple of any machine's small ones.
 const HUGE_PAGE: usize = 2 << 20;
+/// How long freed pages wait to go back to the system, at most.
+const PURGE_PERIOD: Duration = Duration::from_secs(2);
+
+/// Sets the heap up for a node that wants so many bytes at once, which may be none.
+pub fn set_up(bytes: usize) -> io::Result<()> {
+    if bytes < HUGE_PAGE {
+        return purge_aside();
+    }
+    prepare(bytes);
+    Ok(())
+}
+
+/// Leaves the return of freed pages to a thread of its own. Otherwise a worker does it, for a whole store at once, and
+/// is silent for long enough to lose its links or its place as the writer.
+fn purge_aside() -> io::Result<()> {
+    mimalloc::option_set(mi_option_purge_delay, i32::MAX.into());
+    let purge = || loop {
+        thread::sleep(PURGE_PERIOD);
+        mimalloc::collect(true);
+    };
+    thread::Builder::new().name("purger".into()).spawn(purge).map(drop)
+}
 
 /// Touches so many bytes of the heap, and has mimalloc, the allocator of `rankcast`, keep all freed pages from now on.
 ///
 /// These bytes get huge pages where the system has them. Later ones do not, as a new huge page stalls its thread for long.
-pub fn prepare(bytes: usize) {
-    if bytes < HUGE_PAGE {
-        return;
-    }
+fn prepare(bytes: usize) {
     mimalloc::option_set(mi_option_purge_delay, -1);
     let mut block = Vec::<u8>::with_capacity(bytes + HUGE_PAGE);
     let room = block.spare_capacity_mut();

@@ -44,7 +44,7 @@ pub fn run(folder: &Path, hooks: Hooks) -> anyhow::Result<()> {
     let config = opened.config.api.clone();
     let console = opened.config.console.clone();
     let access = Arc::new(Access::new(&config)?);
-    rankcast_heap::prepare(rankcast_node::doctor::heap_to_prepare(&opened.mesh, opened.node));
+    rankcast_heap::set_up(rankcast_node::doctor::heap_to_prepare(&opened.mesh, opened.node))?;
     // The node locks its folder, so the socket is ours from here until the node stops.
     let node = rankcast_node::start(opened, hooks)?;
     let served = runtime.block_on(async {
