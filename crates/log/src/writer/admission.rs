@@ -7,6 +7,9 @@ use rankcast_wire::{Budget, MAX_BATCH_BYTES, Time};
 
 /// How far above its declared rate a stream may run, so that it can work off a backlog.
 const SLACK: f64 = 1.2;
+/// The same for this long after a failover. At `SLACK`, its backlog would last five times as long as its stall.
+const HASTE: f64 = 1.5;
+const HASTE_TIME: Duration = Duration::from_secs(2);
 /// A stream that has been quiet may send this many microseconds' worth at once...
 const BURST_US: f64 = 100_000.0;
 /// ...or this many usual batches, if that is more.
@@ -67,6 +70,7 @@ pub struct Admission {
     fill: f64,
     /// What lone batches have taken ahead of their time, in bytes on a link, since a batch last went on time.
     lent: f64,
+    hastens_until: Option<Time>,
 }
 
 impl Admission {
@@ -83,6 +87,7 @@ impl Admission {
             idle_at: Time(0),
             fill: 0.0,
             lent: 0.0,
+            hastens_until: None,
         };
         admission.adjust(stream, None);
         admission
@@ -92,14 +97,31 @@ impl Admission {
     pub fn adjust(&mut self, stream: &Stream, fill: Option<f64>) {
         self.fill = fill.unwrap_or(self.fill);
         let (gap_us, usual) = (1e6 / f64::from(stream.rate.max(1)), f64::from(stream.batch_bytes.max(1)));
-        let batch_us = gap_us / SLACK;
+        let batch_us = gap_us / self.slack();
         let burst_us = BURST_US.max(BURST_BATCHES * batch_us);
         self.batches = Limit { batch_us, burst_us: burst_us as u64, ..self.batches };
         self.bytes = Limit { byte_us: batch_us / usual, burst_us: burst_us as u64, ..self.bytes };
 
-        let byte_us = gap_us / (MOST_FILL / self.fill).clamp(1.0, SLACK) / (usual + OVERHEAD_BYTES);
+        let byte_us = gap_us / (MOST_FILL / self.fill).clamp(1.0, self.slack()) / (usual + OVERHEAD_BYTES);
         let burst_us = burst_us.min(MOST_QUEUE_US / self.fill) as u64;
         self.wire = Limit { batch_us: byte_us * OVERHEAD_BYTES, byte_us, burst_us, ..self.wire };
+    }
+
+    /// Makes up for a time with no writer, as far as capped links have room.
+    pub fn hasten(&mut self, stream: &Stream, now: Time) {
+        self.hastens_until = Some(now + HASTE_TIME);
+        self.adjust(stream, None);
+    }
+
+    /// Ends that once its time is up.
+    pub fn review(&mut self, stream: &Stream, now: Time) {
+        if self.hastens_until.take_if(|until| *until <= now).is_some() {
+            self.adjust(stream, None);
+        }
+    }
+
+    fn slack(&self) -> f64 {
+        if self.hastens_until.is_some() { HASTE } else { SLACK }
     }
 
     /// When the next batch may go.
@@ -174,7 +196,7 @@ impl Admission {
         self.wire.charge(len, now);
         self.outsize.charge(now, self.excess(len));
         (self.charged_at, self.last_len) = (now, len);
-        let cost = ((self.bytes.cost(len) as f64 * SLACK) as u64).min(LONGEST_WAIT_US);
+        let cost = ((self.bytes.cost(len) as f64 * self.slack()) as u64).min(LONGEST_WAIT_US);
         self.paid_at = Time(self.paid_at.0.clamp(now.0.saturating_sub(LATE_US), now.0) + cost);
     }
 }
@@ -204,6 +226,28 @@ mod tests {
             *longest = now.since(arrived).as_secs_f64().max(*longest);
         }
         longest
+    }
+
+    #[test]
+    fn after_a_failover_it_admits_half_as_much_again_for_two_seconds_unless_a_link_is_full() {
+        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        let stream =
+            Stream { rate: 2000, batch_bytes: 48_000, ..mesh.streams.values().next().unwrap().clone() };
+        for (fill, expected) in [(0.0, [3000, 2400]), (0.92, [2000, 2000])] {
+            let (mut admission, mut now, mut admitted) = (Admission::new(&stream), Time(0), [0_u32; 4]);
+            admission.hasten(&stream, now);
+            admission.adjust(&stream, Some(fill));
+            while let Some(count) = admitted.get_mut(now.0 as usize / 1_000_000) {
+                *count += 1;
+                admission.review(&stream, now);
+                admission.charge(48_000, now, now);
+                now = now.max(admission.opens());
+            }
+            assert!(
+                admitted[1].abs_diff(expected[0]) + admitted[3].abs_diff(expected[1]) < 20,
+                "{admitted:?}"
+            );
+        }
     }
 
     #[test]
