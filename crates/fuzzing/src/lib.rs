@@ -11,6 +11,7 @@ mod endorsing;
 mod files;
 mod history;
 mod hostile;
+mod iec104;
 mod lane;
 mod layers;
 mod link;
@@ -77,8 +78,10 @@ pub const HISTORY: Target = Target { name: "history", run: history::run, seeds: 
 pub const TABLES: Target = Target { name: "tables", run: tables::run, seeds: tables::seeds };
 /// A plan under its source's key.
 pub const PLAN: Target = Target { name: "plan", run: plan::run, seeds: plan::seeds };
+/// What a master or an RTU sends to a gateway.
+pub const IEC104: Target = Target { name: "iec104", run: iec104::run, seeds: iec104::seeds };
 /// Every target.
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 18] = [
     BUNDLE, LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING,
-    HISTORY, RECEIPTS, TABLES, PLAN,
+    HISTORY, RECEIPTS, IEC104, TABLES, PLAN,
 ];

@@ -5,8 +5,8 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, LANE, LINK, OFFERS, PLAN, PROGRESS, PROOF, PULSE, TABLES,
-    TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
+    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, IEC104, LANE, LINK, OFFERS, PLAN, PROGRESS, PROOF, PULSE,
+    TABLES, TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -57,6 +57,11 @@ fn no_plan_harms_the_node_that_reads_it() {
 #[test]
 fn whatever_tables_import_is_written_as_it_was_checked() {
     mutated(TABLES, 0, 3000);
+}
+
+#[test]
+fn no_master_or_rtu_harms_a_gateway() {
+    mutated(IEC104, 0, 5000);
 }
 
 #[test]

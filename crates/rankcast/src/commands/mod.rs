@@ -8,6 +8,7 @@ mod consumers;
 mod doctor;
 mod events;
 mod expire;
+mod gateway;
 mod init;
 mod keygen;
 #[cfg(feature = "lab")]
@@ -44,6 +45,9 @@ pub enum Command {
     Publish(publish::Args),
     /// Write the batches of streams to standard output or to files, or give them to a command
     Subscribe(subscribe::Args),
+    /// Carry another protocol's commands across the mesh
+    #[command(subcommand)]
+    Gateway(gateway::Args),
     /// List or delete the consumers whose positions a receiver keeps
     #[command(subcommand)]
     Consumers(consumers::Args),
@@ -109,6 +113,7 @@ impl Command {
             Self::Doctor(args) => doctor::run(args)?,
             Self::Publish(args) => publish::run(args)?,
             Self::Subscribe(args) => subscribe::run(args)?,
+            Self::Gateway(args) => gateway::run(args)?,
             Self::Consumers(args) => consumers::run(args)?,
             Self::Status(args) => status::run(args)?,
             Self::Trace(args) => trace::run(args)?,

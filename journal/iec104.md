@@ -1,0 +1,32 @@
+# The IEC 104 gateway
+
+## The problem
+
+Two promises pull against each other. An undeliverable command must get a negative confirmation, and one in doubt must not. With one batch for each command, the master's gateway sees the same in both
+cases: no reply. A negative confirmation then may be a wrong answer, and the operator's next step after one is to send the command again.
+
+| design | never twice | a dead substation's command | cost |
+| --- | --- | --- | --- |
+| one batch, with a position synced before the RTU is called | while the disk is not put back | in doubt | a sync |
+| one batch, and start at `now` | unless two gateways overlap | in doubt | none |
+| one batch, refused unless a probe was lately answered | the same | in doubt, until the next probe | probes to every station all day, which metered lines cannot bear |
+| **a ticket, then a commit** | yes: the ticket is in one process's memory, and is spent | refused, truly | a second round trip |
+
+Only the last was built. Doubt is left only for a failure between the ticket's reply and the commit's. IEC 104 cannot say that, so the master gets no confirmation, as from an RTU that died, and the log says why.
+In 24 kills of the two gateways under four masters, 197 commands operated, none twice. 13 of them got no answer, and none a negative one.
+
+A batch has one reply, so a third fetches the termination. Holding the confirmation back for it would cost as long as the switchgear takes.
+
+## Why not the `iec104` crate
+
+The gateway must pass bytes on unchanged, and take a command from the mesh only when the window has room, since its age is judged then. The crate is a whole client and server with typed objects.
+The frames and timers that are needed here take under 200 lines, with no I/O, so they can be fuzzed. The tests compare both ends' bytes with `c104`'s.
+
+## Latency
+
+`crates/rankcast/tests/hosts/bench_iec104.py`, with all twelve processes on 4 cores of a busy virtual machine whose disk was shared. The target is a p99 of 30 ms.
+
+| build | commands | p50 | p99 |
+| --- | --- | --- | --- |
+| debug | back to back | 17.1 | 30.7 |
+| debug | 0.1 s apart | 12.6 | 18.8 |
