@@ -1,0 +1,132 @@
+//! Publishing, and waiting for receivers.
+
+use std::ffi::{c_char, c_void};
+
+use rankcast_client::{Publisher, Wait, clock};
+use tokio::runtime::Runtime;
+
+use crate::{
+    arguments::{RankcastNode, copy, endpoints, given, text},
+    millis, runtime,
+    status::{RankcastStatus, attempt, c_string},
+};
+
+/// Sends batches in order, each at most once.
+pub struct RankcastPublisher {
+    publisher: Publisher,
+    runtime: Runtime,
+}
+
+/// Opens a publisher on a stream's `count` sources, under a lasting `id`, or with NULL one of its own. Opening, and each batch,
+/// gives up after `give_up_ms` with no source that serves.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rankcast_publisher_open(
+    sources: *const RankcastNode,
+    count: usize,
+    id: *const c_char,
+    give_up_ms: u32,
+    opened: *mut *mut RankcastPublisher,
+) -> RankcastStatus {
+    attempt(|| {
+        // SAFETY: the header's contract.
+        let (sources, id, opened) =
+            unsafe { (endpoints(sources, count)?, text(id)?, given("opened", opened.as_mut())?) };
+        let builder = match id {
+            Some(id) => Publisher::builder(id, sources),
+            None => Publisher::temporary(sources),
+        };
+        let runtime = runtime()?;
+        let publisher = runtime.block_on(builder.give_up_after(millis(give_up_ms)).open())?;
+        *opened = Box::into_raw(Box::new(RankcastPublisher { publisher, runtime }));
+        Ok(())
+    })
+}
+
+/// Sends a batch, and returns once it is committed. `to` has receivers and groups with commas between, or is NULL for all.
+/// With a `valid_for_ms` of 0 it is never stale. `seq` gets its number, or 0 if the source has forgotten that.
+/// After a batch has failed on its way, open a new publisher.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rankcast_publish(
+    publisher: Option<&mut RankcastPublisher>,
+    data: *const c_void,
+    size: usize,
+    to: *const c_char,
+    valid_for_ms: u32,
+    seq: Option<&mut u64>,
+) -> RankcastStatus {
+    attempt(|| {
+        let RankcastPublisher { publisher, runtime } = given("publisher", publisher)?;
+        // SAFETY: the header's contract.
+        let (payload, to) = unsafe { (copy(data, size)?, text(to)?) };
+        let to = to.map(|to| to.split(',').map(String::from).collect());
+        let sent = publisher.send_made_to(
+            to,
+            payload,
+            (valid_for_ms > 0).then(|| millis(valid_for_ms)),
+            clock::now(),
+        );
+        let committed = runtime.block_on(async { sent.await?.await })?;
+        seq.into_iter().for_each(|seq| *seq = committed.seq.unwrap_or(0));
+        Ok(())
+    })
+}
+
+/// Waits until the receivers and groups in `who`, or with NULL all of its addressees, have a batch. Unless `taken_by` is
+/// NULL, that consumer must have acknowledged it there.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rankcast_wait(
+    publisher: Option<&RankcastPublisher>,
+    seq: u64,
+    who: *const c_char,
+    taken_by: *const c_char,
+    timeout_ms: u32,
+) -> RankcastStatus {
+    attempt(|| {
+        let RankcastPublisher { publisher, runtime } = given("publisher", publisher)?;
+        // SAFETY: the header's contract.
+        let (who, taken_by) = unsafe { (text(who)?, text(taken_by)?) };
+        let wait = taken_by.into_iter().fold(wait(who, timeout_ms), Wait::taken_by);
+        Ok(runtime.block_on(publisher.confirmer().wait(seq, &wait))?)
+    })
+}
+
+/// Waits for a reply to a batch from each of `who`. Then, after a timeout too, it calls `each` for those that came.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rankcast_replies(
+    publisher: Option<&RankcastPublisher>,
+    seq: u64,
+    who: *const c_char,
+    timeout_ms: u32,
+    each: Option<
+        extern "C" fn(context: *mut c_void, receiver: *const c_char, data: *const c_void, size: usize),
+    >,
+    context: *mut c_void,
+) -> RankcastStatus {
+    attempt(|| {
+        let (RankcastPublisher { publisher, runtime }, each) =
+            (given("publisher", publisher)?, given("each", each)?);
+        // SAFETY: the header's contract.
+        let (wait, mut replies) = (wait(unsafe { text(who) }?, timeout_ms), Vec::new());
+        let ended =
+            runtime.block_on(publisher.confirmer().each_reply(seq, &wait, |reply| replies.push(reply)));
+        for reply in replies {
+            each(
+                context,
+                c_string(&reply.receiver).as_ptr(),
+                reply.payload.as_ptr().cast(),
+                reply.payload.len(),
+            );
+        }
+        Ok(ended?)
+    })
+}
+
+/// Frees a publisher.
+#[unsafe(no_mangle)]
+pub extern "C" fn rankcast_publisher_close(publisher: Option<Box<RankcastPublisher>>) {
+    drop(publisher);
+}
+
+fn wait(who: Option<&str>, timeout_ms: u32) -> Wait {
+    who.map_or_else(Wait::all, |who| Wait::of(who.split(','))).timeout(millis(timeout_ms))
+}

@@ -1,0 +1,50 @@
+// Failures, and resuming. It runs after the example, in the same deployment's folder.
+
+#include <assert.h>
+#include <rankcast.h>
+#include <string.h>
+
+#define ENDS(call, status) assert((call) == RANKCAST_STATUS_##status)
+
+static RankcastEvent next(RankcastSubscriber *subscriber, RankcastKind kind) {
+    RankcastEvent event;
+    do ENDS(rankcast_next(subscriber, 30000, &event), OK);
+    while (event.kind != kind);
+    return event;
+}
+
+int main(void) {
+    static char large[49153] = {1, 0, 2};
+    RankcastNode sources[] = {{.address = "standby-1"}, {.address = "source-1"}};
+    RankcastNode receiver = {.address = "receiver-1"}, remote = {.address = "tls://127.0.0.1:1"};
+    RankcastPublisher *publisher;
+    RankcastSubscriber *named, *plain;
+    uint64_t seq;
+
+    ENDS(rankcast_publisher_open(&remote, 1, NULL, 0, &publisher), REFUSED);
+    assert(!strcmp(rankcast_error(), "`ca` is NULL"));
+    ENDS(rankcast_publisher_open(sources, 2, "\xff", 0, &publisher), REFUSED);
+    ENDS(rankcast_publisher_open(sources, 2, NULL, 30000, &publisher), OK);
+    ENDS(rankcast_publish(NULL, large, 1, NULL, 0, NULL), REFUSED);
+    ENDS(rankcast_publish(publisher, NULL, 1, NULL, 0, NULL), REFUSED);
+    ENDS(rankcast_publish(publisher, large, sizeof large, NULL, 0, NULL), NOT_SENT);
+    ENDS(rankcast_publish(publisher, large, sizeof large - 1, "receiver-1", 0, &seq), OK);
+    ENDS(rankcast_publish(publisher, "late", 4, NULL, 1, NULL), OK);
+    ENDS(rankcast_wait(publisher, seq, "receiver-1", "breakers", 300), TIMEOUT);
+    assert(strstr(rankcast_error(), "receiver-1"));
+
+    ENDS(rankcast_subscriber_open(&receiver, 1, "north", "soon", NULL, &plain), REFUSED);
+    ENDS(rankcast_subscriber_open(&receiver, 1, "North", "oldest", "breakers", &named), OK);
+    RankcastEvent event = next(named, RANKCAST_KIND_BATCH);
+    assert(event.seq == seq && !event.stale && event.size == sizeof large - 1 && !memcmp(event.data, large, event.size));
+    ENDS(rankcast_subscriber_open(&receiver, 1, "north", event.position, NULL, &plain), OK);
+    event = next(plain, RANKCAST_KIND_BATCH);
+    assert(event.seq == seq + 1 && event.stale);
+    ENDS(rankcast_ack(plain), REFUSED);
+    while (rankcast_next(plain, 100, &event) != RANKCAST_STATUS_TIMEOUT) assert(event.kind != RANKCAST_KIND_BATCH);
+
+    rankcast_subscriber_close(plain);
+    rankcast_subscriber_close(named);
+    rankcast_publisher_close(publisher);
+    rankcast_publisher_close(NULL);
+}
