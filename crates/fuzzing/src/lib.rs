@@ -12,6 +12,7 @@ mod files;
 mod history;
 mod hostile;
 mod iec104;
+mod inbox;
 mod lane;
 mod layers;
 mod link;
@@ -80,8 +81,10 @@ pub const TABLES: Target = Target { name: "tables", run: tables::run, seeds: tab
 pub const PLAN: Target = Target { name: "plan", run: plan::run, seeds: plan::seeds };
 /// What a master or an RTU sends to a gateway.
 pub const IEC104: Target = Target { name: "iec104", run: iec104::run, seeds: iec104::seeds };
+/// A piece of a file.
+pub const INBOX: Target = Target { name: "inbox", run: inbox::run, seeds: inbox::seeds };
 /// Every target.
-pub const TARGETS: [Target; 18] = [
+pub const TARGETS: [Target; 19] = [
     BUNDLE, LANE, RING, LINK, DISK, PROOF, TOPOLOGY, PROGRESS, PULSE, OFFERS, CONSUMERS, ARCHIVE, ENDORSING,
-    HISTORY, RECEIPTS, IEC104, TABLES, PLAN,
+    HISTORY, RECEIPTS, INBOX, IEC104, TABLES, PLAN,
 ];

@@ -5,8 +5,8 @@ use std::panic::catch_unwind;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rankcast_fuzzing::{
-    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, IEC104, LANE, LINK, OFFERS, PLAN, PROGRESS, PROOF, PULSE,
-    TABLES, TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
+    ARCHIVE, BUNDLE, CONSUMERS, DISK, ENDORSING, IEC104, INBOX, LANE, LINK, OFFERS, PLAN, PROGRESS, PROOF,
+    PULSE, TABLES, TOPOLOGY, Target, hostile_copiers, hostile_cut, hostile_mesh, hostile_rota, mutate,
 };
 
 /// No input here is longer than about 100 KB.
@@ -62,6 +62,11 @@ fn whatever_tables_import_is_written_as_it_was_checked() {
 #[test]
 fn no_master_or_rtu_harms_a_gateway() {
     mutated(IEC104, 0, 5000);
+}
+
+#[test]
+fn no_changed_piece_makes_another_file_appear() {
+    mutated(INBOX, 0, 500);
 }
 
 #[test]

@@ -70,7 +70,7 @@ impl<R: BufRead> Batches<R> {
         let mut batch = self.up_to(MAX_BATCH_BYTES + 1)?;
         ensure!(
             batch.len() <= MAX_BATCH_BYTES,
-            "it is larger than a batch's {MAX_BATCH_BYTES} bytes; split it, or use --format chunks"
+            "it is larger than a batch's {MAX_BATCH_BYTES} bytes; use `rankcast file send`, split it, or use --format chunks"
         );
         batch.shrink_to_fit();
         Ok(batch)

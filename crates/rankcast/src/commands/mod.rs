@@ -8,6 +8,7 @@ mod consumers;
 mod doctor;
 mod events;
 mod expire;
+mod file;
 mod gateway;
 mod init;
 mod keygen;
@@ -45,6 +46,9 @@ pub enum Command {
     Publish(publish::Args),
     /// Write the batches of streams to standard output or to files, or give them to a command
     Subscribe(subscribe::Args),
+    /// Send and receive files that are larger than a batch
+    #[command(subcommand)]
+    File(file::Args),
     /// Carry another protocol's commands across the mesh
     #[command(subcommand)]
     Gateway(gateway::Args),
@@ -113,6 +117,7 @@ impl Command {
             Self::Doctor(args) => doctor::run(args)?,
             Self::Publish(args) => publish::run(args)?,
             Self::Subscribe(args) => subscribe::run(args)?,
+            Self::File(args) => file::run(args)?,
             Self::Gateway(args) => gateway::run(args)?,
             Self::Consumers(args) => consumers::run(args)?,
             Self::Status(args) => status::run(args)?,

@@ -7,6 +7,7 @@ mod clients;
 mod consumers;
 mod defaults;
 mod failover;
+mod files;
 mod grid;
 mod history;
 mod importing;

@@ -1,0 +1,14 @@
+# Files
+
+A file that was sent in `chunks` and read as `raw` took in whatever else was published meanwhile, and nothing said where it ended, or what it was called.
+
+| design | why, or why not |
+| --- | --- |
+| hold the stream for one publisher | a gigabyte would hold commands up for minutes |
+| a manifest, then bare chunks told apart by publisher | a receiver that restarts in the middle needs a record of its own, in step with its position |
+| **each piece has the transfer's id, name, size, hash and its offset** | it costs about 0.2%. The draft is the only state, and writing a piece twice does no harm |
+
+The position moves only after the draft is synced, once a second. The hash is checked by reading the draft back, so a gap, a lost write and a changed piece are one case.
+The sender reads the file twice, and withholds the last piece if it has changed.
+
+A crash between the rename and the acknowledgement brings the last pieces again with no draft. Calling that a failure would be untrue, so the verdict then goes by the file that is in place.
