@@ -63,6 +63,20 @@ At first a subscription ended that only once it had begun. So every receiver sai
 The second would make a fresh command with a `valid_for` of 1 s stale, to save one that has been stale for minutes. So it applies only where no batch has a `valid_for` and no subscription is timely.
 Elsewhere the loss stays, with an expected failure. It also ends if the reader reaches the edge of expiry anyway, since a link that cannot carry both would keep the feed off for good.
 
+**The feed now stays only for a reader that it keeps fresh.** Any `valid_for` had kept it on, even beside a reader that had stalled, and nobody within `retention_s` was rescued.
+
+| change | batches that the returning reader loses |
+| --- | --- |
+| a `valid_for` of 9 s or more keeps no feed on | none at 10 s, where a feed that stays on costs 4,079 |
+| readers within `retention_s` are rescued too | alone, as before: 27, 82 and 207, beside three slow readers at a bound of 45 s |
+| and a reader that lags by 9 s keeps no feed on | none, in all three |
+
+Beside a current reader of commands that are valid for 1 s, it still loses 4,079 at the default bound. The feed leaves 2.4 Mbit/s, so 300 s of a stream of 5.8 take 725 s, and the last 89 s of them expire first.
+To serve both, a relay would have to push batches uncoded, which nobody has built. Until then fresh commands come first.
+
+**A job of full batches among tiny ones** was traced, and not mended. Tiny batches need a window of over 100 to outrun the stream on a round trip of 0.6 s. So 137 requests were out when the job was seen, which is 53 s of a link of 1 Mbit/s.
+The link was never idle, but its last 13 s went to expired batches, and 864 later ones expired. No window in batches can be right for both sizes: the sender must hold back what a cancel could still save. At the default bound nothing is lost.
+
 ## What is left
 
 Catching up still ends seconds late after heavy loss, and below a liar on nearly full links. Those need repair that the sender paces.

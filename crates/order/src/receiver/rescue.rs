@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use rankcast_wire::{Seq, Time};
+use rankcast_wire::{Generation, Seq, Time};
 
 use super::{cursor::Cursor, horizon::Horizon};
 use crate::{
@@ -17,6 +17,8 @@ use crate::{
 
 /// A lag is compared over this long, in which a window has grown to its link's pace.
 const PERIOD: Duration = ASK_LIFE.saturating_mul(2);
+/// Three times what going without the feed adds to a batch's age. It takes little from a longer life, or a reader that lags by more.
+const HARMLESS: Duration = ASK_LIFE.saturating_mul(3);
 
 #[derive(Clone, Copy, Default)]
 enum State {
@@ -31,14 +33,16 @@ enum State {
 pub(super) struct Rescue {
     state: State,
     next_look: Time,
-    /// Until when the stream counts as one of batches that go stale.
+    /// Until when the stream counts as one of batches that soon go stale.
     perishable_until: Time,
 }
 
 impl Rescue {
-    /// A batch with a `valid_for` has come.
-    pub fn perishable(&mut self, routes: &Routes, now: Time) {
-        (self.state, self.perishable_until) = (State::Calm, now + routes.mesh.keep(routes.stream));
+    /// Takes a generation that has come.
+    pub fn note(&mut self, generation: &Generation, routes: &Routes, now: Time) {
+        if generation.perishes_within(HARMLESS) {
+            self.perishable_until = now + routes.mesh.keep(routes.stream);
+        }
     }
 
     /// The subscription for which the receiver goes without its feed.
@@ -50,30 +54,25 @@ impl Rescue {
         routes: &Routes,
         now: Time,
     ) -> Option<Owner> {
-        if now < self.perishable_until || cursors.iter().any(|cursor| cursor.timely) {
-            self.state = State::Calm;
-        } else if now >= self.next_look {
+        if now >= self.next_look {
             self.next_look = now + PERIOD;
             // One at the edge of expiry is past help, and would keep the feed off for good.
-            let kept = horizon.oldest() + routes.batches_in(2 * PERIOD)..horizon.first(true);
-            let is_kept =
-                |it: &&Cursor| it.position < kept.end && (horizon.oldest() == 1 || it.position >= kept.start);
+            let edge = horizon.oldest() + routes.batches_in(2 * PERIOD);
+            let is_kept = |it: &&Cursor| horizon.oldest() == 1 || it.position >= edge;
             let halfway = routes.batches_in(routes.mesh.kept_for(routes.stream, u64::MAX) / 2);
             // A replay chose its batches, and a slow client is its own limit.
             let starved =
                 cursors.iter().filter(|it| !it.replays && it.credit > 0 && fetcher.wanted(it.owner) > 0);
-            let hindmost = starved.filter(is_kept).min_by_key(|it| it.position);
-            let at_risk =
-                hindmost.map(|it| (it.owner, horizon.lag(it.position))).filter(|&(_, lag)| lag > halfway);
-            let is_past_help =
-                |owner| cursors.iter().any(|it| it.owner == owner && it.position < horizon.oldest());
             // Without the feed even a current subscription wants batches, and may do so at every look.
             let foremost = cursors.iter().map(|it| it.position).max();
-            let trails = |owner| cursors.iter().any(|it| it.owner == owner && Some(it.position) < foremost);
+            let trails = |it: &Cursor| Some(it.position) < foremost;
+            let hindmost = starved.filter(|it| is_kept(it) && trails(it)).min_by_key(|it| it.position);
+            let at_risk =
+                hindmost.map(|it| (it.owner, horizon.lag(it.position))).filter(|&(_, lag)| lag > halfway);
+            let gains =
+                |it: &Cursor| trails(it) && it.position >= horizon.oldest() && fetcher.wanted(it.owner) > 0;
             self.state = match (self.state, at_risk) {
-                (State::Rescuing(owner), _)
-                    if fetcher.wanted(owner) > 0 && trails(owner) && !is_past_help(owner) =>
-                {
+                (State::Rescuing(owner), _) if cursors.iter().any(|it| it.owner == owner && gains(it)) => {
                     self.state
                 }
                 (State::Watching(watched, before), Some((owner, lag)))
@@ -85,6 +84,11 @@ impl Rescue {
                 (_, None) => State::Calm,
             };
         }
-        if let State::Rescuing(owner) = self.state { Some(owner) } else { None }
+        let State::Rescuing(owner) = self.state else { return None };
+        let needs_feed = |it: &Cursor| {
+            it.timely
+                || now < self.perishable_until && horizon.lag(it.position) <= routes.batches_in(HARMLESS)
+        };
+        (!cursors.iter().any(needs_feed)).then_some(owner)
     }
 }

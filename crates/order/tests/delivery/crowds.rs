@@ -136,13 +136,8 @@ fn lost_behind(pace: u32, keep: Duration) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the returning one loses batches")]
 fn a_slow_subscriber_that_is_ahead_keeps_no_live_feed_on_a_link_that_a_returning_one_needs() {
-    assert_eq!(
-        [0, 1, 3].map(|pace| lost_behind(pace, RETENTION)),
-        [0; 3],
-        "known bug: the returning one loses batches"
-    );
+    assert_eq!([0, 1, 3].map(|pace| lost_behind(pace, RETENTION)), [0; 3], "the returning one loses batches");
 }
 
 #[test]
@@ -212,8 +207,10 @@ fn return_after_minutes(
 
 #[test]
 fn a_subscriber_that_returns_after_minutes_beside_a_current_one_loses_nothing_on_a_nearly_full_link() {
-    let (lost, [slowest, lately]) = return_after_minutes(12.0, None, false, [300, 650]);
-    assert!(lost == 0 && slowest < ms(3500) && lately == ms(5), "{lost} lost, {slowest:?}, {lately:?}");
+    for valid_for_ms in [None, Some(10_000)] {
+        let (lost, [slowest, lately]) = return_after_minutes(12.0, valid_for_ms, false, [300, 650]);
+        assert!(lost == 0 && slowest < ms(3500) && lately == ms(5), "{lost} lost, {slowest:?}, {lately:?}");
+    }
 }
 
 #[test]

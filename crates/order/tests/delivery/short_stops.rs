@@ -1,6 +1,7 @@
 //! Stops of the source that are too short to tell from a slow poll, or from drift. [`Client`](crate::client::Client)
 //! checks that no age is too low.
 
+use rand::RngExt;
 use rankcast_wire::api::Start;
 
 use crate::{
@@ -69,4 +70,32 @@ fn stops_count_that_each_hide_in_the_quick_poll_by_which_a_booted_keeper_inherit
         world.run(ms(100));
     }
     assert_every_batch_has_an_age(&mut world);
+}
+
+#[test]
+fn no_age_is_too_low_for_a_live_or_a_late_reader_after_random_short_stops_restarts_and_boots() {
+    let log = [&KEEPERS[..], &["s"]].concat();
+    for seed in 0..12 {
+        let (mut world, jitter) = (World::new(&chain(), seed), [3, 30, 90][seed as usize % 3]);
+        world.subscribe("y", Start::At(1));
+        for _ in 0..15 {
+            let (span, node) = (ms(world.rng.random_range(1..100)), log[world.rng.random_range(0..4)]);
+            world.stop("s", span);
+            world.run(span);
+            [World::start, World::restart][world.rng.random_range(0..2)](&mut world, node);
+            for _ in 0..12 {
+                for node in &log {
+                    let delay = ms(world.rng.random_range(0..jitter));
+                    world.liars.insert(world.id(node), Liar::Delays(delay));
+                }
+                world.publish(1, 100);
+                world.run(ms(100));
+            }
+        }
+        world.liars.clear();
+        world.start("x");
+        let x = world.subscribe("x", Start::At(1));
+        world.run(secs(3));
+        world.assert_complete(x);
+    }
 }
