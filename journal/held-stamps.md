@@ -25,9 +25,11 @@ The round trip to the keepers moves from the head to the stamp, so it is still p
 | Stamps follow a leap 10 s later | by argument: a tie from before would make them look younger |
 | A memo is renewed at 1 ms of error, not 10, and stamps allow for it | by argument: a restart lowered a keeper's bound by that error |
 
+300 random runs, each with 15 short stops among restarts and boots, had no age too low at a live or a late reader. CI runs 12.
+
 **The cost.** A new epoch takes its first batch one round trip later. Ages rise by 1 to 4 ms, by arithmetic. A boot of a keeper adds up to 20 ms to earlier batches. Memos are written every second or two, unsynced.
 
-**What stays.** A keeper that is further than most holds less than was stamped. If it alone runs through a short stop, the stop may hide in its round trip.
+**What stays.** A keeper that is further than most holds, by argument, less than was stamped. If it alone runs through a short stop, the stop may hide in its round trip.
 Stamping by the furthest keeper would close that, and put one slow keeper's delay into every command's age, which makes fresh ones stale in ordinary work.
 
 ## Fresh commands that counted as stale
@@ -46,7 +48,8 @@ On real processes, with SIGSTOP and a `valid_for` of 0.3 s, one run each: pauses
 Pauses of the source cost none in either, since SIGSTOP leaves its clock running.
 
 **No fix exists** where only a stopped clock has dated the command. One that was made just before the stop and one made just after bring the same bytes, at the same reading of every clock that saw them.
-Taking both for fresh is the unsafe side. That has an expected failure.
+Taking both for fresh is the unsafe side. That has an expected failure, and so has a pause of the whole log.
+Only a publisher's word could raise the clock then, and one wrong publisher would make all others' commands stale.
 
 ## Commands that cross an upgrade
 
@@ -63,3 +66,26 @@ The last two have expected failures in `rankcast/tests/cli/upgrade.rs`.
 ## The other expected failures
 
 The one in `unwatched.rs` stops every clock that spans the batch's life. The two in `rankcast/src/input.rs` leave the kernel in the same state as fresh input does. [All three](stream-clock.md#what-stays) are limits.
+
+## The targets between the log and the application
+
+| target | measured |
+| --- | --- |
+| Slow repair loses nothing at the default bound | The first failing seed of each of the seven losing scenarios loses none, and the scenario tests now demand that without a mark. Nor do a job among tiny batches, or a reader that returns after 26 s. **Missed** for one that returns after 300 s [beside fresh commands](complete-or-timely.md): 4,079 lost |
+| Scenarios still pass with the bound at `retention_s` | 146 of 146 |
+| Bounded memory, and no halt on a full disk | Not measured again: see [keeping](keeping.md#measured) |
+| New keys cost no fresh command | 3,901 of 3,901 written, on real processes |
+| No ordinary step costs one, alone or in pairs | Holds for 11 steps in the simulator, unless all keepers and the receiver boot. Two cases of an upgrade stay, as above |
+| Positions move only by acknowledgement | Not measured again: see [consumers](consumers.md#faults) |
+| A monitor names only on proof | Its scenarios are among the 146: see [naming](naming-on-proof.md) |
+| A lone command commits within 50 ms beside a job | 20, 30 and 30 ms on real processes, against 20 alone |
+| SIGHUP ends no role | Five of five run on |
+| GOAWAY, a blocked service manager, a vanished client | Not measured again: see [publishers](publishers.md) and [consumers](consumers.md) |
+| `order/heads` is under 1,777 lines | **Missed:** 2,083 |
+| `subscribe` is under 1,255 lines | **Missed:** 1,294 |
+
+Both lost their inference, and gained features: digests of nonces and the hand-over from 0.4.0, and `--exec` and replies. What is left for old programs is what an upgrade or 0.4.0's manual needs.
+Held stamps took 17 lines from `clock.rs`, and their own file has 88. Two other cuts were tried, and dropped:
+
+- *Poll again at a keeper's first answer,* in place of each poll's list of keepers that it could not tell. It saved about ten lines, but a batch behind slow first polls looked 916 ms too old, and not 467.
+- *One count of acknowledged records for all of `subscribe`'s outputs.* It saved one line.

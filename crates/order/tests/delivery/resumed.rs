@@ -62,3 +62,10 @@ fn no_fresh_command_is_stale_after_a_pause_of_most_or_all_keepers() {
 fn no_fresh_command_is_stale_that_only_a_paused_clock_has_dated() {
     assert_none_is_stale(&LOG[..1], false);
 }
+
+/// No clock of the log has seen the pause, so the writer cuts a fresh stamp and one from the pause's start down alike.
+#[test]
+#[should_panic(expected = "known bug: fresh commands count as stale")]
+fn no_fresh_command_is_stale_after_a_pause_of_the_whole_log() {
+    assert_none_is_stale(&LOG, true);
+}
