@@ -13,6 +13,7 @@
 
 mod backlog;
 mod host;
+mod lag;
 mod lanes;
 mod links;
 mod mail;

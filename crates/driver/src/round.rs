@@ -8,6 +8,7 @@ use rankcast_wire::{Identity, LinkHealth, Time, earliest};
 use crate::{
     Host, Mail, Placement,
     backlog::{Entry, ROUND_WORK, read_round},
+    lag::Lag,
     links::Links,
     ticks::Ticks,
     worker::Worker,
@@ -26,6 +27,7 @@ pub struct Driver<O> {
     /// Worker 0 has them.
     links: Option<Links<O>>,
     ticks: Ticks,
+    lag: Lag,
 }
 
 impl<O: Clone> Driver<O> {
@@ -40,7 +42,7 @@ impl<O: Clone> Driver<O> {
         let mut links = (index == 0).then(|| Links::new(&identity, known));
         let mut worker = Worker::new(index, placement, identity);
         links.iter_mut().for_each(|links| links.rewire(&mut worker, host));
-        Self { worker, links, ticks: Ticks::new(host.now()) }
+        Self { worker, links, ticks: Ticks::new(host.now()), lag: Lag::default() }
     }
 
     /// Starts the lanes.
@@ -69,7 +71,9 @@ impl<O: Clone> Driver<O> {
 
     /// Does about a millisecond of work at most. The round was `expected` to begin by then.
     pub fn round(&mut self, readable: &[usize], expected: Time, host: &mut dyn Host<O>) {
-        self.ticks.woke(host.now(), expected);
+        let woke = host.now();
+        self.ticks.woke(woke, expected);
+        self.worker.lag = self.lag.woke(woke, expected);
         // What is due to leave does not wait for what has come since.
         self.worker.ports.release(host);
         let mut drained = true;

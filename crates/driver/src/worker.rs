@@ -1,6 +1,6 @@
 //! What every worker does with datagrams and mail.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankcast_link::Kind;
 use rankcast_protocol::Input;
@@ -21,6 +21,8 @@ pub(crate) struct Worker<O> {
     pub lanes: BTreeMap<Lane, Running>,
     /// Worker 0's own messages, which its links take before they do anything else.
     pub outgoing: Vec<Message>,
+    /// See [`crate::lag`].
+    pub lag: Duration,
 }
 
 impl<O: Clone> Worker<O> {
@@ -28,8 +30,8 @@ impl<O: Clone> Worker<O> {
         let role = identity.mesh.nodes[&identity.node].role;
         let frames = if index == 0 { BACKLOG_BYTES } else { Class::Frames.budget(role) };
         let backlog = Backlog::new(frames, Class::Messages.budget(role));
-        let (lanes, outgoing) = Default::default();
-        Self { index, placement, identity, backlog, ports: Ports::new(), lanes, outgoing }
+        let (lanes, outgoing, lag) = Default::default();
+        Self { index, placement, identity, backlog, ports: Ports::new(), lanes, outgoing, lag }
     }
 
     pub fn runs(&self, lane: Lane) -> bool {

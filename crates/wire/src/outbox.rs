@@ -44,6 +44,8 @@ pub struct Outbox {
     pub now: Time,
     /// The wall clock in Unix microseconds. It may step.
     pub wall: u64,
+    /// How long this lane keeps having to wait for a processor. It is zero unless the machine is full.
+    pub lag: std::time::Duration,
     /// For nonces.
     pub entropy: Entropy,
     /// The lane that writes here.
@@ -58,7 +60,15 @@ impl Outbox {
     /// An empty outbox at time zero, with no entropy until its driver gives it some.
     pub fn new(lane: Lane) -> Self {
         let entropy = Entropy::new(|| 0);
-        Self { now: Time(0), wall: 0, entropy, lane, actions: Vec::new(), counters: Counters::default() }
+        Self {
+            now: Time(0),
+            wall: 0,
+            lag: Default::default(),
+            entropy,
+            lane,
+            actions: Vec::new(),
+            counters: Counters::default(),
+        }
     }
 
     /// Sends frames.

@@ -171,6 +171,7 @@ impl<O: Clone> Links<O> {
     fn beat(&mut self, now: Time, local: &mut Worker<O>, host: &mut dyn Host<O>) {
         self.beat_at = now.next_beat(BEAT, local.identity.node);
         for (&id, slot) in &mut self.slots {
+            slot.link.set_lag(local.lag);
             host.count(Counter::FramesShed, slot.link.gate().take_shed());
             host.count(Counter::MessagesDropped, slot.link.take_skipped());
             if slot.is_up() {

@@ -14,6 +14,8 @@ use crate::{message::Ask, routes::Routes};
 
 /// The requests that a quiet link may make at once: a few flights.
 const BURST: u64 = 64;
+/// How many times longer a node that lags gathers requests. A dozen such waits leave a tie three quarters of its spare second.
+const MOST_GATHERS: u32 = 20;
 /// A link that is over its rate is served in steps of this long, which keeps flights together.
 const STEP: Duration = Duration::from_millis(1);
 
@@ -93,6 +95,8 @@ impl<K: Key> Quotas<K> {
             out.count(Counter::Throttled, 1);
             return Vec::new();
         }
+        // On a full machine requests that left together come apart, and each that goes on alone costs every hop a wake-up.
+        let gather = out.lag.clamp(K::GATHER, MOST_GATHERS * K::GATHER);
         let (mut renewed, mut refused) = (Vec::new(), Vec::new());
         for (key, life) in ask.keys {
             let until = out.now + Duration::from_millis(life.into()).min(ASK_LIFE);
@@ -103,7 +107,7 @@ impl<K: Key> Quotas<K> {
             } else if line.waiting.len() < limit {
                 line.waiting.insert(key, until);
                 line.arrivals.push_back(key);
-                self.due = earliest([self.due, Some(out.now + K::GATHER)]);
+                self.due = earliest([self.due, Some(out.now + gather)]);
             } else {
                 refused.push((link, key));
             }

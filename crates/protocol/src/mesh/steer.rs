@@ -12,6 +12,7 @@ use rankcast_wire::{Budget, Event, Identity, LinkFault, Outbox, Time};
 use super::{
     board::{Board, Direction},
     charges::{AFTERMATH, Charges},
+    churn::Churn,
 };
 
 /// One failure brings several reports. This lets them all arrive.
@@ -57,6 +58,7 @@ pub struct Steer {
     /// The directions that feed relays in those, or did until lately, with when that ended.
     inputs: BTreeMap<Direction, Option<Time>>,
     charges: Charges,
+    churn: Churn,
     /// The newest conditions, and when to plan for them.
     wanted: Option<(Conditions, Time)>,
     probation: BTreeMap<Direction, Probation>,
@@ -93,6 +95,7 @@ impl Steer {
             rota: Vec::new(),
             inputs: BTreeMap::new(),
             charges: Charges::default(),
+            churn: Churn::default(),
             wanted: None,
             probation: BTreeMap::new(),
             silent: BTreeMap::new(),
@@ -121,23 +124,24 @@ impl Steer {
             Some((topology, planned, at)) => {
                 let worse = !conditions.down.is_subset(&planned.down)
                     || !conditions.suspect.is_subset(&planned.suspect);
-                let broken = *topology != mesh.hash()
-                    || (worse && self.hurried)
-                    || !conditions.quarantined.is_subset(&planned.quarantined);
+                let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined);
+                let is_certain = is_convicted || *topology != mesh.hash();
+                let broken = is_certain || worse && self.hurried;
+                let churn = if is_certain { Duration::ZERO } else { self.churn.spacing(now) };
                 // Only a breakage may draw on the reserve.
                 let (spacing, reserve) =
                     if broken { (URGENT_SPACING, PLANS_IN_A_ROW - 1) } else { (CALM_SPACING, 0) };
                 let mut flood = self.flood;
                 flood.credit(reserve * self.copies);
                 // A conviction takes a proof and comes once, and the liar's errors cost more than a plan.
-                let afforded = if !conditions.quarantined.is_subset(&planned.quarantined) {
+                let afforded = if is_convicted {
                     now
                 } else if self.is_mend(mesh, &conditions) {
                     self.mends.holds_at(1)
                 } else {
                     flood.holds_at(0)
                 };
-                (now + GATHER).max(*at + spacing).max(afforded)
+                (now + GATHER).max(*at + spacing + churn).max(afforded)
             }
         };
         self.wanted = Some((conditions, self.deadline().map_or(due, |earlier| earlier.min(due))));
@@ -159,11 +163,15 @@ impl Steer {
             .filter(|(_, fault)| matches!(fault, LinkFault::Down | LinkFault::FalsePackets))
             .chain(withheld.map(|(&direction, _)| (direction, LinkFault::Withholding)))
             .collect();
-        let nodes: BTreeSet<_> =
-            complaints.difference(&self.complaints).map(|&((_, node), _)| node).collect();
-        for node in nodes {
-            self.hurried |=
-                self.hurries.entry(node).or_insert(Budget::new(HURRIES.0, HURRIES.1)).take(now, 1);
+        let mut news = BTreeMap::<_, Vec<_>>::new();
+        for &((link, node), _) in complaints.difference(&self.complaints) {
+            news.entry(node).or_default().extend(mesh.neighbour(node, link));
+        }
+        for (node, senders) in news {
+            if self.hurries.entry(node).or_insert(Budget::new(HURRIES.0, HURRIES.1)).take(now, 1) {
+                senders.iter().for_each(|far| self.churn.note([node, far.node], now));
+                self.hurried = true;
+            }
         }
         self.complaints = complaints;
     }

@@ -76,7 +76,11 @@ struct Source {
 
 impl Source {
     fn new(format: Format) -> Self {
-        let (me, out) = (identity(&wide_at(format), "s"), Outbox::new(Lane::Mesh));
+        Self::of(&wide_at(format))
+    }
+
+    fn of(mesh: &Mesh) -> Self {
+        let (me, out) = (identity(mesh, "s"), Outbox::new(Lane::Mesh));
         let mut this = Self {
             me,
             steer: Steer::new(STREAM),
@@ -140,6 +144,23 @@ fn a_storm_of_breakages_shares_three_plans_a_second() {
 }
 
 #[test]
+fn plans_are_spaced_out_while_links_fail_all_over_and_one_fault_is_mended_at_once_afterwards() {
+    let names = Vec::from_iter((0..60).map(|nth| format!("r{nth}")));
+    let relays = Vec::from_iter(names.iter().map(String::as_str));
+    let add = |sample: Sample, nth: usize| sample.receiver(&format!("x{nth}"), &relays[nth % 59..][..2]);
+    let mut source = Source::of(&(0..201).fold(Sample::new().stream("s", &relays), add).mesh());
+    let lose = |receiver| {
+        source.lose(receiver);
+        source.run(50)
+    };
+    let plans: usize = (0..200).map(lose).sum();
+    assert!(matches!(plans, 4..=10), "{plans} plans in 10 s");
+    source.run(6000);
+    source.lose(200);
+    assert_eq!(source.run(20), 1);
+}
+
+#[test]
 fn while_plans_travel_whole_a_streak_of_breakages_is_planned_around_ever_more_slowly() {
     let mut source = Source::new(Format::Four);
     assert_eq!(source.crumble(0..3), 3);
@@ -199,6 +220,17 @@ fn neighbours_in_a_large_mesh_get_longer_to_start() {
     watch.set_mesh(&me.mesh, me.node, ms(0));
     assert_eq!(watch.findings(ms(5000)), Findings::default());
     assert_eq!(watch.findings(ms(5100)), down(&uplinks(&me)));
+}
+
+#[test]
+fn a_node_that_was_off_its_processor_or_whose_neighbours_still_appear_waits_longer_for_the_rest() {
+    let (me, mut watch) = (identity(&wide(), "x0"), Watch::default());
+    watch.set_mesh(&me.mesh, me.node, ms(0));
+    [0, 8000].into_iter().for_each(|at| watch.runs(ms(at)));
+    assert_eq!(watch.findings(ms(8000)), Findings::default());
+    watch.link(uplinks(&me)[0], true, ms(9000));
+    assert_eq!(watch.findings(ms(10_900)), Findings::default());
+    assert_eq!(watch.findings(ms(11_000)), down(&uplinks(&me)[1..]));
 }
 
 /// Gives a lane an input and a tick, and returns the findings of its own that it sends.

@@ -16,6 +16,10 @@ use super::{
 const START_GRACE: Duration = Duration::from_secs(3);
 /// Or this long for each node, if that is more. A large mesh starts unevenly, and each early report costs it a round of plans.
 const START_GRACE_EACH: Duration = Duration::from_millis(10);
+/// While neighbours keep appearing, the others get this long after the last. A knock is answered in a twentieth of it.
+const STILL_STARTING: Duration = Duration::from_secs(2);
+/// Links are looked at four times in this time, unless the node is off its processor.
+const ABSENCE: Duration = Duration::from_secs(1);
 /// How long a link must stay up to count as up again. It doubles with each recent failure.
 const FIRST_HOLD: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 7;
@@ -85,6 +89,8 @@ pub struct Watch {
     streams: BTreeMap<StreamId, Stream>,
     /// Until when this node's repairs count as queueing.
     backlogged_until: Time,
+    /// When the node was last seen to run.
+    ran: Option<Time>,
 }
 
 impl Watch {
@@ -107,7 +113,24 @@ impl Watch {
         self.links.get(&link).is_some_and(|seen| seen.up)
     }
 
+    /// Call it before each input. Time in which this node did not run is not held against neighbours that have yet to appear.
+    pub fn runs(&mut self, now: Time) {
+        if let Some(left) = self.ran.replace(now).filter(|&left| now.since(left) >= ABSENCE) {
+            self.extend_grace(left, now);
+        }
+    }
+
+    /// Gives more time to the neighbours whose grace had not ended `by` then.
+    fn extend_grace(&mut self, by: Time, now: Time) {
+        for seen in self.links.values_mut().filter(|seen| seen.is_unseen() && by < seen.down.0) {
+            seen.down.0 = seen.down.0.max(now + STILL_STARTING);
+        }
+    }
+
     pub fn link(&mut self, link: LinkId, up: bool, now: Time) {
+        if up && self.links.get(&link).is_some_and(Seen::is_unseen) {
+            self.extend_grace(now, now);
+        }
         let Some(seen) = self.links.get_mut(&link) else { return };
         (seen.up, seen.sampled, seen.suspected) = (up, None, None);
         if up {
@@ -266,6 +289,10 @@ impl Watch {
 }
 
 impl Seen {
+    fn is_unseen(&self) -> bool {
+        self.failures == 0 && self.down.1.is_none()
+    }
+
     fn is_down(&self, now: Time) -> bool {
         self.was_down(now, now)
     }
