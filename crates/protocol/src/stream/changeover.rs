@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rankcast_plan::{Dealer, Leeway};
-use rankcast_topology::{Mesh, NodeId};
+use rankcast_topology::{Mesh, NodeId, Role};
 use rankcast_wire::{Epoch, Time};
 
 /// A topology crosses the full grid in about half of this. Nodes expect their feeds by the newest plan, and charge a
@@ -53,9 +53,10 @@ impl Changeover {
     }
 }
 
-/// A node with a new key has no part in the old plan, so it and whoever hangs on it wait. Then the lead has no slack.
+/// A relay with a new key has no part in the old plan, so whoever hangs on it alone waits. Then the lead has no slack.
+/// A receiver signs nothing under a plan, and follows the old one with any key.
 fn lead(old: &Mesh, new: &Mesh) -> Duration {
-    let is_rekeyed =
-        old.nodes.keys().any(|&node| new.key(node).is_some_and(|key| Some(key) != old.key(node)));
+    let mut signers = old.nodes.iter().filter(|(_, node)| node.role != Role::Receiver);
+    let is_rekeyed = signers.any(|(&node, _)| new.key(node).is_some_and(|key| Some(key) != old.key(node)));
     if is_rekeyed { LEAD.min(SPREAD * new.nodes.len() as u32) } else { LEAD }
 }

@@ -212,6 +212,11 @@ impl Plans {
         }
     }
 
+    /// Takes plans under a topology from before this lane's start too.
+    pub fn recall(&mut self, former: Mesh) {
+        self.meshes.push_back(former);
+    }
+
     /// Returns the plans that were waiting for this topology.
     pub fn set_mesh(&mut self, mesh: Mesh, out: &mut Outbox) -> Vec<BoundPlan> {
         self.meshes.push_front(mesh);
