@@ -127,8 +127,14 @@ impl Trial<'_> {
     /// Gives each stage its duty, and sends a generation through them.
     fn run(&self, may_copy: impl Fn(usize) -> bool) -> Vec<Output> {
         let (n, mut outputs) = (self.ground.tariff.n, Vec::<Output>::new());
+        // Where every stage gets rank n, none copies, and no duty depends on the packets.
+        let is_wide = self.layout.stages.iter().all(|stage| usize::from(stage.need) >= n);
         for (id, stage) in self.layout.stages.iter().enumerate() {
             let (duty, taint) = self.duty(stage, &outputs, may_copy(id));
+            if is_wide {
+                outputs.push(Output { duty, taint, rows: Vec::new(), copiers: BTreeSet::new() });
+                continue;
+            }
             let feeds = Vec::from_iter(stage.feeds.iter().map(|feed| self.arriving(feed, &outputs)));
             let (held, mut rows) = (feeds.concat(), vec![0; usize::from(stage.width) * n]);
             let mut rng = ChaCha8Rng::seed_from_u64(id as u64);

@@ -3,7 +3,7 @@
 //! Successive shortest paths. Each search runs backwards from the sink, guided by the distances from
 //! the origin, so it seldom visits more than the neighbourhood of the path that it finds.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 /// The cost of an edge that is not there.
 pub const FAR: i64 = i64::MAX / 4;
@@ -33,7 +33,8 @@ struct Place {
     distance: i64,
     /// What this sink's searches have added to `distance`, to keep reduced costs from going negative.
     lift: i64,
-    inbound: Vec<usize>,
+    /// Its part of [`Network::inbound`].
+    inbound: Range<usize>,
     /// The outbound edges that this sink's flow has touched.
     carrying: Vec<usize>,
 }
@@ -41,6 +42,8 @@ struct Place {
 #[derive(Debug)]
 pub struct Network {
     edges: Vec<Edge>,
+    /// The edges, in the order of their heads.
+    inbound: Vec<usize>,
     places: Vec<Place>,
     flows: Vec<i64>,
     /// For each vertex: the last search that came there, its distance from the sink, and the edge that leads there.
@@ -57,25 +60,41 @@ pub struct Network {
 impl Network {
     pub fn new(vertices: usize, edges: Vec<Edge>, origin: usize) -> Self {
         let mut places = vec![Place { distance: FAR, ..Place::default() }; vertices];
-        let mut outbound = vec![Vec::new(); vertices];
-        for (at, edge) in edges.iter().enumerate() {
-            places[edge.head].inbound.push(at);
-            outbound[edge.tail].push(edge);
-        }
-        places[origin].distance = 0;
+        let (inbound, ranges) = grouped(vertices, edges.iter().map(|edge| edge.head).enumerate());
+        places.iter_mut().zip(ranges).for_each(|(place, range)| place.inbound = range);
+        // Of parallel edges in a row, the dearer ones shorten no path.
+        let is_dearer = |at: usize, edge: &Edge| {
+            edges[..at].last().is_some_and(|last| {
+                (last.tail, last.head) == (edge.tail, edge.head) && last.cost <= edge.cost
+            })
+        };
+        let useful = edges.iter().enumerate().filter(|&(at, edge)| edge.cost < FAR && !is_dearer(at, edge));
+        let (outbound, ranges) =
+            grouped(vertices, useful.map(|(_, edge)| ((edge.head, edge.cost), edge.tail)));
+        let mut distances = vec![FAR; vertices];
+        distances[origin] = 0;
         let mut heap = BinaryHeap::from([Reverse((0, origin))]);
         while let Some(Reverse((distance, vertex))) = heap.pop() {
-            for &&Edge { head, cost, .. } in &outbound[vertex] {
-                if distance + cost < places[head].distance {
-                    places[head].distance = distance + cost;
-                    heap.push(Reverse((distance + cost, head)));
+            for &(head, cost) in &outbound[ranges[vertex].clone()] {
+                // A vertex with one way on, or none, need not wait in the heap.
+                let mut next = Some((head, distance + cost));
+                while let Some((head, distance)) = next.filter(|&(head, distance)| distance < distances[head])
+                {
+                    distances[head] = distance;
+                    let onward = &outbound[ranges[head].clone()];
+                    next = if let [(head, cost)] = *onward { Some((head, distance + cost)) } else { None };
+                    if onward.len() > 1 {
+                        heap.push(Reverse((distance, head)));
+                    }
                 }
             }
         }
+        places.iter_mut().zip(distances).for_each(|(place, distance)| place.distance = distance);
         places[origin].is_origin = true;
         Self {
             flows: vec![0; edges.len()],
             edges,
+            inbound,
             places,
             seen: vec![(0, 0, 0); vertices],
             search: 0,
@@ -110,7 +129,10 @@ impl Network {
         while flow.value < amount {
             let Some(origin) = self.search(sink, &capacity) else {
                 let crossing = |edge: &usize| self.seen[self.edges[*edge].tail].0 != self.search;
-                let inbound = self.settled.iter().flat_map(|&vertex| &self.places[vertex].inbound);
+                let inbound = self
+                    .settled
+                    .iter()
+                    .flat_map(|&vertex| &self.inbound[self.places[vertex].inbound.clone()]);
                 flow.cut = inbound.copied().filter(crossing).collect();
                 break;
             };
@@ -148,7 +170,7 @@ impl Network {
                 return Some(vertex);
             }
             let potential = here.distance + here.lift;
-            for at in here.inbound.iter().chain(&here.carrying).copied() {
+            for at in self.inbound[here.inbound.clone()].iter().chain(&here.carrying).copied() {
                 let Edge { tail, head, cost } = self.edges[at];
                 let (from, cost) = if head == vertex { (tail, cost) } else { (head, -cost) };
                 let there = &self.places[from];
@@ -187,4 +209,22 @@ impl Network {
         }
         amount
     }
+}
+
+/// Sorts items by their vertices, and gives each vertex's range of them.
+fn grouped<T: Copy + Default>(
+    vertices: usize,
+    items: impl Iterator<Item = (T, usize)> + Clone,
+) -> (Vec<T>, Vec<Range<usize>>) {
+    let (mut ranges, mut total) = (vec![0..0; vertices], 0);
+    items.clone().for_each(|(_, vertex)| ranges[vertex].end += 1);
+    for range in &mut ranges {
+        (*range, total) = (total..total, total + range.end);
+    }
+    let mut sorted = vec![T::default(); total];
+    for (item, vertex) in items {
+        sorted[ranges[vertex].end] = item;
+        ranges[vertex].end += 1;
+    }
+    (sorted, ranges)
 }

@@ -91,14 +91,14 @@ pub fn assemble(ground: &Ground, mut legs: Legs) -> Layout {
     };
     (0..grouping.groups.len()).for_each(|group| assembly.add_stage(group));
 
-    let mut sinks = BTreeMap::<Vertex, Vec<_>>::new();
-    for (id, leg) in legs.all.iter().enumerate() {
-        let head = ground.graph.ways[leg.way].head;
-        if ground.graph.roles[head] == Role::Receiver {
-            sinks.entry(head).or_default().push((id, grouping.parents[id]));
-        }
-    }
-    sinks.into_iter().for_each(|(receiver, inputs)| assembly.add_sink(receiver, &inputs));
+    let heads = legs.all.iter().map(|leg| ground.graph.ways[leg.way].head).zip(0..);
+    let mut last = Vec::from_iter(heads.filter(|&(head, _)| ground.graph.roles[head] == Role::Receiver));
+    last.sort_unstable();
+    let add = |of_one: &[(Vertex, LegId)]| {
+        let (receiver, inputs) = (of_one[0].0, of_one.iter().map(|&(_, id)| (id, grouping.parents[id])));
+        (receiver, assembly.add_sink(receiver, inputs))
+    };
+    assembly.layout.forecasts = last.chunk_by(|a, b| a.0 == b.0).map(add).collect();
 
     let Assembly { mut layout, slicers, .. } = assembly;
     for (stage, slicer) in layout.stages.iter_mut().zip(slicers) {
@@ -113,7 +113,7 @@ pub fn assemble(ground: &Ground, mut legs: Legs) -> Layout {
 impl Assembly<'_> {
     fn add_stage(&mut self, id: usize) {
         let group = &self.grouping.groups[id];
-        let (feeds, mut passage, wait_us) = self.gather(&group.inputs);
+        let (feeds, mut passage, wait_us) = self.gather(group.inputs.iter().copied());
         let (node, need) = (self.ground.graph.nodes[group.vertex], self.need(id) as u8);
         self.layout.stages.push(Stage { node, feeds, need, wait_us, width: 0 });
         Rc::make_mut(&mut passage.trail).insert(id);
@@ -122,18 +122,17 @@ impl Assembly<'_> {
         self.slicers.push(Slicer::default());
     }
 
-    fn add_sink(&mut self, receiver: Vertex, inputs: &[(LegId, usize)]) {
+    fn add_sink(&mut self, receiver: Vertex, inputs: impl Iterator<Item = (LegId, usize)>) -> Forecast {
         let (feeds, passage, wait_us) = self.gather(inputs);
         self.layout.sinks.push(Sink { node: self.ground.graph.nodes[receiver], feeds, wait_us });
-        let forecast = Forecast { hops: passage.hops, delay: passage.ready, ancestors: passage.trail.len() };
-        self.layout.forecasts.insert(receiver, forecast);
+        Forecast { hops: passage.hops, delay: passage.ready, ancestors: passage.trail.len() }
     }
 
     /// The feeds of a stage or sink, when they bring a flight, and how long to wait for them.
-    fn gather(&mut self, inputs: &[(LegId, usize)]) -> (Vec<Feed>, Passage, u32) {
+    fn gather(&mut self, inputs: impl Iterator<Item = (LegId, usize)>) -> (Vec<Feed>, Passage, u32) {
         let mut feeds: Vec<(Feed, Passage)> = Vec::new();
         let mut longest = Duration::ZERO;
-        for &(leg, parent) in inputs {
+        for (leg, parent) in inputs {
             let (feed, passage, transfer) = self.feed(leg, parent);
             longest = longest.max(transfer);
             feeds.push((feed, passage));

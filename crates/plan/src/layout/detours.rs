@@ -82,6 +82,10 @@ struct Search<'a> {
     nodes: Vec<Node>,
     /// For each node, its ways to relays.
     onward: Vec<Vec<WayId>>,
+    /// For each node, the ways into it with their tails, and whether it is cut off. Most ways into
+    /// such nodes come from others, and these tell so within the processor's cache.
+    inward: Vec<Vec<(WayId, Vertex)>>,
+    is_below: Vec<bool>,
     dormant: Vec<bool>,
     longest: Length,
 }
@@ -136,7 +140,22 @@ impl<'a> Search<'a> {
         let to_relay = |way: &&WayId| graph.roles[graph.ways[**way].head] == Role::Relay;
         let onward =
             graph.outbound.iter().map(|all| all.iter().filter(to_relay).copied().collect()).collect();
-        let mut search = Self { graph, ways, nodes, onward, dormant: vec![false; ways.len()], longest: 0 };
+        let inward = graph
+            .inbound
+            .iter()
+            .map(|all| all.iter().map(|&way| (way, graph.ways[way].tail)).collect())
+            .collect();
+        let is_below = vec![false; posts.len()];
+        let mut search = Self {
+            graph,
+            ways,
+            nodes,
+            onward,
+            inward,
+            is_below,
+            dormant: vec![false; ways.len()],
+            longest: 0,
+        };
         for (way, _) in graph.ways.iter().zip(ways).filter(|(_, it)| matches!(it.0, Use::Whole | Use::Part)) {
             let (is_relay, parent) = (search.is_relay(way.head), &mut search.nodes[way.tail]);
             (if is_relay { &mut parent.relays } else { &mut parent.receivers }).push(way.head);
@@ -187,7 +206,9 @@ impl<'a> Search<'a> {
         let is_open = |search: &Self, way: WayId| {
             search.graph.ways[way].head != failed || !dies && search.ways[way].0 == Use::Free
         };
-        let entries = below.iter().flat_map(|&vertex| &self.graph.inbound[vertex]);
+        below.iter().for_each(|&vertex| self.is_below[vertex] = true);
+        let entries = below.iter().flat_map(|&vertex| &self.inward[vertex]);
+        let entries = entries.filter(|&&(_, tail)| !self.is_below[tail]).map(|(way, _)| way);
         let mut open = BinaryHeap::from_iter(entries.filter_map(|&way| self.over(way)).map(Reverse));
         while let Some(Reverse((at, way))) = open.pop() {
             let head = self.graph.ways[way].head;
@@ -217,7 +238,9 @@ impl<'a> Search<'a> {
             self.longest = self.longest.max(if at < DOUBTFUL { at } else { 0 });
             self.lay(way);
         }
-        below.into_iter().for_each(|vertex| self.nodes[vertex].cut_off = None);
+        below
+            .into_iter()
+            .for_each(|vertex| (self.nodes[vertex].cut_off, self.is_below[vertex]) = (None, false));
         stranded
     }
 

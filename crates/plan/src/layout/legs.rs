@@ -100,6 +100,15 @@ impl Legs {
         outcome
     }
 
+    /// Adds a receiver's whole flow, over one idle way from the end of a trunk.
+    pub fn lay_from_trunk(&mut self, ground: &Ground, way: WayId) {
+        let (ends, flow) = (&ground.graph.ways[way], ground.tariff.n);
+        let (inputs, users) = (vec![self.trunks[&ends.tail]], vec![(self.receivers.len(), flow)]);
+        self.over[way].push(self.all.len());
+        self.all.push(Leg { way, flow, inputs, users, frozen: false });
+        self.receivers.push(ends.head);
+    }
+
     /// Goes through a flow's nodes, each once all that enters it has been laid.
     fn follow(&mut self, ground: &Ground, flow: &Found, changes: &mut Changes) -> Result<(), Jam> {
         let ways = &ground.graph.ways;
@@ -219,7 +228,7 @@ impl Legs {
 
     /// Makes one leg of any that cross the same way and draw on the same legs.
     pub fn fuse_twins(&mut self, n: usize) {
-        loop {
+        while self.over.iter().any(|legs| legs.len() > 1) {
             let (mut fused, mut firsts, mut renamed) = (Vec::<Leg>::new(), BTreeMap::new(), Vec::new());
             for leg in &self.all {
                 let id = *firsts.entry((leg.way, &leg.inputs)).or_insert(fused.len());

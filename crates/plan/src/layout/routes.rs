@@ -62,6 +62,14 @@ impl<'a> Router<'a> {
     /// Lays a flow of rank n. Failing that it lays what it can, if that is enough to decode from.
     pub fn serve(&mut self, receiver: Vertex) -> Served {
         let Ground { k, tariff, footings, .. } = self.ground;
+        // Most receivers of a large mesh need no search.
+        if let Some(way) = self.search.uplink_from_trunk(receiver)
+            && (footings[way].standing == Standing::Good && !footings[way].underprotected)
+        {
+            self.legs.lay_from_trunk(self.ground, way);
+            self.search.note_laid(way, tariff.n);
+            return Served::default();
+        }
         // Random packets that meet from several ways lack a rank once in 255 times, unless there is one
         // more. Over a wide way that costs nothing.
         let ask = Ask::plain(tariff.n + 1);

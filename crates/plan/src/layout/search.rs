@@ -178,6 +178,22 @@ impl<'a> Search<'a> {
         self.network.effort
     }
 
+    /// The uplink that [`Search::find`] would give a receiver's first flow, if that is plainly a wide one from a trunk.
+    pub fn uplink_from_trunk(&mut self, receiver: Vertex) -> Option<WayId> {
+        let (graph, first) = (self.ground.graph, 3 * self.widths.len() + 2);
+        let offer = |&way: &WayId| {
+            let (tail, cost) = (graph.ways[way].tail, self.network.cost(3 * way + 1));
+            let least = cost + self.network.distance(exit(tail)).filter(|_| self.widths[way].widest > 0)?;
+            let whole = if self.trunks[tail] { cost + self.network.cost(first + 3 * tail) } else { least };
+            // Of two paths that cost the same, a search finds the one with fewer steps.
+            Some((whole, tail != self.ground.source, !self.trunks[tail], least, way))
+        };
+        let (.., way) = graph.inbound[receiver].iter().filter_map(offer).min()?;
+        let is_plain = self.trunks[graph.ways[way].tail] && self.widths[way].widest == usize::MAX;
+        self.network.effort += if is_plain { 4 } else { 0 };
+        is_plain.then_some(way)
+    }
+
     /// The cheapest flow, which keeps to `limits` on some ways.
     pub fn find(&mut self, receiver: Vertex, ask: Ask, limits: &BTreeMap<WayId, usize>) -> Found {
         let (ways, widths, trunks) = (self.widths.len(), &mut self.widths, &self.trunks);

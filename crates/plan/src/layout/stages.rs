@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     ground::Ground,
-    legs::{LegId, Legs},
+    legs::{Leg, LegId, Legs},
 };
 use crate::graph::Vertex;
 
@@ -28,7 +28,9 @@ impl Grouping {
     pub fn new(ground: &Ground, legs: &mut Legs) -> Self {
         merge(ground, legs);
         legs.fuse_twins(ground.tariff.n);
-        let sets: BTreeSet<&[LegId]> = legs.all.iter().map(|leg| &leg.inputs[..]).collect();
+        let has_joins = legs.all.iter().any(|leg| leg.inputs.len() > 1);
+        let sets: BTreeSet<&[LegId]> =
+            legs.all.iter().map(|leg| &leg.inputs[..]).filter(|_| has_joins).collect();
         let mut wanted_by = vec![0; legs.all.len()];
         sets.iter().flat_map(|set| set.iter()).for_each(|&leg| wanted_by[leg] += 1);
 
@@ -43,7 +45,7 @@ impl Grouping {
 struct Builder<'a> {
     ground: &'a Ground<'a>,
     legs: &'a Legs,
-    /// For each leg, how many different sets of inputs hold it.
+    /// For each leg, how many different sets of inputs hold it. Only sets of several ask that.
     wanted_by: Vec<usize>,
     made: BTreeMap<Vec<LegId>, usize>,
     groups: Vec<Group>,
@@ -52,6 +54,9 @@ struct Builder<'a> {
 impl Builder<'_> {
     /// The group with these inputs, made after all that it draws on.
     fn group(&mut self, set: &[LegId]) -> usize {
+        if let Some(&group) = self.made.get(set) {
+            return group;
+        }
         let mut open = vec![set.to_vec()];
         while let Some(set) = open.last().cloned() {
             // A feed ends at one stage. If several want it, it gets its own, which passes it on.
@@ -79,7 +84,11 @@ impl Builder<'_> {
 /// wait longer: where each input brings rank n alone, or all come from the same stages.
 fn merge(ground: &Ground, legs: &mut Legs) {
     let mut kindred = BTreeMap::<_, BTreeMap<Vec<LegId>, Vec<LegId>>>::new();
-    for (id, leg) in legs.all.iter().enumerate().filter(|(_, leg)| !leg.inputs.is_empty() && !leg.frozen) {
+    let mut entering = vec![0; ground.graph.nodes.len()];
+    legs.all.iter().for_each(|leg| entering[ground.graph.ways[leg.way].head] += 1);
+    let has_choice =
+        |leg: &Leg| entering[ground.graph.ways[leg.way].tail] > 1 && !leg.inputs.is_empty() && !leg.frozen;
+    for (id, leg) in legs.all.iter().enumerate().filter(|(_, leg)| has_choice(leg)) {
         let inputs = || leg.inputs.iter().map(|&input| &legs.all[input]);
         let whole = inputs().all(|input| input.flow == ground.tariff.n);
         let parents: BTreeSet<_> = inputs().filter(|_| !whole).map(|input| input.inputs.clone()).collect();

@@ -97,10 +97,17 @@ fn a_plan_after_one_fault_on_ten_times_the_grid() {
         let first =
             planner.plan(id, stream.sources[0], &Conditions::default()).plans.remove(0).stages[1].node;
         let down = mesh.neighbours(first).iter().flat_map(|far| [(far.link, first), (far.link, far.node)]);
-        let (conditions, start) =
-            (Conditions { down: down.collect(), ..Conditions::default() }, Instant::now());
-        let planning = planner.plan(id, stream.sources[0], &conditions);
-        println!("{}: {:.1?}", stream.name, start.elapsed());
-        assert_eq!(planning.plans[0].sinks.len(), 9000);
+        let dead = Conditions { down: down.collect(), ..Conditions::default() };
+        let named = Conditions { quarantined: [first].into(), ..Conditions::default() };
+        for (fault, conditions) in [("dead", dead), ("named", named)] {
+            let mut times = [(); 9].map(|()| {
+                let start = Instant::now();
+                let planning = planner.plan(id, stream.sources[0], &conditions);
+                assert_eq!(planning.plans[0].sinks.len(), 9000);
+                start.elapsed()
+            });
+            times.sort_unstable();
+            println!("{}, a relay {fault}: {:.1?}, and {:.1?} at most", stream.name, times[4], times[8]);
+        }
     }
 }
