@@ -1,6 +1,6 @@
 //! A worker's lanes: starting them, handing them inputs, and passing on what they send.
 
-use rankcast_protocol::{Input, Machine, Note, Output, lanes, outlives_key};
+use rankcast_protocol::{Input, Machine, Output, lanes, outlives_key};
 use rankcast_topology::{Mesh, SecretKey};
 use rankcast_wire::{Action, Counter, Lane, Time, earliest};
 
@@ -51,13 +51,9 @@ impl<O: Clone> Worker<O> {
         }
         // A lane that starts again must not repeat the randomness of its earlier start.
         self.identity.entropy = self.identity.seed("next topology");
-        let former = std::mem::replace(&mut self.identity.mesh, mesh.clone());
-        self.identity.key = key;
+        (self.identity.mesh, self.identity.key) = (mesh.clone(), key);
         self.tell_all(&Input::Topology(mesh), host);
         self.start_lanes(host);
-        if rekeyed {
-            self.tell_all(&Input::Note(Note::Former(former)), host);
-        }
     }
 
     /// Ticks each lane that is due, once.

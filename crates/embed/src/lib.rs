@@ -42,7 +42,7 @@ pub enum Error {
     /// The request is wrong, and trying it again will not help.
     #[error("{0}")]
     Refused(String),
-    /// The node stopped, is busy, or restarted its work to take a new key. Subscribe again.
+    /// The node stopped, or is busy. Subscribe again.
     #[error("the receiver interrupted the subscription; subscribe again from your position")]
     Interrupted,
 }

@@ -18,7 +18,7 @@ mod tally;
 pub use forwarder::Forwarder;
 use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Outbox, Time, api::Request};
-pub use responder::{Arrival, HELD_REPLY_BYTES, Responder, Sight};
+pub use responder::{Arrival, Responder, Sight};
 pub use tally::{Log, Tally};
 
 /// A node's part in one stream's receipts.
@@ -33,6 +33,9 @@ pub trait Part {
 
     /// A link came up or went down.
     fn link(&mut self, link: LinkId, up: bool);
+
+    /// Takes the node's new key, just before the topology that lists it.
+    fn set_key(&mut self, _: &rankcast_topology::SecretKey) {}
 
     /// Moves to a newer topology.
     fn set_mesh(&mut self, mesh: &Mesh);

@@ -155,10 +155,8 @@ pub async fn reply(node: &Handle, owner: &Identity, request: proto::SendReplyReq
     consumers.may_reply(&holder, &stream, seq).map_err(status)?;
     // A copy, or it would keep its connection's whole buffer.
     let reply = Reply { seq, consumer: holder.name.to_lowercase(), payload: payload.to_vec().into() };
-    match ask(node, lane, |ticket| Request::Reply { ticket, reply: reply.clone() }).await? {
-        Answer::Replied(taken) => {
-            taken.map(|()| consumers.replied(lane, reply)).map_err(Status::already_exists)
-        }
+    match ask(node, lane, |ticket| Request::Reply { ticket, reply }).await? {
+        Answer::Replied(taken) => taken.map_err(Status::already_exists),
         other => Err(failure(other)),
     }
 }

@@ -5,7 +5,6 @@
 
 mod file;
 mod handed;
-mod replies;
 mod saver;
 mod table;
 
@@ -13,11 +12,7 @@ use std::{sync::Arc, task::Context};
 
 use rankcast_protocol::Input;
 use rankcast_topology::Mesh;
-use rankcast_wire::{
-    History, Lane, Seq,
-    api::Request,
-    receipt::{Receipt, Reply},
-};
+use rankcast_wire::{History, Lane, Seq, api::Request, receipt::Receipt};
 use tokio::sync::oneshot;
 
 pub(crate) use self::saver::{Store, load};
@@ -37,9 +32,7 @@ pub(crate) fn briefing(shared: &Shared, mesh: &Mesh, lane: Lane) -> impl Iterato
     let taken = move |mut it: Consumer| {
         Some(Request::Taken { receipt: Some(it.taken.remove(stream.as_ref()?)?), consumer: it.name })
     };
-    let (replies, ticket) = (lock(&shared.consumers.replies).of(lane), shared.ticket());
-    let replies = replies.into_iter().map(move |reply| Request::Reply { ticket, reply });
-    shared.consumers.read(table::Table::list).into_iter().filter_map(taken).chain(replies).map(Input::Request)
+    shared.consumers.read(table::Table::list).into_iter().filter_map(taken).map(Input::Request)
 }
 
 /// The consumers of a running node. No method waits for the disk, except [`sync`](Self::sync).
@@ -64,11 +57,6 @@ impl Consumers {
     /// Checks that the holder may answer a batch, by the rules for acknowledging it.
     pub fn may_reply(&self, holder: &Holder, stream: &str, seq: Seq) -> Result<(), Refusal> {
         saver::change(&self.0, |table| table.may_reply(holder, stream, seq))
-    }
-
-    /// Keeps a reply that a lane has taken, in case that lane starts afresh.
-    pub fn replied(&self, lane: Lane, reply: Reply) {
-        lock(&self.0.consumers.replies).push(lane, reply);
     }
 
     /// A lane that is too busy for this hears at the next acknowledgement, which clients repeat.

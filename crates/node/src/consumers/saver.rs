@@ -24,7 +24,6 @@ const TO_CLOSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Store {
-    pub(super) replies: Mutex<super::replies::Replies>,
     state: Mutex<State>,
     /// Rung when a save is wanted at once, and when the thread ends.
     bell: Condvar,

@@ -75,7 +75,7 @@ fn a_key_rotates_whichever_end_learns_first() {
                 neighbour.reaches(&node, Lane::Mesh, link);
             }
             let keys = [rotated, "new"].map(|name| Sample::key(name).public());
-            node.wait(STREAM, "a start under each key", |seen| seen.keys == keys);
+            node.wait(STREAM, "each key in turn", |seen| seen.keys == keys);
             let read = |name| folder::read_key(&site.path(rotated).join(name)).ok().map(|key| key.public());
             assert_eq!([PREVIOUS_KEY, KEY, NEXT_KEY].map(read), [Some(keys[0]), Some(keys[1]), None]);
         }
@@ -90,7 +90,7 @@ fn a_node_signs_with_its_previous_key_when_that_is_listed_again() {
     folder::write_key(&site.path("x").join(NEXT_KEY), &Sample::key("new")).unwrap();
     rotate(&mut site, "x");
     [&r, &x].into_iter().for_each(|node| node.adopt(&site.mesh));
-    x.wait(STREAM, "a start under each key", |seen| seen.keys == [old, new]);
+    x.wait(STREAM, "each key in turn", |seen| seen.keys == [old, new]);
     site.next_version(|sample| {
         sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().key = old.to_string();
         sample.draft.revoked.push(new.to_string());

@@ -139,6 +139,7 @@ impl Machine for Strings {
             }
             Input::Message { topic, bytes, .. } => seen.messages.push((topic, bytes)),
             Input::Disk(done) => seen.disk.push(done),
+            Input::Key(key) => seen.keys.push(key.public()),
             Input::Topology(mesh) => seen.versions.push(mesh.version),
             Input::Request(Request::Status { ticket }) => {
                 out.io.actions.append(&mut seen.orders);

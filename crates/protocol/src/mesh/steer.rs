@@ -115,6 +115,7 @@ impl Steer {
     pub fn review(&mut self, mesh: &Mesh, board: &Board, named: BTreeSet<NodeId>, now: Time) {
         let conditions = self.conditions(mesh, board, named, now);
         self.hear_complaints(mesh, board, now);
+        let mut not_before = Time(0);
         let due = match &self.planned {
             None => now,
             Some((topology, planned, _)) if *topology == mesh.hash() && *planned == conditions => {
@@ -127,7 +128,9 @@ impl Steer {
                 let is_convicted = !conditions.quarantined.is_subset(&planned.quarantined);
                 let is_certain = is_convicted || *topology != mesh.hash();
                 let broken = is_certain || worse && self.hurried;
-                let churn = if is_certain { Duration::ZERO } else { self.churn.spacing(now) };
+                if !is_certain {
+                    not_before = *at + self.churn.spacing(now);
+                }
                 // Only a breakage may draw on the reserve.
                 let (spacing, reserve) =
                     if broken { (URGENT_SPACING, PLANS_IN_A_ROW - 1) } else { (CALM_SPACING, 0) };
@@ -141,10 +144,11 @@ impl Steer {
                 } else {
                     flood.holds_at(0)
                 };
-                (now + GATHER).max(*at + spacing + churn).max(afforded)
+                (now + GATHER).max(*at + spacing).max(afforded)
             }
         };
-        self.wanted = Some((conditions, self.deadline().map_or(due, |earlier| earlier.min(due))));
+        self.wanted =
+            Some((conditions, self.deadline().map_or(due, |earlier| earlier.min(due)).max(not_before)));
     }
 
     /// Whether a plan for these conditions draws on [`MENDS`]. A new topology may have removed links too.

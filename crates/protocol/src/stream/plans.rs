@@ -75,7 +75,7 @@ enum Form {
 
 pub struct Plans {
     node: NodeId,
-    stream: StreamId,
+    pub stream: StreamId,
     /// Newest first.
     meshes: VecDeque<Mesh>,
     /// Newest first.
@@ -98,6 +98,11 @@ impl Plans {
             budgets: BTreeMap::new(),
             sent: BTreeMap::new(),
         }
+    }
+
+    /// The plans that are held, oldest first.
+    pub fn all(&self) -> Vec<BoundPlan> {
+        self.held.iter().rev().cloned().collect()
     }
 
     /// A held plan.
@@ -210,11 +215,6 @@ impl Plans {
             let newest = self.held.iter().take_while(|held| held.plan.number == self.held[0].plan.number);
             newest.cloned().collect::<Vec<_>>().iter().for_each(|held| self.send(vec![link], held, out));
         }
-    }
-
-    /// Takes plans under a topology from before this lane's start too.
-    pub fn recall(&mut self, former: Mesh) {
-        self.meshes.push_back(former);
     }
 
     /// Returns the plans that were waiting for this topology.

@@ -49,7 +49,10 @@ impl<M: Host> WithWayBack<M> {
                 return None;
             }
             Input::Link { link, up } => part.link(link, up),
-            Input::Key(ref key) => post.set_key(key),
+            Input::Key(ref key) => {
+                part.set_key(key);
+                post.set_key(key);
+            }
             Input::Topology(ref mesh) => {
                 part.set_mesh(mesh);
                 post.set_mesh(mesh);

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use rankcast_topology::{LinkId, Mesh, StreamId};
+use rankcast_topology::{LinkId, Mesh, SecretKey, StreamId};
 use rankcast_wire::{
     Counter, Extent, Identity, Outbox, Seq, Time,
     api::{self, Answer, Request},
@@ -19,7 +19,6 @@ use rankcast_wire::{
 };
 pub use received::Arrival;
 use received::Received;
-pub use replies::HELD_REPLY_BYTES;
 use replies::{Refusal, Replies};
 use session::{Round, Session};
 
@@ -219,6 +218,10 @@ impl Part for Responder {
         if !up {
             self.queries.link_down(link);
         }
+    }
+
+    fn set_key(&mut self, key: &SecretKey) {
+        self.me.key = key.clone();
     }
 
     fn set_mesh(&mut self, mesh: &Mesh) {

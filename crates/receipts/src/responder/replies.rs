@@ -10,7 +10,7 @@ use rankcast_wire::{Seq, Time, receipt::Reply};
 use super::retry::{Losses, Patience, Remedy};
 
 /// Each stream's: 2,000 of the largest, or 30,000 short ones. The oldest go first.
-pub const HELD_REPLY_BYTES: usize = 8 << 20;
+const HELD_REPLY_BYTES: usize = 8 << 20;
 
 struct Held {
     reply: Reply,
