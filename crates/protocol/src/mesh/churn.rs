@@ -2,10 +2,7 @@
 //!
 //! That is nearly always a lack of processors, which no plan mends, and to which each plan adds.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::time::Duration;
 
 use rankcast_topology::NodeId;
 use rankcast_wire::Time;
@@ -21,29 +18,27 @@ const EACH: Duration = Duration::from_millis(200);
 /// count once, and so does all that one liar says.
 #[derive(Default)]
 pub struct Churn {
-    faults: VecDeque<(Time, [NodeId; 2])>,
-    nodes: BTreeSet<NodeId>,
+    /// Each with its last sign.
+    faults: Vec<(Time, [NodeId; 2])>,
 }
 
 impl Churn {
     /// A link between these nodes has failed.
     pub fn note(&mut self, ends: [NodeId; 2], now: Time) {
         self.forget(now);
-        if !ends.iter().any(|end| self.nodes.contains(end)) {
-            self.nodes.extend(ends);
-            self.faults.push_back((now, ends));
+        match self.faults.iter_mut().find(|(_, known)| ends.iter().any(|end| known.contains(end))) {
+            Some((at, _)) => *at = now,
+            None => self.faults.push((now, ends)),
         }
     }
 
-    /// What to add to the time between two plans.
+    /// The least time between two plans.
     pub fn spacing(&mut self, now: Time) -> Duration {
         self.forget(now);
         MEMORY.min(EACH * self.faults.len().saturating_sub(FEW) as u32)
     }
 
     fn forget(&mut self, now: Time) {
-        while let Some((_, ends)) = self.faults.pop_front_if(|(at, _)| now.since(*at) >= MEMORY) {
-            ends.iter().for_each(|end| _ = self.nodes.remove(end));
-        }
+        self.faults.retain(|&(at, _)| now.since(at) < MEMORY);
     }
 }

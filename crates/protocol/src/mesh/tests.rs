@@ -153,8 +153,8 @@ fn plans_are_spaced_out_while_links_fail_all_over_and_one_fault_is_mended_at_onc
         source.lose(receiver);
         source.run(50)
     };
-    let plans: usize = (0..200).map(lose).skip(40).sum();
-    assert!(matches!(plans, 2..=4), "{plans} plans in the storm's last 8 s");
+    let plans = Vec::from_iter((0..200).map(lose));
+    assert!(matches!(plans[40..].iter().sum(), 2..=4_usize), "in the storm's last 8 s: {plans:?}");
     source.run(6000);
     source.lose(200);
     assert_eq!(source.run(20), 1);
