@@ -9,7 +9,7 @@ use rankcast_wire::{MAX_MESSAGE_BYTES, is_repair};
 use crate::layers::Change;
 
 const REPAIR_LABEL_BYTES: usize = 5;
-const LOG_LABEL_BYTES: usize = 16;
+const LOG_LABEL_BYTES: usize = 17;
 /// A log entry starts with its length and its checksum.
 const ENTRY_HEAD_BYTES: usize = 8;
 

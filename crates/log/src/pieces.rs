@@ -7,10 +7,12 @@ use bytes::{Buf, Bytes};
 use rankcast_pieces::{Partial, Piece};
 use rankcast_plan::Loss;
 use rankcast_topology::{Link, NodeId};
-use rankcast_wire::{MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS};
+use rankcast_wire::{Epoch, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS};
 
 use crate::epoch::Position;
 
+/// What each frame starts with. A position may start with any byte, even that of a repair's frames.
+const PIECE: u8 = 1;
 /// A full flight, with ample room for its header.
 const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_GENERATIONS + 1) * MAX_BATCH_BYTES;
 /// A writer's widest window. It holds two thirds of a second of 2,000 of the largest batches a second.
@@ -22,11 +24,17 @@ const MAX_BYTES: usize = 2 * MAX_WINDOW as usize;
 pub fn cut<'a>(at: Position, parts: &[Bytes], links: impl IntoIterator<Item = &'a Link>) -> Vec<Bytes> {
     let worst = |(frame, loss), link: &Link| (link.max_frame().min(frame), link.loss.max(loss));
     let (max_frame, loss) = links.into_iter().fold((usize::MAX, 0.0), worst);
-    let label = [at.epoch, at.index].map(u64::to_le_bytes);
-    rankcast_pieces::cut(label.as_flattened(), parts, max_frame, Loss::independent(loss))
+    let label = [&[PIECE][..], &at.epoch.to_le_bytes(), &at.index.to_le_bytes()].concat();
+    rankcast_pieces::cut(&label, parts, max_frame, Loss::independent(loss))
+}
+
+/// Whether a frame's position is in this epoch.
+pub fn is_of(frame: &[u8], epoch: Epoch) -> bool {
+    frame.strip_prefix(&[PIECE]).is_some_and(|rest| rest.starts_with(&epoch.to_le_bytes()))
 }
 
 fn parse(mut frame: Bytes) -> Option<(Position, Piece)> {
+    frame.try_get_u8().ok().filter(|&kind| kind == PIECE)?;
     let at = Position { epoch: frame.try_get_u64_le().ok()?, index: frame.try_get_u64_le().ok()? };
     Some((at, Piece::parse(frame, MAX_ENTRY_BYTES)?))
 }
@@ -69,6 +77,24 @@ impl Arrivals {
             if whole {
                 return Some((source, partial.join()?));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+    use rankcast_wire::is_repair;
+
+    use super::*;
+
+    #[test]
+    fn no_position_makes_a_piece_pass_for_a_repairs() {
+        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        for at in (1..=256).map(|epoch| Position { epoch, index: 1 }) {
+            let frame = cut(at, &["entry".into()], mesh.links.values()).remove(0);
+            assert!(!is_repair(&frame) && is_of(&frame, at.epoch));
+            assert_eq!(parse(frame).unwrap().0, at);
         }
     }
 }
