@@ -52,7 +52,7 @@ After a manual takeover that comes seconds late, the backlog still lasts five ti
 | with one keeper dead for 15 s, another may restart or freeze | a restart holds on real processes, and both do in `log/tests/sim/seating.rs`. `vouching.rs` has the short freeze just after a death |
 | syncs of 150 ms cost no rate | at 100 full batches a second for 20 s on real processes, the slowest took 664 ms. In 0.4.0 it passed 6 s |
 | no pattern of cuts makes two sources duel | holds in simulation for every set of one-way cuts between two sources and three keepers |
-| no failover in 20 minutes of full load on busy cores | **not run** |
+| no failover in 20 minutes of full load on busy cores | [below](#twenty-minutes-on-busy-cores) |
 
 ## The wait after the acknowledgement
 
@@ -79,3 +79,46 @@ With the change, the nemesis held on 7,499 seeds from 700000 on, and on 2,559 of
 
 Seed 720145 reported a lost batch, and the judge was wrong. The operator had dropped the only running keeper that held the log, and ordered a restart on two empty ones, which gives the log up.
 One of them had heard where the others' logs began, so its extent ended there. The judge took that for holding the earlier batches, which had also expired. It now leaves out keepers with no entry, and the seed holds.
+
+## The aims, measured again
+
+These runs had 4 cores, not 8, and a release build without LTO. The other 28 cores were full of other work, which also shared the disk. That moved a quiet second's p99 between 10 and over 100 ms, so only alternating runs compare.
+
+| aim | result |
+| --- | --- |
+| no batch over 300 ms | 206 to 240 in 4 runs on a calmer machine. Then 226 to 282 in 11, and **322** in one, frozen |
+| 500 ms with far keepers | 394 to 492 in 31 runs, and **505, 520 and 605**. Each of the four misses had a p99 over 100 ms in its first second, before the fault |
+| the backlog is gone in 2 s | **not in every run**: see below |
+| no failover in 20 minutes | **one** in the first run. None in the second |
+| a spare is seated in 30 s | **0 of 4** runs before the fix below, and **1 of 3** after |
+| no batch waits over 50 ms for that | **missed in all nine**: 52 to 2,494 ms, often before the keeper died |
+
+The other aims stand as above. The nemesis was not run again.
+
+### The backlog
+
+With far keepers, latency fell by just 0.17 s a second, which is admission at 1.2 times the rate. For 2 s after a failover it is now 1.5 times, where links have room. In one trace the backlog was then gone in 1.0 s, against 1.2 and 1.8 s before.
+In four alternating pairs, the p99 from 1 to 2 s after a freeze was 310, 160, 156 and 163 ms without it, and 265, 158, 114 and 79 with it. The gain is small, as four cores can do little more than 1.2 times.
+One run in 28 with it still had a p99 of 274 ms in the third second.
+
+A guess that the simulator did not bear out: that the relay loses time asking a keeper that died with the writer. With and without that death, the slowest batch took 388 to 416 ms.
+
+### Twenty minutes on busy cores
+
+The load of `failover-killed.toml` with no fault and logs in memory shared 4 cores with two busy loops and builds. That is overload. The first run had a failover after 70 s, and was stopped after 16 minutes, with 68 reports of a link going down.
+
+Sampling showed a worker that ran for 120 ms of processor time, half a second in all, and sent nothing. We guessed at a burst of repairs. `perf` showed the kernel unmapping pages:
+the allocator gave a whole store back at once, on the thread that had freed it. A thread of its own now does that every 2 s. Never to give memory back would also do, but would hold every node at its peak.
+The failover itself came before sampling began, so this is its likely cause and not a proven one. The second run had no failover, and 6 such reports. None was of the writer's links.
+
+**That run lost batches.** With no archive, as is the lab's default, the receiver fell more than `retention_s` behind. Of 2,007,462 acknowledged batches it never got 190,985, and was told that 137,421 had expired.
+It had heard nothing of the rest when the run ended. None was wrong. That was not traced.
+
+### The spare
+
+The spare counted `malformed` frames, about 9,500 at a time, which is one answer. An answer's frames began with its random label, and a repair's begin with 0xC0. So one answer in 256 was taken for a repair and dropped,
+and copying went on by messages for 30 s. A refill takes over 500 answers. Every 256th epoch's entries would have met the same. The log's pieces now have a first byte of their own, and the three runs since counted none.
+
+We first blamed full sockets, and tried a rest that begins at 0.1 s (f1c3ff6e, reverted). It seated the spare in 2 of 2 runs on a calmer machine, with slowest batches of 52 and 71 ms. It hid the cause, and was not tried together with the fix.
+
+Copying 36 s of log in 27 s beside the stream takes 224 MB/s, and by estimate 3.6 of these 4 cores. A spare that began 20 s into the log would need 160 MB/s, as the rest expires before it is seated. That was not built.
