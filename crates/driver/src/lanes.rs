@@ -73,6 +73,7 @@ impl<O: Clone> Worker<O> {
     pub fn input(&mut self, lane: Lane, input: Input, host: &mut dyn Host<O>) {
         let Some(Running { start, machine, out, deadline }) = self.lanes.get_mut(&lane) else { return };
         out.io.lag = self.lag;
+        out.io.dropped_at = self.ports.dropped_at;
         let mut next = Some(input);
         while let Some(input) = next {
             host.handle(machine.as_mut(), input, out);

@@ -27,6 +27,8 @@ pub(crate) struct Ports<O> {
     routes: BTreeMap<Route, LinkId>,
     /// The ports that hold frames, each with when it next lets some go.
     timers: Vec<(Time, LinkId)>,
+    /// When any port's `own_drops` last rose.
+    pub dropped_at: Option<Time>,
 }
 
 struct Port<O> {
@@ -35,6 +37,8 @@ struct Port<O> {
     waiting: VecDeque<Waiting>,
     /// When frames last came or went.
     used: Time,
+    /// What this node had dropped of the link's datagrams, when frames last came.
+    own_drops: u64,
 }
 
 /// Frames that wait out a [`Host::lead`].
@@ -47,13 +51,22 @@ struct Waiting {
 
 impl<O> Ports<O> {
     pub fn new() -> Self {
-        Self { up: BTreeMap::new(), routes: BTreeMap::new(), timers: Vec::new() }
+        Self { up: BTreeMap::new(), routes: BTreeMap::new(), timers: Vec::new(), dropped_at: None }
     }
 
     pub fn up(&mut self, id: LinkId, link: Up<O>) {
         self.routes.insert(link.route, id);
         let channel = Channel::new(link.session.clone(), link.gate.clone());
-        self.up.insert(id, Box::new(Port { used: link.since, link, channel, waiting: VecDeque::new() }));
+        self.up.insert(
+            id,
+            Box::new(Port {
+                used: link.since,
+                own_drops: link.gate.excusable(),
+                link,
+                channel,
+                waiting: VecDeque::new(),
+            }),
+        );
     }
 
     /// Returns whether it was up.
@@ -87,6 +100,9 @@ impl<O> Ports<O> {
         for read in run.reads {
             host.spend(Work::Seal, read.bytes.len().div_ceil(run.segment), read.bytes.len());
             port.channel.open_in_place(now, lane, read.bytes, run.segment, &mut frames);
+        }
+        if std::mem::replace(&mut port.own_drops, port.link.gate.excusable()) < port.own_drops {
+            self.dropped_at = Some(now);
         }
         if !frames.is_empty() {
             port.note_use(run.link, now, host);

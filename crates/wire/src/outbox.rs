@@ -46,6 +46,8 @@ pub struct Outbox {
     pub wall: u64,
     /// How long this lane keeps having to wait for a processor. It is zero unless the machine is full.
     pub lag: std::time::Duration,
+    /// When the node last found that it had dropped frames, as it could not keep up with them.
+    pub dropped_at: Option<Time>,
     /// For nonces.
     pub entropy: Entropy,
     /// The lane that writes here.
@@ -64,6 +66,7 @@ impl Outbox {
             now: Time(0),
             wall: 0,
             lag: Default::default(),
+            dropped_at: None,
             entropy,
             lane,
             actions: Vec::new(),
