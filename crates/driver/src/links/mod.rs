@@ -16,7 +16,8 @@ use rankcast_topology::{LinkId, Mesh};
 use rankcast_wire::{Counter, Identity, Lane, LinkHealth, Time, Topic};
 
 use crate::{
-    Class, Datagrams, Host, LinkMail, Mail, Message, Report, Route, Run, Work, mail::Up, worker::Worker,
+    Class, Datagrams, Host, LinkMail, Mail, Message, Report, Route, Run, Work, backlog::ROUND_WORK, mail::Up,
+    worker::Worker,
 };
 
 /// How often the links' health is reported.
@@ -155,8 +156,10 @@ impl<O: Clone> Links<O> {
     pub fn advance(&mut self, local: &mut Worker<O>, host: &mut dyn Host<O>) {
         self.send_outgoing(local, host);
         let (now, mut advanced) = (host.now(), Vec::new());
+        // Every link's whole window in one round would hold up the next pulses, until a starved node lost its sessions.
+        let share = ROUND_WORK / self.slots.values().filter(|slot| slot.due <= now).count().max(1);
         for (&id, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.due <= now) {
-            slot.advance(&mut self.buffer, host);
+            slot.advance(share, &mut self.buffer, host);
             advanced.push(id);
         }
         advanced.into_iter().for_each(|link| self.dispatch(link, local, host));
@@ -269,7 +272,8 @@ impl<O> Slot<O> {
         self.due = now;
     }
 
-    fn advance(&mut self, buffer: &mut Vec<u8>, host: &mut dyn Host<O>) {
+    /// Sends until it has used up its `share` of bytes. It then stays due.
+    fn advance(&mut self, mut share: usize, buffer: &mut Vec<u8>, host: &mut dyn Host<O>) {
         let now = host.now();
         self.link.advance(now);
         while let Some(segment) = self.link.transmit(now, buffer) {
@@ -278,13 +282,17 @@ impl<O> Slot<O> {
                 Some(far) => host.send_unlinked(Route { near: self.link.terms().near, far }, buffer),
                 None => host.send(&self.outlet, Duration::ZERO, buffer, segment),
             }
+            share = share.saturating_sub(buffer.len());
+            if share == 0 {
+                return;
+            }
         }
         self.due = self.link.deadline();
     }
 
     /// Ends the session, and tells the neighbour.
     fn close(&mut self, buffer: &mut Vec<u8>, host: &mut dyn Host<O>) {
-        self.advance(buffer, host);
+        self.advance(usize::MAX, buffer, host);
         self.due = host.now();
         if let Some(mut farewell) = self.link.close(self.due) {
             let len = farewell.len();
