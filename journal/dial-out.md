@@ -34,7 +34,8 @@ There a batch of 48,000 B, sent as the address changed, was confirmed after 0.26
 | hellos, monitors' calls | 60 s | 20 | a monitor remembers 64 s of calls |
 
 In the simulator, at 1% loss, ten idle minutes came to 18.7 MB a day. Real nodes in their first minute came to 135, against 262 with no `metered`: each of a session's first 16 beats had
-a padded twin, and those now take a minute. On a line that often drops, that would have been most of the bill. They now end once one has crossed.
+a padded twin, and those now take a minute. On a line that often drops, that would have been most of the bill. They now end once one has crossed, and the same minute comes to 15.
+Rationing hellos first held a new topology back for up to a minute, since a hello is also how one is offered. Only routine ones are rationed.
 
 Ties still lapse after 2 s. Longer ones would have saved a command its round trip, and let a paused machine call old commands fresh for 15 s.
 Relays pick heartbeats by their serials, since a link that lacks the heartbeat which the other brought is not taken for a way to the log.
@@ -42,3 +43,5 @@ Relays pick heartbeats by their serials, since a link that lacks the heartbeat w
 ## `doctor`
 
 It allowed each of a receiver's links 64 MB of repairs, as it does for a relay, which serves them. A receiver's links hold what it has asked for, so that is now twice its store at most.
+At 20 batches a second and `store_mb = 16`, that is 159 MB in place of 265. I took that to hold at any rate, but at 2,000 the queues alone may hold 235 MB, and it asks for 307.
+Such a receiver peaked at 68 MB while it took a gigabyte and caught up after a pause. The queues are real limits, so the figure stays.

@@ -30,3 +30,11 @@ The frames and timers that are needed here take under 200 lines, with no I/O, so
 | --- | --- | --- | --- |
 | debug | back to back | 17.1 | 30.7 |
 | debug | 0.1 s apart | 12.6 | 18.8 |
+| optimised, two runs | back to back | 23.6, 18.3 | 47.8, 33.0 |
+| the same | 0.1 s apart | 12.4, 12.6 | 23.0, 29.5 |
+| the same, five commands each | 2.5 s apart | 21.2, 19.4 | 22.3, 32.5 |
+| optimised, with the logs in memory | back to back | 11.6 | 21.6 |
+
+So it is met for commands 0.1 s apart, and missed back to back on this disk. The build makes no difference, and the disk does: a command waits for two commits, and back to back probably also behind
+the third batch of the one before.
+In one more run, 20 ms apart, a command that was refused after one round trip took 13.1 and 24.9 ms, and a whole one 21.6 and 46.3. That is the price of a true refusal.

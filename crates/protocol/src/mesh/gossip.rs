@@ -53,9 +53,10 @@ impl MeshLane {
     }
 
     /// Says hello to every neighbour, and asks for any link reports that have been lost on the way.
-    pub(super) fn greet_all(&self, out: &mut Outbox) {
+    pub(super) fn greet_all(&self, is_news: bool, out: &mut Outbox) {
         let hello = self.greeting();
-        let is_for_all = (out.now.0 / super::HELLO_PERIOD.as_micros() as u64).is_multiple_of(METERED_HELLOS);
+        let is_for_all =
+            is_news || (out.now.0 / super::HELLO_PERIOD.as_micros() as u64).is_multiple_of(METERED_HELLOS);
         let neighbours = self.me.mesh.neighbours(self.me.node).iter();
         for far in neighbours.filter(|far| is_for_all || !self.me.mesh.is_metered(far.link)) {
             out.send(far.link, Topic::Gossip, &(&hello, self.board.digest(&self.me, far.link)));

@@ -4,15 +4,20 @@ use std::time::Duration;
 
 use rankcast_protocol::status::State;
 use rankcast_sim::Conditions;
+use rankcast_topology::Sample;
 use rankcast_wire::Counter;
 
 use crate::rig::{Rig, two_paths};
 
-fn cellular() -> Rig {
+fn sample() -> Sample {
     let mut sample = two_paths();
     sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().address = None;
     sample.draft.links.iter_mut().for_each(|link| link.metered = link.ends.contains(&"x".into()));
-    let mut rig = Rig::new(&sample);
+    sample
+}
+
+fn cellular() -> Rig {
+    let mut rig = Rig::new(&sample());
     rig.load(100);
     rig.wait(70_000);
     rig
@@ -64,4 +69,16 @@ fn it_calls_a_dead_source_silent_within_19_s() {
     rig.world.start(rig.id("s"));
     rig.wait(6000);
     assert_eq!(state(&mut rig), Some(State::Live));
+}
+
+#[test]
+fn each_new_topology_reaches_it_at_once() {
+    let (mut rig, mut sample) = (cellular(), sample());
+    for t in 1..=3 {
+        sample.draft.t = t;
+        rig.change(&sample, "operator");
+        rig.wait(500);
+        assert_eq!(rig.world.mesh(rig.id("x")).code.t, t);
+        rig.wait(10_000);
+    }
 }
