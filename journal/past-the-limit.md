@@ -1,6 +1,6 @@
 # Two ways in which a full machine makes more work for itself
 
-Both are open. They showed when the rebuilt data path, dormant feeds and plans that travel as changes first ran together on an idle machine, at fae8b0f4.
+They showed when the rebuilt data path, dormant feeds and plans that travel as changes first ran together on an idle machine, at fae8b0f4.
 Each had been measured alone, on a few cores of a busy host. [The manual](../docs/performance.md#a-whole-mesh) has the commands.
 
 ## Dormant feeds wake for lateness that they cannot mend
@@ -15,7 +15,7 @@ A node that waits for a processor looks like a slow relay, so its children call 
 We did not run without them to prove it. Nor do we know why 15,000 did better than 13,500: at 13,500 even a keeper's batch cost twice as much, so the host may have been slower then.
 The same collapse showed at 12,000 while eight cores did other work.
 
-To try: a budget for calls, as for retries. A feed whose frames come no sooner than the usual one's should lose it.
+[Amplifiers](amplifiers.md) has the proof, the cure, and three more causes.
 
 ## Every node rebuilds every plan
 
