@@ -13,6 +13,7 @@
 //! ```
 
 mod block;
+mod cache;
 mod engine;
 mod kernels;
 mod lanes;
@@ -20,6 +21,7 @@ mod rows;
 pub mod scalar;
 
 pub use block::{BLOCK, Block};
+pub use cache::prefetch;
 pub use engine::Engine;
 pub use kernels::element::POWERS;
 pub use kernels::eliminate::Pivots;
