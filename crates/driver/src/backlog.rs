@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use rankcast_link::Kind;
+use rankcast_link::{Kind, MAX_BATCH_BYTES};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Lane, Time};
 
@@ -145,6 +145,12 @@ impl Backlog {
             self.room_for_messages -= self.entries.push_back_mut(Entry::Message(message)).weight() as isize;
         }
         has_room
+    }
+
+    /// Whether all that waits is a run of frames that no other long read could join.
+    pub fn is_one_full_run(&self) -> bool {
+        let is_full = |run: &Run| run.lane().is_some() && run.weight + MAX_BATCH_BYTES > JOINED_BYTES;
+        self.entries.len() == 1 && matches!(&self.entries[0], Entry::Run(run) if is_full(run))
     }
 
     /// What to work on next.

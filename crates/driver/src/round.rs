@@ -19,6 +19,9 @@ const ROUND_MAIL: usize = 64;
 /// Messages to send are cheap, and one that came in makes one for each link. If a round did not clear those
 /// that other workers made, a busy relay would read ever further ahead of what it says.
 const ROUND_SENDS: usize = 8192;
+/// While nothing else waits, so many runs of a round are worked on as soon as they are read. That reuses a few buffers in
+/// the core's cache, where a whole flight would not fit. The socket waits no longer for them than for a round's backlog.
+const PROMPT_RUNS: usize = 4;
 
 /// One worker's loop. Its host calls [`Driver::round`] whenever a socket is readable, mail waits, or the
 /// [`Driver::deadline`] has come.
@@ -76,9 +79,18 @@ impl<O: Clone> Driver<O> {
         self.worker.lag = self.lag.woke(woke, expected);
         // What is due to leave does not wait for what has come since.
         self.worker.ports.release(host);
-        let mut drained = true;
+        let (mut drained, mut prompt) = (true, 0..PROMPT_RUNS);
         for &socket in readable {
-            drained &= read_round(|| self.read(socket, host));
+            drained &= read_round(|| {
+                let len = self.read(socket, host)?;
+                if self.worker.backlog.is_one_full_run()
+                    && prompt.next().is_some()
+                    && let Some(Entry::Run(run)) = self.worker.backlog.next()
+                {
+                    self.worker.open(run, host);
+                }
+                Some(len)
+            });
         }
         self.work_off(host);
         drained &= self.read_mail(host) && self.worker.backlog.is_empty();
