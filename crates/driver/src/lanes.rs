@@ -94,7 +94,8 @@ impl<O: Clone> Worker<O> {
                         host.spend(Work::Output, 1, frames.iter().map(|frame| frame.len()).sum());
                         match self.placement.senders.get(&link) {
                             None => has_frames |= self.ports.send(link, lane, frames, host),
-                            Some(&sender) => {
+                            Some(senders) => {
+                                let sender = senders[self.index % senders.len()];
                                 let (count, bytes) = (frames.len(), frames.iter().map(|it| it.len()).sum());
                                 if !host.offer(sender, Mail::Frames(link, lane, frames), Class::Frames, bytes)
                                 {

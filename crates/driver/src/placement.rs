@@ -15,8 +15,8 @@ pub struct Placement {
     pub mesh: usize,
     /// Each stream's, by its id.
     pub streams: [u8; 256],
-    /// The links on which one worker seals and sends for all. On others, each lane's own does.
-    pub senders: BTreeMap<LinkId, usize>,
+    /// The links on which other workers seal and send, of which each lane uses one. On the rest, each lane's own does.
+    pub senders: BTreeMap<LinkId, Vec<usize>>,
 }
 
 impl Placement {

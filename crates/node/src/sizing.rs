@@ -1,6 +1,6 @@
 //! How many threads and how much socket buffer a node needs, and which thread runs which lane.
 
-use std::{cmp::Reverse, num::NonZeroU8, thread::available_parallelism};
+use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU8, thread::available_parallelism};
 
 use rankcast_driver::{BACKLOG_BYTES, Placement};
 use rankcast_topology::{LinkId, Mesh, NodeId, PlanKind, Role, Stream, StreamId};
@@ -14,7 +14,7 @@ const BUNDLED_OVERHEAD: u64 = 300;
 const BUSY_FLIGHT_RATE: u32 = 250;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The declared bytes a second that one thread is given to seal and send, summed over links.
-const SENT_BYTES_A_THREAD: u64 = 1_100_000_000;
+const SENT_BYTES_A_THREAD: u64 = 2_000_000_000;
 /// Under N-1 a relay opens a second feed, and on a ring mixes twice. That is the work of sending on this many links.
 const SECOND_PATH_LINKS: u64 = 5;
 /// The same for a source's hashing and cutting of batches for its log.
@@ -101,12 +101,7 @@ pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Pl
     for (stream, worker) in order.into_iter().zip((0..threads).rev().cycle()) {
         streams[usize::from(stream)] = worker as u8;
     }
-    // Workers that are left without a stream share the links, and send for all streams.
-    let idle = 1..threads.saturating_sub(carried(mesh, node).count());
-    // None takes more links than would keep it wholly busy, and the streams' own workers send on the rest.
-    let each = (2 * SENT_BYTES_A_THREAD / load(mesh, node).max(1)).max(1) as usize;
-    let senders =
-        outbound(mesh, node).zip(idle.clone().cycle()).take(each.saturating_mul(idle.len())).collect();
+    let senders = deal_links(mesh, node, threads.saturating_sub(carried(mesh, node).count() + 1));
     // Planning and auditing take long, so they get a worker of their own.
     let (plans, audits) = (role == Role::Source, role == Role::Receiver);
     Placement {
@@ -116,6 +111,18 @@ pub(crate) fn place(mesh: &Mesh, node: NodeId, threads: Option<NonZeroU8>) -> Pl
         streams,
         senders,
     }
+}
+
+/// Has workers 1 to `idle`, which have no stream, send for the others. They form as many teams as they can, each for
+/// streams of its own, since a flight's frames must be fetched anew by every core that sends them.
+fn deal_links(mesh: &Mesh, node: NodeId, idle: usize) -> BTreeMap<LinkId, Vec<usize>> {
+    let teams = idle.min(carried(mesh, node).count()).max(1);
+    let members = idle / teams;
+    // None takes more links than would keep it wholly busy, and the streams' own workers send on the rest.
+    let each = (SENT_BYTES_A_THREAD * teams as u64 / load(mesh, node).max(1)).max(1) as usize;
+    let senders =
+        (0..members).cycle().map(|member| Vec::from_iter((0..teams).map(|team| 1 + team * members + member)));
+    outbound(mesh, node).zip(senders).take(each.saturating_mul(members)).collect()
 }
 
 /// The fewest threads that are each about half busy at the declared rates. Each further one costs wake-ups.
@@ -168,7 +175,7 @@ mod tests {
             default_threads(&mesh, mesh.node_named(name).unwrap(), cores)
         };
         assert_eq!([10, 300, 900, 3_000].map(|rate| threads(rate, "r", 32)), [1, 2, 3, 7]);
-        assert_eq!([10, 3_000, 4_000].map(|rate| threads(rate, "a", 32)), [1, 1, 3]);
+        assert_eq!([10, 3_000, 7_000].map(|rate| threads(rate, "a", 32)), [1, 1, 3]);
         assert_eq!([1, 2, 32].map(|cores| threads(2_000, "x", cores)), [1, 2, 7]);
     }
 
@@ -180,11 +187,12 @@ mod tests {
         let place = |threads| {
             let placement = super::place(&mesh, relay, NonZeroU8::new(threads));
             let senders: Vec<_> =
-                outbound(&mesh, relay).filter_map(|link| placement.senders.get(&link).copied()).collect();
+                outbound(&mesh, relay).filter_map(|link| placement.senders.get(&link).cloned()).collect();
             ([0, 1].map(|stream| placement.worker(Lane::Stream(StreamId(stream)))), senders)
         };
         assert_eq!(place(3), ([2, 1], vec![]));
-        assert_eq!(place(5), ([4, 3], vec![1, 2, 1]));
+        assert_eq!(place(5), ([4, 3], vec![vec![1, 2]; 3]));
+        assert_eq!(place(7), ([6, 5], vec![vec![1, 3], vec![2, 4], vec![1, 3]]));
     }
 
     #[test]
@@ -195,14 +203,14 @@ mod tests {
         sample.draft.streams[0].rate = 20_000;
         let mesh = sample.mesh();
         let placement = super::place(&mesh, mesh.node_named("r").unwrap(), NonZeroU8::new(3));
-        assert_eq!(placement.senders.into_values().collect::<Vec<_>>(), [1, 1]);
+        assert_eq!(placement.senders.into_values().collect::<Vec<_>>(), [[1], [1]]);
     }
 
     #[test]
     fn a_busy_streams_worker_leaves_seals_to_others() {
         let place = |plan, name| {
             let mut sample = Sample::new().stream("s", &["r"]).receiver("x", &["r"]);
-            (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 4_000);
+            (sample.draft.plan, sample.draft.streams[0].rate) = (plan, 7_000);
             sample.draft.format = Some(rankcast_topology::Format::Four);
             let mesh = sample.mesh();
             let node = mesh.node_named(name).unwrap();

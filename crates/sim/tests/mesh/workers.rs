@@ -11,7 +11,7 @@ use crate::rig::{Rig, two_paths};
 
 /// The links, the stream, the mesh lane and audits each have a worker, and a fifth sends on every other link.
 fn spread(sample: &Sample) -> Rig {
-    let senders = (0..32).step_by(2).map(|link| (LinkId(link), 1)).collect();
+    let senders = (0..32).step_by(2).map(|link| (LinkId(link), vec![1])).collect();
     let mut world = World::new(1, Box::new(machine));
     world.set_placement(Placement { workers: 5, audit: Some(4), mesh: 3, streams: [2; _], senders });
     Rig::in_world(sample, world)
