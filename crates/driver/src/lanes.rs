@@ -87,13 +87,12 @@ impl<O: Clone> Worker<O> {
             }
             let is_sent =
                 |action: &mut Action| matches!(action, Action::Frames { .. } | Action::Message { .. });
-            let mut has_frames = false;
             for action in out.io.actions.extract_if(.., is_sent) {
                 match action {
                     Action::Frames { link, frames } => {
                         host.spend(Work::Output, 1, frames.iter().map(|frame| frame.len()).sum());
                         match self.placement.senders.get(&link) {
-                            None => has_frames |= self.ports.send(link, lane, frames, host),
+                            None => self.ports.send(link, lane, frames, host),
                             Some(senders) => {
                                 let sender = senders[self.index % senders.len()];
                                 let (count, bytes) = (frames.len(), frames.iter().map(|it| it.len()).sum());
@@ -109,10 +108,6 @@ impl<O: Clone> Worker<O> {
                         host.count(Counter::MessagesDropped, 1);
                     }
                     Action::Message { link, lane, topic, bytes } => {
-                        // It may speak of the frames before it.
-                        if std::mem::take(&mut has_frames) {
-                            self.ports.release(host);
-                        }
                         let (len, message) = (bytes.len(), Message { link, lane, topic, bytes });
                         host.spend(Work::Output, 1, len);
                         if self.index == 0 {
@@ -123,9 +118,6 @@ impl<O: Clone> Worker<O> {
                     }
                     _ => {}
                 }
-            }
-            if has_frames {
-                self.ports.release(host);
             }
             next = host.act(*start, out);
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rankcast_link::{Channel, MAX_BATCH_BYTES, batch_len};
+use rankcast_link::{Channel, MAX_BATCH_BYTES};
 use rankcast_topology::LinkId;
 use rankcast_wire::{Lane, Time, earliest};
 
@@ -15,10 +15,6 @@ use crate::{Host, LinkMail, Mail, Route, Run, Work, mail::Up};
 
 /// After a pause this long in a worker's frames, their link may have gone over to the slow watch of an idle one.
 const PAUSE: Duration = Duration::from_millis(500);
-
-/// How many system calls' worth a link sends before the next has its turn. A flight's links mostly share their frames,
-/// and a quarter of a megabyte is still in the core's cache for the last of them. A whole flight is not.
-const TURN_BATCHES: usize = 4;
 
 thread_local! {
     /// Where frames are sealed. A simulator's thousands of workers share one.
@@ -45,12 +41,12 @@ struct Port<O> {
     own_drops: u64,
 }
 
-/// Frames that wait out a [`Host::lead`], or for their link's next turn.
+/// Frames that wait out a [`Host::lead`].
 struct Waiting {
     due: Time,
     lead: Duration,
     lane: Lane,
-    frames: std::vec::IntoIter<Bytes>,
+    frames: Vec<Bytes>,
 }
 
 impl<O> Ports<O> {
@@ -114,18 +110,16 @@ impl<O> Ports<O> {
         Some(frames)
     }
 
-    /// Sends one turn of the frames at most. Returns whether more are due, which [`Ports::release`] sends.
-    pub fn send(&mut self, link: LinkId, lane: Lane, frames: Vec<Bytes>, host: &mut dyn Host<O>) -> bool {
-        let Some(port) = self.up.get_mut(&link) else { return false };
+    pub fn send(&mut self, link: LinkId, lane: Lane, frames: Vec<Bytes>, host: &mut dyn Host<O>) {
+        let Some(port) = self.up.get_mut(&link) else { return };
         let now = host.now();
         if let Some(frames) = port.link.gate.offer(now, lane, frames) {
             let lead = host.lead(&port.link.outlet);
-            port.waiting.push_back(Waiting { due: now + lead, lead, lane, frames: frames.into_iter() });
+            port.waiting.push_back(Waiting { due: now + lead, lead, lane, frames });
         }
         port.note_use(link, now, host);
         self.timers.retain(|&(_, other)| other != link);
         self.timers.extend(port.release(now, host).map(|at| (at, link)));
-        port.is_due(now)
     }
 
     /// Sends the frames whose time has come.
@@ -133,17 +127,14 @@ impl<O> Ports<O> {
         if self.timers.is_empty() {
             return;
         }
-        let (mut now, mut more) = (host.now(), true);
-        while std::mem::take(&mut more) {
-            self.timers.retain_mut(|(at, link)| {
-                let Some(port) = (*at <= now).then(|| self.up.get_mut(link)).flatten() else { return true };
-                let next = port.release(now, host);
-                more |= port.is_due(now);
-                // One flight's copies fall due microseconds apart.
-                now = host.now();
-                next.map(|next| *at = next).is_some()
-            });
-        }
+        let mut now = host.now();
+        self.timers.retain_mut(|(at, link)| {
+            let Some(port) = (*at <= now).then(|| self.up.get_mut(link)).flatten() else { return true };
+            let next = port.release(now, host);
+            // One flight's copies fall due microseconds apart.
+            now = host.now();
+            next.map(|next| *at = next).is_some()
+        });
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -152,10 +143,6 @@ impl<O> Ports<O> {
 }
 
 impl<O> Port<O> {
-    fn is_due(&self, now: Time) -> bool {
-        self.waiting.front().is_some_and(|next| next.due <= now)
-    }
-
     fn note_use(&mut self, link: LinkId, now: Time, host: &mut dyn Host<O>) {
         if now.since(std::mem::replace(&mut self.used, now)) > PAUSE {
             host.post(0, Mail::Links(LinkMail::Busy(link)));
@@ -171,17 +158,11 @@ impl<O> Port<O> {
         });
     }
 
-    /// Sends one turn of what may go by `now`, and returns when more may.
+    /// Sends what may go by `now`, and returns when more may.
     fn release(&mut self, now: Time, host: &mut dyn Host<O>) -> Option<Time> {
-        while let Some(mut next) = self.waiting.pop_front_if(|next| next.due <= now) {
-            let frames = next.frames.as_slice();
-            let turn = (0..TURN_BATCHES).fold(0, |len, _| len + batch_len(&frames[len..]));
-            self.seal(next.lead, next.lane, &frames[..turn], host);
-            if turn < frames.len() {
-                next.frames.nth(turn - 1);
-                self.waiting.push_front(next);
-                break;
-            }
+        while let Some(Waiting { lead, lane, frames, .. }) = self.waiting.pop_front_if(|next| next.due <= now)
+        {
+            self.seal(lead, lane, &frames, host);
         }
         while let Some((lane, frames)) = self.link.gate.release(now) {
             self.seal(Duration::ZERO, lane, &frames, host);
