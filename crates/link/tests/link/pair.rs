@@ -67,7 +67,7 @@ impl End {
             match (kind, &mut self.channel) {
                 (Kind::Frames(lane), Some(channel)) => {
                     let mut frames = Vec::new();
-                    channel.open(now, lane, run, run.len(), &mut frames);
+                    channel.open_in_place(now, lane, run.to_vec(), run.len(), &mut frames);
                     self.frames.extend(frames.into_iter().map(|frame| (now, lane, frame)));
                 }
                 (Kind::Frames(_), None) => {}
