@@ -7,7 +7,7 @@ use std::{
 
 use rangemap::RangeSet;
 use rankcast_topology::{Mesh, NodeId, StreamId};
-use rankcast_wire::{Budget, Seq, Time, earliest};
+use rankcast_wire::{Seq, Time, earliest};
 
 use super::{
     asker::{Ended, Job, Task},
@@ -22,11 +22,11 @@ use crate::{
 const PERIOD: Duration = Duration::from_millis(200);
 /// A node that keeps having nothing to tell of what is lacking is asked half as often each time, down to once in 13 s.
 const SLOWINGS: u32 = 6;
-/// The questions to all receivers, each second and at once. They cost the mesh about as much as its progress does, and
-/// cover the whole grid in 2 s.
-const TO_RECEIVERS: (f64, u64) = (500.0, 50);
-/// How many of those go together, so that the monitor wakes less often.
-const TOGETHER: u64 = 10;
+/// Receivers are asked in rounds, this far apart. A round's questions and answers share datagrams and wake-ups at every
+/// hop. One by one, they would wake a relay more often than its flights do.
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+/// So many questions a round cover the whole grid in 2 s for each stream.
+const IN_A_ROUND: usize = 250;
 
 #[derive(Default)]
 struct Stream {
@@ -47,7 +47,9 @@ pub(super) struct Agenda {
     streams: BTreeMap<StreamId, Stream>,
     /// For sources and keepers, and for receivers.
     due: [BTreeSet<(Time, Job)>; 2],
-    to_receivers: Budget,
+    /// What this round has yet to ask, and when the next may begin.
+    round: Vec<(Time, Job)>,
+    next_round: Time,
 }
 
 impl Agenda {
@@ -57,7 +59,7 @@ impl Agenda {
             Stream { head, holes, cursors, ..Stream::default() }
         };
         let streams = bookmarks.into_iter().map(|(id, bookmark)| (id, stream(bookmark))).collect();
-        Self { streams, due: Default::default(), to_receivers: Budget::new(TO_RECEIVERS.0, TO_RECEIVERS.1) }
+        Self { streams, due: Default::default(), round: Vec::new(), next_round: Time(0) }
     }
 
     pub fn bookmarks(&self) -> Bookmarks {
@@ -99,13 +101,29 @@ impl Agenda {
         }
     }
 
+    fn round_at(&self) -> Option<Time> {
+        self.due[1].first().map(|&(at, _)| at.max(self.next_round))
+    }
+
+    /// Takes the receivers that have waited longest, each with all its questions that are due.
+    fn begin_round(&mut self, now: Time) {
+        self.round.extend(self.due[1].iter().take_while(|(at, _)| *at <= now));
+        let mut since = BTreeMap::new();
+        self.round.iter().for_each(|&(at, (_, task))| _ = since.entry(task).or_insert(at));
+        self.round.sort_by_cached_key(|&(_, (_, task))| (since[&task], task));
+        self.round.truncate(IN_A_ROUND);
+        self.round.iter().for_each(|question| _ = self.due[1].remove(question));
+        self.next_round = now + BETWEEN_ROUNDS;
+    }
+
     /// The next question that is due, and whom to ask.
     pub fn next(&mut self, mesh: &Mesh, now: Time) -> Option<(Job, NodeId, Question)> {
+        if self.round.is_empty() && self.round_at().is_some_and(|at| at <= now) {
+            self.begin_round(now);
+        }
         loop {
-            let [of_log, of_receivers] =
-                self.due.each_ref().map(|due| due.first().is_some_and(|(at, _)| *at <= now));
-            let is_due = of_log || of_receivers && self.to_receivers.take(now, 1);
-            let (_, job @ (id, task)) = is_due.then(|| self.due[usize::from(!of_log)].pop_first())??;
+            let is_of_log = self.due[0].first().is_some_and(|(at, _)| *at <= now);
+            let (_, job @ (id, task)) = if is_of_log { self.due[0].pop_first() } else { self.round.pop() }?;
             let Some(stream) = self.streams.get_mut(&id) else { continue };
             let newest =
                 stream.followed.is_none_or(|at| now.since(at) >= HOLD).then_some(stream.head..Seq::MAX);
@@ -167,8 +185,8 @@ impl Agenda {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let [of_log, of_receivers] = self.due.each_ref().map(|due| due.first().map(|&(at, _)| at));
-        earliest([of_log, of_receivers.map(|at| at.max(self.to_receivers.holds_at(TOGETHER)))])
+        let [of_log, begun] = [self.due[0].first(), self.round.first()].map(|due| due.map(|&(at, _)| at));
+        earliest([of_log, begun, self.round_at()])
     }
 }
 
