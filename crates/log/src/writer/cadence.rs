@@ -23,9 +23,9 @@ const FEW_GAP: Duration = Duration::from_millis(3);
 const GAPS_A_COMMIT: u32 = 3;
 /// A flight of so many lingers no longer. Its fixed costs are then under a fifth of a relay's work.
 const AMPLE_BATCHES: usize = 8;
-/// So many flights a second take a third of a core at every relay and receiver. Where streams declare fewer, flights use only
+/// So many flights a second take a third of a core at a relay with a few children. Where streams declare fewer, flights use only
 /// that share of their slack.
-const COSTLY_FLIGHTS: u32 = 1000;
+const COSTLY_FLIGHTS: u32 = 400;
 
 pub struct Cadence {
     /// The gap that the mesh's declared load calls for.
@@ -36,6 +36,8 @@ pub struct Cadence {
     linger: Linger,
     /// When the open flight took its first batch, and whether another has joined it while it lingered.
     open: (Time, bool),
+    /// When it took its latest.
+    boarded: Time,
     /// When the last flight closed.
     closed: Option<Time>,
     /// The number after it, until it is committed.
@@ -55,6 +57,7 @@ impl Default for Cadence {
             leeway: Leeway::default(),
             linger: Linger::default(),
             open: (Time(0), false),
+            boarded: Time(0),
             closed: None,
             uncommitted: None,
             commit: FIRST_GAP * GAPS_A_COMMIT,
@@ -79,19 +82,28 @@ impl Cadence {
         } else {
             (self.open.0, self.open.1 || self.has_lingered(batches - 1, now))
         };
+        self.boarded = now;
     }
 
     /// When a flight of this many batches may close, unless it fills first.
     pub fn close_at(&self, batches: usize) -> Time {
-        let lingers = self.linger.is_on() && batches < AMPLE_BATCHES;
-        self.earliest(batches).max(if lingers { self.latest(batches) } else { Time(0) })
+        let latest = self.open.0 + self.slack(batches);
+        let spacing = self.boarded.since(self.open.0) / (batches.max(2) as u32 - 1);
+        let expects_more = self.follows_closely() && self.boarded + spacing < latest;
+        let lingers = self.linger.is_on() && batches < AMPLE_BATCHES && expects_more;
+        self.earliest(batches).max(if lingers { latest } else { Time(0) })
     }
 
     /// How long a flight can stay open, and still arrive in time with one more batch.
-    fn latest(&self, batches: usize) -> Time {
+    fn slack(&self, batches: usize) -> Duration {
         let slack =
             self.leeway.slack.saturating_sub(self.commit + self.leeway.per_batch * (batches as u32 + 1));
-        self.closed.map_or(Time(0), |closed| closed + slack * self.flights / COSTLY_FLIGHTS)
+        slack * self.flights / COSTLY_FLIGHTS
+    }
+
+    /// A batch that came after a longer silence than it could wait will hardly find company.
+    fn follows_closely(&self) -> bool {
+        self.closed.is_some_and(|closed| self.open.0 < closed + self.slack(1))
     }
 
     /// Batches that come within [`LEAST_GAP`] are taken for one burst, which needed no lingering.
@@ -121,7 +133,7 @@ impl Cadence {
         self.linger.note(match self.open {
             (_, true) => Closing::Joined,
             _ if self.has_lingered(batches, now) => Closing::InVain,
-            (opened, _) if opened < self.latest(1) => Closing::Promptly,
+            _ if self.follows_closely() => Closing::Promptly,
             _ => Closing::Alone,
         });
         (self.closed, self.uncommitted) = (Some(now), Some(next));
