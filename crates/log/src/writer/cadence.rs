@@ -21,8 +21,6 @@ const FEW_BATCHES: usize = 3;
 const FEW_GAP: Duration = Duration::from_millis(3);
 /// A commit lasts this many gaps. With fewer, large flights slow commits enough to stay large.
 const GAPS_A_COMMIT: u32 = 3;
-/// The most that one commit adds to their usual time. A disk that is slower for good is allowed for within seconds.
-const USUAL_RISE: Duration = Duration::from_micros(20);
 /// A flight of so many lingers no longer. Its fixed costs are then under a fifth of a relay's work.
 const AMPLE_BATCHES: usize = 8;
 /// So many flights a second take a third of a core at a relay with a few children. Where streams declare fewer, flights use only
@@ -46,8 +44,6 @@ pub struct Cadence {
     uncommitted: Option<Seq>,
     /// The smoothed time from closing a flight to its commit.
     commit: Duration,
-    /// The same, but slow to rise. Busy processors slow commits, and smaller flights would make them busier still.
-    usual_commit: Duration,
     /// The flight that is being timed: the number after its last batch, and when it closed.
     timed: Option<(Seq, Time)>,
 }
@@ -65,7 +61,6 @@ impl Default for Cadence {
             closed: None,
             uncommitted: None,
             commit: FIRST_GAP * GAPS_A_COMMIT,
-            usual_commit: FIRST_GAP * GAPS_A_COMMIT,
             timed: None,
         }
     }
@@ -101,10 +96,8 @@ impl Cadence {
 
     /// How long a flight can stay open, and still arrive in time with one more batch.
     fn slack(&self, batches: usize) -> Duration {
-        let slack = self
-            .leeway
-            .slack
-            .saturating_sub(self.usual_commit + self.leeway.per_batch * (batches as u32 + 1));
+        let slack =
+            self.leeway.slack.saturating_sub(self.commit + self.leeway.per_batch * (batches as u32 + 1));
         slack * self.flights / COSTLY_FLIGHTS
     }
 
@@ -152,7 +145,6 @@ impl Cadence {
         self.uncommitted.take_if(|end| *end <= next);
         if let Some((_, closed)) = self.timed.take_if(|(end, _)| *end <= next) {
             self.commit = (self.commit * 7 + now.since(closed).min(MOST_GAP * GAPS_A_COMMIT)) / 8;
-            self.usual_commit = self.commit.min(self.usual_commit + USUAL_RISE);
         }
     }
 }
@@ -229,27 +221,6 @@ mod tests {
         assert!(waits(|last, _| last + 25_000).0.iter().all(|&wait| wait == 0));
         let held = waits(|_, acknowledged| acknowledged + 200).0.into_iter().filter(|&wait| wait > 0);
         assert!(held.count() < 20);
-    }
-
-    #[test]
-    fn a_flight_leaves_with_the_last_batch_that_can_join_it() {
-        let (waits, _) = waits(|last, _| last + 9_000);
-        assert!(waits[9_000..].iter().all(|wait| [0, 9_000, 18_000].contains(wait)));
-        assert!(waits.contains(&18_000));
-    }
-
-    #[test]
-    fn slow_commits_shorten_the_lingering_only_if_they_last() {
-        let leeway = Leeway { slack: Duration::from_millis(22), ..Leeway::default() };
-        let mut cadence = Cadence { leeway, flights: COSTLY_FLIGHTS, ..Cadence::default() };
-        let slack_ms = [(100, 2_000), (40, 15_000), (1_000, 15_000)].map(|(flights, commit_us)| {
-            for next in 0..flights {
-                cadence.closed(1, next, Time(0));
-                cadence.committed(next, Time(commit_us));
-            }
-            (cadence.slack(1).as_secs_f64() * 1e3).round()
-        });
-        assert_eq!(slack_ms, [20.0, 19.0, 7.0]);
     }
 
     #[test]
