@@ -87,11 +87,6 @@ impl Cadence {
 
     /// When a flight of this many batches may close, unless it fills first.
     pub fn close_at(&self, batches: usize) -> Time {
-        if self.flights == COSTLY_FLIGHTS {
-            // Sources on one machine share this clock. Elsewhere the wall clock would give the phase.
-            const BEAT_US: u64 = 20_000;
-            return Time(self.open.0.0 + BEAT_US - self.open.0.0 % BEAT_US);
-        }
         let latest = self.open.0 + self.slack(batches);
         let spacing = self.boarded.since(self.open.0) / (batches.max(2) as u32 - 1);
         let expects_more = self.follows_closely() && self.boarded + spacing < latest;
