@@ -89,10 +89,6 @@ impl Worker {
             thread.held.release(thread.index);
             driver.round(&readable, now + sleep, &mut thread);
             let bytes = thread.reader.take_count();
-            // Only a receiver audits. It lets other streams' flights gather for its next wake-up.
-            if thread.shared.placement.audit.is_some() && bytes > 5_000 && !driver.is_behind() {
-                std::thread::sleep(Duration::from_millis(4));
-            }
             woke.into_iter().for_each(|(moderation, at)| moderation.woke(at, bytes));
         }
         driver.close(&mut thread);
