@@ -207,7 +207,7 @@ def test_nothing_is_lost(grid: Deployment, console: Page, traffic: Traffic) -> N
     a_gateway_is_replaced(grid)
     traffic.flows("replacing a gateway")
     expect(console.locator("#figures")).to_contain_text("2 of 2")
-    expect(console.locator("#troubled")).to_contain_text("north-a (source): not heard")
+    expect(console.locator("#outages")).to_contain_text("north-a (source): not heard")
     console.screenshot(path=SCREENSHOTS / "one-source-lost.png")
 
     traffic.finish()

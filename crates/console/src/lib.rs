@@ -1,7 +1,9 @@
 //! The read-only web console. Its few assets are in the binary, so it needs no other host.
 
 mod guard;
+mod monitor;
 mod routes;
+mod view;
 
 use std::{net::SocketAddr, path::Path, pin::Pin};
 
@@ -11,6 +13,7 @@ use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use rankcast_node::{ConsoleConfig, Handle};
 
 use crate::guard::{Door, Guard};
+pub use crate::{monitor::Monitor, routes::router};
 
 /// Serves the console until it is dropped.
 pub type Serving = Pin<Box<dyn Future<Output = std::io::Result<()>> + Send>>;
@@ -21,7 +24,7 @@ pub async fn bind(config: &ConsoleConfig, folder: &Path, node: Handle) -> Result
     let listener = node.listen(config.listen, "the console")?;
     listener.set_nonblocking(true)?;
     let door = Door::default();
-    let router = routes::router(node, folder).layer(from_fn_with_state((guard, door.clone()), guard::check));
+    let router = router(node, folder).layer(from_fn_with_state((guard, door.clone()), guard::check));
     let service = router.into_make_service_with_connect_info::<SocketAddr>();
     let server = axum_server::from_tcp(listener)?;
     Ok(match tls {

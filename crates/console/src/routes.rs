@@ -3,108 +3,110 @@
 use std::{
     path::{Path as FilePath, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use axum::{
     Json, Router,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     http::{StatusCode, header},
-    response::IntoResponse,
+    response::{IntoResponse, Response},
     routing::get,
 };
-use rankcast_node::Handle;
-use rankcast_protocol::status::Status;
-use rankcast_topology::Role;
-use rankcast_wire::{
-    Lane,
-    api::{Answer, Request},
-};
-use serde::Serialize;
-use tokio::sync::oneshot;
+use tokio::{sync::Mutex, task::spawn_blocking};
 
-const ASSETS: [(&str, &str, &str); 5] = [
+use crate::{
+    Monitor,
+    view::{Map, Overview, Selection, Snapshot},
+};
+
+/// Half of the page's period: one browser always gets a new status, and any number cost the node two a second.
+const SHARED_FOR: Duration = Duration::from_millis(500);
+
+const ASSETS: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/console.css", "text/css", include_str!("../assets/console.css")),
     ("/console.js", "text/javascript", include_str!("../assets/console.js")),
+    ("/elements.js", "text/javascript", include_str!("../assets/elements.js")),
+    ("/faults.js", "text/javascript", include_str!("../assets/faults.js")),
     ("/layout.js", "text/javascript", include_str!("../assets/layout.js")),
     ("/map.js", "text/javascript", include_str!("../assets/map.js")),
+    ("/node.js", "text/javascript", include_str!("../assets/node.js")),
+    ("/tables.js", "text/javascript", include_str!("../assets/tables.js")),
 ];
 
-struct Console {
-    node: Handle,
+struct Console<M> {
+    monitor: M,
     folder: PathBuf,
+    latest: Mutex<Option<(Instant, Arc<Snapshot>)>>,
 }
 
-#[derive(Serialize)]
-struct Map {
-    version: u64,
-    nodes: Vec<MapNode>,
-    links: Vec<MapLink>,
-}
+type Shared<M> = State<Arc<Console<M>>>;
 
-#[derive(Serialize)]
-struct MapNode {
-    name: String,
-    role: Role,
-    position: Option<[f32; 2]>,
-}
-
-#[derive(Serialize)]
-struct MapLink {
-    name: String,
-    ends: [String; 2],
-}
-
-pub fn router(node: Handle, folder: &FilePath) -> Router {
+/// The console's routes, with no guard before them. Proofs are read from `folder`.
+pub fn router<M: Monitor>(monitor: M, folder: &FilePath) -> Router {
     let assets = ASSETS.into_iter().fold(Router::new(), |router, (path, kind, body)| {
         router.route(path, get(move || async move { ([(header::CONTENT_TYPE, kind)], body) }))
     });
     assets
-        .route("/map.json", get(map))
-        .route("/status.json", get(status))
-        .route("/proofs/{relay}", get(proof))
-        .with_state(Arc::new(Console { node, folder: folder.into() }))
+        .route("/map.json", get(map::<M>))
+        .route("/overview.json", get(overview::<M>))
+        .route("/status.json", get(status::<M>))
+        .route("/proofs/{relay}", get(proof::<M>))
+        .with_state(Arc::new(Console { monitor, folder: folder.into(), latest: Mutex::default() }))
 }
 
-async fn map(State(console): State<Arc<Console>>) -> Json<Map> {
-    let mesh = console.node.mesh();
-    let nodes = mesh.nodes.values().map(|node| MapNode {
-        name: node.name.clone(),
-        role: node.role,
-        position: node.position,
-    });
-    let links = mesh.links.values().map(|link| MapLink {
-        name: link.name.clone(),
-        ends: link.ends.each_ref().map(|end| mesh.node_name(end.node)),
-    });
-    Json(Map { version: mesh.version, nodes: nodes.collect(), links: links.collect() })
+async fn map<M: Monitor>(State(console): Shared<M>) -> Result<Response, StatusCode> {
+    let snapshot = console.snapshot().await?;
+    off_the_runtime(move || Json(Map::new(&snapshot)).into_response()).await
 }
 
-async fn status(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, StatusCode> {
+async fn overview<M: Monitor>(
+    State(console): Shared<M>,
+    Query(selection): Query<Selection>,
+) -> Result<Response, StatusCode> {
+    let snapshot = console.snapshot().await?;
+    off_the_runtime(move || Json(Overview::new(&snapshot, &selection)).into_response()).await
+}
+
+async fn status<M: Monitor>(State(console): Shared<M>) -> Result<impl IntoResponse, StatusCode> {
     Ok(([(header::CONTENT_TYPE, "application/json")], console.status().await?))
 }
 
 /// The file's name comes from the node, never from the request.
-async fn proof(
-    State(console): State<Arc<Console>>,
+async fn proof<M: Monitor>(
+    State(console): Shared<M>,
     Path(relay): Path<String>,
 ) -> Result<impl IntoResponse, StatusCode> {
-    let status: Status =
-        serde_json::from_str(&console.status().await?).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
-    let file = status.named.into_iter().find(|named| named.relay == relay).and_then(|named| named.proof);
-    let bytes = tokio::fs::read(console.folder.join(file.ok_or(StatusCode::NOT_FOUND)?)).await;
+    let snapshot = console.snapshot().await?;
+    let file = snapshot.proof_against(&relay).ok_or(StatusCode::NOT_FOUND)?;
+    let bytes = tokio::fs::read(console.folder.join(file)).await;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], bytes.map_err(|_| StatusCode::NOT_FOUND)?))
 }
 
-impl Console {
+/// A large mesh's views take long enough to hold up the node's other clients.
+async fn off_the_runtime<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, StatusCode> {
+    spawn_blocking(work).await.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+impl<M: Monitor> Console<M> {
     async fn status(&self) -> Result<String, StatusCode> {
-        let (sender, answer) = oneshot::channel();
-        self.node
-            .request(Lane::Mesh, |ticket| Request::Status { ticket }, |answer| drop(sender.send(answer)))
-            .map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
-        match answer.await {
-            Ok(Answer::Status(json)) => Ok(json),
-            _ => Err(StatusCode::SERVICE_UNAVAILABLE),
+        self.monitor.status().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    }
+
+    async fn snapshot(&self) -> Result<Arc<Snapshot>, StatusCode> {
+        let mut latest = self.latest.lock().await;
+        if let Some((_, snapshot)) = latest.as_ref().filter(|(at, _)| at.elapsed() < SHARED_FOR) {
+            return Ok(snapshot.clone());
         }
+        let (json, mesh) = (self.status().await?, self.monitor.mesh());
+        let last = latest.as_ref().map(|(_, last)| last.clone());
+        let read =
+            move || serde_json::from_str(&json).map(|status| Snapshot::new(mesh, status, last.as_deref()));
+        let snapshot = Arc::new(off_the_runtime(read).await?.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?);
+        *latest = Some((Instant::now(), snapshot.clone()));
+        Ok(snapshot)
     }
 }

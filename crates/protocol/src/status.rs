@@ -11,7 +11,7 @@ use rankcast_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::mesh::progress::{NEWEST_FORMAT, TOPOLOGY_HASH, short_hash};
-pub use crate::mesh::progress::{Standing, State};
+pub use crate::mesh::progress::{Standing, State, unheard_after};
 
 /// The answer to a status request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,34 @@
+//! Where the console gets what it shows.
+
+use rankcast_node::Handle;
+use rankcast_topology::Mesh;
+use rankcast_wire::{
+    Lane,
+    api::{Answer, Request},
+};
+use tokio::sync::oneshot;
+
+/// The node whose knowledge a console shows.
+pub trait Monitor: Send + Sync + 'static {
+    /// Its topology.
+    fn mesh(&self) -> Mesh;
+
+    /// What `rankcast status --json` would print, if the node answers.
+    fn status(&self) -> impl Future<Output = Option<String>> + Send;
+}
+
+impl Monitor for Handle {
+    fn mesh(&self) -> Mesh {
+        Handle::mesh(self)
+    }
+
+    async fn status(&self) -> Option<String> {
+        let (sender, answer) = oneshot::channel();
+        self.request(Lane::Mesh, |ticket| Request::Status { ticket }, |answer| drop(sender.send(answer)))
+            .ok()?;
+        match answer.await {
+            Ok(Answer::Status(json)) => Some(json),
+            _ => None,
+        }
+    }
+}
