@@ -33,6 +33,7 @@ impl<O: Clone> Links<O> {
                 self.dispatch(link, local, host);
             }
         }
+        let is_rekeyed = key.is_some();
         let key = key.unwrap_or_else(|| Box::new(local.identity.key.clone()));
         let adopt = || Mail::Adopt(mesh.clone(), key.clone());
         // Other workers get the topology before any request that a client sends on seeing it.
@@ -43,6 +44,9 @@ impl<O: Clone> Links<O> {
         self.known.follow(&mesh, now);
         self.rewire(local, host);
         self.slots.values_mut().filter(|slot| slot.lingers).for_each(|slot| slot.greet(&self.known, now));
+        for slot in self.slots.values_mut().filter(|_| is_rekeyed) {
+            slot.link.rekeyed(now);
+        }
     }
 
     /// Ends the links that are not wanted as they are, or lets them linger, and adds the missing ones.

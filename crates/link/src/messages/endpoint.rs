@@ -103,6 +103,11 @@ impl Endpoint {
         }
     }
 
+    /// Lets the next handshake start without waiting for the last.
+    pub(crate) fn hasten(&mut self) {
+        self.next_attempt = None;
+    }
+
     /// Starts a handshake, if this end dials and has not just done so.
     pub(crate) fn dial(&mut self, now: Instant) {
         if let Some((config, name)) = self.dialer.as_ref().filter(|_| Some(now) >= self.next_attempt)
