@@ -23,4 +23,4 @@ The whole grid on one machine, at 60 batches a second, lost links 5,953 times. 9
 `Plan::changed_by` (4%) and decoding (4%). No coding kernel was among the first 25. A change is small on the wire, but each of 1,085 processes still rebuilds the whole plan to check its signature,
 and dormant feeds made plans half as large again. That starves links, and their loss brings the next plan.
 
-To try: sign a root over each node's part of a plan, so that a receiver gets only its own way. Space plans out while many links change at once.
+That was only part of the cause: see [plan storms](plan-storms.md).
