@@ -3,17 +3,25 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use rankcast_topology::{Format, NodeId, Sample, StreamId, Verified};
+use rankcast_topology::{Format, NodeId, Sample, StreamId, StreamKeys, Verified};
 use rankcast_wire::{
-    Addressees, Attestation, Flight, FlightHeader, Generation, Hashed, Packer, Time, api::Publish, batch_hash,
+    Addressees, Attestation, Batch, Flight, FlightHeader, Generation, Hashed, Packer, Time, api::Publish,
+    batch_hash,
 };
 
 const BATCHES: u8 = 7;
 
+static KEYS: LazyLock<StreamKeys> = LazyLock::new(|| {
+    let mut sample = Sample::new().stream("s", &["r"]);
+    sample.draft.streams[0].sealed = true;
+    sample.mesh().stream_keys(StreamId(0), &Sample::key("s"))
+});
+
+/// Every third batch is sealed.
 static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
     let (mesh, mut packer) = (Sample::new().stream("s", &["r"]).mesh(), Packer::new(Format::Five));
     for nth in 0..BATCHES {
-        packer.push(Hashed::new(Publish {
+        let batch = Hashed::new(Publish {
             publisher: format!("p{}", nth % 2),
             request: nth.into(),
             resumes: false,
@@ -23,7 +31,8 @@ static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
             made: None,
             to: Addressees::only((0..20).step_by(usize::from(nth) + 1).map(NodeId)).expect("they are few"),
             payload: vec![nth; 5].into(),
-        }));
+        });
+        packer.push(if nth % 3 == 0 { batch.sealed(&KEYS, u64::from(nth) + 1, [nth; 8]) } else { batch });
     }
     let header = FlightHeader {
         deployment: mesh.deployment,
@@ -41,14 +50,18 @@ static FLIGHT: LazyLock<Flight> = LazyLock::new(|| {
     Flight::sign_packed(header, packer.finish(), &Sample::key("s"))
 });
 
+fn opened() -> impl Iterator<Item = Batch> {
+    FLIGHT.batches().map(|batch| batch.opened(&KEYS).expect("it was sealed under these"))
+}
+
 pub fn seeds() -> Vec<Vec<u8>> {
-    let attestations = FLIGHT.batches().map(|batch| batch.attestation().to_vec());
+    let attestations = opened().map(|batch| batch.attestation().to_vec());
     attestations.flat_map(|attestation| [attestation, FLIGHT.payloads()[0].to_vec()]).collect()
 }
 
 /// As an attestation, the bytes may vouch only for what was sent. As a signed bundle, they give all its batches or none.
 pub fn run(data: &[u8]) {
-    for (attestation, batch) in Attestation::read(data).iter().cycle().zip(FLIGHT.batches()) {
+    for (attestation, batch) in Attestation::read(data).iter().cycle().zip(opened()) {
         let vouched = attestation.vouches_for(FLIGHT.header(), batch.payload());
         assert!(vouched.iter().all(|(seq, info)| (*seq, info) == (batch.seq(), batch.info())));
         _ = attestation.header.peek().map(|header| header.seqs());

@@ -87,6 +87,7 @@ pub fn topology_seeds() -> Vec<Vec<u8>> {
     let link = unusual.draft.links.last_mut().expect("the sample has links");
     (link.mtu, link.dscp, link.loss, link.delay_ms) = (9000, 46, 0.05, 30.0);
     unusual.draft.t = 2;
+    unusual.draft.streams[0].sealed = true;
     let forms =
         |sample: Sample| [sample.draft.to_toml().into_bytes(), encode(sample.mesh().signed()).to_vec()];
     let later = |format| {
@@ -102,6 +103,7 @@ pub fn topology_seeds() -> Vec<Vec<u8>> {
 fn compare(earlier: &Mesh, signed: Signed<Topology>) {
     let Ok(next) = earlier.vouch(signed) else { return };
     drop((next.descends_from(earlier), earlier.descends_from(&next), next.was_made_from(earlier)));
+    next.streams.keys().for_each(|&stream| drop(next.stream_keys(stream, &Sample::key("operator"))));
     drop((earlier.merged_with(&next), Wiring::new(&next).strands(earlier, NodeId(0))));
 }
 

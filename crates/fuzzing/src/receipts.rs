@@ -62,6 +62,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let query = query.peek().expect("the writer made it");
     let receipt = Receipt { runs: vec![Run { seqs: 1..10, history: HISTORY }], next: 10 };
     let contents = Contents {
+        sealed: None,
         receipts: vec![(None, receipt)],
         replies: vec![receipt::Reply { seq: 9, consumer: "c".into(), payload: "done".into() }],
     };

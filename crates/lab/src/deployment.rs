@@ -95,10 +95,9 @@ impl Deployment {
         let capped = scenario.links.iter().any(|link| link.conditions.capacity_mbit != [None; 2]);
         let headroom = if capped { 1.0 } else { HEADROOM };
         draft.streams = scenario.streams.iter().map(|stream| declare_stream(stream, headroom)).collect();
-        draft
-            .streams
-            .iter_mut()
-            .for_each(|it| (it.keep_s, it.keep_mb) = (Some(scenario.keep), scenario.keep_mb));
+        draft.streams.iter_mut().for_each(|it| {
+            (it.keep_s, it.keep_mb, it.sealed) = (Some(scenario.keep), scenario.keep_mb, scenario.sealed)
+        });
         let mesh = draft.sign(None, &operator(seed))?;
         Ok(Self { seed, draft, mesh, rotations: BTreeMap::new(), dead: BTreeSet::new() })
     }

@@ -206,6 +206,8 @@ pub struct News {
     pub doubts: Vec<u64>,
     /// In a report: its writer has failed, and it hears the source that this goes to.
     pub invites: bool,
+    /// Its topology's [`sealed_since`](rankcast_topology::Topology::sealed_since).
+    pub sealed_since: u64,
 }
 
 /// What a keeper tells its peers.

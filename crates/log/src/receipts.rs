@@ -56,15 +56,19 @@ impl Receipts {
                 Content::Batch(info) => receipts.push(Receipt {
                     publisher: &info.publisher[..],
                     request: info.request,
-                    fingerprint: fingerprint(&generation.hash),
+                    fingerprint: info
+                        .seal
+                        .map_or_else(|| fingerprint(&generation.hash), |seal| seal.fingerprint),
                 }),
-                &Content::Bundle { count, .. } => {
-                    receipts.extend(Record::all(payload?, count).map(|it| Receipt {
+                &Content::Bundle { count, .. } => receipts.extend(Record::all(payload?, count).map(|it| {
+                    Receipt {
                         publisher: it.publisher,
                         request: it.request,
-                        fingerprint: fingerprint(&batch_hash(it.payload)),
-                    }))
-                }
+                        fingerprint: it
+                            .seal
+                            .map_or_else(|| fingerprint(&batch_hash(it.payload)), |seal| seal.fingerprint),
+                    }
+                })),
             }
         }
         (receipts.len() == count).then(|| Self::new(&receipts))

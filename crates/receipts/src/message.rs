@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use constant_time_eq::constant_time_eq_16;
-use rankcast_topology::{DeploymentId, NodeId, PublicKey, Signable, Signed, StreamId};
+use rankcast_topology::{
+    DeploymentId, MessageKey, NodeId, PublicKey, Signable, Signed, StreamId, Tag, or_default_at_end,
+};
 use rankcast_wire::{
     Epoch, Identity, Seq, decode, encode,
     receipt::{Receipt, Reply},
@@ -50,6 +52,9 @@ pub struct Query {
     pub replies_from: Option<Seq>,
     /// What is overdue.
     pub reminders: Vec<Reminder>,
+    /// Replies must be sealed, whatever a receiver's own topology says.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "or_default_at_end")]
+    pub sealed: bool,
 }
 
 impl Signable for Query {
@@ -83,6 +88,18 @@ pub struct Contents {
     pub receipts: Vec<(Option<String>, Receipt)>,
     /// Each counts only with a receipt for its batch.
     pub replies: Vec<Reply>,
+    /// On a sealed stream, what travels in place of those.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "or_default_at_end")]
+    pub sealed: Option<SealedReplies>,
+}
+
+/// Replies that only their receiver and the writer can read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedReplies {
+    /// The batch that the first answers, from which their key is derived.
+    first: Seq,
+    ciphertext: Bytes,
+    tag: Tag,
 }
 
 /// [`Contents`] under a tag.
@@ -146,6 +163,21 @@ impl LetterKey {
         self.is_true(letter, epoch)
             .then(|| decode::<(u8, Contents)>(&letter.body))?
             .map(|(_, contents)| contents)
+    }
+
+    /// Encrypts the replies, if there are any.
+    pub(crate) fn encrypt(&self, replies: &[Reply]) -> Option<SealedReplies> {
+        let first = replies.first()?.seq;
+        let (ciphertext, tag) = self.for_replies(first).encrypt(&encode(&replies));
+        Some(SealedReplies { first, ciphertext, tag })
+    }
+
+    pub(crate) fn decrypt(&self, sealed: &SealedReplies) -> Option<Vec<Reply>> {
+        decode(&self.for_replies(sealed.first).decrypt(&sealed.ciphertext, &sealed.tag)?)
+    }
+
+    fn for_replies(&self, first: Seq) -> MessageKey {
+        MessageKey(blake3::derive_key("rankcast sealed replies 1", &encode(&(self.secret, first))))
     }
 
     /// Whether a letter has the tag that [`Self::seal`] gives.

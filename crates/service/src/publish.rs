@@ -11,8 +11,8 @@ use rankcast_node::{Handle, now};
 use rankcast_topology::StreamId;
 use rankcast_wire::{
     Lane, MAX_BATCH_BYTES, MAX_FLIGHT_GENERATIONS, MAX_PUBLISHER_BYTES, TEMPORARY_PUBLISHER, Time,
-    api::{Answer, Digest, Numbering, Outcome, Publish, Request, fingerprint},
-    batch_hash, loaded_gap,
+    api::{Answer, Digest, Numbering, Outcome, Publish, Request},
+    batch_hash, loaded_gap, request_fingerprint,
 };
 use tonic::{Status, Streaming};
 
@@ -140,10 +140,18 @@ pub async fn check_sent(
     let publisher =
         Publisher::new(node, request.as_mut().and_then(|it| it.publisher.take()).unwrap_or_default())?;
     let own = request.as_ref().and_then(|it| it.instance);
-    let (mut count, mut digest) = (0, Digest::default());
+    let was_sealed = node.mesh().sealed_since(publisher.stream) > 0;
+    let keys = if was_sealed { publisher.numbering().await?.digest_keys } else { Default::default() };
+    // What the log's digest would be under each key, and unsealed.
+    let keys = keys.into_iter().filter(Option::is_some).chain([None]);
+    let (mut count, mut digests) = (0, Vec::from_iter(keys.map(|key| (key, Digest::default()))));
     while let Some(proto::CheckSentRequest { payloads, .. }) = request {
-        count += payloads.len() as u64;
-        digest = payloads.iter().map(|payload| fingerprint(&batch_hash(payload))).fold(digest, Digest::then);
+        for hash in payloads.iter().map(|payload| batch_hash(payload)) {
+            count += 1;
+            for (key, digest) in &mut digests {
+                *digest = digest.then(request_fingerprint(key.as_ref(), &publisher.id, count, &hash));
+            }
+        }
         request = requests.message().await?;
     }
     // Behind a proxy the call may be another program's, and must end. If it is the asker's, it would check again for ever.
@@ -153,12 +161,15 @@ pub async fn check_sent(
         ));
     }
     sessions.end_for_question(&publisher.id, own, asker).await;
-    let Numbering { last, digest: committed, .. } = publisher.numbering().await?;
+    let Numbering { last, digest: committed, digest_keys, .. } = publisher.numbering().await?;
     let problem = match committed {
         _ if count != last => format!("and {count} were given as those"),
         None => "and the log does not know them all, as it was restarted or began before this release".into(),
-        Some(committed) if committed != digest => "which differ from those given".into(),
-        Some(_) => return Ok(()),
+        Some(committed) if digests.iter().any(|&(_, digest)| digest == committed) => return Ok(()),
+        Some(_) if digest_keys[0].is_some() => {
+            "which differ from those given, or cannot be compared as `sealed`, a source or an operator has changed".into()
+        }
+        Some(_) => "which differ from those given".into(),
     };
     Err(Status::failed_precondition(format!(
         "{:?} has committed {last} batches, {problem}; give other commands a new id",

@@ -6,7 +6,7 @@ use crate::{
     Additions, Code, Draft, End, Extensions, Failover, Format, Founding, Link, LinkId, Mesh, Node, NodeId,
     PublicKey, SecretKey, Stream, StreamId, Topology, Verified, dismissal,
     draft::{self, Mistake},
-    era, handover, lineage, validate,
+    era, handover, lineage, sealing, validate,
 };
 
 const MAX_NODES: usize = 30_000;
@@ -26,6 +26,7 @@ impl Draft {
             handover::record(&mut topology, previous, operator);
         }
         dismissal::sign(&mut topology, operator);
+        sealing::sign(&mut topology, operator).map_err(Mistake::at("operators", None))?;
         Ok(Mesh::new(Verified::sign(topology, operator)))
     }
 
@@ -127,6 +128,9 @@ impl Draft {
         )?;
         topology.extensions.keeping =
             keeping.into_iter().filter(|(_, it)| it.matters_in(topology.format)).collect();
+        let sealed = streams.entries(&self.streams, |id| StreamId(id as u8), |stream| Ok(stream.sealed))?;
+        let sealed = sealed.into_iter().filter_map(|(id, is)| is.then_some(id)).collect();
+        sealing::inherit(&mut topology, previous, &sealed);
         let roomy = topology.links.values().all(|link| validate::fits(topology.code, link));
         topology.code.k = self.k.unwrap_or(if roomy { 32 } else { 36 });
         if let Some(previous) = previous {

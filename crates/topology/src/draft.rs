@@ -76,6 +76,10 @@ pub struct Stream {
     pub keep_mb: Option<u32>,
     /// The batches below this number expire at once. `rankcast log expire` sets it.
     pub expire_before: Option<u64>,
+    /// Whether only its sources and receivers can read its payloads. Off by default, as it costs each batch 28 B and a
+    /// pass of a cipher at both ends. Turn it on where relays must not read commands (journal/sealed-streams.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sealed: bool,
     pub order: Option<Order>,
 }
 
@@ -235,6 +239,7 @@ impl Stream {
             keep_s: None,
             keep_mb: None,
             expire_before: None,
+            sealed: false,
             order: None,
             spares: Vec::new(),
         }

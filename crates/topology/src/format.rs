@@ -66,6 +66,9 @@ pub struct Extensions {
     /// Who replaces a writer that has failed.
     #[serde(skip_serializing_if = "is_default")]
     pub failover: Failover,
+    /// The streams that are `sealed`, or have been.
+    #[serde(skip_serializing_if = "is_default")]
+    pub sealing: BTreeMap<StreamId, crate::Sealing>,
 }
 
 /// Who replaces a stream's writer when that has failed.

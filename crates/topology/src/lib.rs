@@ -22,6 +22,7 @@ mod rewiring;
 mod rivals;
 #[cfg(feature = "sample")]
 mod sample;
+mod sealing;
 mod search;
 mod signed;
 mod tagged;
@@ -50,6 +51,7 @@ pub use rewiring::{KnownLinks, Wiring};
 pub use rivals::{Office, RivalKeys};
 #[cfg(feature = "sample")]
 pub use sample::Sample;
+pub use sealing::{KeyId, MessageKey, Sealing, StreamKey, StreamKeys, Tag};
 pub use search::{Way, Ways};
 pub use signed::{Rejected, Signable, Signed, Unverified, Verified, encode};
 pub use tagged::{Tagged, Tail, or_default_at_end};

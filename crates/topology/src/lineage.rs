@@ -56,7 +56,7 @@ impl Topology {
         if forgets || era::fresh(self) < era::fresh(earlier) {
             return Err("it does not know of all that was deleted or replaced".into());
         }
-        Ok(())
+        self.follows_keyrings_of(earlier)
     }
 
     /// The highest rate that a stream has declared.
@@ -105,6 +105,7 @@ impl Topology {
             .dismissed
             .extend(dismissed.chain([self, other].into_iter().flat_map(Self::dismissible)));
         base.format = self.format.max(other.format);
+        base.add_keyrings_of(other);
         [self, other].into_iter().for_each(|side| base.record_moves(side));
         let (past, theirs) = (&mut base.additions.past, &other.additions.past);
         past.revoked.extend(&theirs.revoked);

@@ -75,8 +75,12 @@ impl Topology {
 }
 
 impl Mesh {
-    /// The same version, for checking heads and repairs that may have come across a fork.
-    pub fn with_rival_keys(&self, keys: RivalKeys) -> Self {
-        Self::new(self.derive(|topology| topology.rival_keys = keys).expect("a topology in force decodes"))
+    /// The same version, for checking and opening what may have come across a fork.
+    pub fn with_rival_keys(&self, rivals: &[Self]) -> Self {
+        let add = |topology: &mut Topology| {
+            topology.rival_keys = self.keys_of_rivals(rivals);
+            rivals.iter().for_each(|rival| topology.add_keyrings_of(rival));
+        };
+        Self::new(self.derive(add).expect("a topology in force decodes"))
     }
 }

@@ -75,6 +75,13 @@ pub fn check(topology: &Topology, previous: Option<&Topology>, revoked: &[Public
         Place::Key("format"),
         "this version says what only `format = 5` can: raise that once every node runs release 0.5.0"
     );
+    let readers: usize = topology.extensions.sealing.keys().map(|&id| topology.receivers(id).count()).sum();
+    require!(
+        readers <= crate::sealing::MAX_READERS,
+        Place::Key("stream"),
+        "the sealed streams have {readers} receivers between them, and may have {}: give receivers `takes`",
+        crate::sealing::MAX_READERS
+    );
     settings(topology, revoked)?;
     nodes(topology, revoked)?;
     let adjacent = links(topology)?;

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::Hash;
+use rankcast_topology::{Hash, StreamKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Epoch, Seq, Time};
@@ -80,6 +80,8 @@ pub struct Numbering {
     pub last: u64,
     /// Of all its requests, if the log knows them all.
     pub digest: Option<Digest>,
+    /// The latest keys under which a sealed stream has made [fingerprints](crate::request_fingerprint).
+    pub digest_keys: [Option<StreamKey>; 2],
     /// No batch that is offered from now on gets a lower number in the stream.
     pub next: Seq,
     /// `last` may leave out requests that got a lower number in the stream than this.

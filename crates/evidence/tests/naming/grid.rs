@@ -152,12 +152,7 @@ impl Grid {
         let info = |payload: &Bytes| GenerationInfo {
             len: payload.len() as u32,
             hash: batch_hash(payload),
-            content: Content::Batch(BatchInfo {
-                publisher: "test".into(),
-                request: 1,
-                valid_for_ms: None,
-                to: Default::default(),
-            }),
+            content: Content::Batch(BatchInfo { publisher: "test".into(), request: 1, ..Default::default() }),
         };
         let mesh = &self.plan.mesh;
         let header = FlightHeader {

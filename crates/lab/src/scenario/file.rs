@@ -35,6 +35,8 @@ pub struct File {
     pub retention: Option<u32>,
     pub keep: Option<u32>,
     pub keep_mb: Option<u32>,
+    // Every stream's `sealed`: see the topology's.
+    pub sealed: bool,
     // On, the promises are tried under faults that nobody chose. Off by default, so that a run has only the
     // faults that it lists. Turn it on, with many seeds, to look for bugs. The gain was not measured:
     // journal/outside-checks.md has runs with it.

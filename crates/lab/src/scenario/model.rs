@@ -31,6 +31,9 @@ pub struct Scenario {
     pub keep: u32,
     /// Every stream's `keep_mb`, if not the default.
     pub keep_mb: Option<u32>,
+    /// Whether every stream is sealed.
+    #[serde(default)]
+    pub sealed: bool,
     /// Whether links' conditions describe a real network, so that the lab need not impose them.
     pub real_links: bool,
     /// Every node.

@@ -12,6 +12,8 @@ pub struct Belonging {
     dismissed_by: u64,
     /// The last version under which one beyond a fork has overruled it.
     overruled_under: u64,
+    /// The latest version in which a keeper knows the stream to have been sealed, or its keys changed.
+    sealed_since: u64,
     /// When it, or a keeper that it hears, last had a link to a relay. It gets the benefit of the doubt at its start.
     linked_at: Option<Time>,
     /// Since when it has had none itself.
@@ -19,6 +21,10 @@ pub struct Belonging {
 }
 
 impl Belonging {
+    pub fn note_sealing(&mut self, version: u64) {
+        self.sealed_since = self.sealed_since.max(version);
+    }
+
     pub fn note_own_relay(&mut self, is_linked: bool, now: Time) {
         self.unlinked = self.unlinked.or(Some(now)).filter(|_| !is_linked);
         self.note_relay(is_linked, now);
@@ -63,6 +69,14 @@ impl Writer {
                 "topology version {version} has removed this source, or given it a key that it does not use. Publish at \
                  another, and switch this one off or give it that version and key"
             )
+        })
+    }
+
+    /// Why it takes no batch, if those who have been shut out since its version could read that.
+    pub(super) fn stale_sealing(&self) -> Option<String> {
+        let version = self.belonging.sealed_since;
+        (version > self.group.mesh.version).then(|| {
+            format!("this source waits for topology version {version}, which has the sealed stream's key")
         })
     }
 

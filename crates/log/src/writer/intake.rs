@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use rankcast_topology::Format;
+use rankcast_topology::{Format, StreamKeys};
 use rankcast_wire::{
     Counter, Epoch, Hashed, MAX_BATCH_BYTES, MAX_PUBLISHER_BYTES, Outbox, Seq, StreamClock, Time,
-    api::{Answer, Numbering, Outcome, Publish, Reply, Term, Ticket, fingerprint},
+    api::{Answer, Fingerprint, Numbering, Outcome, Publish, Reply, Term, Ticket},
 };
 
 use super::{
@@ -128,6 +128,7 @@ pub enum Taken {
 /// Every request that has not been answered.
 #[derive(Default)]
 pub struct Intake {
+    pub keys: StreamKeys,
     queue: Turns<Queued>,
     queued_bytes: usize,
     pending: Vec<Pending>,
@@ -181,14 +182,24 @@ impl Intake {
                 let reason = "the source has become the writer anew since this call was opened; open another";
                 (not_sent(reason.into(), true), 0, Taken::Nothing)
             }
+            Ask::Publish { .. }
+                if self.keys.is_sealed
+                    && (self.keys.payloads.is_empty() || self.keys.fingerprints.is_empty()) =>
+            {
+                let reason =
+                    "the stream is sealed, and the topology has no key for this source; publish at another";
+                (not_sent(reason.into(), true), 0, Taken::Nothing)
+            }
             Ask::Publish { batch, resumes, repeats, made, .. } => {
+                let fingerprint = batch.fingerprint(&self.keys);
                 let receipt = Receipt {
                     publisher: batch.info().publisher.clone(),
                     request: batch.info().request,
-                    fingerprint: fingerprint(&batch.hash()),
+                    fingerprint,
                 };
                 let too_large = || Some((not_sent(admission.refusal(batch.bytes(), now)?, true), 0));
-                match objection(register, &receipt, resumes, oldest).or_else(too_large) {
+                let is_same = |logged| batch.has_fingerprint(logged, &self.keys);
+                match objection(register, &receipt, is_same, resumes, oldest).or_else(too_large) {
                     Some((Answer::Outcome(Outcome::Committed(seq)), next)) => {
                         (committed(seq), next, Taken::Repeat(seq))
                     }
@@ -200,6 +211,7 @@ impl Intake {
                     None => {
                         let made = made.unwrap_or(Time::NEVER).min(clock.at(arrived));
                         let seq = register.number(receipt);
+                        let batch = batch.sealed(&self.keys, seq, fingerprint);
                         (committed(Some(seq)), all + 1, Taken::Batch(Numbered { batch, seq, made }, arrived))
                     }
                 }
@@ -208,7 +220,9 @@ impl Intake {
                 Answer::Outcome(Outcome::Committed(seq)) => (committed(seq), all, Taken::Found(seq)),
                 answer => (answer, all, Taken::Question),
             },
-            Ask::LastRequest(publisher) => (numbering(register, &publisher, epoch), all, Taken::Question),
+            Ask::LastRequest(publisher) => {
+                (numbering(register, &publisher, epoch, &self.keys), all, Taken::Question)
+            }
         };
         let confirm = matches!(taken, Taken::Question | Taken::Found(_));
         self.pending.push(Pending { reply: Reply { ticket, answer }, next, confirm, since: now });
@@ -255,13 +269,19 @@ impl Intake {
 }
 
 /// The answer to a publish that gets no new number, and the number that the log must reach first.
-fn objection(register: &Register, receipt: &Receipt, resumes: bool, oldest: Seq) -> Option<(Answer, Seq)> {
+fn objection(
+    register: &Register,
+    receipt: &Receipt,
+    is_same: impl Fn(Fingerprint) -> bool,
+    resumes: bool,
+    oldest: Seq,
+) -> Option<(Answer, Seq)> {
     let (ledger, publisher, request) = (&register.ledger, &receipt.publisher, receipt.request);
     let displaces = ledger.displaced_by(publisher).map(|(_, idlest)| idlest.seq);
     // A temporary id's client can tell from `forgotten_below` whether it is safe to go on.
     let goes_on = (displaces.is_some() && is_temporary(publisher)) || ledger.may_have_lost(publisher);
     let (reason, retry) = match register.standing(publisher, request) {
-        Standing::Logged(Some((_, fingerprint))) if fingerprint != receipt.fingerprint => (
+        Standing::Logged(Some((_, fingerprint))) if !is_same(fingerprint) => (
             format!("request {request} was already sent with other bytes; go on from the last request"),
             false,
         ),
@@ -291,7 +311,7 @@ fn displaced(publisher: &str) -> String {
     )
 }
 
-fn numbering(register: &Register, publisher: &str, epoch: Epoch) -> Answer {
+fn numbering(register: &Register, publisher: &str, epoch: Epoch, keys: &StreamKeys) -> Answer {
     let ledger = &register.ledger;
     if ledger.has_displaced(publisher) {
         return Answer::Forgotten(displaced(publisher));
@@ -299,6 +319,7 @@ fn numbering(register: &Register, publisher: &str, epoch: Epoch) -> Answer {
     Answer::LastRequest(Numbering {
         last: register.last(publisher),
         digest: ledger.publishers.get(publisher).map_or(Some(Default::default()), |known| known.digest),
+        digest_keys: std::array::from_fn(|at| keys.fingerprints.get(at).copied()),
         next: ledger.next,
         forgotten_below: ledger.displaced_by(publisher).map_or(0, |(_, idlest)| idlest.seq),
         term: Term { epoch, succeeded: register.succeeded },

@@ -21,6 +21,8 @@ pub(super) struct Look {
     pub cut_off: bool,
     /// The batches that a subscription waits for and the mesh has not brought, if it is behind.
     pub starved: Option<u64>,
+    /// A subscription waits for the key of a sealed batch.
+    pub lacks_key: bool,
 }
 
 /// Raises each alarm once for each spell of trouble.
@@ -45,7 +47,7 @@ impl Alarms {
             return;
         };
         self.told_cut_off &= look.cut_off;
-        self.told_behind &= look.starved.is_some();
+        self.told_behind &= look.starved.is_some() || look.lacks_key;
         let mut raise = |kind: &str, trouble: &str| {
             let mesh = &routes.mesh;
             let links: Vec<_> =
@@ -57,6 +59,10 @@ impl Alarms {
         if look.cut_off && last.cut_off && !self.told_cut_off {
             self.told_cut_off = true;
             raise("not_connected", "nothing recent comes from its source or its keepers");
+        }
+        if look.lacks_key && last.lacks_key && !self.told_behind {
+            self.told_behind = true;
+            raise("falling_behind", "the topology version with a sealed batch's key has not come");
         }
         if let (Some(before), Some(lag)) = (last.starved, look.starved)
             && lag >= before

@@ -10,7 +10,7 @@ use rankcast_wire::{
     conflict, earliest, encode,
 };
 
-use super::{clock::Clock, horizon::Horizon, losses::Owed, shares::Pace};
+use super::{clock::Clock, horizon::Horizon, losses::Owed, opener::Opener, shares::Pace};
 use crate::{
     fetch::{Fetcher, Owner},
     store::Store,
@@ -126,7 +126,7 @@ impl Cursor {
     /// Delivers what it can of what is for `me`, and returns the gaps that it met.
     pub fn advance(
         &mut self,
-        me: NodeId,
+        (me, opener): (NodeId, &mut Opener),
         store: &Store,
         fetcher: &Fetcher<Seq>,
         horizon: &Horizon,
@@ -171,6 +171,7 @@ impl Cursor {
                     break;
                 } else if batch.is_for(me) {
                     self.tell_passed(out);
+                    let Some(batch) = opener.open(batch) else { break };
                     self.deliver(batch, out);
                 } else {
                     self.passed.get_or_insert(self.position);
@@ -349,7 +350,14 @@ mod tests {
         let (mut clock, mut out) = (Clock::default(), Outbox::new(Lane::Mesh));
         out.now = Time(now_ms * 1000);
         clock.heard(Time(signed_ms * 1000));
-        cursor.advance(NodeId(0), &Store::default(), &Fetcher::new(), &Horizon::new(), &clock, &mut out);
+        cursor.advance(
+            (NodeId(0), &mut Opener::default()),
+            &Store::default(),
+            &Fetcher::new(),
+            &Horizon::new(),
+            &clock,
+            &mut out,
+        );
         let said = |action| match action {
             Action::Reply(Reply { answer: Answer::Lease(until), .. }) => format!("until {}", until.0 / 1000),
             Action::Reply(Reply { answer: Answer::Delivery(Delivery::State(state)), .. }) => {

@@ -18,6 +18,7 @@ use super::{
     doubt::Doubt,
     horizon::Horizon,
     losses::{Losses, Owed},
+    opener::Opener,
     seen::Seen,
     shares,
 };
@@ -82,6 +83,7 @@ pub(super) struct Subscriptions {
     pending: Vec<Pending>,
     cursors: Vec<Cursor>,
     store: Store,
+    pub opener: Opener,
     seen: Seen,
     losses: Losses,
     /// Whether the store has overflowed, and the foremost subscription still lags by more than it holds.
@@ -308,6 +310,7 @@ impl Subscriptions {
         routes: &Routes,
         out: &mut Outbox,
     ) {
+        self.opener.begin_round();
         for cursor in &mut self.cursors {
             if cursor.timely {
                 // On a slow way, it would get nothing at all if it did not wait for what it had asked for in time.
@@ -315,7 +318,9 @@ impl Subscriptions {
                 let floor = horizon.first(true).saturating_sub(on_its_way).max(cursor.floor);
                 fetcher.release(cursor.owner, std::mem::replace(&mut cursor.floor, floor)..floor);
             }
-            for (seqs, cause) in cursor.advance(routes.node, &self.store, fetcher, horizon, clock, out) {
+            for (seqs, cause) in
+                cursor.advance((routes.node, &mut self.opener), &self.store, fetcher, horizon, clock, out)
+            {
                 if cause == GapCause::Expired {
                     self.losses.expired(
                         seqs.start..seqs.end.min(horizon.oldest()),

@@ -67,7 +67,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     // The formatter stops at the year 9999.
     let sent = UNIX_EPOCH + Duration::from_micros(header.wall).min(Duration::from_secs(253_402_300_799));
-    println!("  hash       {}", rankcast_wire::batch_hash(&payload));
+    attestation.hash_of(&payload).inspect(|hash| println!("  hash       {hash}"));
     println!("  signed by  {}, in epoch {}", mesh.node_name(header.signer), header.epoch);
     println!("  sent at    {}, by its own clock", humantime::format_rfc3339_micros(sent));
     println!("  vouched by topology version {}, which operator {} signed", mesh.version, mesh.signer);

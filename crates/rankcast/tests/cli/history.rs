@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::grid::{Grid, NODES, eventually};
 
 /// A batch's trace, once so many receivers have been heard to have it.
-fn traced(grid: &Grid, seq: u64, receivers: usize) -> Value {
+pub fn traced(grid: &Grid, seq: u64, receivers: usize) -> Value {
     let mut trace = Value::Null;
     eventually("the trace", || {
         trace = serde_json::from_slice(&grid.run(&format!("trace monitor north/{seq} --json"), b"").out)

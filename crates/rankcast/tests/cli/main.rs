@@ -27,6 +27,7 @@ mod reshaping;
 mod retiring;
 mod revoking;
 mod rings;
+mod sealed;
 mod setup;
 mod signals;
 mod silence;

@@ -155,6 +155,7 @@ impl Responder {
             .iter()
             .filter_map(|name| Some((Some(name.clone()), self.taken.get(name)?.clone())));
         Contents {
+            sealed: None,
             receipts: [(None, Receipt { runs, next })].into_iter().chain(taken).collect(),
             replies: Vec::new(),
         }

@@ -108,6 +108,14 @@ impl Session {
         }
     }
 
+    /// A stream that has ever been sealed may still have sealed batches to answer.
+    fn contents(&self, round: &Round, replies: Vec<Reply>) -> Contents {
+        match round.query.sealed || round.me.mesh.sealed_since(round.query.stream) > 0 {
+            false => Contents { replies, ..round.receipts.clone() },
+            true => Contents { sealed: self.key.encrypt(&replies), ..round.receipts.clone() },
+        }
+    }
+
     fn appeal(&mut self, round: &Round, mut replies: Vec<Reply>, out: &mut Outbox) {
         let mut bytes = 0;
         replies.retain(|reply| {
@@ -116,7 +124,7 @@ impl Session {
             has_room
         });
         let (&Query { deployment, stream, number, .. }, me) = (round.query, round.me);
-        let contents = Contents { replies, ..round.receipts.clone() };
+        let contents = self.contents(round, replies);
         let appeal =
             Verified::sign(Appeal { deployment, stream, from: me.node, query: number, contents }, &me.key);
         self.appeals.charge(out.now, tokens(appeal.signed().size()));
@@ -135,12 +143,7 @@ impl Session {
             return;
         }
         self.count = self.count.wrapping_add(1);
-        let letter = self.key.write(
-            round.me.node,
-            self.epoch,
-            self.count,
-            &Contents { replies, ..round.receipts.clone() },
-        );
+        let letter = self.key.write(round.me.node, self.epoch, self.count, &self.contents(&round, replies));
         let cost = tokens(letter.body.len());
         if has_replies {
             self.replies.charge(out.now, cost);

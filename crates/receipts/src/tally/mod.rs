@@ -27,7 +27,7 @@ use waits::Waits;
 use crate::{
     Forwarder, Part,
     forwarder::Mail,
-    message::{Contents, Need, Query},
+    message::{Contents, LetterKey, Need, Query},
     queries::QUERY_LIFE,
 };
 
@@ -204,13 +204,21 @@ impl Term {
         None
     }
 
-    fn read(&mut self, from: NodeId, contents: &Contents, receivers: u64, out: &mut Outbox) {
+    fn read(
+        &mut self,
+        from: NodeId,
+        contents: &Contents,
+        key: Option<&LetterKey>,
+        receivers: u64,
+        out: &mut Outbox,
+    ) {
         for (name, receipt) in &contents.receipts {
             for run in receipt.runs.iter().filter(|run| self.commits.vouches_for(run)) {
                 self.waits.confirm(from, name, run.seqs.start..run.seqs.end.min(receipt.next), out);
             }
         }
-        for reply in contents.replies.iter().filter(|_| self.replies_from.is_some()) {
+        let opened = contents.sealed.as_ref().and_then(|sealed| key?.decrypt(sealed)).unwrap_or_default();
+        for reply in contents.replies.iter().chain(&opened).filter(|_| self.replies_from.is_some()) {
             self.waits.reply(from, reply.clone(), receivers, out);
         }
     }
@@ -250,6 +258,7 @@ impl Term {
             consumers,
             replies_from: self.replies_from,
             reminders,
+            sealed: me.mesh.sealed_since(stream) > 0,
         })
     }
 }
@@ -261,17 +270,15 @@ impl Part for Tally {
             (None, _) => {}
             (Some(mail), None) => self.forwarder.pass_on(link, mail, out),
             (Some(Mail::Appeal(appeal)), Some(term)) => {
-                term.read(appeal.from, &appeal.contents, receivers, out)
+                let key = self.keys.get(&self.me, self.stream, appeal.from);
+                term.read(appeal.from, &appeal.contents, key, receivers, out)
             }
             (Some(Mail::Letters(letters)), Some(term)) => {
                 out.count(Counter::Letters, letters.len() as u64);
                 for letter in letters {
-                    match self
-                        .keys
-                        .get(&self.me, self.stream, letter.from)
-                        .and_then(|key| key.read(&letter, term.epoch))
-                    {
-                        Some(contents) => term.read(letter.from, &contents, receivers, out),
+                    let key = self.keys.get(&self.me, self.stream, letter.from);
+                    match key.and_then(|key| key.read(&letter, term.epoch)) {
+                        Some(contents) => term.read(letter.from, &contents, key, receivers, out),
                         None => out.count(Counter::Malformed, 1),
                     }
                 }

@@ -22,7 +22,7 @@ fn revoking() -> Sample {
     sample
 }
 
-fn holders(rig: &Rig, mesh: &Mesh) -> Vec<String> {
+pub fn holders(rig: &Rig, mesh: &Mesh) -> Vec<String> {
     let holds = |&&node: &&_| rig.world.mesh(node).hash() == mesh.hash();
     mesh.nodes.keys().filter(holds).map(|&node| mesh.node_name(node)).collect()
 }
@@ -80,7 +80,7 @@ fn a_stale_version_of_a_former_operator_is_reported_as_a_fork_and_heals_after_a_
     assert_eq!(holders(&rig, &healed).len(), healed.nodes.len());
 }
 
-fn cut(rig: &mut Rig, blocked: bool) {
+pub fn cut(rig: &mut Rig, blocked: bool) {
     for (from, to) in [("a", "b"), ("b", "a")] {
         rig.set(from, to, Conditions { blocked, ..Conditions::default() });
     }

@@ -20,6 +20,7 @@ mod replies;
 mod revoking;
 mod rewiring;
 mod rig;
+mod sealed;
 mod second_liars;
 mod shards;
 mod standing;

@@ -115,7 +115,7 @@ fn relays_that_drop_garble_or_drown_letters_hide_no_receipt() {
 
 fn claim_everything(history: u64) -> Bytes {
     let receipt = Receipt { runs: vec![Run { seqs: 1..21, history }], next: 21 };
-    encode(&(0_u8, Contents { receipts: vec![(None, receipt)], replies: Vec::new() }))
+    encode(&(0_u8, Contents { receipts: vec![(None, receipt)], ..Contents::default() }))
 }
 
 #[test]

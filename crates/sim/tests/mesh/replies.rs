@@ -22,7 +22,7 @@ fn reply_of(receiver: &str, seq: Seq, bytes: usize) -> Reply {
     Reply { seq, consumer: "c".into(), payload: receiver.bytes().cycle().take(bytes).collect() }
 }
 
-fn answer(rig: &mut Rig, who: &[&str], seq: Seq, bytes: usize) {
+pub fn answer(rig: &mut Rig, who: &[&str], seq: Seq, bytes: usize) {
     for receiver in who {
         rig.world.request(
             rig.id(receiver),
@@ -34,7 +34,7 @@ fn answer(rig: &mut Rig, who: &[&str], seq: Seq, bytes: usize) {
 
 /// Collects as a client does, checks that each reply is its receiver's and comes once, and returns the milliseconds taken.
 #[track_caller]
-fn collect(rig: &mut Rig, source: &str, who: &[&str], seq: Seq, bytes: usize) -> u64 {
+pub fn collect(rig: &mut Rig, source: &str, who: &[&str], seq: Seq, bytes: usize) -> u64 {
     let (mut wait, mut heard, mut total) = (Wait { replies: true, ..wait_for(rig, seq, who) }, 0, 0);
     while !wait.who.is_empty() {
         let (waited, millis) = ask(rig, source, wait.clone());

@@ -4,14 +4,16 @@
 //! that one of them can be vouched for without the rest.
 
 use bytes::Bytes;
-use rankcast_topology::{Hash, Signed, Verified, take_decoded};
+use rankcast_topology::{Hash, MessageKey, Signed, Verified, take_decoded};
 use serde::{Deserialize, Serialize};
 
-use super::{BatchInfo, Content, FlightHeader, Seq, batch_hash};
+use super::{BatchInfo, Content, FlightHeader, Seal, Seq, batch_hash};
 use crate::{decode, encode};
 
 const LEAF: &[u8; 32] = b"rankcast bundle leaf 1 .........";
 const NODE: &[u8; 32] = b"rankcast bundle node 1 .........";
+/// Stands where an [`Inclusion`] would start with its generation, which is never this high.
+const OPENED: u8 = 0xFF;
 
 /// A signed header, and for a batch that shares its generation, the way from it to the header.
 #[derive(Clone, Debug)]
@@ -19,6 +21,8 @@ pub struct Attestation {
     /// The flight's header.
     pub header: Signed<FlightHeader>,
     pub(super) inclusion: Option<Inclusion>,
+    /// For a sealed batch: its seal, and the key that opens it and no other.
+    pub(super) opening: Option<(Seal, MessageKey)>,
 }
 
 /// An inclusion proof.
@@ -34,27 +38,45 @@ pub(super) struct Inclusion {
 impl Attestation {
     /// Reads [`Self::bytes`]. It checks no signature.
     pub fn read(bytes: &[u8]) -> Option<Self> {
-        take_decoded(bytes).map(|(header, rest)| Self { header, inclusion: decode(rest) })
+        Some(match take_decoded(bytes)? {
+            (header, [OPENED, rest @ ..]) => {
+                let (inclusion, opening) = decode(rest)?;
+                Self { header, inclusion, opening: Some(opening) }
+            }
+            (header, rest) => Self { header, inclusion: decode(rest), opening: None },
+        })
     }
 
-    /// The header, and then the proof if there is one.
+    /// The header, and then whatever else it has.
     pub fn bytes(&self) -> Bytes {
-        self.inclusion
-            .as_ref()
-            .map_or_else(|| encode(&self.header), |inclusion| encode(&(&self.header, inclusion)))
+        match (&self.inclusion, &self.opening) {
+            (None, None) => encode(&self.header),
+            (Some(inclusion), None) => encode(&(&self.header, inclusion)),
+            (inclusion, Some(opening)) => encode(&(&self.header, OPENED, inclusion, opening)),
+        }
+    }
+
+    /// The hash of `payload` as it travelled, unless it cannot be what was sealed.
+    pub fn hash_of(&self, payload: &[u8]) -> Option<Hash> {
+        let Some((seal, key)) = self.opening else { return Some(batch_hash(payload)) };
+        let (ciphertext, tag) = key.encrypt(payload);
+        (tag == seal.tag).then(|| batch_hash(&ciphertext))
     }
 
     /// The batches that it shows `payload` to be. `header` is its own, verified.
     pub fn vouches_for(&self, header: &Verified<FlightHeader>, payload: &[u8]) -> Vec<(Seq, BatchInfo)> {
-        let hash = batch_hash(payload);
+        let Some(hash) = self.hash_of(payload) else { return Vec::new() };
+        let seal = self.opening.map(|(seal, _)| seal);
         let vouched = (0..).zip(&header.generations).filter_map(|(index, generation)| {
             let first = header.seqs_of(index).start;
             match &generation.content {
-                Content::Batch(info) => (generation.hash == hash).then(|| (first, info.clone())),
+                Content::Batch(info) => {
+                    ((generation.hash, info.seal) == (hash, seal)).then(|| (first, info.clone()))
+                }
                 &Content::Bundle { count, root } => {
-                    let proof = self.inclusion.as_ref().filter(|proof| proof.generation == index)?;
-                    (proof.root(count, hash)? == root)
-                        .then(|| (first + Seq::from(proof.place), proof.info.clone()))
+                    let mut proof = self.inclusion.clone().filter(|proof| proof.generation == index)?;
+                    proof.info.seal = seal;
+                    (proof.root(count, hash)? == root).then(|| (first + Seq::from(proof.place), proof.info))
                 }
             }
         });
@@ -81,7 +103,11 @@ impl Inclusion {
 pub(super) fn leaf(info: &BatchInfo, batch: Hash) -> Hash {
     let mut bytes = Vec::with_capacity(128);
     bytes.extend_from_slice(&batch.0);
-    blake3::keyed_hash(LEAF, &postcard::to_extend(info, bytes).expect("entries always encode")).into()
+    let bytes = match info.seal {
+        None => postcard::to_extend(info, bytes),
+        Some(seal) => postcard::to_extend(&(info, seal), bytes),
+    };
+    blake3::keyed_hash(LEAF, &bytes.expect("entries always encode")).into()
 }
 
 /// A last node that has no sibling stands for itself.

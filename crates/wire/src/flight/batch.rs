@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rankcast_topology::{NodeId, Verified};
+use rankcast_topology::{MessageKey, NodeId, Verified};
 
 use super::{Attestation, BatchInfo, Content, FlightHeader, Generation, Seq, attestation::Inclusion};
 use crate::History;
@@ -14,21 +14,28 @@ use crate::History;
 #[derive(Clone, Debug)]
 pub struct Batch {
     generation: Generation,
-    /// Present just if the generation is a bundle.
+    /// Present just if the generation is a bundle, or the batch has been opened.
     member: Option<Arc<Member>>,
 }
 
-/// One batch of a bundle.
+/// A batch whose bytes are not just its generation's.
 #[derive(Debug)]
 pub(super) struct Member {
     pub place: u16,
     pub info: BatchInfo,
     pub payload: Bytes,
+    /// What opened it.
+    pub key: Option<MessageKey>,
 }
 
 impl Batch {
     pub(super) fn new(generation: Generation, member: Option<Member>) -> Self {
         Self { generation, member: member.map(Arc::new) }
+    }
+
+    pub(super) fn with_plaintext(self, key: MessageKey, payload: Bytes) -> Self {
+        let (place, info) = (self.member.as_ref().map_or(0, |member| member.place), self.info().clone());
+        Self::new(self.generation, Some(Member { place, info, payload, key: Some(key) }))
     }
 
     /// The header that vouches for it.
@@ -87,12 +94,14 @@ impl Batch {
 
     /// The bytes of an [`Attestation`] for it, which `rankcast verify` reads.
     pub fn attestation(&self) -> Bytes {
-        let inclusion = self.member.as_ref().map(|member| Inclusion {
+        let is_bundled = matches!(self.generation.info().content, Content::Bundle { .. });
+        let inclusion = self.member.as_ref().filter(|_| is_bundled).map(|member| Inclusion {
             generation: self.generation.index() as u8,
             place: member.place,
             info: member.info.clone(),
             path: self.generation.path(member.place),
         });
-        Attestation { header: self.header().signed().clone(), inclusion }.bytes()
+        let opening = self.info().seal.zip(self.member.as_ref().and_then(|member| member.key));
+        Attestation { header: self.header().signed().clone(), inclusion, opening }.bytes()
     }
 }

@@ -14,7 +14,7 @@ use rankcast_topology::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Addressees, BatchInfo, Content, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_PUBLISHER_BYTES,
+    Addressees, BatchInfo, Content, GenerationInfo, Hashed, MAX_ADDRESS_BYTES, MAX_PUBLISHER_BYTES, Seal,
     attestation::{Tree, leaf},
     batch_hash,
 };
@@ -33,8 +33,17 @@ struct Head<'a> {
     publisher: u16,
     /// How far its request number is past the publisher's, modulo 2^64.
     request: u64,
-    valid_for_ms: Option<u32>,
+    terms: Terms,
     to: &'a [u8],
+}
+
+/// A batch's validity in milliseconds and its seal, with one byte for which of them it has.
+#[derive(Serialize, Deserialize)]
+enum Terms {
+    Neither,
+    Validity(u32),
+    Seal(Seal),
+    Both(u32, Seal),
 }
 
 /// One batch, as it lies in a generation.
@@ -45,6 +54,8 @@ pub struct Record<'a> {
     pub request: u64,
     /// Its bytes.
     pub payload: &'a [u8],
+    /// If they are encrypted.
+    pub seal: Option<Seal>,
     pub(super) valid_for_ms: Option<u32>,
     to: &'a [u8],
 }
@@ -61,22 +72,35 @@ impl<'a> Record<'a> {
         let end =
             |place: u16| Some(usize::from(u16::from_le_bytes(*ends.as_chunks().0.get(usize::from(place))?)));
         let record = records.get(place.checked_sub(1).map_or(Some(0), end)?..end(place)?)?;
-        let (Head { publisher, request, valid_for_ms, to }, payload) =
-            postcard::take_from_bytes(record).ok()?;
+        let (Head { publisher, request, terms, to }, payload) = postcard::take_from_bytes(record).ok()?;
         let publisher = records.get(end(count - 1)? + usize::from(publisher)..)?;
         let (publisher, base): (&str, u64) = postcard::from_bytes(publisher).ok()?;
+        let (valid_for_ms, seal) = match terms {
+            Terms::Neither => (None, None),
+            Terms::Validity(ms) => (Some(ms), None),
+            Terms::Seal(seal) => (None, Some(seal)),
+            Terms::Both(ms, seal) => (Some(ms), Some(seal)),
+        };
         let fits =
             !payload.is_empty() && publisher.len() <= MAX_PUBLISHER_BYTES && to.len() <= MAX_ADDRESS_BYTES;
-        fits.then_some(Self { publisher, request: base.wrapping_add(request), payload, valid_for_ms, to })
+        fits.then_some(Self {
+            publisher,
+            request: base.wrapping_add(request),
+            payload,
+            seal,
+            valid_for_ms,
+            to,
+        })
     }
 
     pub(super) fn info(&self) -> Option<BatchInfo> {
-        let Self { publisher, request, valid_for_ms, to, .. } = *self;
+        let Self { publisher, request, valid_for_ms, to, seal, .. } = *self;
         Some(BatchInfo {
             publisher: publisher.into(),
             request,
             valid_for_ms,
             to: Addressees::from_bytes(to)?,
+            seal,
         })
     }
 }
@@ -96,6 +120,7 @@ impl Bundle {
     pub fn has_room(&self, Hashed { info, payload, .. }: &Hashed) -> bool {
         let more =
             END_BYTES + MOST_VARINT_BYTES + info.publisher.len() + info.to.bytes().len() + payload.len();
+        let more = more + info.seal.map_or(0, |seal| size_of_val(&seal));
         self.leaves.len() < MAX_BUNDLE_BATCHES
             && self.ends.len() + self.records.len() + self.publishers.len() + more <= MAX_BATCH_BYTES
     }
@@ -103,13 +128,19 @@ impl Bundle {
     pub fn push(&mut self, batch: Hashed) {
         assert!(self.has_room(&batch));
         self.leaves.push(leaf(&batch.info, batch.hash));
-        let BatchInfo { publisher, request, valid_for_ms, to } = batch.info;
+        let BatchInfo { publisher, request, valid_for_ms, to, seal } = batch.info;
+        let terms = match (valid_for_ms, seal) {
+            (None, None) => Terms::Neither,
+            (Some(ms), None) => Terms::Validity(ms),
+            (None, Some(seal)) => Terms::Seal(seal),
+            (Some(ms), Some(seal)) => Terms::Both(ms, seal),
+        };
         let (publisher, base) = *self.known.entry(publisher).or_insert_with_key(|id| {
             let at = self.publishers.len() as u16;
             self.publishers.extend_from_slice(&crate::encode(&(id, request)));
             (at, request)
         });
-        let head = Head { publisher, request: request.wrapping_sub(base), valid_for_ms, to: to.bytes() };
+        let head = Head { publisher, request: request.wrapping_sub(base), terms, to: to.bytes() };
         self.records =
             postcard::to_extend(&head, std::mem::take(&mut self.records)).expect("heads always encode");
         self.records.extend_from_slice(&batch.payload);

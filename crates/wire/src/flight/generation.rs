@@ -104,7 +104,12 @@ impl Generation {
             return Some(Batch::new(self.clone(), None));
         };
         let record = Record::read(&self.payload, count, place)?;
-        let member = Member { place, info: record.info()?, payload: self.payload.slice_ref(record.payload) };
+        let member = Member {
+            place,
+            info: record.info()?,
+            payload: self.payload.slice_ref(record.payload),
+            key: None,
+        };
         Some(Batch::new(self.clone(), Some(member)))
     }
 

@@ -8,7 +8,7 @@ use rankcast_topology::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Addressees, Epoch, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Seq, layout::Layout};
+use super::{Addressees, Epoch, MAX_BUNDLE_BATCHES, MAX_FLIGHT_GENERATIONS, Seal, Seq, layout::Layout};
 use crate::{Lineage, MAX_BATCH_BYTES, Time};
 
 /// What a source signs for consecutive batches.
@@ -79,6 +79,9 @@ pub struct BatchInfo {
     pub valid_for_ms: Option<u32>,
     /// Whom it is for.
     pub to: Addressees,
+    /// If it travels encrypted. Each encoding places this itself, so that other batches take no byte for it.
+    #[serde(skip)]
+    pub seal: Option<Seal>,
 }
 
 impl GenerationInfo {

@@ -1,11 +1,11 @@
-//! A header's bytes. They are release 0.4.0's until a flight has a bundle or addressees. Those go in a tail, which makes
+//! A header's bytes. They are release 0.4.0's until a flight has a bundle, addressees or a seal. Those go in a tail, which makes
 //! that release refuse the whole header, and so never take a bundle for a batch.
 
-use rankcast_topology::{Code, DeploymentId, Hash, NodeId, StreamId, Tail};
+use rankcast_topology::{Code, DeploymentId, Hash, KeyId, NodeId, StreamId, Tag, Tail};
 use serde::{Deserialize, Serialize};
 
-use super::{Addressees, BatchInfo, Content, Epoch, FlightHeader, GenerationInfo, Seq};
-use crate::{Lineage, Time};
+use super::{Addressees, BatchInfo, Content, Epoch, FlightHeader, GenerationInfo, Seal, Seq};
+use crate::{Lineage, Time, api::Fingerprint};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Layout {
@@ -37,6 +37,9 @@ struct More {
     bundles: Vec<(usize, u16, Hash)>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     to: Vec<(usize, Addressees)>,
+    /// As tuples, which spares each the names of its fields.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    seals: Vec<(usize, KeyId, Fingerprint, Tag)>,
 }
 
 impl From<FlightHeader> for Layout {
@@ -45,7 +48,7 @@ impl From<FlightHeader> for Layout {
             header;
         let (mut entries, mut more) = (Vec::new(), More::default());
         for (at, GenerationInfo { len, hash, content }) in header.generations.into_iter().enumerate() {
-            let BatchInfo { publisher, request, valid_for_ms, to } = match content {
+            let BatchInfo { publisher, request, valid_for_ms, to, seal } = match content {
                 Content::Batch(info) => info,
                 Content::Bundle { count, root } => {
                     more.bundles.push((at, count, root));
@@ -53,12 +56,17 @@ impl From<FlightHeader> for Layout {
                 }
             };
             more.to.extend((!to.is_everyone()).then_some((at, to)));
+            more.seals.extend(seal.map(|Seal { key, fingerprint, tag }| (at, key, fingerprint, tag)));
             entries.push(Entry { publisher, request, len, hash, valid_for_ms });
         }
         let lineage = header.lineage.or((more != More::default()).then(Lineage::default));
         let start = (deployment, stream, signer, epoch, plan, code, accepted, wall, first);
         Self { start, entries, lineage, more: Tail(more) }
     }
+}
+
+fn lone_batch(generations: &mut [GenerationInfo], at: usize) -> Option<&mut BatchInfo> {
+    if let Content::Batch(info) = &mut generations.get_mut(at)?.content { Some(info) } else { None }
 }
 
 impl TryFrom<Layout> for FlightHeader {
@@ -68,8 +76,13 @@ impl TryFrom<Layout> for FlightHeader {
         const MISPLACED: &str = "a header's tail does not fit its entries";
         let (deployment, stream, signer, epoch, plan, code, accepted, wall, first) = start;
         let generation = |Entry { publisher, request, len, hash, valid_for_ms }| {
-            let content =
-                Content::Batch(BatchInfo { publisher, request, valid_for_ms, to: Addressees::EVERYONE });
+            let content = Content::Batch(BatchInfo {
+                publisher,
+                request,
+                valid_for_ms,
+                to: Addressees::EVERYONE,
+                seal: None,
+            });
             GenerationInfo { len, hash, content }
         };
         let mut generations = Vec::from_iter(entries.into_iter().map(generation));
@@ -77,10 +90,10 @@ impl TryFrom<Layout> for FlightHeader {
             generations.get_mut(at).ok_or(MISPLACED)?.content = Content::Bundle { count, root };
         }
         for (at, to) in more.to {
-            let Content::Batch(info) = &mut generations.get_mut(at).ok_or(MISPLACED)?.content else {
-                return Err(MISPLACED);
-            };
-            info.to = to;
+            lone_batch(&mut generations, at).ok_or(MISPLACED)?.to = to;
+        }
+        for (at, key, fingerprint, tag) in more.seals {
+            lone_batch(&mut generations, at).ok_or(MISPLACED)?.seal = Some(Seal { key, fingerprint, tag });
         }
         Ok(Self {
             deployment,

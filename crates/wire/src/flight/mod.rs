@@ -8,6 +8,7 @@ mod generation;
 mod header;
 mod layout;
 mod packer;
+mod seal;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ pub use generation::Generation;
 pub use header::{BatchInfo, Content, FlightHeader, GenerationInfo};
 pub use packer::{Hashed, Packed, Packer};
 use rankcast_topology::{Code, Hash, SecretKey, Topology, Verified, flight_gap};
+pub use seal::{Seal, request_fingerprint};
 use serde::{Deserialize, Serialize};
 
 /// The most generations in a flight.

@@ -17,7 +17,11 @@ pub struct Hashed {
 impl Hashed {
     /// Hashes a batch of 1 to [`MAX_BATCH_BYTES`](crate::MAX_BATCH_BYTES).
     pub fn new(Publish { publisher, request, valid_for_ms, to, payload, .. }: Publish) -> Self {
-        Self { info: BatchInfo { publisher, request, valid_for_ms, to }, hash: batch_hash(&payload), payload }
+        Self {
+            info: BatchInfo { publisher, request, valid_for_ms, to, seal: None },
+            hash: batch_hash(&payload),
+            payload,
+        }
     }
 
     /// What its publisher said of it.

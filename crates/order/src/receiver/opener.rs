@@ -1,0 +1,34 @@
+//! Decrypts sealed batches for a receiver's subscriptions.
+
+use std::collections::BTreeMap;
+
+use rankcast_topology::StreamKeys;
+use rankcast_wire::{Batch, Seq};
+
+#[derive(Default)]
+pub(super) struct Opener {
+    pub keys: StreamKeys,
+    /// What it has opened in this round, so that subscriptions which keep pace share the work and the memory.
+    opened: BTreeMap<Seq, Batch>,
+    /// Whether it lacked a key in this round.
+    pub lacks_key: bool,
+}
+
+impl Opener {
+    pub fn begin_round(&mut self) {
+        self.opened.clear();
+        self.lacks_key = false;
+    }
+
+    /// The batch as it was published. A key that is lacking comes with a later topology.
+    pub fn open(&mut self, batch: Batch) -> Option<Batch> {
+        if batch.info().seal.is_none() {
+            return Some(batch);
+        }
+        self.opened.get(&batch.seq()).cloned().or_else(|| {
+            let opened = batch.opened(&self.keys);
+            self.lacks_key |= opened.is_none();
+            opened.inspect(|batch| _ = self.opened.insert(batch.seq(), batch.clone()))
+        })
+    }
+}

@@ -1,0 +1,165 @@
+//! Sealed streams: what others overhear, and what becomes of a node that lacks a key.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use rankcast_protocol::{Input, Machine, Output};
+use rankcast_topology::{Role, Sample};
+use rankcast_wire::{
+    Counter, Event, Topic,
+    api::{Answer, Delivery, GapCause, Reply},
+};
+
+use crate::{
+    forks::{cut, holders},
+    replies::{answer, collect},
+    rig::Rig,
+    tamper::{rig_with, tampered},
+};
+
+/// A cut between `a` and `b` parts the receivers from the source and the monitor.
+fn line(sealed: bool, receivers: &[&str]) -> Sample {
+    let sample = Sample::new().stream("s", &["a"]).link("a", "b").attach("m", Role::Monitor, &["a"]);
+    let mut sample = receivers.iter().fold(sample, |sample, name| sample.receiver(name, &["b"]));
+    sample.draft.streams[0].sealed = sealed;
+    sample
+}
+
+/// A rig in which these nodes hear of no new version while the flag is set.
+fn out_of_date(sample: &Sample, names: &'static [&str]) -> (Rig, Arc<AtomicBool>) {
+    let flag = Arc::new(AtomicBool::new(false));
+    let is_deaf = flag.clone();
+    let rig = rig_with(sample, names, move |honest, _, _| {
+        let is_deaf = is_deaf.clone();
+        tampered(honest, move |lane: &mut dyn Machine, input: Input, out: &mut Output| {
+            if !(is_deaf.load(Relaxed) && matches!(input, Input::Message { topic: Topic::Gossip, .. })) {
+                lane.handle(input, out);
+            }
+        })
+    });
+    (rig, flag)
+}
+
+#[test]
+fn relays_and_monitors_overhear_commands_and_replies_only_until_the_stream_is_sealed() {
+    static HEARD: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+    let mut rig = rig_with(&line(false, &["x"]), &["a", "b", "m"], |honest, _, _| {
+        tampered(honest, |lane: &mut dyn Machine, input: Input, out: &mut Output| {
+            let heard = match &input {
+                Input::Frames { frames, .. } => frames.concat(),
+                Input::Message { bytes, .. } => bytes.to_vec(),
+                _ => Vec::new(),
+            };
+            for bytes in heard.windows(24) {
+                // The rig's commands count up in sevens, and its replies repeat the receiver's name.
+                let found = [bytes.is_sorted_by(|a, b| a.wrapping_add(7) == *b), bytes == [b'x'; 24]];
+                (0..2).filter(|&at| found[at]).for_each(|at| HEARD[at].store(true, Relaxed));
+            }
+            lane.handle(input, out);
+        })
+    });
+    for (seq, is_open) in [(25, true), (50, false)] {
+        // The live feed is mixed, but a repair shows what a relay would decode.
+        cut(&mut rig, true);
+        rig.load(240);
+        cut(&mut rig, false);
+        rig.load(260);
+        answer(&mut rig, &["x"], seq, 100);
+        collect(&mut rig, "s", &["x"], seq, 100);
+        rig.drain();
+        assert_eq!(HEARD.each_ref().map(|it| it.swap(false, Relaxed)), [is_open; 2]);
+        rig.change(&line(true, &["x"]), "operator");
+        rig.wait(500);
+    }
+}
+
+#[test]
+fn sealing_and_receivers_come_and_go_under_load_with_no_gap() {
+    let mut rig = Rig::new(&line(false, &["x", "y"]));
+    let removed = rig.id("y");
+    for (sealed, receivers) in [(true, &["x", "y"][..]), (true, &["x"]), (false, &["x"]), (true, &["x", "z"])]
+    {
+        rig.load(500);
+        rig.change(&line(sealed, receivers), "operator");
+    }
+    rig.start("z");
+    rig.load(500);
+    assert!(rig.delivered.remove(&removed).unwrap().len() <= 51);
+    rig.drain();
+}
+
+/// `x` gets every batch, but has only the key from before a removal, as the receiver that was removed has.
+fn with_an_old_key() -> (Rig, Arc<AtomicBool>) {
+    let (mut rig, is_deaf) = out_of_date(&line(true, &["x", "y"]), &["x"]);
+    rig.load(200);
+    rig.drain();
+    rig.delivered.remove(&rig.id("y"));
+    is_deaf.store(true, Relaxed);
+    rig.change(&line(true, &["x"]), "operator");
+    rig.wait(100);
+    rig.load(200);
+    rig.wait(10_000);
+    assert_eq!(
+        (rig.world.counters(rig.id("x"))[Counter::Timed], rig.delivered[&rig.id("x")].len()),
+        (20, 10)
+    );
+    (rig, is_deaf)
+}
+
+#[test]
+fn a_receiver_with_an_old_key_waits_with_an_alarm_and_then_gets_everything() {
+    let (mut rig, is_deaf) = with_an_old_key();
+    let says_why = |event: &Event| matches!(event, Event::Alarm { detail, .. } if detail.contains("sealed"));
+    assert!(rig.events.iter().any(|(node, event)| node == "x" && says_why(event)));
+    is_deaf.store(false, Relaxed);
+    rig.wait(15_000);
+    rig.drain();
+}
+
+#[test]
+fn a_receiver_that_never_gets_the_key_gets_a_notice() {
+    let (mut rig, _) = with_an_old_key();
+    let limit = rig.world.now() + 4 * rig.mesh.retention;
+    let gap = std::iter::from_fn(|| rig.world.run_until(limit)).find_map(|happening| match happening {
+        rankcast_sim::Happening::Reply(_, Reply { answer: Answer::Delivery(delivery), .. }) => match delivery
+        {
+            Delivery::Gap { seqs, cause, .. } => Some((seqs.start, cause)),
+            Delivery::Batch { batch, .. } => panic!("{batch:?}"),
+            _ => None,
+        },
+        _ => None,
+    });
+    assert_eq!(gap, Some((11, GapCause::Expired)));
+}
+
+#[test]
+fn a_source_that_missed_the_sealing_sends_nothing_until_it_has_that_version() {
+    let (mut rig, is_deaf) = out_of_date(&line(false, &["x"]), &["s"]);
+    is_deaf.store(true, Relaxed);
+    rig.change(&line(true, &["x"]), "operator");
+    rig.wait(1000);
+    rig.load(200);
+    rig.wait(5000);
+    assert_eq!(rig.world.counters(rig.id("s"))[Counter::Flights], 0);
+    is_deaf.store(false, Relaxed);
+    rig.wait(15_000);
+    rig.offered.clear();
+    rig.load(200);
+    rig.drain();
+}
+
+#[test]
+fn batches_cross_a_fork_under_a_key_that_only_one_side_made() {
+    let mut rig = Rig::new(&line(false, &["x"]));
+    cut(&mut rig, true);
+    let higher = line(false, &["x"]).after(&line(false, &["x"]).after(&rig.mesh));
+    assert!(matches!(rig.apply("b", &higher), Answer::Applied(3)));
+    rig.change(&line(true, &["x"]), "operator");
+    rig.load(200);
+    cut(&mut rig, false);
+    rig.load(200);
+    rig.drain();
+    assert_eq!(holders(&rig, &higher), ["b", "x"]);
+}
