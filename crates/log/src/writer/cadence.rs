@@ -118,14 +118,7 @@ impl Cadence {
             return closed + self.loaded.min(FEW_GAP);
         }
         let least = if batches < FEW_BATCHES { FEW_GAP } else { LEAST_GAP };
-        let loaded = if self.is_bulky(batches) { Duration::ZERO } else { self.loaded };
-        closed + (self.commit / GAPS_A_COMMIT).max(least).max(loaded)
-    }
-
-    /// Each hop signs for a whole flight before it sends any. So on a long way, more batches would cost more time than there is.
-    fn is_bulky(&self, batches: usize) -> bool {
-        batches >= AMPLE_BATCHES
-            && self.leeway.per_batch * batches as u32 > self.leeway.slack.max(self.loaded)
+        closed + (self.commit / GAPS_A_COMMIT).max(least).max(self.loaded)
     }
 
     /// A flight of so many batches has closed, and `next` is the number after it.
@@ -164,20 +157,6 @@ mod tests {
             cadence.adjust(&topology);
             assert_eq!(cadence.close_at(FEW_BATCHES), Time(gap_us));
         }
-    }
-
-    #[test]
-    fn on_a_long_way_the_load_holds_no_ample_flight_open() {
-        let ms = Duration::from_millis;
-        let closes = |slack, per_batch| {
-            let leeway = Leeway { slack, per_batch, ..Leeway::default() };
-            let cadence =
-                Cadence { leeway, loaded: ms(8), commit: ms(3), closed: Some(Time(0)), ..Cadence::default() };
-            [AMPLE_BATCHES - 1, AMPLE_BATCHES].map(|batches| cadence.close_at(batches).0)
-        };
-        assert_eq!(closes(ms(17), ms(3)), [8_000, 1_000]);
-        assert_eq!(closes(ms(30), ms(1)), [8_000, 8_000], "a short way");
-        assert_eq!(closes(ms(0), ms(3) / 480), [8_000, 8_000], "small batches");
     }
 
     #[test]
