@@ -1,9 +1,6 @@
 //! An auditor's requests that are still open.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use rankcast_topology::{LinkId, NodeId};
 use rankcast_wire::{Budget, Identity, Lane, Outbox, Time};
@@ -37,11 +34,11 @@ pub(super) struct Asks<T> {
     /// The milliseconds for which answers fill their share of capped links.
     room: Budget,
     open: BTreeMap<(u64, LinkId), Ask<T>>,
-    /// Those of them that have yet to leave, by when they will and their ids.
+    /// Those of them that have yet to leave, by when they will.
     unsent: BTreeMap<(Time, u64), (LinkId, Lane, Message)>,
 }
 
-impl<T: Copy + PartialEq> Asks<T> {
+impl<T: Copy> Asks<T> {
     pub fn new(identity: &Identity) -> Self {
         let secret = identity.seed("packet requests");
         Self {
@@ -62,24 +59,22 @@ impl<T: Copy + PartialEq> Asks<T> {
         u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
-    /// Asks a relay `at` some time, by routes that avoid the `shunned` where they can. The first has a `lead`, and if it
-    /// brings the answer by then, the others are not used.
+    /// Asks a relay, `at` some time, by each of its routes, which avoid the `shunned` where they can.
     pub fn send(
         &mut self,
         terms: &Terms,
         (holder, shunned): (NodeId, &BTreeSet<NodeId>),
         want: &Want,
-        (purpose, at, lead): (T, Time, Duration),
+        (purpose, at): (T, Time),
         out: &mut Outbox,
     ) {
         let (mesh, lane) = (&terms.plan().mesh, Lane::Stream(terms.header().stream));
         let Want::Packets { generation, used, .. } = want;
         let bytes = offsets(used).count() * terms.shape(*generation).map_or(0, |shape| shape.packet_len());
-        for (nth, route) in self.router.routes(mesh, self.node, holder, shunned).into_iter().enumerate() {
-            let at = if nth == 0 { at } else { at + lead };
+        for route in self.router.routes(mesh, self.node, holder, shunned) {
             let (id, first, until) = (self.draw(), route[0], at + patience(mesh, &route));
             let ask = Message::Ask(Route { id, links: route.clone(), hop: 0 }, want.clone());
-            self.unsent.insert((at, id), (first, lane, ask));
+            self.unsent.insert((at, self.count), (first, lane, ask));
             let ends = route.iter().flat_map(|link| &mesh.links[link].ends);
             let narrowest = ends.filter_map(|end| end.capacity).min();
             self.open.insert((id, first), Ask { holder, route, narrowest, bytes, until, purpose });
@@ -109,22 +104,11 @@ impl<T: Copy + PartialEq> Asks<T> {
         let Ask { holder, route, narrowest, purpose, .. } = self.open.remove(&(id, link))?;
         self.room.charge(now, share_millis(bytes, narrowest));
         match is_true(purpose) {
-            Some(true) => {
-                self.router.worked(holder, &route);
-                self.withdraw(purpose);
-            }
+            Some(true) => self.router.worked(holder, &route),
             Some(false) => self.router.failed(holder, &route),
             None => {}
         }
         Some(purpose)
-    }
-
-    /// Drops the requests for this purpose that have yet to leave.
-    fn withdraw(&mut self, purpose: T) {
-        self.unsent.retain(|&(_, id), &mut (link, ..)| {
-            let is_needless = self.open.get(&(id, link)).is_some_and(|ask| ask.purpose == purpose);
-            !is_needless || self.open.remove(&(id, link)).is_none()
-        });
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -31,9 +31,7 @@ const TURN_MS: u64 = 2_000;
 /// Of the receivers that see the same statement, about so many are drawn in secret to inquire into it. None is once in 55
 /// times, and the next generation has a draw of its own.
 const DRAWN: u64 = 4;
-/// Of the time for which a request may be put off, its first route gets one part in so many to bring the answer alone.
-const LEAD_PARTS: u32 = 3;
-/// Those who are not drawn inquire only once a turn is this overdue, which is within 4 s of the last. By then a new plan has usually
+/// The others inquire only once a turn is this overdue, which is within 4 s of the last. By then a new plan has usually
 /// ended the errors.
 const OVERDUE: Duration = Duration::from_secs(2);
 /// A turn from this long ago belongs to an earlier spell of errors.
@@ -152,14 +150,8 @@ impl Inquiries {
         let plan = terms.plan();
         // A crowd's answers would come in one burst, on top of the proofs and the new plan, and delay live traffic.
         let is_crowd = plan.plan.sinks() > DRAWN;
-        let spare =
-            if is_crowd { Hold::spare_time(&plan.mesh, terms.header().stream) } else { Duration::ZERO };
-        let lead = spare / LEAD_PARTS;
-        let at = if is_crowd {
-            out.now + (spare - lead) * (self.asks.draw() % 1000) as u32 / 1000
-        } else {
-            out.now
-        };
+        let spare = Hold::spare_time(&plan.mesh, terms.header().stream);
+        let at = if is_crowd { out.now + spare * (self.asks.draw() % 1000) as u32 / 1000 } else { out.now };
         let convicted =
             plan.plan.nodes().filter(|&node| plan.mesh.key(node).is_some_and(|key| liars.contains(&key)));
         let shunned = convicted.chain([suspect.1]).collect();
@@ -175,7 +167,7 @@ impl Inquiries {
                 used: input.used.to_vec(),
             };
             let holder = terms.stage(feed.parent).expect("an entry's parents fit the plan").node;
-            self.asks.send(terms, (holder, &shunned), &want, ((number, index), at, lead), out);
+            self.asks.send(terms, (holder, &shunned), &want, ((number, index), at), out);
         }
         out.count(Counter::Inquiries, 1);
         self.open.insert(
