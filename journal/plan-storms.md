@@ -24,7 +24,7 @@ So plans were the trigger and a third of the load at their worst. They were not 
 and the load needs about 4 more. Lanes have under half of a relay's time: the rest is 15,000 to 35,000 sends a second and their wake-ups, two fifths of QUIC's being bare acknowledgements.
 The monitor's history adds 1,800 messages a second at the relays of a mesh half that size. Once behind, receivers leave the feed for repair, which costs more.
 
-The one run of the whole grid got about 9 cores, and was stopped after 52 s. In 17 s of it, relays and receivers lost 18 sessions. So its target is unmeasured, and we expect a miss.
+One run of the whole grid got about 9 cores, and was stopped after 52 s. In 17 s of it, relays and receivers lost 18 sessions. A second, with about 19 cores free, had not finished after 55 s. It has not run on 32 free cores, and we expect a miss there too.
 
 ## The form of a plan
 
@@ -58,7 +58,8 @@ Promoting dormant feeds would take a few ms, but costs a second plan for each fa
 With 8 relays and 22 receivers at 200 batches a second, the cores were two thirds busy. The first second had a p99 of 49 and 58 ms with no liar, and 104 and 183 ms with one.
 Nothing stalled: for 0.6 s the cores were over 88% busy. Audits took 85 ms of processor time, inquiries brought relays about 700 messages, and plans took 40 ms. Page faults were 4% against 2% later.
 
-An inquiry now uses its second route only if the first is slow. The host was too busy afterwards to time that, so it has no measured gain, and the 50 ms are not shown.
+We tried using an inquiry's second route only if the first is slow (248defdf). In turns, that second's p99 was 245, 236 and 201 ms before all of this entry's changes, 200, 333 and 327 after, and 99, 40 and 83 with no liar.
+So it gained nothing that we could see, and the 50 ms are missed. It was reverted.
 Every receiver behind the liar still makes and saves its own proof.
 
 ## A receiver's new key
