@@ -68,8 +68,7 @@ impl Asdu {
             50 | 63 => 5,
             _ => return None,
         };
-        let time_tag = if self.type_id() >= 58 { TIME_TAG_BYTES } else { 0 };
-        (self.0[1] == 1 && self.0.len() == HEAD_BYTES + value + time_tag)
+        (self.0[1] == 1 && self.0.len() == HEAD_BYTES + value + self.time_tag_bytes())
             .then(|| self.0[HEAD_BYTES + value - 1] & SELECT != 0)
     }
 
@@ -82,6 +81,16 @@ impl Asdu {
     pub fn confirms(&self, command: &Self) -> bool {
         let is_unknown = (cause::UNKNOWN_TYPE..=cause::UNKNOWN_OBJECT).contains(&self.cause());
         self.is_about(command) && (self.cause() == command.cause() + 1 || is_unknown)
+    }
+
+    /// Whether this answer has the value of `command`, and whether its originator. Not every RTU repeats those exactly.
+    pub fn likeness(&self, command: &Self) -> [bool; 2] {
+        let value = HEAD_BYTES..command.0.len() - command.time_tag_bytes();
+        [self.0.get(value.clone()) == command.0.get(value), self.0[3] == command.0[3]]
+    }
+
+    fn time_tag_bytes(&self) -> usize {
+        if self.type_id() >= 58 { TIME_TAG_BYTES } else { 0 }
     }
 
     /// Whether a termination may follow this confirmation.

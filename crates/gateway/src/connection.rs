@@ -1,8 +1,13 @@
 //! A session on a socket.
 
-use std::time::Instant;
+use std::{
+    os::fd::AsFd,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
+use rankcast_client::clock;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -11,20 +16,26 @@ use tokio::{
 
 use crate::{asdu::Asdu, session::Session};
 
+/// How often an idle socket is looked at, and so by how much a command may seem older than it is.
+pub const LOOK_EVERY: Duration = Duration::from_millis(20);
+
 pub struct Connection {
     pub session: Session,
+    /// When nothing last waited to be read, on [`clock::now`]. What is read came later, however long this process was held up.
+    pub drained: Duration,
     socket: TcpStream,
 }
 
 impl Connection {
     pub fn new(socket: TcpStream, session: fn(Instant) -> Session) -> Result<Self> {
         socket.set_nodelay(true)?;
-        Ok(Self { session: session(Instant::now()), socket })
+        Ok(Self { session: session(Instant::now()), drained: clock::now(), socket })
     }
 
     /// Writes, reads or waits once, and returns what has come. This is cancel safe.
     pub async fn step(&mut self) -> Result<Vec<Asdu>> {
-        let due = self.session.tick(Instant::now())?;
+        let due = self.session.tick(Instant::now())?.min(Instant::now() + LOOK_EVERY);
+        self.drained = drained_now(&self.socket).unwrap_or(self.drained);
         let ((mut reader, mut writer), mut bytes) = (self.socket.split(), [0; 1024]);
         let has_output = !self.session.output.is_empty();
         tokio::select! {
@@ -39,4 +50,10 @@ impl Connection {
         }
         Ok(Vec::new())
     }
+}
+
+/// The time on [`clock::now`], if nothing waits to be read or accepted. It asks the kernel, as the runtime's news may be old.
+pub fn drained_now(socket: &impl AsFd) -> Option<Duration> {
+    let now = clock::now();
+    (poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)).then_some(now)
 }

@@ -19,7 +19,7 @@ use tracing::{info, warn};
 
 use crate::{
     asdu::{Asdu, INTERROGATION, cause},
-    connection::Connection,
+    connection::{Connection, LOOK_EVERY, drained_now},
     message::{Answer, Request, TO_CONFIRM, TO_TERMINATE},
     session::Session,
 };
@@ -47,7 +47,7 @@ struct Gateway {
 struct Command {
     asdu: Asdu,
     receiver: String,
-    /// When it came, on [`clock::now`].
+    /// The earliest that it can have come, on [`clock::now`].
     came: Duration,
     master: mpsc::UnboundedSender<Asdu>,
 }
@@ -58,22 +58,29 @@ pub async fn run(sources: Vec<Endpoint>, address: &str, stations: &Text, valid_f
     let stations = read_stations(stations)?;
     let publisher = open(&sources).await?;
     for (receiver, row) in stations.values() {
-        match publisher.confirmer().check(&Wait::of([receiver])).await {
-            Err(Error::Refused(cause)) => return Err(FileError { cause, ..row.clone() }.into()),
-            checked => drop(checked?),
-        }
+        let cause = match publisher.confirmer().check(&Wait::of([receiver])).await {
+            Ok(meant) if meant == [receiver.as_str()] => continue,
+            // Whichever of them answered first would carry the command out.
+            Ok(_) => format!("{receiver} is a group, and a station is at one receiver"),
+            Err(Error::Refused(cause)) => cause,
+            Err(other) => return Err(other.into()),
+        };
+        return Err(FileError { cause, ..row.clone() }.into());
     }
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
     info!("listening at {} for {} stations", listener.local_addr()?, stations.len());
     let (room, masters) = (Semaphore::new(MOST_OPEN).into(), Arc::new(Semaphore::new(MOST_MASTERS)));
     let gateway = Arc::new(Gateway { sources, publisher: publisher.into(), stations, valid_for, room });
+    let mut drained = clock::now();
     loop {
         let (place, gateway) = (masters.clone().acquire_owned().await?, gateway.clone());
-        let (socket, from) = listener.accept().await?;
+        drained = drained_now(&listener).unwrap_or(drained);
+        let Ok(accepted) = timeout(LOOK_EVERY, listener.accept()).await else { continue };
+        let (socket, from) = accepted?;
         info!("a master has connected from {from}");
         tokio::spawn(async move {
             let _place = place;
-            gateway.serve(socket).await.inspect_err(|why| warn!("lost the master at {from}: {why}"))
+            gateway.serve(socket, drained).await.inspect_err(|why| warn!("lost the master at {from}: {why}"))
         });
     }
 }
@@ -97,8 +104,9 @@ async fn open(sources: &[Endpoint]) -> Result<Publisher, Error> {
 }
 
 impl Gateway {
-    async fn serve(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+    async fn serve(self: Arc<Self>, socket: TcpStream, drained: Duration) -> Result<()> {
         let mut connection = Connection::new(socket, Session::controlled)?;
+        connection.drained = drained;
         let (master, mut answers) = mpsc::unbounded_channel();
         // For each station, what ends once its latest command has been committed or given up.
         let mut turns = BTreeMap::new();
@@ -121,7 +129,8 @@ impl Gateway {
                     (Ok(receiver), Ok(place)) => {
                         let (turn, ended) = oneshot::channel();
                         let (before, gateway) = (turns.insert(asdu.common_address(), ended), self.clone());
-                        let command = Command { asdu, receiver, came: clock::now(), master: master.clone() };
+                        let command =
+                            Command { asdu, receiver, came: connection.drained, master: master.clone() };
                         tokio::spawn(async move {
                             let _place = place;
                             gateway.carry(command, before, turn).await;

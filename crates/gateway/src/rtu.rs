@@ -21,6 +21,9 @@ const CONSUMER: &str = "iec104";
 /// How soon an RTU is called again, and how long a call may take. It is on the substation's own network.
 const RETRY: Duration = Duration::from_millis(250);
 const TO_CONNECT: Duration = Duration::from_secs(5);
+/// How long the kernel tries to get bytes to the RTU, even once this process has ended. Left alone it tries for minutes, and a
+/// breaker would operate when its cable was put back.
+const TO_CROSS_MS: u32 = 1_000;
 
 struct Gateway {
     subscriber: Subscriber,
@@ -55,8 +58,9 @@ pub async fn run(receiver: Endpoint, address: &str) -> Result<()> {
 
 async fn call(address: &str, pause: Duration) -> Connection {
     let once = async || {
-        let mut rtu =
-            Connection::new(timeout(TO_CONNECT, TcpStream::connect(address)).await??, Session::controlling)?;
+        let socket = timeout(TO_CONNECT, TcpStream::connect(address)).await??;
+        rustix::net::sockopt::set_tcp_user_timeout(&socket, TO_CROSS_MS)?;
+        let mut rtu = Connection::new(socket, Session::controlling)?;
         while !rtu.session.is_started() {
             rtu.step().await?;
         }

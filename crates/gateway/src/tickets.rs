@@ -75,7 +75,11 @@ impl<A> Tickets<A> {
 
     /// Takes what the RTU has sent. Telemetry matches no command.
     pub fn hear(&mut self, asdu: Asdu, now: Instant) {
-        let is_confirmed = |it: &Open<A>| matches!(it.state, State::Sent(_)) && asdu.confirms(&it.command);
+        // An RTU that is busy with an object may refuse a second command before it confirms the first. Of equals, take the oldest.
+        let sent =
+            self.open.iter().filter(|it| matches!(it.state, State::Sent(_)) && asdu.confirms(&it.command));
+        let confirmed = sent.rev().max_by_key(|it| asdu.likeness(&it.command)).map(|it| it.ticket);
+        let is_confirmed = |it: &Open<A>| Some(it.ticket) == confirmed;
         if let Some(Open { ticket, command, state: State::Sent(asker), .. }) = self.remove(is_confirmed) {
             if asdu.begins_operation() {
                 self.open.push(Open {
@@ -93,7 +97,7 @@ impl<A> Tickets<A> {
             .iter()
             .filter(|it| matches!(it.state, State::Confirmed(_)) && asdu.is_about(&it.command));
         let ended = running
-            .max_by_key(|it| it.until)
+            .max_by_key(|it| (asdu.likeness(&it.command), it.until))
             .filter(|_| asdu.cause() == cause::TERMINATION)
             .map(|it| it.ticket);
         match self.remove(|it| Some(it.ticket) == ended) {
