@@ -12,7 +12,7 @@ use rankcast_inventory::{Columns, Table};
 use rankcast_topology::text::{FileError, Text};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Mutex, Notify, Semaphore, mpsc, oneshot},
+    sync::{Mutex, Semaphore, mpsc, oneshot},
     time::timeout,
 };
 use tracing::{info, warn};
@@ -30,9 +30,6 @@ pub(crate) const MOST_OPEN: usize = 16_384;
 const MOST_MASTERS: usize = 64;
 /// How long a source that serves is waited for at the start.
 const TO_START: Duration = Duration::from_secs(30);
-/// How long the request for a termination waits to leave with a master's next command. Just ahead of that, it would take a
-/// commit of its own, for which the command would wait.
-const FOR_COMPANY: Duration = Duration::from_millis(10);
 const COLUMNS: Columns = Columns { required: &["common_address", "receiver"], optional: &[] };
 
 /// Each common address's receiver, and its row as an error that lacks its cause.
@@ -44,8 +41,6 @@ struct Gateway {
     stations: Stations,
     valid_for: Duration,
     room: Arc<Semaphore>,
-    /// Rings as a command comes.
-    arrival: Notify,
 }
 
 /// One command from a master.
@@ -75,14 +70,7 @@ pub async fn run(sources: Vec<Endpoint>, address: &str, stations: &Text, valid_f
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
     info!("listening at {} for {} stations", listener.local_addr()?, stations.len());
     let (room, masters) = (Semaphore::new(MOST_OPEN).into(), Arc::new(Semaphore::new(MOST_MASTERS)));
-    let gateway = Arc::new(Gateway {
-        sources,
-        publisher: publisher.into(),
-        stations,
-        valid_for,
-        room,
-        arrival: Notify::new(),
-    });
+    let gateway = Arc::new(Gateway { sources, publisher: publisher.into(), stations, valid_for, room });
     let mut drained = clock::now();
     loop {
         let (place, gateway) = (masters.clone().acquire_owned().await?, gateway.clone());
@@ -177,7 +165,6 @@ impl Gateway {
         turn: oneshot::Sender<()>,
     ) {
         let Command { asdu, came, master, .. } = &command;
-        self.arrival.notify_waiters();
         let prepared = self.ask(&command, Request::Prepare(asdu.clone()), *came + self.valid_for, None).await;
         if let Some(before) = before {
             _ = before.await;
@@ -198,12 +185,9 @@ impl Gateway {
         };
         _ = master.send(confirmation.clone());
         info!("{asdu}: {} by the RTU", if confirmation.is_negative() { "refused" } else { "confirmed" });
-        if !confirmation.begins_operation() {
-            return;
-        }
-        _ = timeout(FOR_COMPANY, self.arrival.notified()).await;
-        if let Answer::Rtu(end) =
-            self.ask(&command, Request::Finish(ticket), confirmed_by + TO_TERMINATE, None).await
+        if confirmation.begins_operation()
+            && let Answer::Rtu(end) =
+                self.ask(&command, Request::Finish(ticket), confirmed_by + TO_TERMINATE, None).await
             && end.is_about(asdu)
             && end.cause() == cause::TERMINATION
         {
