@@ -1,7 +1,7 @@
 //! A folder in which files appear whole. Each grows as a hidden draft, which is all that a restart needs.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
@@ -22,6 +22,8 @@ pub type Verdict = Result<(), String>;
 pub struct Inbox {
     folder: PathBuf,
     unsynced: BTreeSet<PathBuf>,
+    /// The drafts that were given up for lack of room, until their verdicts.
+    unfitting: BTreeMap<PathBuf, io::Error>,
 }
 
 impl Inbox {
@@ -31,7 +33,7 @@ impl Inbox {
         let new = folder.ancestors().take_while(|folder| !folder.exists()).count();
         fs::create_dir_all(&folder)?;
         folder.ancestors().skip(1).take(new).try_for_each(sync)?;
-        Ok(Self { folder, unsynced: BTreeSet::new() })
+        Ok(Self { folder, unsynced: BTreeSet::new(), unfitting: BTreeMap::new() })
     }
 
     /// Takes pieces in the stream's order, and any again since the last [`sync`](Self::sync). A file's last gives its verdict.
@@ -41,11 +43,14 @@ impl Inbox {
             self.sweep()?;
         }
         // With no draft, its start was missed or it is finished already. A hole is left to the hash.
-        if let Some(file) =
-            if_present(File::options().write(true).create(*offset == 0).truncate(false).open(&draft))?
-        {
-            file.write_all_at(bytes, *offset)?;
-            self.unsynced.insert(draft.clone());
+        let file = File::options().write(true).create(*offset == 0).truncate(false).open(&draft);
+        match if_present(file.and_then(|file| file.write_all_at(bytes, *offset))) {
+            // To fail would leave the disk full, and every later start would meet the same piece.
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                if_present(fs::remove_file(&draft))?;
+                self.unfitting.insert(draft.clone(), error);
+            }
+            written => self.unsynced.extend(written?.map(|()| draft.clone())),
         }
         (offset + bytes.len() as u64 == transfer.size).then(|| self.finish(transfer, &draft)).transpose()
     }
@@ -75,7 +80,8 @@ impl Inbox {
         self.unsynced.remove(draft);
         if_present(fs::remove_file(draft))?;
         sync(&self.folder)?;
-        Ok(verdict.map_err(String::from))
+        let unfitting = self.unfitting.remove(draft);
+        Ok(verdict.map_err(|why| unfitting.map_or(why.into(), |error| error.to_string())))
     }
 
     fn sweep(&self) -> io::Result<()> {
