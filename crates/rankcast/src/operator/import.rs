@@ -84,17 +84,16 @@ impl NewKeys {
     /// Writes the nodes' folders, which get their topology when that is signed.
     pub fn write(self, root: &Path, draft: &Draft) -> Result<()> {
         let monitors = Vec::from_iter(draft.nodes.iter().filter(|node| node.role == Role::Monitor));
-        for (name, key) in self.0 {
-            let path = root.join(&name);
+        super::write_each(&self.0, |(name, key)| {
+            let path = root.join(name);
             fs::create_dir_all(&path).with_context(|| format!("cannot make {}", path.display()))?;
-            let monitor = monitors.iter().find(|node| node.name == name);
+            let monitor = monitors.iter().find(|node| node.name == *name);
             let console =
                 monitor.map(|node| console(node.address.map(|address| address.ip()))).transpose()?;
-            folder::write_config(&path, &Config { console, ..Config::new(&name) })?;
+            folder::write_config(&path, &Config { console, ..Config::new(name) })?;
             gitignore::add_key(&path.join(folder::KEY))?;
-            folder::write_key(&path.join(folder::KEY), &key)?;
-        }
-        Ok(())
+            Ok(folder::write_key(&path.join(folder::KEY), key)?)
+        })
     }
 }
 

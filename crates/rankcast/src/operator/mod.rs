@@ -10,7 +10,11 @@ mod order;
 mod seats;
 mod slips;
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    thread,
+};
 
 use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
@@ -34,6 +38,10 @@ pub const KEY: &str = "operator.key";
 /// The node that changes go through, unless `--via` names another.
 pub const MONITOR: &str = "monitor";
 const HISTORY: &str = "history";
+/// Copies of the topology grow with the square of the nodes, to 10 GB for 9,000. So more new folders than this share one.
+const MOST_COPIES: usize = 1_000;
+/// Syncs that wait together share a commit of the file system's journal.
+const WRITERS: usize = 32;
 
 /// A random id.
 pub fn new_deployment() -> Result<DeploymentId> {
@@ -205,7 +213,24 @@ impl Desk {
         let nodes = mesh.nodes.values().map(|node| self.folder.join(&node.name));
         let new =
             nodes.filter(|node| node.join(folder::KEY).exists() && !node.join(folder::TOPOLOGY).exists());
-        let mut folders = [self.folder.clone()].into_iter().chain(new);
-        Ok(folders.try_for_each(|to| folder::write_topology(&to.join(folder::TOPOLOGY), mesh))?)
+        let new = Vec::from_iter(new);
+        let write = |to: &PathBuf| Ok(folder::write_topology(&to.join(folder::TOPOLOGY), mesh)?);
+        write(&self.folder)?;
+        let (own, sharing) = new.split_at(if new.len() > MOST_COPIES { 1 } else { new.len() });
+        write_each(own, write)?;
+        // A node replaces the file by renaming another over it, which leaves the other folders as they are.
+        write_each(sharing, |to| {
+            let link = fs::hard_link(own[0].join(folder::TOPOLOGY), to.join(folder::TOPOLOGY));
+            link.and_then(|()| File::open(to)?.sync_all())
+                .with_context(|| format!("cannot write in {}", to.display()))
+        })
     }
+}
+
+fn write_each<T: Sync>(all: &[T], write: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+    thread::scope(|scope| {
+        let shares = all.chunks(all.len().div_ceil(WRITERS).max(1));
+        let writers = Vec::from_iter(shares.map(|share| scope.spawn(|| share.iter().try_for_each(&write))));
+        writers.into_iter().try_for_each(|writer| writer.join().expect("it does not panic"))
+    })
 }

@@ -1,6 +1,6 @@
 //! A deployment from two tables.
 
-use std::{thread::sleep, time::Duration};
+use std::{os::unix::fs::MetadataExt, thread::sleep, time::Duration};
 
 use crate::grid::{Grid, eventually};
 
@@ -76,4 +76,18 @@ fn a_mistake_in_a_table_changes_nothing() {
     }
     assert_eq!(grid.read("g/topology.toml"), before);
     assert!(!grid.path("h").exists() && !grid.path("g/uw-2").exists());
+}
+
+#[test]
+fn the_folders_of_a_large_deployment_share_one_copy_of_its_topology() {
+    let grid = with_tables();
+    for (table, cells) in [("nodes.csv", "Receiver;;"), ("links.csv", "r;2")] {
+        grid.write(
+            table,
+            grid.read(table) + &String::from_iter((2..1000).map(|n| format!("uw-{n};{cells}\r\n"))),
+        );
+    }
+    grid.ok(&format!("init g {TABLES}"));
+    let names = |file| grid.path(file).metadata().unwrap().nlink();
+    assert_eq!(["g/topology.signed", "g/uw-999/topology.signed"].map(names), [1, 1005]);
 }
