@@ -87,14 +87,14 @@ impl Class {
     pub const COUNT: usize = 5;
 
     /// The bytes that may wait for one worker. A relay has more room for frames, as all below it must repair what it sheds.
-    pub fn budget(self, role: Role) -> usize {
-        match self {
+    pub fn budget(self, role: Role, room: usize) -> usize {
+        room.min(match self {
             Self::Frames if role == Role::Relay => 64 << 20,
             Self::Frames => 32 << 20,
             Self::Messages => 48 << 20,
             Self::Notes => 16 << 20,
             Self::Audits => 64 << 20,
             Self::Calls => 128 << 20,
-        }
+        })
     }
 }

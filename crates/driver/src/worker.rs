@@ -28,8 +28,8 @@ pub(crate) struct Worker<O> {
 impl<O: Clone> Worker<O> {
     pub fn new(index: usize, placement: Arc<Placement>, identity: Identity) -> Self {
         let role = identity.mesh.nodes[&identity.node].role;
-        let frames = if index == 0 { BACKLOG_BYTES } else { Class::Frames.budget(role) };
-        let backlog = Backlog::new(frames, Class::Messages.budget(role));
+        let frames = if index == 0 { BACKLOG_BYTES } else { Class::Frames.budget(role, identity.room) };
+        let backlog = Backlog::new(frames, Class::Messages.budget(role, identity.room));
         let (lanes, outgoing, lag) = Default::default();
         Self { index, placement, identity, backlog, ports: Ports::new(), lanes, outgoing, lag }
     }

@@ -28,7 +28,14 @@ static MESH: LazyLock<Mesh> =
 
 fn identity(name: &str) -> Identity {
     let node = MESH.node_named(name).expect("the sample has it");
-    Identity { node, key: Sample::key(name), held_keys: Vec::new(), mesh: MESH.clone(), entropy: [0; 32] }
+    Identity {
+        node,
+        key: Sample::key(name),
+        room: usize::MAX,
+        held_keys: Vec::new(),
+        mesh: MESH.clone(),
+        entropy: [0; 32],
+    }
 }
 
 /// A node's link to the relay.

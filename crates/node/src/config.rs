@@ -1,6 +1,6 @@
 //! `node.toml`: what concerns one machine alone. Everything shared is in the topology.
 
-use std::{net::SocketAddr, num::NonZeroU8};
+use std::{collections::BTreeMap, net::SocketAddr, num::NonZeroU8};
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,9 @@ pub struct Config {
     // on where Prometheus scrapes, on a network that you trust. The gain was not measured. See
     // journal/alerts.md.
     pub metrics: Option<SocketAddr>,
+    /// Behind a one-to-one NAT: for an address in the topology, the one on this machine that it leads to.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub nat: BTreeMap<SocketAddr, SocketAddr>,
     /// The client service.
     #[serde(default)]
     pub api: ApiConfig,
@@ -31,6 +34,13 @@ pub struct Config {
 impl Config {
     /// The defaults for a node of this name.
     pub fn new(name: impl Into<String>) -> Self {
-        Self { name: name.into(), threads: None, metrics: None, api: ApiConfig::default(), console: None }
+        Self {
+            name: name.into(),
+            threads: None,
+            metrics: None,
+            nat: BTreeMap::new(),
+            api: ApiConfig::default(),
+            console: None,
+        }
     }
 }

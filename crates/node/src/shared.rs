@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    net::SocketAddr,
     path::PathBuf,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
@@ -56,6 +57,7 @@ pub(crate) struct Shared {
     pub(crate) folder: PathBuf,
     pub(crate) placement: Arc<Placement>,
     pub(crate) sockets: Sockets,
+    pub(crate) nat: BTreeMap<SocketAddr, SocketAddr>,
     pub(crate) mailboxes: Vec<Arc<Mailbox>>,
     pub(crate) disk: DiskQueue,
     pub(crate) events: EventLog,

@@ -44,7 +44,14 @@ fn main() {
     let batches: Vec<Generation> = (1..=BATCHES).step_by(FLIGHT).flat_map(flight).collect();
 
     let mut receiver = Receiver::new(
-        &Identity { node, key: Sample::key("x"), mesh, held_keys: Vec::new(), entropy: [1; 32] },
+        &Identity {
+            node,
+            key: Sample::key("x"),
+            mesh,
+            room: usize::MAX,
+            held_keys: Vec::new(),
+            entropy: [1; 32],
+        },
         stream,
     );
     let mut out = Outbox::new(Lane::Stream(stream));

@@ -173,6 +173,7 @@ impl World {
                 node,
                 key: host.key.clone(),
                 mesh: host.mesh.clone(),
+                room: usize::MAX,
                 held_keys: Vec::new(),
                 entropy,
             };

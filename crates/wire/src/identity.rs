@@ -11,6 +11,8 @@ pub struct Identity {
     pub key: SecretKey,
     /// The keys that its folder held at its start, such as the one before its last rotation.
     pub held_keys: Vec<PublicKey>,
+    /// The most bytes that its machine can spare for its store, and for each of its queues.
+    pub room: usize,
     /// The newest topology that it holds.
     pub mesh: Mesh,
     /// Secret, and new at each start. All of the node's randomness comes from it, but for [`crate::Entropy`].

@@ -272,6 +272,7 @@ impl Net {
             node,
             key: Sample::key(name),
             mesh,
+            room: usize::MAX,
             held_keys: Vec::new(),
             entropy: self.rng.random(),
         };

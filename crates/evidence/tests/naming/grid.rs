@@ -139,6 +139,7 @@ impl Grid {
             node: mesh.node_named(name).unwrap(),
             key: Sample::key(name),
             mesh,
+            room: usize::MAX,
             held_keys: Vec::new(),
             entropy: [1; 32],
         }

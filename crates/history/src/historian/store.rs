@@ -222,7 +222,14 @@ mod tests {
         sample.draft.nodes.last_mut().unwrap().history_mb = Some(1);
         let (mesh, stream) = (sample.mesh(), StreamId(0));
         let [node, source, x] = ["m", "s", "x"].map(|name| mesh.node_named(name).unwrap());
-        let me = Identity { node, key: Sample::key("m"), held_keys: Vec::new(), mesh, entropy: [0; 32] };
+        let me = Identity {
+            node,
+            key: Sample::key("m"),
+            room: usize::MAX,
+            held_keys: Vec::new(),
+            mesh,
+            entropy: [0; 32],
+        };
         let (mut store, out, mut files) =
             (Store::default(), &mut Outbox::new(Lane::Mesh), BTreeMap::<_, Vec<u8>>::new());
         for seq in 1..=30_000_u64 {

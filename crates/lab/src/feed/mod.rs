@@ -130,7 +130,14 @@ impl<'a> Cast<'a> {
         let mesh = self.deployment.mesh().clone();
         let node = mesh.node_named(name).expect("the topology has the scenario's nodes");
         let entropy = seeded::rng(self.scenario.seed, purpose, name).random();
-        Identity { node, key: self.deployment.key(name), mesh, held_keys: Vec::new(), entropy }
+        Identity {
+            node,
+            key: self.deployment.key(name),
+            mesh,
+            room: usize::MAX,
+            held_keys: Vec::new(),
+            entropy,
+        }
     }
 
     /// Has the relay play the tapes from `zero` on, under its links' conditions.

@@ -247,6 +247,7 @@ impl World {
             node: *node,
             key: Sample::key(name),
             mesh: mesh.clone(),
+            room: usize::MAX,
             held_keys: held_keys.clone(),
             entropy: self.rng.random(),
         }

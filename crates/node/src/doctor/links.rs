@@ -33,8 +33,8 @@ pub(super) fn probe(folder: &Folder) -> Vec<Finding> {
     let (mut findings, mut sockets, mut probes) = (Vec::new(), Vec::new(), Vec::new());
     let subject = |terms: &Terms| format!("link {}", mesh.link_name(terms.link));
     for terms in Terms::all(mesh, *node) {
-        let socket =
-            find_or_bind(&mut sockets, terms.near).map_err(Error::listen(terms.near, subject(&terms)));
+        let socket = find_or_bind(&mut sockets, terms.near, folder)
+            .map_err(Error::listen(terms.near, subject(&terms)));
         match socket.and_then(|socket| Ok((socket, folder::random()?))) {
             Ok(_) if is_stand_in(terms.far) => {
                 findings.push(finding(
@@ -60,10 +60,14 @@ pub(super) fn probe(folder: &Folder) -> Vec<Finding> {
     findings
 }
 
-fn find_or_bind(sockets: &mut Vec<Arc<Socket>>, address: SocketAddr) -> io::Result<Arc<Socket>> {
+fn find_or_bind(
+    sockets: &mut Vec<Arc<Socket>>,
+    address: SocketAddr,
+    folder: &Folder,
+) -> io::Result<Arc<Socket>> {
     match sockets.iter().find(|socket| socket.address == address) {
         Some(socket) => Ok(socket.clone()),
-        None => Ok(sockets.push_mut(Arc::new(Socket::bind(address)?)).clone()),
+        None => Ok(sockets.push_mut(Arc::new(Socket::bind(address, &folder.config.nat)?)).clone()),
     }
 }
 

@@ -10,6 +10,7 @@ use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path};
 use rankcast_field::Engine;
 
 pub use self::memory::heap_to_prepare;
+pub(crate) use self::memory::room;
 use crate::{
     Config, Error, Folder,
     certificate::Certificate,

@@ -1,6 +1,7 @@
 //! A UDP socket with segmentation offload both ways, and no IP fragments.
 
 use std::{
+    collections::BTreeMap,
     io::{self, IoSlice, IoSliceMut},
     net::{SocketAddr, TcpListener, UdpSocket},
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
@@ -63,10 +64,11 @@ pub(crate) struct Batch<'a> {
 impl Socket {
     /// The first socket at an address. It fails if any other has the address. For a stand-in, it takes a free port at
     /// whichever addresses the machine comes to have.
-    pub(crate) fn bind(address: SocketAddr) -> io::Result<Self> {
+    pub(crate) fn bind(address: SocketAddr, nat: &BTreeMap<SocketAddr, SocketAddr>) -> io::Result<Self> {
+        let inside = nat.get(&address).unwrap_or(&address);
         let any = if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };
         Self::new(
-            if is_stand_in(address) { UdpSocket::bind(any) } else { UdpSocket::bind(address) }?,
+            if is_stand_in(address) { UdpSocket::bind(any) } else { UdpSocket::bind(inside) }?,
             address,
             None,
         )
@@ -94,9 +96,10 @@ impl Socket {
             return Err(io::Error::other("it would tie a node that dials out to its present address"));
         }
         let udp = UdpSocket::from(unbound(self.address, SocketType::DGRAM)?);
+        let inside = self.udp.local_addr()?;
         // While the first socket refuses to share, no other process can take the port.
         sockopt::set_socket_reuseaddr(&self.udp, true)?;
-        let bound = rustix::net::bind(&udp, &self.address);
+        let bound = rustix::net::bind(&udp, &inside);
         sockopt::set_socket_reuseaddr(&self.udp, false)?;
         bound?;
         udp.connect(far)?;
@@ -107,7 +110,7 @@ impl Socket {
     /// buffer, so links that shared one would all stall behind the slowest.
     pub(crate) fn sender(&self) -> io::Result<Self> {
         // It takes only what comes from its own address, which is nothing.
-        self.branch(self.address)?.spare()
+        self.branch(self.udp.local_addr()?)?.spare()
     }
 
     /// Refuses a socket that the node can do without, so that half of the descriptors stay for other uses.
@@ -279,7 +282,10 @@ mod tests {
             sockets[socket].udp.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
             assert_eq!(sockets[socket].receive(&mut [0; 64]).unwrap().unwrap().bytes, datagram);
         }
-        assert_eq!(Socket::bind(address).err().map(|error| error.kind()), Some(io::ErrorKind::AddrInUse));
+        assert_eq!(
+            Socket::bind(address, &BTreeMap::new()).err().map(|error| error.kind()),
+            Some(io::ErrorKind::AddrInUse)
+        );
     }
 
     #[test]

@@ -58,7 +58,7 @@ impl Sockets {
         if let Some(first) = self.find(address) {
             return Ok(first);
         }
-        let first = Arc::new(Socket::bind(address)?);
+        let first = Arc::new(Socket::bind(address, &shared.nat)?);
         let others = first.steer(&self.steering).unwrap_or_else(|error| {
             shared.events.log("link", format!("one thread reads all that comes to {address}: {error}"));
             Vec::new()

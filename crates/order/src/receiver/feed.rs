@@ -122,8 +122,14 @@ mod tests {
         let mesh = Sample::new().stream("s", &["r"]).receiver("x", &["r"]).mesh();
         let (node, stream) = (mesh.node_named("x").unwrap(), *mesh.streams.keys().next().unwrap());
         let link = mesh.neighbours(node)[0].link;
-        let me =
-            Identity { node, key: Sample::key("x"), held_keys: Default::default(), mesh, entropy: [0; 32] };
+        let me = Identity {
+            node,
+            key: Sample::key("x"),
+            room: usize::MAX,
+            held_keys: Default::default(),
+            mesh,
+            entropy: [0; 32],
+        };
         let mut routes = Routes::new(&me, stream, Role::Receiver);
         routes.seen_rate = Some(40);
         let mut merge = Merge { behind: true, ..Merge::default() };

@@ -26,6 +26,7 @@ fn identity(name: &str) -> Identity {
         node: mesh.node_named(name).unwrap(),
         key: Sample::key(name),
         mesh,
+        room: usize::MAX,
         held_keys: Vec::new(),
         entropy: [1; 32],
     }

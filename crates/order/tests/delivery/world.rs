@@ -158,6 +158,7 @@ impl World {
             node,
             key: Sample::key(name),
             mesh: self.mesh.clone(),
+            room: usize::MAX,
             held_keys: Vec::new(),
             entropy: self.rng.random(),
         };

@@ -42,7 +42,14 @@ fn wide_at(format: Format) -> Mesh {
 
 fn identity(mesh: &Mesh, name: &str) -> Identity {
     let node = mesh.node_named(name).unwrap();
-    Identity { node, key: Sample::key(name), mesh: mesh.clone(), held_keys: Vec::new(), entropy: [0; 32] }
+    Identity {
+        node,
+        key: Sample::key(name),
+        mesh: mesh.clone(),
+        room: usize::MAX,
+        held_keys: Vec::new(),
+        entropy: [0; 32],
+    }
 }
 
 fn uplinks(me: &Identity) -> [LinkId; 2] {

@@ -328,6 +328,7 @@ mod tests {
             node,
             key: Sample::key("r"),
             mesh: mesh.clone(),
+            room: usize::MAX,
             held_keys: Vec::new(),
             entropy: [0; 32],
         };
@@ -360,7 +361,14 @@ mod tests {
         let mesh = (0..100).fold(sample, |sample, at| sample.receiver(&format!("x{at}"), &["r"])).mesh();
         let [mut source, mut relay] = ["s", "r"].map(|name| {
             let (node, key) = (mesh.node_named(name).unwrap(), Sample::key(name));
-            let me = Identity { node, key, mesh: mesh.clone(), held_keys: Vec::new(), entropy: [0; 32] };
+            let me = Identity {
+                node,
+                key,
+                mesh: mesh.clone(),
+                room: usize::MAX,
+                held_keys: Vec::new(),
+                entropy: [0; 32],
+            };
             (Plans::new(&me, StreamId(0)), Outbox::new(Lane::Stream(StreamId(0))))
         });
         let draft =
@@ -398,6 +406,7 @@ mod tests {
             node,
             key: Sample::key("r"),
             mesh: mesh.clone(),
+            room: usize::MAX,
             held_keys: Vec::new(),
             entropy: [0; 32],
         };

@@ -57,3 +57,22 @@ def test_a_receiver_behind_a_nat_is_followed_to_each_new_address_within_3_s(grid
     sh("ip address flush dev far", "ip address add 192.168.7.3/24 dev far", under=box)
     sh("ip route add default via 192.168.7.1", under=box)
     confirmed()
+
+
+def test_a_relay_behind_a_one_to_one_nat_carries_batches(grid):
+    box = grid.far_machine("192.168.7")
+    grid.init("--address", "192.168.7.1", "--relays", "1")
+    text = (grid / "topology.toml").read_text()
+    grid.edit(re.search(r'name = "relay-1"\n(?:.+\n)*?address = (.+)', text)[1], '"192.168.7.99:7400"')
+    grid.edit("name", 'nat = { "192.168.7.99:7400" = "192.168.7.2:7400" }\nname', "relay-1/node.toml")
+    grid.sign()
+    sh(
+        "nft add table ip nat",
+        "nft 'add chain ip nat out { type nat hook output priority -100; }'",
+        "nft 'add chain ip nat in { type nat hook input priority 100; }'",
+        "nft add rule ip nat out ip daddr 192.168.7.99 dnat to 192.168.7.2",
+        "nft add rule ip nat in ip saddr 192.168.7.2 snat to 192.168.7.99",
+    )
+    grid.launch("relay-1", under=box)
+    grid.start()
+    grid.ok("publish", "source-1", "--wait", "all", "--timeout", "50s", given="x" * 48_000)
