@@ -46,3 +46,19 @@ and with all four keys of the site replaced and revoked. None is lost as those r
 - A link whose one end has a new key stays down across a fork. If it is a region's only way, the cut lasts until the merge. To believe a rival about links would let a relay that this side has shut out come back.
 - A side that has revoked the other's operator believes nothing of it, as it looks just like a thief's.
 - Receipts, and `verify` with the far side's topology, wait for the merge.
+
+## As built: forks and merges
+
+Operators who sign from different files make a fork. `apply` refuses to go over a version that its own was not made from.
+
+Across a cut, both sides' versions can come into force. When they meet, the higher wins, unless it would lower or forget an era or give it another order, bring back something that was deleted,
+give an id a second meaning, or forget a source's key, a sealed stream's, or that a key was revoked. Nodes then keep their own and raise `topology_fork`, as they do for two topologies of one number.
+
+Until a merge, batches cross by repair. Each side believes the keys of the other's sources and keepers, unless either has revoked them or it does not trust that operator. A link whose one end has a new key stays down.
+A source stops if the other side has revoked its key, or ordered a later era or the same one.
+
+`topology sign --merge OTHER.signed` makes a version that both sides accept. It keeps the higher eras with their orders, passes one that both sides ordered, and keeps both sides' sources' keys and revocations. It takes all else from
+`topology.toml`, so list the keepers of the side that restarted a log, or restart it again. A node or stream that the other side deleted, or whose id it gave to something else, is added anew.
+The command lists those, and such a node needs a copy of `topology.signed` and a restart, and a `takeover` if it was the writer.
+If both sides have added nodes, and `sign` or `apply` refuses the merge, leave one side's new nodes out of it, and add them in the next version.
+Its key must be an operator's on both sides. If none is, first apply a version on one side that makes the other's key an operator too.

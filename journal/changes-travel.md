@@ -39,3 +39,14 @@ The second waits 12 simulated seconds for nine receivers that have no way left. 
 | Thousands of receivers each saved a proof, which holds the topology. | Simulated disks share the start of a large file: 39 GB became 25. Real receivers still write it all. |
 | What was left was flat, and 100 s of one core reached only the first plan. | 64 shards run in windows of the least link delay. Below 2,000 nodes there is one, as before. |
 | `topology sign` searched a dozen flows for each receiver and stream: 7.2 s, and 12.7 s for a second version. | Dominator trees, wherever wide paths and all paths agree: 1.8 and 4.9 s of processor time. A search by name for each node then went, and the two versions got a thread each: 1.1 to 1.2 s, and 1.6 to 1.7 s, in three runs each. |
+
+## As built: how a version spreads
+
+A node accepts a higher version that an operator of its own version signed, saves it, and offers it to its
+neighbours. So an old version cannot be replayed, and a node that was away catches up from any neighbour. A neighbour that holds the version before is sent
+only what differs, and checks the signature over the whole. Each version also carries
+every change of the operators, signed by the operator before, so it convinces a node that knows only earlier ones.
+A version that changes a node's links reaches it by its [former ones](../docs/nodes.md).
+
+A source that a version removes or gives a new key can bring no link up, so the version may never reach it. Each version therefore carries an operator's *dismissal* of the latest 64 such keys.
+Any node answers a caller from that source's address with it, and the source then takes no batch until it has the version. One that can reach nobody [stops later](../docs/log.md).

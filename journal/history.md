@@ -34,3 +34,11 @@ The new traffic moved a seeded test of withholding, which then failed in 3 of 12
 ## Left open
 
 A receiver's times are in memory until it is asked, which by arithmetic takes 0.3 s on a small mesh, and 11 s when all six streams of the whole grid are busy. They carry no history, so after a fork of the log a time may be of the other batch.
+
+## As built: gathering
+
+The monitor asks, by routes of its own choice, under a key that it shares with each node. So a relay can change nothing, and one that drops questions is gone round.
+It hears of a batch within a second, and from 900 receivers within 2 s for each busy stream. It takes at most 5% of a capped link for each node that it asks, and yields to all other traffic.
+
+A monitor that has been away catches up. Sources remember a minute of a full stream, and keepers supply the rest from the log, with the time of signing for that of the commit.
+Receivers remember their last 8,192 times in each stream.

@@ -126,7 +126,7 @@ In e368ed8's upgrade, `apply` refused format 4 because `topology.signed` was a v
 ### What testers found from 930b11e on
 
 Testers read the changes and aimed real processes at them. Each find repeated, and had a control that passed. Random faults met few of them.
-The last column has the commits that answer them, which the judges did not test case by case. The README's [known issues](../README.md#known-issues) list what is open.
+The last column has the commits that answer them, which the judges did not test case by case. The README's [known issues](../docs/limits.md) list what is open.
 
 | what happened | when | answered by |
 | --- | --- | --- |
