@@ -66,3 +66,34 @@ and without timing their spread: 4 s again. Frames alone would need a congestion
 - `order/src/fetch` is about as long as before. The windows and the feed switch are much shorter, but finding a way round liars and rings is most of it, and stayed.
 - A receiver whose store is shorter than its lag, behind relays that hold half of each batch on full trunks, is still not current again if its own links are narrow too. `rankcast plan` warns of it. See [what relays keep](what-relays-keep.md).
 - A repair for a current receiver can wait behind a neighbour's backlog on a shared, full link, for up to 3 s.
+
+## As built: leaving and rejoining the feed
+
+A receiver that has lacked a quarter of a second of the stream for as long again, beyond a round trip's worth, tells its uplinks that it is behind. So does a relay whose children all have.
+It is current again when it lacks only what is in flight. On links with room for both repair and the feed, that and the round trip's worth are up to four times as much, since each hop waits for what it lost.
+
+A receiver also leaves the feed for a subscription that is halfway to expiry, and gains nothing in the room that the feed leaves. The current ones then get batches up to 3 s late.
+So it does not for a replay, beside a timely subscription, or beside one that lags by under 9 s in a stream with a `valid_for` below that.
+
+A receiver that falls behind within 15 s of rejoining the feed stays on repair for 30 s, since its way may carry the stream and not its coded packets.
+
+| the parent of a node that is behind | does | so |
+| --- | --- | --- |
+| can answer its requests promptly | leaves its live feed out | the link carries each batch once, uncoded and oldest first |
+| has waited on a full link further up in the last 3 s | keeps the feed on, and the receiver stores it. One whose store has overflowed goes without, until its lag fits in it | only the gap needs spare capacity, and no more than the gap can be lost |
+| answers nothing for 3 s, while another uplink does | owes the feed again | if it withholds that too, it is reported, and the plan goes round it |
+
+Nodes with no use for the feed leave the links to others:
+
+| who | does |
+| --- | --- |
+| a receiver with no subscription to a stream, once it has missed 3 s of it | says that it is behind for one to two minutes, and fetches nothing. Meanwhile it audits nothing of that stream, and does not judge its feed. A subscription is served by repair, and ends that once it has stayed for 3 s |
+| a relay whose children are all away, or a receiver in its first 12 s that has had no subscription | tells its parents, which go on feeding it, but give up their own feed if another child is behind |
+
+A receiver whose repair has brought nothing for 9 s and a round trip, while heartbeats come, takes the feed again and stores it. That lasts until repair brings
+a batch, or the feed has brought none for 3 s and a round trip.
+
+A relay keeps the stream while a child is behind, and for the retention time once a child's link or any receiver's is down, until its store is full.
+It always holds its last 4 s of packets, in up to a sixteenth of that, so it has what it sent before it found out, and mends a child's losses itself.
+So a substation's outage hardly reaches the trunk. `rankcast plan` [lists the receivers](../docs/planning.md) that could not make up 30 s,
+and [Promises](../docs/promises.md) says what is owed when links or processors are short.

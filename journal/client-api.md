@@ -55,3 +55,56 @@ and such a publisher gets 440 to 660. One run of three had 108 to 199 in some ce
 In a stream, small batches stop at 20,000 to 30,000 a second whatever the interface. The limit is behind it: the source's encoder and the relay take 31 and 68 µs for a batch of 100 B.
 
 `rankcast publish` took 48 KB batches from a pipe at a third of the Rust client's rate. Widening the pipe took it from 32,600 and 32,400 to 57,000 and 41,700.
+
+## As built: a subscriber's corner cases
+
+- **Age** includes any wait in buffers, up to the moment that the client returns the batch. It rests on [unslewed clocks](../docs/delivery.md).
+  A client's and its node's must drift apart by less than 200 parts in a million. If either is found to have stood still, the subscriber reports `silent`,
+  and reads what was in its buffer again.
+- **A line too slow for a burst** holds states up too, so the subscriber reports `silent`. It still hands out each batch that has crossed, and opens a second connection to work out their ages.
+- **A lost receiver** is noticed at once if it ends, and after 3 s without a byte if it is paused or cut off. The subscriber reports `silent`,
+  then resumes at whichever listed receiver answers.
+- **A receiver that is cut off from the mesh** still answers. So a stream that is silent, and has brought nothing for 5 s, tries the next listed receiver, and so on in turn.
+  Streams that are heard stay where they are.
+- **A receiver that turns a subscriber away** may only have missed a topology, so the next is tried. It is an error once all have in a row, or for a new subscriber, all that answer.
+- **A receiver that has 256 subscriptions** to a stream counts as lost, until one ends.
+- **A subscription that starts during an outage** is told `silent` within 3.5 s, before its `begin`.
+- **A stream that is deleted**, renamed or no longer taken by the receiver is `silent`, with a warning in the client's log, until it is back. The others go on.
+  A subscriber with only that stream gets an error. So does a new one that starts it at `oldest` or `now`, or none of whose streams is taken.
+- **States go first.** A reader is told how a stream stands for it now, at most 250 ms late, however many batches it has yet to read.
+  It is `behind` once its next batch has waited a second for it, or the source has been quiet for about 2 s, and `live` only after it has read what came before.
+  While you are busy with a batch, `next_notice` in Rust, or `poll_notice` on a feed, waits for states alone.
+- **Your own gRPC client** gets the same by setting `window_bytes`, as [the protocol](../crates/client/proto/rankcast.proto)
+  describes. Without it, states wait behind whatever fills the client's HTTP/2 window.
+- **A stalled subscriber** holds 64 batches of each stream and a window of 2 MiB, and slows nobody else. If it
+  stalls for longer than the retention time, it gets a gap.
+
+## Each interface's speed
+
+`scripts/time-interfaces.sh 37 1500 49152`, on 6 virtual Zen 5 cores of a busy host, built without LTO. Each rate is the worst of three runs, and
+another such run gave down to half. A stand-in is behind each interface, so these are its own limits and not a mesh's. With small batches, the stand-in is the limit near 850,000.
+
+| batches a second | 37 B | 1,500 B | 49,152 B |
+| --- | --- | --- | --- |
+| subscribe: embedded | 896,000 | 820,000 | 1,417,000 |
+| Rust | 811,000 | 669,000 | 277,000 |
+| Python | 304,000 | 276,000 | 87,000 |
+| plain gRPC | 838,000 | 861,000 | 78,000 |
+| command line, into a pipe | 569,000 | 396,000 | 17,000 |
+| consume: Rust | 869,000 | 815,000 | 306,000 |
+| Python | 232,000 | 218,000 | 90,000 |
+| plain gRPC | 279,000 | 432,000 | 32,000 |
+| `--out`, into memory | 18,000 | 20,000 | 15,000 |
+| `--exec` | 660 | 570 | 540 |
+| publish: Rust | 1,033,000 | 1,030,000 | 297,000 |
+| Python | 267,000 | 197,000 | 108,000 |
+| plain gRPC | 1,474,000 | 1,136,000 | 74,000 |
+| command line | 483,000 | 388,000 | 64,000 |
+
+From publishing to delivery, on the idle mesh of `rankcast init`, with the keepers' folders in memory:
+
+| ms: p50, p99 | 37 B | 1,500 B | 49,152 B |
+| --- | --- | --- | --- |
+| Rust to embedded | 0.6, 8.5 | 0.6, 1.0 | 1.0, 1.4 |
+| Rust to Rust | 0.6, 0.9 | 0.6, 1.0 | 0.9, 1.2 |
+| command to command | 0.8, 1.1 | 0.8, 1.1 | 1.0, 1.4 |

@@ -91,3 +91,20 @@ I had thought that starting every write first made the later syncs free. But eac
 ## A vanished TCP client
 
 Keepalive began after 30 s, and then took the kernel's nine probes of 75 s. With data in flight it does not run at all. `TCP_USER_TIMEOUT` of 30 s covers both. It also drops a client that is paused for that long with a full buffer, which then resumes.
+
+## As built: how each output acknowledges
+
+Ctrl-C, SIGTERM or a bad batch repeats nothing that was acknowledged. A crash repeats the batch in hand, and up to 0.2 s before it.
+
+- **A command** gets `RANKCAST_STREAM`, `RANKCAST_SEQ`, `RANKCAST_PUBLISHER`, `RANKCAST_REQUEST`, `RANKCAST_AGE_US` (empty if unknown) and `RANKCAST_STALE` (0 or 1).
+  The first two tell a repeat. Its input is whole even if `subscribe` is killed. Ctrl-C does not reach it, and a stop waits 5 s for it.
+  One that outlives its run may overlap the next run's, unless a service manager ends it.
+- **A folder's** files appear whole, in groups that take about 0.25 s more than one batch. A kill can leave drafts, whose names start with a dot, and which you may delete.
+- **A file** that a crash left with half a line loses that half at the next start, which repeats the batch. In `raw` and `framed`, and with `--count 1`, it goes back to its length at the last save,
+  so let no other program append to those. Two subscribers with positions cannot share a file.
+- **A pipe** gets no batch until it has room for all of it. With `--position` the command ends only once its reader has taken the rest, or gone, so read before you wait for it. After a signal the reader has 2 s. What is then unread comes again, with a warning.
+  So does about 0.1 s of a socket reader's work, if it leaves anything unread. What a reader has read and not acted on is out of sight, so use `--exec` where a crash of the reader must skip nothing.
+
+A pipe or a Unix socket is given about 0.1 s of its reader's work at a time, so a slow reader gets states and stale marks on time. Two things are not
+paced, as the reader may be waiting for the end: the last 64 batches of a `--count`, and a pipe that nobody has yet read. A reader that
+stops or buffers, or a disk that stalls, leaves batches to age: `json` gives each an `as_of_us` on Linux's `CLOCK_BOOTTIME`, so add the time since then to `age_us`.

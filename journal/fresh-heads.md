@@ -32,3 +32,10 @@ all for 200 ms.
 A relay passes on only a heartbeat with a higher serial than it holds from that signer, which makes replays free.
 Signers keep no serial on disk. They start from the wall clock, and if that has stepped back, their neighbours hand
 them their own last heartbeat and they go on from there. The crate's tests run with wall clocks that stand still.
+
+## As built: fresh heads
+
+A **fresh head** is signed for a nonce of the receiver's, after a [quorum](../docs/log.md) of the keepers have said how far
+their logs reach. So a relay cannot replay one, and a stale keeper or a fenced source cannot give a wrong one.
+Relays hash the nonces that reach them together into one, and the head comes back with the branch of that hash tree.
+Without a majority, `now` waits, and `oldest` may begin too low, with a notice that batches have expired.

@@ -62,3 +62,11 @@ The plan was to delete a keeper's `fed` flag with the branches. It has a second 
 Any expiry notice counted as the receiver's loss, so one `subscribe --from` an old number showed a healthy substation as having missed batches for an hour.
 Counting only what expires while a subscription waits would hide the worst case: a receiver that was down for longer than the log keeps. So a batch counts if it was not known to have expired when the subscription was made,
 or if the position has a history and this run of the receiver never had the batch. That still counts a replay from an old saved position at a receiver that has restarted since. Nothing there tells it from a subscriber that was away.
+
+## As built: positions without a history
+
+A position has no history if it is a bare number, or was saved after a gap or at `oldest` before any batch. Heads list the last 2,048 restarts that have not expired, and a subscriber waits at an earlier one until it has.
+
+A position beyond the head is refused only on a fresh head of the writer, since a keeper that is cut off may know of more commits than the rest. Until then it waits.
+If the log reaches it first, its history is checked. A bare number is then refused if the batch before it is younger than the subscription, which takes up to 3 s to find out.
+Otherwise only the `unvouched` gap tells the subscriber.

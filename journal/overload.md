@@ -97,3 +97,9 @@ At 652bfe9, 12,000 a second for 8 s had been 9.6 to 12.0 s late, against 8.5 to 
 - One receiver can stand still for most of a second while the others go on. A repair, and the reminder that shows it was lost, each wait behind its whole queue.
 - A single receiver that stays current keeps its chain of relays mixing the whole stream, beside serving the rest. On shared cores that takes their time.
 - Word that a child is behind waits behind frames at its parent. On starved nodes, over half of what an edge relay mixed came after it had asked to go without.
+
+## As built: leaving the feed under overload
+
+Heartbeats wait behind frames, so at a node that cannot keep up each comes later than the last. Once they are 250 ms late and still slowing, that node
+goes without the live feed, whatever waits further up. So do those below it, which see the same lateness or soon fall behind. They fetch the stream in order, as fast as they can take it,
+and go back to the live feed once they have caught up. A relay waits for its children to do so, for up to 10 s. What is already queued is still decoded, and only what overflowed a socket or a queue is fetched again.

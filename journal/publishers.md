@@ -51,3 +51,31 @@ A client of 0.4.0 has no ticket, and is ranked by what it has seen. A source doe
 The HTTP/2 library charges 256 B for each small unread frame, against half of the connection's window, and ends the connection past that. A call's window of 2 MB holds 77,000 offers of 14 B, and the budget was 37,000.
 Neither hyper nor tonic passes the budget's own setting on. Reading ahead only doubles the count, and a smaller call window slows far publishers. So the source's connection window is now large enough
 for the budget to cover two calls of the smallest frames. Memory is bounded by the calls' own windows.
+
+## As built: repeats, questions and giving up
+
+A repeat is called committed only if its bytes match. The writer can compare the last 16,384 batches, and each publisher's last 4,096, or 256 if very many are busy. A new writer has only the first of these, less what has
+expired, and each publisher's last. Any other repeat ends as unknown, marked `unchecked`, and the publisher goes on.
+
+- **Asking.** Before `outcome` says "not sent", and before `last_request` or `skip_sent` answers, the source ends that publisher's call, so no offer that is stalled on its
+  way can make the answer untrue. A publisher that still runs reconnects and offers its batches again. The next such question then waits for four times as long as that took, up to 3 s, so polling one id cannot starve it.
+  Questions wait too once 16,384 different ids have been asked about in 4 s.
+- **Failover.** A publisher tries its sources in turn until one is the writer, and moves on within 3 s from one that is lost or has no keepers.
+  It also keeps a call waiting at each, and with a batch to send moves at once to another that [takes over](../docs/log.md). Its first opening does so only if it names the `stream`.
+- **Giving up.** Once the opening or a batch has waited `give_up_after` (30 s) for a source that serves, it fails, and so do all batches after it. An idle publisher never gives up.
+  Time behind a queue that moves does not count, nor time for which your program was stopped. A batch that is still crossing a slow line gets up to 30 s.
+  With a standby listed, a lost source is left within half the limit, but not in under 1 s. A limit of zero gives up at the first failure, which may take 3 s.
+- **One stream.** A publisher keeps to the stream of the first source that answers, and passes over a source that has left it. Name the `stream` to be sure of it from the start,
+  when a listed standby may have been given to another. A renamed stream is another, and needs a new publisher.
+  A source that has left another stream refuses `last_request`, and says "unknown" to `outcome`, unless they name the stream.
+- **Restarts.** Give a new publisher's `skip_sent` the whole job. It skips what the id has committed, and fails, with nothing sent, unless the job
+  starts with exactly those batches. `last_request` is their count, and says nothing of what they held. Batches that were [lost with the keepers' disks](../docs/log.md) no longer count, and are sent again.
+- **Ids.** Keepers remember the 4,096 lasting ids that were last active, and refuse one that they have forgotten, so nothing is sent twice.
+  That may refuse a new id too: one in 500,000 once they have forgotten 10,000. `Publisher::temporary` makes up an id for one run, which displaces none of those.
+  Such ids start with `tmp~`, and keepers remember the last 1,024. Once they hold that many, `skip_sent` and `Client::last_request` refuse any other that you give them, as it may have been forgotten.
+  A publisher that opens under it numbers from 1 again.
+- **Age** runs from the call to `send`, through back-pressure, retries and failovers.
+- **One program for each id.** Opening a publisher ends any other with the same id, which gets an error. One that merely reconnects does not end the program that replaced it.
+  One that lies idle at a former writer gets its error when it next sends.
+- **Back-pressure.** The source admits the stream's declared rate. Up to 50 ms of that await their outcome, from 256 to 4,096 batches and within 24 MiB. Then `send` waits.
+  Publishers take turns, a batch each, and one that has had no turn in this round goes first. So a lone command does not wait behind jobs.

@@ -76,3 +76,16 @@ Only the furthest receivers decide when all have confirmed, so nearer ones can a
 The source still pays 8%, which I take to be mostly a gRPC message each way for each batch. A wait for a range of batches would save it. Three earlier pairs, beside simulations of the grid, showed 6 to 20% by role.
 
 Those runs also left each stream's last 20 ms of batches unconfirmed. That was the lab: its publisher's thread ended with the load, and took the open waits with it.
+
+## As built: queries, letters and appeals
+
+Nothing travels until a publisher waits.
+
+1. The writer floods a signed *query*, and renews it until 2 s after the last wait. The two links that bring it first are each node's ways back.
+2. A receiver then sends a *letter* whenever it has more to confirm, or 20 to 40 a second on a busy stream. It holds replies, and runs of numbers, each with its [history](../docs/delivery.md),
+   so other batches of the same numbers count for nothing. Its tag is under a key that the receiver and the writer derive from their node keys, so no relay can forge one.
+3. Relays pass letters on unread. Each receiver has an equal share of 16 MB/s, or of a quarter of the narrowest link between relays, and at least 32 KB/s. Its uplinks drop the rest.
+4. After 200 ms, queries remind the receivers that are overdue. One that lacks the batch fetches it. One whose letters have twice been lost signs an *appeal*, which every relay checks and floods.
+   So relays that drop letters only delay a receipt, by about a second, while any honest way exists.
+
+A new writer asks afresh, so waits go on through a takeover, a new key or a `log restart`. The clients remember who had confirmed before.

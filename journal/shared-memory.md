@@ -82,3 +82,10 @@ Both are in main's history under these subjects, each with its revert.
 ## The comparison
 
 `compare run --climb` leaves out rates beyond two misses, as each such run only costs half a minute. Debian 12's NATS knows neither leaf compression nor a preferred leader, so the harness does without both there.
+
+## As built: when a client uses it
+
+A client that is given a node's folder publishes and subscribes through shared memory, which it gets at `ring.sock` in that folder. The messages, grants and
+promises are gRPC's. Each side can only read the other's memory, so a stalled, killed or hostile client harms only its own call. A call takes as much memory as its largest burst, and 2 MiB at most.
+
+The client uses gRPC if it is given `api.sock` itself, if the node is older than 0.5.0, or if either cannot make such memory: before Linux 5.1, or under a `ulimit -f` of 1 MiB or less.

@@ -117,3 +117,28 @@ phase, and needs no running receiver, so it is older than that change. In anothe
 Only the stored stamp differs, which lies ahead of the keepers' clock. So keepers now take each stored stamp as a lower bound, as they do a poll. One that is 0.1 s behind it knows that it stood still.
 Nothing can count a stop that begins after the last stamp, and ends after the boot: no clock spans it.
 A poll with each stamp, at most every 0.1 s, was tried. It did not mend that test, and broke two others.
+
+## As built: states, stamps and ties
+
+| state | meaning |
+| --- | --- |
+| live | the source is heard, and the subscription is current |
+| behind | it lacks a batch that has been known of for 1 s, its next batch has waited 1 s to be read, or it has not caught up since it began, since a silence, since a stop of the receiver's clock, or since a batch came with no current tie. Or nothing that the source provably signed within a tie's life, normally 2 s, has arrived |
+| silent | nothing that the source provably signed in the last 3.5 s has arrived. Keepers may still supply batches |
+
+A batch's **age** is an upper bound on the time since it was [published](../docs/api.md). One with a `valid_for` is **stale** when its age
+is above that, or unknown. A relay that delays or replays can make a batch look older, never younger, and cannot make a dead source look live.
+
+| part | how it works |
+| --- | --- |
+| stream clock | The writer advances it by its own clock, and raises it to what its keepers show, which counts as `clock_stops`. It outlasts takeovers, new keys and restarts, unless every source's and keeper's machine boots at once. |
+| stamp | The publisher's lower bound on that clock, when the batch was handed to it. It is at most what most keepers are known to hold. One that is ahead of the writer makes it ask them first. |
+| tie | A fresh head's upper bound on it. A receiver gets one every second, and it lapses 2 s after its nonce was drawn. If the topology's delays to a source and on to its keepers add up to over 360 ms, it lasts 1.1 s plus 1.25 round trips. |
+| age | The tie, plus the time since, less the stamp. The client works it out as it returns the batch. |
+
+The bound exceeds the true age by the nonce's way to the source, a round trip from there to the keepers, 0.1% of the age and about 5 ms. Each change of writer adds that
+round trip again to earlier batches, and each boot of a keeper up to 20 ms. If a way has been slow from the start and grows quicker, only later batches gain. Nodes count `CLOCK_MONOTONIC_RAW` plus the time suspended, which no time daemon slews. Two machines' rates must be within 0.1%.
+
+A batch that a late tie makes look stale waits for the next, which is sought at once. With no tie, it waits for one: for as long as its `valid_for`, and for 1 s at least. It waits only about 6 s if the stream goes on meanwhile. Then its age is unknown.
+So is the age of a batch from an earlier stream clock, or from before the receiver saw the clock lose time. A receiver that starts later also needs the word of two of the log's machines
+that have run since the stamp, with no pause or boot. Machines within 5 ms of each other pass that word on.

@@ -80,3 +80,10 @@ Where plans take turns, each relay holds whole flights and no parts, and the rec
 
 When a relay restarts during the outage, both receivers fall behind, which frees both trunks, and nothing is lost. With parts, the one that missed a second is in some runs current at once.
 Its feed then fills the trunks, and the other loses 241 to 304, as the rule allows.
+
+## As built: parts
+
+A relay decodes what it keeps. One that gets only part of each batch keeps its packets as they are. When its way up is full, it answers with those,
+and the child decodes them together with its other uplinks' parts, correcting errors within t. If they are not enough, the child asks again and gets the whole.
+Parts take about 1.4 times the bytes, so beside a live feed they go only on a link with twice the capacity of the relay's ways up. A part may hold errors from further up, so its sender is blamed
+only if it decodes alone, or its trail does not sign for it. A part has a trail, which [names whoever made them](../docs/naming.md). Parts of full rank that do not decode are `refused`.
