@@ -189,3 +189,73 @@ come with the audits and plans that follow the first lie. Near the limit those c
 | 7 | 91 ms | 3.0 s |
 | 10 | 9.2 s | 17.5 s |
 | 2, on the Zen 3 | 0.18 s | 1.4 s |
+
+## What each fuzz target covers
+
+A panic, an overflow, a stall or an unbounded allocation that a neighbour can reach is a fault. The targets start from
+real traffic and files, recorded in the simulator. A liar holds a real key, so they sign again whatever the sender can.
+
+| target | changes | which goes to |
+| --- | --- | --- |
+| `lane` | frames, labels, trails and vouchers; signed statements, plans, packets, reports, calls and progress; proofs; repairs and parts, log entries and refills, as pieces and within them; messages of every topic, with what follows them | a warmed-up lane of each role, from a neighbour of each role |
+| `link` | datagrams, during the handshake and after it | both ends of a link. Only what was sent may come out |
+| `bundle` | a generation of several batches, signed again, and attestations | their readers. An attestation may vouch only for what was sent |
+| `plan` | a plan's table, under the source's key | all that nodes read of it |
+| `pulse` | what a neighbour that holds the key says in its pulses | a link under load, which must go on carrying |
+| `offers` | `Publish` calls, with their bundles of offers | a real source, which must give each offer one outcome |
+| `disk` | a keeper's segments, saved proofs and handovers, alarms, suspicions, missed batches, the run number | a node as it starts |
+| `archive` | the segments past `retention_s`, also under true checksums | a keeper that starts and is asked for every batch. It may serve only true ones |
+| `history` | a monitor's segments, and questions and answers under true tags | a search, and a lane of each role |
+| `receipts` | queries, letters and appeals, also signed or tagged again | a relay, a receiver and a writer, which may count nobody else as confirmed |
+| `endorsing` | requests to sign flights anew and their answers, also signed again | a writer, which may sign no new number, and a keeper |
+| `consumers` | a receiver's file of consumers, under a true hash | its reader, which may yield only what a client could have stored |
+| `ring` | a local client's shared memory | the node's ends of both rings |
+| `tables` | an inventory's two tables | the import. What it writes must be what it checked |
+| `iec104` | what a master or an RTU sends | a gateway's session, which may yield only that |
+| `inbox` | a piece of a file | a folder, in which only the true bytes may appear |
+| `proof` | proof files | the verifier, which may name only the relay that lied |
+| `progress` | lines of a monitor's record of progress | the verifier, which may pass only what a receiver said |
+| `topology` | `topology.toml` and its signed form, also signed again | the parser, the checks, the planner, and the comparison with a version in force |
+
+```sh
+cargo install cargo-fuzz
+cargo run -p rankcast-fuzzing --example seeds      # again after any change to what nodes send
+cargo fuzz run -s none -O -a lane -- -timeout=10 -rss_limit_mb=1024 -keep_seed=1
+```
+
+`-s none` works on stable Rust, and `-a` turns overflows into panics. Without `-keep_seed`, `disk` drops its segments. Keep what fails as a test.
+
+`cargo test -p rankcast-fuzzing` runs the same targets with seeded changes, and bounds the memory that each case holds.
+It also runs whole meshes in which a relay and a receiver garble what they send, under one plan, under a rota, and above a relay that must decode: honest receivers must get every batch
+exactly, and no honest relay may be named. `FUZZ_ROUNDS=80` runs eighty times as many cases.
+
+[The last recorded runs](baselines.md#fuzzing) of the fuzzers themselves were short.
+
+To check the checker, take the bound off `input.feed` in `crates/evidence/src/admissible.rs`.
+The seeded tests then fail.
+
+Fuzzing finds crashes, and not a valid message sent too often. `crates/sim/tests/mesh/hostile.rs` has those: floods
+of progress and reports, false breakages, and ways to hide another node or its alarms.
+
+Not fuzzed: a neighbour that holds its link's key and breaks QUIC's own rules, which is left to `quinn-proto`;
+a keeper's latest segment, a source's high-water file or `links.known` that are false under a true checksum;
+and gRPC's framing and HTTP, which are left to `tonic`, `prost` and `hyper`.
+
+## Faults that similar systems have had
+
+Run a test with `cargo test NAME`, and a scenario with `cargo test --test scenarios NAME` or `rankcast lab sim scenarios/FILE`.
+
+| fault | would be caught by |
+| --- | --- |
+| 1. Repairs swamp the sender, or slow others | `a_flood_of_requests_gets_its_quota_and_slows_nobody`, `a_lost_last_batch_is_fetched_once_for_all`, `repairs_keep_a_deep_queue_short_and_cost_frames_nothing` |
+| 2. A stalled client stalls others | `a_stalled_subscriber_stalls_nobody_and_finds_its_batches_aged`, `a_stalled_subscription_stalls_nobody_and_is_fed_again_from_the_log`, `a_subscription_that_stalls_past_expiry_asks_for_nothing_that_is_gone` |
+| 3. Late joiners start at inconsistent points | `each_start_begins_where_it_says`, `a_stale_keeper_alone_starts_and_fails_nothing`, `a_new_receiver_joins_a_running_mesh` |
+| 4. A restart loses a publisher, or an interval | `a_publisher_rides_out_a_restart_and_a_takeover`, `both_ends_resume_with_no_repeat_and_no_skip`, `power-cut.toml`, `chaos.toml` |
+| 5. The last message before a silence is lost | `a_lost_last_batch_is_fetched_once_for_all`, `one_keeper_delivers_what_a_dead_source_never_sent` |
+| 6. A clock step times peers out | `clock-steps.toml` |
+| 7. A small MTU or socket buffer loses traffic in silence | `a_shaper_sees_everything_and_a_narrow_path_raises_an_alarm`, `a_cap_on_socket_buffers_raises_an_alarm` |
+| 8. Send errors loop in silence | `sends_that_fail_are_counted_and_raise_one_alarm` |
+| 9. A stray datagram aborts the process | `stray_datagrams_are_counted`, `random_datagrams_disturb_nothing`, `nothing_on_the_wire_gets_through_a_link` |
+| 10. Replays flood the mesh, or pass as new | `replaying_everything_ever_sent_changes_nothing`, `replays_are_not_forwarded_however_old`, `liar-replay.toml` |
+| 11. A forgery shuts the real packet out | `no_changed_or_cut_datagram_opens_or_shuts_out_the_real_one`, `a_forged_header_is_never_taken_for_the_real_one`, `forged_heartbeats_change_nothing_and_do_not_shut_out_true_ones` |
+| 12. Life on repair shows in no metric | `a_receiver_that_lives_on_repair_shows_it`, `a_monitor_alone_shows_everything_that_the_alert_rules_read` |

@@ -70,3 +70,32 @@ The second form of a quorum needs every seat. With four of five back it would st
 - **Tagged fields in reports and gossip.** On links of 12 kB a second a source could no longer start. Positional ones, 200 and 240 B, were enough there and not at 6 kB a second, until the report that answers a mark left the charter and the sightings out.
 - **Carrying requests over a new claim** was considered, and dropped. A client's call is bound to an epoch, so it must offer them again anyway.
 - **Seating a keeper only once it is level with the writer** would never seat one behind a narrow link. It chases the commit mark in rounds instead, and is seated after a round of under 1 s, or after four.
+
+## As built: claims
+
+A source that starts claims a new epoch at a quorum, which fences every earlier writer. It continues the best log
+among them, and commits the epoch's opening before it signs anything. If the others cannot copy that log, it first tries a quorum without its keeper.
+In each epoch it takes no request until most keepers have told it the [stream clock](../docs/delivery.md). Unless most remember one, it waits up to 1 s for the rest.
+
+- Each keeper answers a claim once, with its publishers' table and latest receipts: 66 kB on a busy stream, and more with many publishers. On a narrow link a start takes about as long as that does.
+- Only a takeover or an order changes the active source, so a fenced source stays fenced across restarts.
+- A takeover that is held up for over 1 s undoes no later one. One that has failed asks the keepers nothing more, and the active source goes on 1 s later.
+- A source that has just started waits up to 1.2 s for a lease while a seated keeper is away. A standby that has been running does not.
+- A takeover at the active source opens a new epoch, as does a restart of most keepers, or their silence during a change of seats. Publishers then offer again what was under way.
+- Of two running copies of one source, the later to start wins. The other waits until keepers have not heard the winner for 1 s.
+- A writer takes no batch once neither it nor its keepers have reached a relay for `keep_s`, or `retention_s` if that is longer. Nobody could get it, and the source may have been replaced unawares.
+
+## As built: orders
+
+`rankcast log restart STREAM` signs an *order*: the next `era`, the source that is to write, and the runs of the keepers that are up, with any disks. The era opens only with every one of those runs, so an order is never missed or carried out twice.
+If one of them restarts or stands still first, the order is void and even a healthy stream halts: give another. Change no keeper's key until it has opened. The command also applies any edits to `topology.toml`, which may replace any number of the stream's keepers.
+An `era` that is raised by hand, or before the topology has format 5, names no runs. It opens once every listed keeper answers, unless most have been replaced or given new keys since.
+
+- The log keeps all that a surviving keeper knew to be committed. With most of the seats' disks, that is every acknowledged batch.
+- It waits until a quorum has copied that from any keeper that the source can hear. To do without one that cannot be copied, stop it.
+- Numbering goes on from `era` × 2^44 + 1. Subscribers get a signed notice of the numbers between.
+- The era rises by 1, or by 8 to 71 if keepers or their keys have changed in it. `sign` refuses a smaller step by hand. That keeps it apart from an order on the other side of a split, except once in 64 times if both rise so.
+- Publishers go on from their oldest unacknowledged request, so each id's first offer after it may be out of turn. One that was sent and then lost with the disks may be sent again.
+- The order names the source that writes, or else the one that the keepers name. After restoring disks give `--writer`, as they may name one that was fenced.
+- From then on a request that is not in the log is `unknown`, and no longer "not sent", if you ask for its outcome. So it is on any stream that begins past era 0, or is newer than one that was deleted or renamed.
+- A keeper that was absent has no seat until it is back.

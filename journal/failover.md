@@ -122,3 +122,18 @@ and copying went on by messages for 30 s. A refill takes over 500 answers. Every
 We first blamed full sockets, and tried a rest that begins at 0.1 s (f1c3ff6e, reverted). It seated the spare in 2 of 2 runs on a calmer machine, with slowest batches of 52 and 71 ms. It hid the cause, and was not tried together with the fix.
 
 Copying 36 s of log in 27 s beside the stream takes 224 MB/s, and by estimate 3.6 of these 4 cores. A spare that began 20 s into the log would need 160 MB/s, as the rest expires before it is seated. That was not built.
+
+## As built: invitations and waits
+
+With `failover = "auto"`, the writer sends each keeper a keep-alive every 50 ms. A keeper that has heard nothing from it for 150 ms and a round trip *invites* the standbys that it hears, and until then refuses their own claims.
+A standby claims once a quorum invites it, so no pattern of cuts makes two sources duel. Nobody fails back. Each takeover is an event, and `status` and the console show who writes.
+
+| case | what happens |
+| --- | --- |
+| the writer has had no relay, or no answer from a quorum, for 1 s | it asks to be replaced |
+| a standby has had a relay and a quorum for less than 1 s | it waits for that |
+| several standbys | each waits 50 ms and a round trip longer than the one listed before it |
+| a new era, or keepers that have heard no writer since they started | the source that is meant to write has 5 s to itself |
+| a source is deposed again within 30 s | it waits 200 ms before it takes over, then 600 ms, and so on up to 3 s |
+| a link between sources and keepers is lossy or narrow | the timeout grows by a keep-alive for each 5% of declared loss. Below 1 Mbit/s, keep-alives are spaced out |
+| the writer has found the log lost | no standby takes over while it runs |

@@ -34,3 +34,10 @@ The manual allowed twice the batches' own bytes. `full.rs` in the log's simulati
 
 The report was of 144 B for a batch of 32 B, which holds for full flights. A lone batch also pays for a header, a signature and two or three states, about 700 B in all.
 The table of publishers in each checkpoint was a surprise, and has a term of its own.
+
+## As built
+
+When a majority of disks are full, nothing is acknowledged until the oldest batches expire. A source cannot become the writer then, so a keeper that cannot
+write, and that no majority can do without, goes on counting the ages itself, while it hears such a majority. So the stream goes on about `retention_s` after its oldest batch,
+whoever restarts, and nothing expires early. It notes that count, and what it has freed, in the name of an empty file, `aged-ID-EPOCH-CLOCK-NUMBER`.
+If something other than the log has filled the disk, expiry may not be enough.

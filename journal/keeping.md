@@ -67,3 +67,24 @@ Eight random faults in each of 60 seeds, in the log's simulation, left every une
 
 That still grows with the batches, since they must be copied, mended and summed. Dropping their receipts would need a ledger that runs ahead of the base, and an order may cut the log behind that.
 With `keep_s` there is no longer a reason for a long `retention_s`, so format 5 refuses one above 45 s whose product with `rate` is over 2,000,000.
+
+## As built: archives and the count of ages
+
+A batch is *due* `retention_s` after it was first acknowledged. A retry, or a question about the outcome, that is answered within that time puts that off, for the batch and all after it, until 30 s later.
+It *expires* when it is due and either the stream's `keep_s` has passed or no keeper has room for it. Keepers serve an expired batch for 3 s more, unless they restart.
+
+A due batch lies in each keeper's *archive*, which takes next to no memory and does not slow a start. A keeper lets the oldest go when its log nears `keep_mb`, when less than a tenth of its room and 10 s of the declared load
+would be left free, and all at once if a write fails. The others keep theirs. Archives are not copied or mended: a keeper that is new, or was away for `retention_s`, begins an empty one. What only one keeper holds expires once that has been silent for 10 s to a majority.
+Where every copy of an archived batch is damaged, a complete subscriber waits until it expires. The alarm `disk_damaged` gives the `log expire` that ends that, which also gives up the batches before it.
+
+Only time in which a source hears a majority of its keepers counts, and 1 s more. One of them must hold every acknowledged batch. One whose disk hangs, or refuses a read that no peer makes good, is left out. One that only gives wrong bytes is not. So with no source nothing expires, unless full disks keep a writer out. A source leaves its batches' ages with the keepers, and the next
+one goes on from them, so restarts and takeovers do not put expiry off, however often they come. A batch that outlives its writer is kept longer by
+1 s and up to a sixteenth of `retention_s`, or an eighth of `keep_s`, once. One that was never acknowledged starts its time when the next epoch opens. A restart earns no new burst.
+Up to 0.1 s before each writer's death goes uncounted. If the keepers restart with it, so does up to an eighth of their run, and about 1 s at most.
+
+Allow each keeper 2 × `rate` × (`batch_bytes` + 700) × (`retention_s` + 10) bytes, and 200 kB. Half of that is archive while all is well, and makes way for a stream
+that runs above its rate, a keeper's return, and restarts of the source. The 700 B are for a batch that has a flight to itself. Each publisher id that the
+log remembers needs 40 × (`retention_s` + 10) bytes more, which is 9 MB for 4,096 at the default. Temporary and displaced ids need at most half as much again. `rankcast doctor` asks for all of this.
+A stream that declares 32 MiB a second or more is padded by up to 4 KiB at each sync, which is up to 5% more at 2,000 batches of 48,000 B.
+
+`rankcast log expire STREAM --before N` expires the batches below N at once. It sets the stream's `expire_before`. While that lies beyond the log's end, nothing expires by it, and the source takes no batch.

@@ -16,3 +16,15 @@ These choices were made by argument. No rival was built, so there are no figures
 
 **Tried** with six hosts as network namespaces on a bridge, 149 processes, on cores that were several times oversubscribed. The bound on the clocks was 0.36 ms, and bare UDP along the longest path
 took 1.9 ms at the median and 29 at worst. The mesh itself [collapsed](past-the-limit.md), and the merged verdict said so. `tests/hosts/test_lab.py` runs two such hosts.
+
+## As built
+
+- **Start.** Hosts wait up to three minutes for each other, on ports from `--port` up. All end `--drain` seconds after the last fault or batch.
+- **Time** is the first host's. The others measure their offsets 20 times a second, and `clock_error_ms` bounds what that leaves in a latency.
+- **Placement** follows the first plans. It keeps each `site` on one host and a stream's sources and keepers apart, and evens out cores and bandwidth.
+  With `hosts = { cores = 8, mbit = 1600 }` in the scenario, a load that such hosts cannot carry is refused. A `count` there places nodes for `lab sim` too.
+- **Faults** hit a node's whole host with `nodes = "@host:NAME"`. A trigger can only stop and start nodes on its own host. The checker does not know of a partition made outside the
+  lab, unless you add its `wire` lines to a host's `faults.jsonl`.
+- **Records** stay small: a host folds each second's prompt, consecutive deliveries into one line, with a checksum of their bytes and a histogram that rounds latency up by at most 3%.
+- **A real power cut** needs `--start`, in Unix seconds. Run the same command again on that host. It goes on from its records and its `--work-dir`, and logs the outage.
+- Keys follow from the seed, so anyone can work them out. Use a network that you trust.

@@ -54,3 +54,23 @@ them all. We could not bring the stalls back in ten traced runs of the new build
 
 Traced runs of `keeper-death.toml` with paced reads alone had slowest batches of 69, 32, 23, 22 and 28 ms. The last four had 650 to 970 MB of write-back, and
 the first's was not counted. With under 10 MB they took 9, 14 and 11.
+
+## The figures against the aims
+
+One source offers 2,000 batches of 48,000 B a second, with its three keepers, a relay and a receiver. The keepers share one disk.
+Times run from when a batch is due to its acknowledgement, through the gRPC client, in one run on each of three virtual machines of 8 AMD EPYC (Zen 5) cores.
+
+| `rankcast lab run scenarios/bench/...` | p50, ms | p99, ms | slowest, ms |
+| --- | --- | --- | --- |
+| `keepers.toml`: 60 s, so that segments are removed | 2.6 to 3.6 | 3.9, 11.8, 5.3 | 8, 25, 13 |
+| `keeper-death.toml`: each keeper dies in turn, and catches up | 2.6 to 3.4 | 5.3, 10.7, 8.8 | 11, 42, 26 |
+
+The aims are a p99 under 10 ms, **which one run missed,** and under 50 ms for a death. They need a disk that nothing else uses. Writing 600 MB twice beside
+an 8 s run raises the p99 to about 140 ms, and I/O priority is no cure. A machine that is full of other work can stall commits for seconds, for [a cause that is not known](log-tails.md).
+
+On a machine of 8 such cores, a source takes about 345 µs for a batch, and a keeper 160 and under 75 MB. In flights of 16 they take about 240 and 95.
+In `keeper-refill.toml` an empty keeper copies 4.6 GB in 9 s, and no batch takes over 60 ms. With keepers 10 ms apart and 1% loss, it copies 1.9 GB in 5 s.
+
+On 4 cores of a busy machine, when the writer is killed, frozen or cut off at that rate (`failover-*.toml`), the slowest batch is delivered in 206 to 322 ms, or in 394 to 605 ms with keepers 20 ms away and back.
+The aims are 300 and 500 ms, **which [4 runs of 50 missed](failover.md#the-aims-measured-again).**
+In `spare.toml` a spare should have a dead keeper's seat within 30 s, with no acknowledgement over 50 ms. One run on 8 cores met both. **On 4, one of three met the first, and none the second.**

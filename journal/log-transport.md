@@ -91,3 +91,29 @@ On disks that take 150 ms to sync, a stream of full batches at half its declared
 Keepers now report a smoothed time for a group, and the window holds three of the quickest quorum's. On real processes with that delay added to `fdatasync`, the slowest of 2,000 full batches took 669 ms, against over 6 s and rising.
 
 Timing entries at the writer was not tried. That time includes the window's own queue, so on a link that is too narrow it would widen the window without end, and marks would wait behind it. A disk that is too slow does that to a sync's time too, so one counts for 400 ms at most.
+
+## As built: gaps, windows and frames
+
+Flights overlap, and a keeper syncs all that arrived during its last sync together. Each keeper has its own window,
+so a slow or dead one delays nothing. It holds the declared bytes of two round trips, and of three measured syncs or at least 100 ms: at most 64 MiB, or 16 MiB as messages. A keeper that falls half a second and two round trips behind copies from its peers. One that has heard no peer with more for 1 s copies through the source.
+
+The gap is the longest of these:
+
+- a third of the time that commits take, from 1 to 6 ms;
+- 1 ms for every 1,500 batches a second that all the topology's streams declare, up to 8 ms;
+- 3 ms, for a flight of fewer than three batches.
+
+A lone batch with no commit under way waits only for the second of those, and 3 ms at most.
+
+A flight of fewer than 8 batches may *linger* beyond the gap, counted from the flight before. It gets 36 ms, less the plan's declared delays, the time that commits take, and
+for each hop 0.6 ms and 0.25 ms more for every 48,000 B. Where all streams together would have under 1,000 flights a second, it gets only that share of the rest.
+Flights linger only while that brings them more batches, so a publisher that waits for each outcome soon loses time on only one in a thousand.
+
+On an uncapped link, flights go to a keeper as [frames](../docs/links.md), with spares for the link's declared `loss`, and so do marks and reports.
+Frames do not yield to congestion. A keeper that misses a flight gets it again as a message, counted as `resent`, and gets
+messages from then on for 50 ms. That grows to 30 s while frames keep failing. A capped link always gets flights as messages.
+So declare a keeper's link's `loss`, and its capacity if it is narrow.
+
+A flight closes once it would take 200 ms on the narrowest link to a keeper, and no more than that is queued on a capped link. From 0.4 Mbit/s, marks pass that queue as frames.
+A writer takes batches while its last confirmation is younger than 1 s and two measured echoes. While unsynced batches fill 200 ms and a round trip of such a link in every majority, the source takes
+no burst, and only 70% of that link's bytes a second, or the declared ones if those are more. One narrow link among wide ones holds nothing back.

@@ -46,3 +46,38 @@ False packets now count at once.
 suspected link. It also counts false bytes to a relay that has no other feed. The second checker demands the same, and takes a suspicion only for the kinds of lie that leave no proof.
 
 **Tests.** `crates/sim/tests/mesh/suspicions.rs`.
+
+## Each case that cannot be proved
+
+- **Which end of a link made false bytes.** Both hold the seal's key, so a sender that lies and an accuser that lies look the same. The victim names the sender in its own events,
+  and monitors show the link as `suspected`.
+- **A lie mixed into a liar's hidden packets.** If a relay's parent lies and keeps what it sent from auditors, or the relay is their only way to that parent, then nothing tells it
+  from an honest relay. It is listed as `unverifiable`. Relays mix a liar's packets only until the new plan, with `quarantine` off, or where copies cannot serve every receiver.
+  Such a relay can do nothing that its parent could not do alone.
+- **A lie that nobody decodes.** Fewer than k packets fit some batch, whatever they are. So a lie that ends at relays which hold that few, or have no room to store it, names nobody. It spoils nothing either.
+- **A deadline without the means.** The 5 s hold if the receivers behind the liar get processor time, and a monitor is within 2 s of them.
+- **Withholding and delay** look like a bad link, and are reported as one once they take over half of a feed. Less than that shows as repairs.
+- **Some late lies spoil nothing, and name nobody:** those about an expired batch, those under a plan older than the newest four,
+  packets that trail their own voucher by over half a second, a feed's third copy of a generation within a second, and whatever reaches a relay that is done with the flight. All are dropped.
+  An inquiry cannot convict on lies that are older than relays hold their emissions.
+- **Errors in a [part](../docs/delivery.md)** name only the first liar on its way, and only if the pooled parts decode. Under a plan older than the newest four,
+  they name nobody unless the part decodes alone. They count as `corrected`, or above t as `refused`.
+- **A node that has not heard of a new key** still judges the old one, until the topology reaches it. Two different topologies
+  of one version (`topology_fork`) can make a monitor take one's key for the other's.
+- **A brief second lie to a few of many receivers.** If a second liar's child passes its lies to only some receivers, those may not be drawn to inquire before the new plan ends the first liar's cover.
+- **An audit needs the true batch.** A receiver whose only uplink exceeds t and blocks repair raises an alarm, and audits nothing.
+- **A known liar's errors are sampled** once they outrun the budget. Where they reach a second liar, which lies only briefly and leaves errors of a rank
+  that is common already, it can be missed. Above a relay that decodes, a few hundred generations a second are audited for each rank.
+
+## As built: evidence is held against keys
+
+Mend it, and [rotate its key](../docs/deploying.md). All evidence is held against a key, so nothing that the old key did
+names the relay again, whatever restarts or is replayed.
+
+- A proof convicts a key, and names whichever relay holds it. Renaming the relay, or removing and adding it, changes nothing. Under a new key,
+  saved proofs still verify, and name nobody in the running mesh.
+- Nodes take a proof whose topology any operator signed, past or present.
+- A suspicion is of two keys. The accuser and each monitor keep it in `data/suspected-*`, until either end gets a new key.
+- A node takes a parcel only if its plan lists the key that sealed it, and holds false bytes against that key.
+- A link report's number holds the version of the topology that it was made under. Its false packets count only at a node
+  that has the same version, and from then on while the sender keeps its key. Their reporter signs them again under each version.

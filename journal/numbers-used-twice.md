@@ -37,3 +37,38 @@ A restored source took a keeper's report of entry 200 for an acknowledgement of 
 but changes the stored format. Instead the writer gives up its epoch when a keeper's tip, or its echo of the writer's clock, is ahead of the writer.
 
 That was not enough: see [numbers used twice](bugs/15-numbers-used-twice.md) and [restored memory](bugs/16-restored-memory.md), which added the hash chain after all.
+
+## As built: witnesses
+
+Keepers cannot tell that **all their disks were put back to earlier copies**, or that all were lost. A source can. It stops with `log_diverged`, until
+an order restarts the log, if the keepers' log ends below a number that any of these has seen:
+
+| witness | knows |
+| --- | --- |
+| the source, while it runs | all that it has committed |
+| `data/high-water-STREAM` at each source and standby | the same, or for a standby the heartbeats that it has heard. It is saved as soon as commits pause, or each second on a busy stream. Only an epoch's first batch waits for it, and for 1 s at most |
+| relays and keepers that have kept running | the furthest heartbeat and the last plan, which they show to a source as its link comes up. Heartbeats under a source's former key count. So do those under one that was revoked since the last order, but only after a keeper has restarted, and before the source's first batch. |
+
+Receivers show heartbeats too, and relays pass on what they are shown. If most keepers have restarted, a source that starts waits for that word, for 3 s at most:
+until its own relays are up, and then for three declared round trips from them to the furthest node. If the keepers have a log and no heartbeat comes, it waits the whole 3 s.
+A witness that comes later stops it then, even if it has used the numbers again. That fails if it has opened another epoch meanwhile,
+or if the lost writer had the same epoch and a later wall clock.
+
+Restore a source's folder from a backup only together with `rankcast log restart`, and give a deployment that you make anew a new `deployment` id.
+
+A source that can reach no witness uses numbers again, and [subscribers are told](../docs/delivery.md).
+
+## As built: restored memory
+
+A virtual machine may be put back to a snapshot of its memory. [Links](../docs/links.md) say why that is best avoided.
+
+- **A source** may then give an entry's place to another. Keepers take an entry only after the history that it names, and a source counts only copies of its own history.
+  It takes up again the requests that it held at the snapshot, even one that it has since called not sent. It claims a new epoch when it sees another. A keeper that took the losing entries drops them, and takes a new run.
+- **A keeper** is told by the others how far its clock had got. If its own is behind, by more than their round trip and a thousandth of the time since they last heard it,
+  it takes a new run, as at a start. So does a machine that was merely frozen, which looks the same. A paused process does not, since its clock runs on.
+  Marks carry that word, so a source counts a keeper's report of an entry only once it has echoed a mark that left at most 0.2 s and their declared round trip before that report came.
+
+After a stop of under 0.8 s, less a round trip, the sources vouch for its old run, so it can do without a seated peer that has just died. Every source must answer, and none may have started, stood still or been paused for a second meanwhile.
+
+A keeper whose clock is also set right, as after hibernation, is found out only if a node that it reaches had heard from it after the snapshot.
+So is one if the clocks of all those nodes have stood still since the snapshot. Otherwise nothing tells it from one that was paused, and it counts as it is.

@@ -455,3 +455,77 @@ Its last code, 69e566e, was checked on 6 cores, in one run of this checker and 1
 Every rule held in all 18, over 57,167 acknowledged batches. Those runs avoid the known issues, and testers were still finding new ones at the end. [The journal](#from-4bdd7c1-on) has every run.
 
 Not checked on it: the full load, runs C, F, G, I and J, real power cuts, snapshots of memory, an embedded receiver, a replaced gateway, access grants and refusals of bad input.
+
+## The standing runs, before 0.4.0
+
+Each run has 27 nodes: two streams with a standby each and three and five keepers, seven relays, six receivers and two monitors.
+`retention_s` is 35, the least allowed, and only the second stream keeps batches for longer. Seeds vary the plan and quarantine.
+
+- **Load.** Two publishers on each stream offer 1 to 49,152 B at random, at 95% of the declared rate on average and up to 180% in spells.
+  The second stream has a fifth of the first's rate. One subscriber stalls, two read ten events a second, and others join late.
+- **Faults** overlap, with one about every second. Nodes of every role are paused, are killed and come back with an intact, old or empty disk,
+  and are cut off one way or both. A source dies with a keeper's disk, a whole log dies at once, and standbys take over. One receiver is away for 28 s, and one for 43 s.
+  Sources also die just before three receivers are paused. Only power cuts hit the other stream's sources, so its batches expire as early as they may.
+- **Liars** spoil 40% of what they forward. Two, one behind the other, have ranks that sum to t. For 6 s a third, a receiver's only uplink, exceeds t.
+
+Runs are on virtual AMD EPYC machines of shared hosts, whose speeds vary. These are of releases before 0.4.0. Each seed ran once, and every rule held in each.
+
+| run | where | seeds; seconds each | declared rate | acknowledged, delivered |
+| --- | --- | --- | --- | --- |
+| A | 4 cores | 1 to 4, 501, 502; 90 | 100/s | 60,717, 442,260 |
+| C | 8 cores, with disks in memory. They carry about two thirds of what is offered | 12, 201, 301, 302, 501; 60 | 2,000/s | 454,286, 3,125,061 |
+| F | all 27 nodes on one core, and the clients on three others | 1 to 4, 201, 202, 301, 302, 501, 502; 90 | 100/s | 97,427, 693,742 |
+| G | 4 cores, beside 80 busy processes | 1 to 6, 301, 302; 90 | 100/s | 59,335, 406,947 |
+| I | six machines of 8 cores, with 2 to 12 ms of delay, 4% loss, 10% of packets 10 ms late and 5% repeated | 13, 302; 180 | 100/s | 41,270, 294,330 |
+| J | 8 cores, with I's links emulated on 8 more | 13, 201, 202, 204, 205, 207 to 209, 302, 401, 402; 180 | 100/s | 228,850, 1,664,416 |
+
+None of these cuts power, takes turns among plans or damages packets. The commands below do, and [the journal](outside-checks.md) has what they found on earlier builds.
+[Testing](../docs/testing.md) has the simulator's runs, and larger ones.
+
+## What those runs leave out
+
+In the loss scenarios of [`scenarios/failing/`](../scenarios/failing), repair does not use all the room that the rule counts: deep fades, long lossy trunks, queues of seconds and starved relays.
+That makes a complete subscriber late. It loses batches, with a notice, only where the log keeps them for little more than `retention_s`. `rankcast lab sim FILE --keep 600 --seeds 100` runs one as a deployment would.
+One loss is left at the default: a subscriber that returns after minutes, beside a current one that must not be late, on a link that the live feed nearly fills.
+
+F and G depend on the host. On one with a load average of 50 to 180, slightly earlier builds lost batches, named a liar after up to 6.6 s, and once paused publishing for 8.7 s. [The journal](starved-nodes.md) has those runs.
+
+The second checker does not try clock steps, key rotations, topology changes, log restarts, or colluders
+that cover for each other. [The lab's scenarios](../scenarios) do. Nor does it judge rates and delays, access grants, refusals of bad input or positions,
+a notice's signature, two running copies of one source, full disks, or a publisher's 3 s to fail over, for which `goes_on` allows 8 s.
+
+## Repeating those runs
+
+```sh
+checker/run                                        # six of run A's seeds, in under three minutes, on 20 free cores
+checker/run C                                      # also F, G and J: their standing seeds in turn, on the first 4, 8 or 16 cores that it may use
+checker/run J 202 302 --out records                # chosen seeds, and further flags
+checker/run I                                      # I's seed and links, emulated on one machine
+checker/run --seeds 1 --loss 0.08 --flipped 0.005  # bits flipped as on a real network, where UDP's checksum fails
+checker/run --duration 25 --rate 10                # the short run
+checker/run --commands                             # addresses, receipts and replies, with automatic failover
+checker/run --turns                                # a rota of three plans, which needs a rate of 100 or more
+```
+
+It needs Python 3.11, `ip`, and leave to make network namespaces. It builds a binary unless `RANKCAST` names one. It prints a line of JSON for each seed, and keeps the records if a rule broke.
+Link conditions need `/dev/net/tun`. `--damaged` flips bits that no checksum finds. They apply to every link, and `emulator_overdue_s` is the most that a lack of processor time added.
+Honest nodes are plain `rankcast node` processes, and liars are the lab's. A kill on one machine keeps the page cache, so only power cuts on several machines test syncing.
+Torn direct writes are tested by [the log's simulation](../docs/log.md) and
+[`power-cuts-direct.toml`](../scenarios/power-cuts-direct.toml), and failing syncs by that simulation.
+
+On several machines, `deploy` takes the link conditions as a description of the network, and imposes none. `host` needs root, and leaves routing rules and a network interface behind.
+
+```sh
+checker/run deploy grid --hosts 10.0.0.1 10.0.0.2 10.0.0.3 --duration 360   # for direct writes: --rate 1000 --offered 0.25
+# For I: --seed 13 --duration 180 --delay-ms 2 --jitter-ms 10 --loss 0.04 --late 0.1 --repeated 0.05
+# On each machine, with a copy of grid, and again after each power cut. Records must be where the cut loses nothing.
+checker/run host grid --index 0 --start 1800000000 --work /data/nodes --out /safe/records-0
+checker/run judge records-0 records-1 records-2
+```
+
+## The checker's allowances
+
+The second checker times silence from the newest signature that can have reached the subscriber. For that and for ages, a recorder has 0.25 s to note an event,
+not counting the time that it measurably had no processor, and nothing if it called after the deadline. Other rules allow 0.5 s, and naming, which is
+timed at the monitors, none. A lie counts toward the 20 unless no receiver can have got it: it went to a relay over 1 s after that relay's receivers had the batch,
+or on a session that had ended while the liar was paused. Each rule has a test that doctors a record to break it.

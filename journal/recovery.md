@@ -47,3 +47,26 @@ It now repairs about 3,010, as frames. When the host itself was busy, runs with 
   machine was also full, the lag after a pause peaked at 2.9 to 7.8 s, and was still 0.9 to 4.7 s when the load ended ten seconds later.
 - **The whole rate has not been tried.** The fastest recovery seen is 8,000 a second on one core, in one run on 32 cores, where the receiver peaked at 262 MB. Its store has since been cut by 24 MB.
 - **Light streams on tight links, and paths that are narrower than declared,** still use QUIC. Where such a path also carries another receiver's live feed, it may leave too little to gain.
+
+## As built: what a keeper does about each fault of its disk
+
+A new deployment starts once every keeper has been up. It needs an order if most of its first keepers were replaced or given new keys before that, as they cannot tell that it is new.
+
+To change keepers, list the new ones. Any number may change at once, but a deleted keeper stops at once and cannot vote for the change. So where a quorum needs those that leave, make them `spares` first, and delete them once they have no seats.
+`apply` refuses the short way there.
+
+| disk | what the keeper does | [alarm](../docs/alerts.md) |
+| --- | --- | --- |
+| torn last write, or damage that leaves nothing after it and so looks the same | drops it | `disk_torn` |
+| damaged or missing entries | withholds them, and fetches new copies when it finds them | `disk_damaged` |
+| a damaged last flight that no peer has, and that is not known to be committed | drops it after 3 s, once enough of its peers answer, and takes a new disk id | `disk_damaged` |
+| damaged checkpoint | copies the whole log again | `disk_damaged` |
+| empty | copies the log | `disk_refilled` |
+| last written under a key that its folder lacks, or at another address, unless the keeper was running when that version came. | keeps the entries, and counts the disk as lost until it is seated again. So it takes an order to rebuild most keepers from backups, or to move most while they are stopped | `disk_refilled` |
+| full, or failing writes or syncs | stays out, serves what it has, and tries again each second in a new segment. It frees what has expired, except its last segment and the checkpoints that a start needs | `disk_failed` |
+| a write that has not returned for 5 s | stays out until it returns | `disk_failed` |
+| fails to read even what it wrote last, or has answered no read for 5 s | goes on storing. While most keepers' disks are so, nothing expires, and the logs grow | `disk_failed` |
+| refuses to read an entry | tries again ten times a second, and fetches a new copy. While most keepers lack it so, nothing expires and `log restart` waits. `log expire` gives it up | `disk_failed` |
+| another deployment's, or a newer format | stays out and changes nothing | `disk_unusable` |
+
+Damage is found when an entry is read. Nothing reads the log in the background.

@@ -41,3 +41,17 @@ four fifths of the binary although little of it runs. So the binary's size decid
 | without the lab, cold crates for size (the package) | 13.6 MB | 13.4 to 14.9 MB |
 
 The package meets the aim of 15 MB on a small mesh, narrowly. **The build with the lab misses it.**
+
+## What the code relies on
+
+| of | the rule | what rankcast does |
+| --- | --- | --- |
+| UDP offload | A send holds at most 64 equal segments and 65,507 bytes. A device may refuse with `EIO`. | Cuts batches to that, and then sends singly. |
+| `fdatasync` | It does not sync a file's name. Linux reports a failure once, and keeps the pages as clean. | Syncs the folder too. After a failure it drops those pages, and starts a new segment. Only simulated disks fail so in tests. |
+| `O_DIRECT` | Memory, offset and length must be aligned, to what the file system says. It does not sync. A page must not be part cached. | Writes whole 4 KiB blocks, only where blocks and pages are no larger, and still syncs. |
+| `SO_TIMESTAMP` | It reads the wall clock, which can step. | Takes only a datagram's wait from it, as 0 to 1 s, and as 0 across a step. |
+| BLAKE3 | The library's entry for many inputs is not a stable interface. | Pins its version, and tests it against `keyed_hash` for every length to 4,200 B. |
+| AES-GCM | A key seals at most 2^23 packets (RFC 9001). | Changes keys at that count. |
+| QUIC | A datagram must be able to hold 1,200 bytes. | Refuses an MTU below 1,280. |
+| gRPC | Messages are limited to 4 MiB unless both ends say otherwise. | Sets its own limits, in both clients too. |
+| Ed25519 | Verifiers differ on small-order points, and anyone can sign for such a key. | Verifies strictly, and refuses such a key in a topology. |

@@ -76,3 +76,22 @@ it showed in 1 seed of 60, and at 1,000 in 4. So the runs got faster and shorter
 load would need about 150 s to clear 45 s of backlog, which would double a seed's cost. At a quarter it needs 43 s, and those are cheap.
 
 **What they leave out.** The long campaign's rates are low, so that 2,000 seeds are affordable. Limits in bytes, such as a cache's or a store's, are seldom reached in it.
+
+## Where each cost comes from
+
+Work takes the time in this table, divided by the node's `cpu_share`. A node with no share has a core for each 1,000 declared batches a
+second, and at least one. `lab run` has the same shares, but a real node's costs depend on its host.
+
+| work | µs each | and for each KB | from |
+| --- | --- | --- | --- |
+| waking from a sleep; a round of the loop | 15; 1 | | estimates |
+| reading a batch of datagrams; sending one | 1.5; 3 | 0.1; 0.2 | [what a link costs](../docs/links.md) |
+| sealing or opening a frame; one of QUIC's datagrams | 0.1; 1.7 | 0.13; 0 | the same |
+| an input to a lane; what it sends | 0.5; 0.2 | 0.4; 0.28 | [the live path](../docs/sending.md) |
+| a flight's header; an emission; a signature on batches that came or are served | 18; 80; 27 | | the same |
+| a decode that corrects or fails, beyond a clean one | 22 | | the same |
+| an audit | 200 | | an estimate |
+| a batch from a client; one to a client; a disk operation | 20; 10; 10 | 1; 0.6; 1 | fitted to [a whole mesh](../docs/performance.md) |
+
+It runs the node's own loop, with one worker for all lanes. It leaves out the limits on mail between threads, the cost of planning, of
+handshakes and of a relay's corrections, memory, gRPC, and the runtime's alarms. Its clients retry, give credit and honour leases as the real ones do.

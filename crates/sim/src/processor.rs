@@ -9,7 +9,7 @@ use rankcast_wire::{Counter, Time};
 #[derive(Clone, Copy)]
 pub struct Cost(u64, u64);
 
-/// The table of costs. `docs/lab.md` says where each figure comes from.
+/// The table of costs. `journal/simulator.md` says where each figure comes from.
 impl Cost {
     /// Coming out of a sleep. A node that is always busy never pays it.
     pub const WAKE: Self = Self(15_000, 0);

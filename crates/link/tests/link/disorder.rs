@@ -17,7 +17,7 @@ fn path(delay: u64, jitter: u64, loss: f64) -> Pair {
     pair
 }
 
-/// Run E of `docs/promises.md`.
+/// A path between machines, which jitters, reorders, repeats and loses.
 fn hosts(in_order: bool) -> Pair {
     let mut pair = path(2, 2, 0.02);
     (pair.late, pair.duplicates, pair.in_order) = ((0.01, ms(10)), 0.01, in_order);
