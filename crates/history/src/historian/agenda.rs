@@ -215,3 +215,25 @@ impl Stream {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rankcast_topology::Sample;
+
+    use super::*;
+
+    #[test]
+    fn receivers_are_asked_in_rounds_and_each_about_all_its_streams_at_once() {
+        let sample = Sample::new().stream("s", &["r"]).stream("t", &["r"]);
+        let mesh = (0..130).fold(sample, |it, number| it.receiver(&format!("x{number}"), &["r"])).mesh();
+        let bookmark = || Bookmark { head: 2, holes: Vec::new(), marked: 0, cursors: BTreeMap::new() };
+        let mut agenda = Agenda::new(mesh.streams.keys().map(|&id| (id, bookmark())).collect());
+        agenda.set_mesh(&mesh, Time(0));
+        let asked = [100, 599, 600].map(|ms| {
+            let all = std::iter::from_fn(|| agenda.next(&mesh, Time(ms * 1_000)));
+            let nodes = Vec::from_iter(all.filter(|it| matches!(it.0.1, Task::Marks(_))).map(|it| it.1));
+            (nodes.len(), BTreeSet::from_iter(nodes).len())
+        });
+        assert_eq!(asked, [(250, 125), (0, 0), (10, 5)]);
+    }
+}
