@@ -23,7 +23,7 @@ A tenth of the grid did not keep up with 300 a second on those 12 cores while th
 
 A probe had found that six streams in one slice save a relay 136 µs and a receiver 23, against flights of 1. Lingering saved 107 and 60, with no change to statements or proofs, and
 both share out the same fixed costs. A slice also needs the streams' flights to meet at each hop, though their plans differ. At 60 a second flights are 17 ms apart, and 14 hops can wait about 3 ms each, so under a fifth would find
-company. That is arithmetic: the slice was never measured in the product.
+company. That is arithmetic: the slice was never measured in the product. [A later entry](fixed-costs.md) has aligned flights, and what limits lingering.
 
 ## The source and the keeper
 
