@@ -12,7 +12,7 @@ use rankcast_topology::{PublicKey, text::FileError};
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The folder has no `node.toml`.
-    #[error("{0} is not a node's folder: it has no node.toml. `rankcast init` makes one")]
+    #[error("{0} is not a node's folder: it has no node.toml. `rankcast keygen node` makes one")]
     NotAFolder(PathBuf),
     /// The folder has no `node.key`.
     #[error("the node's key {0} is missing. Restore it, or make a new key and put it in the topology")]
