@@ -120,3 +120,13 @@ fn calls_wait_only_while_every_way_is_late_and_the_usual_feed_lives() {
     assert_eq!(wait_after(&late.map(|(took, _)| (took, false))), 10, "the usual feed is dead");
     assert_eq!(wait_after(&[&late[..], &[(105, true); 400]].concat()), 10, "the way has become longer");
 }
+
+#[test]
+fn every_signal_is_read_as_it_was_sent() {
+    for signal in [Signal::DISMISSAL, Signal::Call(vec![(7, 1)]), Signal::Notice(vec![(7, 0), (9, 3)])] {
+        assert!(
+            signal.frames().iter().all(|frame| Signal::parse(frame).as_ref() == Some(&signal)),
+            "{signal:?}"
+        );
+    }
+}
