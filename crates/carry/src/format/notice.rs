@@ -46,8 +46,6 @@ impl Signal {
             frame.put_u64_le(end);
             frame.put_u8(count);
         }
-        // A frame with no body is malformed, and a dismissal has no entries.
-        frame.resize(frame.len().max(FRAME_HEAD_BYTES + 1), 0);
         vec![frame.into(); 2]
     }
 }
