@@ -38,15 +38,12 @@ impl Piece {
 }
 
 /// The pieces that have come of one message.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Partial {
     layout: Option<Layout>,
     /// Each block's pieces, sorted by their place. A block takes no more than it needs.
     blocks: BTreeMap<u16, Vec<(usize, Bytes)>>,
     pieces: usize,
-    /// The data of the first `joined` blocks. Each is added as soon as it can be, while its pieces are in the cache.
-    message: Vec<u8>,
-    joined: usize,
 }
 
 impl Partial {
@@ -54,9 +51,6 @@ impl Partial {
     pub fn add(&mut self, Piece { layout, block, chunk, bytes }: Piece) -> bool {
         if *self.layout.get_or_insert(layout) != layout {
             return false;
-        }
-        if usize::from(block) < self.joined {
-            return true;
         }
         // Short pieces get no room in advance, or one could take many times its weight.
         let room = if layout.piece < LEAST_SHARED { 0 } else { layout.data(block.into()) };
@@ -67,18 +61,13 @@ impl Partial {
             let bytes = if bytes.len() < LEAST_SHARED { Bytes::copy_from_slice(&bytes) } else { bytes };
             held.insert(place, (chunk.into(), bytes));
             self.pieces += 1;
-            if held.len() == room {
-                self.join_blocks(layout);
-            }
         }
         true
     }
 
     /// The memory that it takes.
     pub fn weight(&self) -> usize {
-        self.layout
-            .map_or(0, |layout| self.pieces * (layout.piece + KEEPING_BYTES))
-            .max(self.message.capacity())
+        self.layout.map_or(0, |layout| self.pieces * (layout.piece + KEEPING_BYTES))
     }
 
     /// Whether enough have come.
@@ -87,25 +76,15 @@ impl Partial {
     }
 
     /// The message, if it is whole. Nothing has checked its contents.
-    pub fn join(mut self) -> Option<Bytes> {
+    pub fn join(&self) -> Option<Bytes> {
         let layout = self.layout.filter(|_| self.is_whole())?;
-        self.join_blocks(layout);
-        self.message.truncate(layout.len);
-        Some(self.message.into())
-    }
-
-    fn join_blocks(&mut self, layout: Layout) {
-        while let Some(next) = self.blocks.first_entry()
-            && usize::from(*next.key()) == self.joined
-            && next.get().len() == layout.data(self.joined)
-        {
-            self.message.reserve_exact(layout.pieces() * layout.piece - self.message.len());
-            let pieces = next.remove();
+        let mut message = Vec::with_capacity(layout.pieces() * layout.piece);
+        for pieces in self.blocks.values() {
             let chunks: Vec<_> = pieces.iter().map(|(chunk, piece)| (*chunk, &piece[..])).collect();
-            erasure::append_data(&chunks, &mut self.message)
-                .expect("any k different chunks of one length will do");
-            self.joined += 1;
+            erasure::append_data(&chunks, &mut message).ok()?;
         }
+        message.truncate(layout.len);
+        Some(message.into())
     }
 }
 
@@ -213,7 +192,7 @@ mod tests {
             enough.shuffle(rng);
             let (last, mut partial) = (enough.pop().unwrap(), Partial::default());
             assert!(enough.iter().chain(&enough).all(|frame| partial.add(piece(frame))));
-            assert!(partial.clone().join().is_none());
+            assert!(partial.join().is_none());
             partial.add(piece(&last));
             assert_eq!(partial.join(), Some(parts.concat().into()));
         }
