@@ -1,7 +1,7 @@
 //! What a source does.
 
 use rankcast_field::scalar::{inverse, mul, z};
-use rankcast_field::{Block, Engine, Matrix, prefetch};
+use rankcast_field::{Block, Engine, Matrix};
 
 use crate::Shape;
 use crate::scratch::Sheet;
@@ -64,8 +64,6 @@ impl Encoder {
                 let piece = pieces.next().unwrap_or_default();
                 payload[..piece.len()].copy_from_slice(piece);
                 payload[piece.len()..].fill(0);
-                // A batch has left the cache while it was committed.
-                prefetch(pieces.clone().nth(2).unwrap_or_default());
                 self.engine.shift_packet(payload, j as isize, self.turned.row_mut(j));
             }
         }
