@@ -44,4 +44,7 @@ Relays pick heartbeats by their serials, since a link that lacks the heartbeat w
 
 It allowed each of a receiver's links 64 MB of repairs, as it does for a relay, which serves them. A receiver's links hold what it has asked for, so that is now twice its store at most.
 At 20 batches a second and `store_mb = 16`, that is 159 MB in place of 265. I took that to hold at any rate, but at 2,000 the queues alone may hold 235 MB, and it asks for 307.
-Such a receiver peaked at 68 MB while it took a gigabyte and caught up after a pause. The queues are real limits, so the figure stays.
+Such a receiver peaked at 68 MB while it took a gigabyte and caught up after a pause. The queues are real limits, so they had to shrink with the figure.
+
+A receiver now sizes its store and queues by its machine. A smaller default store would have slowed large receivers, and left the queues. Above 3.2 GB the defaults are unchanged.
+With `/proc/meminfo` made to show 245 MB, and no real limit, `doctor` asked for 204 at a rate of 2,000. The node peaked at 79 MB over a file of 400 MB, with its reader paused for 16 s and itself for 3.

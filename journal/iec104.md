@@ -38,3 +38,14 @@ The frames and timers that are needed here take under 200 lines, with no I/O, so
 So it is met for commands 0.1 s apart, and missed back to back on this disk. The build makes no difference, and the disk does: a command waits for two commits, and back to back probably also behind
 the third batch of the one before.
 In one more run, 20 ms apart, a command that was refused after one round trip took 13.1 and 24.9 ms, and a whole one 21.6 and 46.3. That is the price of a true refusal.
+
+The third batch is not the cause. 9bcb6f2a held it for up to 10 ms, to leave with the next command, and was reverted. These are p99s back to back, in alternating runs of debug builds:
+
+| logs | without | with |
+| --- | --- | --- |
+| in memory | 22.1, 21.2, 20.7 | 20.0, 19.8, 20.0, and each median 0.3 to 1.6 ms worse |
+| on the shared disk | 23.6, 30.3 | 25.5, 30.3 |
+| the same, with a load average of up to 460 | 76.7, 85.1, 79.6, 76.3 | 156.3, 80.9, 39.1 |
+
+58a69ca0 then gave 38.7 and 39.1, and 37.1 with commands 0.1 s apart. So the target is missed on a busy disk. One batch and its reply take 11 ms there through the C library, so the gateway adds nothing to its two.
+What is left is to fetch the ticket without a commit, for which the mesh has no message. A ticket fetched ahead would put a dead station's command in doubt.

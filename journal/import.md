@@ -28,3 +28,6 @@ The cost: if every relay of a dead substation restarts, the source no longer rai
 
 Of 114 spellings of two sample tables, none was misread. One was refused for no good reason, a row with only a remark in a further column, which is now passed over.
 In a debug build on a busy machine, `init` took 3.8 s for 900 substations and 113 s for 9,000, and `import` 0.3 s and 4.7 s. The difference is writing and syncing each node's files.
+
+That was quadratic: each folder had its own copy of the topology, 115 MB in all for 900 and 1,187 MB for 3,000. Over 1,000 folders now share one by hard links. Fewer keep their own, since `cp` onto a shared file changes them all.
+Each folder also takes six syncs, which 32 threads now share. That alone took 900 from 11.1 s to 0.55, though the disk's other load varied. With both, 9,000 take 4.5 s and 149 MB.

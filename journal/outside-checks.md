@@ -6,6 +6,38 @@
 
 An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenarios for the simulator. It found no loss or wrong answer, and four halts. This entry has only that summary of it.
 
+### Import, dial-out, the gateway, C and files
+
+A model that wrote none of these listed the manual's promises, read the code for ways to break them, and tried those on real processes: first on a build from shortly before f90b70eb, and the tests again on 58a69ca0.
+**It found two ways to operate a breaker late, and a false confirmation.** It also wrote the fixes, which nobody else has checked. The tests are in `crates/rankcast/tests/hosts`.
+
+| promise | before | after |
+| --- | --- | --- |
+| no command is late | **broke:** one that lay 5 s in the socket of a paused master's gateway was carried out, and confirmed | refused. It is dated by when the socket was last seen empty |
+| the same | **broke:** TCP brought one to the RTU after a cut of 5 s | in doubt, and not carried out. The kernel gives up after 1 s |
+| a confirmation is true | **broke:** the RTU refused the second of two masters' commands for an object before it confirmed the first, and each got the other's answer | matched by value, then originator, then age. Equal commands cannot be told apart |
+| a station is at one receiver | **broke:** `all` was accepted. By the code, the RTU of whichever answered first would have got the command | refused, with its row |
+| none twice, none untrue, through 4 pauses of 5 s, 6 kills, a cut and a takeover, with four masters and 30 full batches a second | held: 338 sent, 315 operated, within 2.6 s | held twice: 333 and 310 within 2.8 s, 331 and 312 within 2.9 s |
+| a file is whole or absent: two senders of one odd name, and kills of `receive`, the receiver and the source | held | held |
+| `--wait` says why a file is not in place | **broke:** a full disk gave only `no word`. By the code `receive` ended, and would have at each start | the draft goes, the sender is told, and the next file arrives |
+| a receiver with no address is followed within 3 s | not run | 0.27 to 0.41 s, and metered 1.25 to 1.84 |
+| a listed address behind a one-to-one NAT | the node did not start | 31 of 31 batches, with `nat` in `node.toml` |
+| an idle metered receiver moves under 30 MB a day | 18, and 263 with no `metered` | not run |
+| tables as spreadsheets save them, and mistakes that change nothing | 5 forms were read, and 6 mistakes named their rows. Windows-1252 is refused, as the manual says | not run |
+| `doctor` passes 256 MB | not at the default rate | [204 MB](dial-out.md#doctor) |
+| a p99 of 30 ms | [met only with a quiet disk](iec104.md#latency) | the same |
+
+The run of mixed faults passed the broken build. Its masters wait for each answer, so a command seldom lies in a socket when a pause begins. Each breach needed a test aimed at one queue.
+
+The C library, with one batch at a time, 300 of each size, while other work used the disk:
+
+| p50 and p99 in ms, from the call of `rankcast_publish` | committed | delivered | replied to |
+| --- | --- | --- | --- |
+| 16 B | 5.6, 15.3 | 7.1, 17.8 | 11.3, 23.4 |
+| 48,000 B | 5.9, 14.0 | 8.7, 17.7 | 12.2, 25.8 |
+
+Not tried: forged or repeated datagrams at a link that dials out, a metered link's states and ages, a file of 1 GiB, power cuts, and the C library under faults.
+
 ### da3cfec3
 
 The check ran on 8 cores, with seeds from 1510001. **It found two false receipts,** and no lost batch, wrong bytes, number with two contents or honest relay named.
