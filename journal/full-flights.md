@@ -1,7 +1,7 @@
 # Full flights wait for memory
 
 **Problem.** The small mesh held 12,000 batches a second against an aim of 24,000, and twelve hops 6,000 against 12,000. **Both aims are still missed.**
-Batches became about 7% cheaper, but for keepers'. A step in cost just above 12,000 a second is gone. No higher rate was shown, as no idle, fast machine was to be had.
+Batches became up to 8% cheaper, and 16 to 36% where 15,000 a second were offered. No higher rate was shown, as no idle, fast machine was to be had.
 
 Figures are µs of processor time for a batch of 48,000 B, with 1% loss and a liar, on 16 threads of a Zen 5 virtual machine whose host was busy. The same work cost 1.6 to 2 times what
 [the manual](../docs/performance.md#a-whole-mesh) gives. Two streams of 1,400 a second crossed four relays to four receivers. A third, idle one declared 10,000, which gives the others the full load's gap, and flights of about 11.
@@ -54,6 +54,9 @@ With two streams, going without those threads saved a source 5%, and a relay not
 | 50efab09 | 444, 427, 423 | 214, 235, 203 | 312, 322, 318 | 205, 203, 212 | 3.7, 4.5, 3.7 |
 
 That host did not carry 9,000 a second over twelve hops with either build. A relay there cost 262, 267 and 240 before, and 246, 246 and 239 after.
+
+A third host was full at 9,000 a second in the small mesh, where no relay has such threads, and at 6,000 over twelve hops. In the small mesh the medians went from 469, 187, 356 and 231 to 449, 177, 349 and 235,
+and the p99.9 from 2.0, 1.4 and 1.3 s to 1.0, 1.2 and 2.1. So the other changes gain 5% at most on a full machine, and we put the rest down to the threads.
 
 ## Twelve hops
 
