@@ -66,3 +66,43 @@ would avoid that, but need a new plan for each outage, and come a reaction time 
 six seeds that had failed. Twice is what a receiver whose own feed is off needs to gain a second in each second, so it stays.
 It is no full cure: two meshes with round trips of 1.7 s, each run with seven seeds, broke the rule in 11 runs before and in 4 after,
 with the rule's new wait for capacity that comes back.
+
+## As built: spares or top-ups
+
+Spares cost no time. [Top-ups](../docs/sending.md) cost a link's round trip when something is lost, and far fewer bytes. A link can have them
+from `format` 3, if it loses a third at most, and its delay is under about 160 ms.
+
+| a link | gets top-ups | or, if it cannot have them |
+| --- | --- | --- |
+| loses in bursts, declared or measured | yes | spares, as far as catching up leaves room. For 2% in bursts of 8, declared, all of them make 4 to 5 bytes for each byte |
+| is so full that top-ups would leave half as much again idle | yes | spares |
+| leaves a receiver short because of its spares | yes | fewer spares, down to the mean loss. Receivers behind it are reported as unserved, and repair more |
+
+On a capped link, catching up goes before spares for bursts. They get only what is left beside the feed and room to fetch twice the declared rate, and
+the spares for independent loss stay. A batch that then falls short is repaired, and holds up those behind it for a round trip. `rankcast plan` lists such links.
+It reports the receivers behind one as unserved only if all the spares would not have fitted even with no room left.
+
+## As built: top-ups
+
+Where [the plan](../docs/planning.md) says so, a feed has one spare and no parity. The child tells its parent which frames of a
+parcel came, and the parent sends the others again, the manifest's included. They are the same frames, so they lie under the root that it signed.
+Errors are still corrected by decoding alone. Top-ups need [`format`](../docs/topology.md) 3.
+
+| | |
+| --- | --- |
+| a child asks | 2 ms after a parcel that lacks frames has ended, or a gap in the serials shows that up to 8 were lost whole. If it has seen no end, it waits 8 ms more. On a capped link, both grow by the time that frames take |
+| it asks again | after a round trip, up to 5 times in all. The generation then goes on short, or to repair |
+| against a long burst | a request is sent in copies, half as many as a mean burst, and an answer fills as many frames. Both double each round, up to 64 |
+| a child's quota | one frame for every two that it was sent, saved up to 800 |
+| a parent's quota | a child sends no more requests than it got frames, and 640 |
+| a parent keeps a parcel | until those rounds are over: 130 ms on an uncapped link of 1 ms |
+
+`rankcast lab sim scenarios/bench/bursts.toml` has three links of 1 ms that lose 2% in bursts of 8, and a last relay that lies at rank 4.
+The figures are of builds before df1fb0e. The table has the worst of four seeds, in simulated time.
+
+| batches/s | bytes on the receiver's link for each byte | p50, ms | p99.9, ms | repaired |
+| --- | --- | --- | --- | --- |
+| 2,000, for 30 s | 1.45 | 15 | 28 | 0 of 60,000 |
+| 40, for 300 s | 1.48 | 8 | 36 | 0 of 12,000 |
+
+With real processes on 32 cores, one run of 30 s gave 1.46 bytes and 38 ms at 2,000 a second, and 1.49 bytes and 37 ms at 40. Neither repaired a batch.

@@ -50,3 +50,30 @@ A version that changes a node's links reaches it by its [former ones](../docs/no
 
 A source that a version removes or gives a new key can bring no link up, so the version may never reach it. Each version therefore carries an operator's *dismissal* of the latest 64 such keys.
 Any node answers a caller from that source's address with it, and the source then takes no batch until it has the version. One that can reach nobody [stops later](../docs/log.md).
+
+## As built: what a node does with a version
+
+Links and streams that a version leaves alone are not disturbed.
+
+| change | what the node does |
+| --- | --- |
+| a link or stream is added | starts it at once |
+| a link is removed, renamed or moved | stops using it at once, starts any successor, and keeps it as a former link |
+| a neighbour is removed | closes its links at once |
+| a link's MTU, capacity, delay, loss or DSCP | connects again 0.5 s later |
+| a neighbour's key | ends the session at once, and accepts only the new key |
+| its own key | makes `node.key.next` or `node.key.previous` current, and starts its sessions and lanes afresh, except a keeper's log and a receiver's streams, whose subscriptions go on |
+
+A disk that hangs holds up neither a version nor a key that can be read. The node raises `topology_not_saved` after 2 s, and takes up its next key when that comes.
+
+## As built: former links
+
+A neighbour that lacks a version knows only the links of its own. So a former link stays open, across restarts, until another link between its ends is up. Where the
+version has none, it stays until both hold that version and the node has some link up. So a mistaken address can be corrected by the next version. It carries only versions, and accepts only the key that the newest lists. One with the addresses of its successor is part
+of that link, which then also answers to the old id, through eight renamings. A former link is dropped if one of its addresses is given to another node.
+
+After that it is silent. It opens again for up to a minute after each new version, and if the neighbour returns with an old disk, unless the node itself has left that address. A neighbour of a release before 0.4.0
+does not say that it has caught up, so until it is upgraded or removed it may get ten datagrams of a few bytes a second.
+
+A node may know only addresses that its neighbours have left. If it has no link up but to receivers and monitors, and has been called for 3 s from an address that its version does not list, it tries one of its links there.
+Only that neighbour's key is accepted, and only versions are carried. The link must have kept its name, and the node its own address.

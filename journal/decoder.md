@@ -105,3 +105,48 @@ Two shortcuts would be faster, and were refused:
 
 The tests of both crates passed on the NEON engine under `qemu-aarch64`, cross-compiled with Rust 1.94. It has not run
 on Arm hardware, and its tile is the AVX2 one, untuned. It does not use Karatsuba, whose gain there is unknown.
+
+## Every case beside the peer
+
+`cargo bench -p rankcast-codec --bench peer`, on one core of a 32-core AMD EPYC (Zen 5) virtual machine. Each sample
+has new data, and its result is checked. `rankcast bench codec` times the main cases on your machine.
+
+The peer is `rlnc-simdx` 1.3.1, which corrects no errors. It decodes k packets where rankcast decodes n, and it mixes
+the same n rows into n. It gets aligned rows, and the better of exact and padded lengths. Times are µs for one
+generation. In brackets is the speed-up over the peer's mixing or clean decode.
+
+| `avx512-gfni` | 48,000 B, k = 32 | 48,000 B, k = 36 | 4,096 B, k = 36 | 100 B, k = 36 |
+| --- | --- | --- | --- | --- |
+| the peer: mix, decode | 24.1, 21.9 | 28.4, 26.6 | 9.4, 15.3 | 9.1, 14.4 |
+| encode | 2.3 | 2.4 | 0.7 | 0.6 |
+| track the rank of n packets | 0.9 | 1.1 | 1.1 | 1.1 |
+| mix n into n | 5.2 (4.7) | 6.0 (4.8) | 1.1 (8.7) | 0.6 (15.6) |
+| decode n, clean | 7.1 (3.1) | 8.0 (3.4) | 2.3 (6.6) | 1.8 (8.1) |
+| decode n, rank 1 | 10.8 (2.0) | 11.8 (2.2) | 4.7 (3.3) | 4.0 (3.6) |
+| decode n, rank 4 | 14.5 (1.5) | 15.8 (1.7) | 6.9 (2.2) | 6.0 (2.4) |
+| decode n, 60% clean and 40% rank 4 | 10.1 (2.16) | 11.1 (2.39) | 4.2 (3.67) | 3.5 (4.13) |
+| decode n + 6, clean | 8.5 (2.6) | 9.5 (2.8) | 2.7 (5.6) | 2.1 (6.9) |
+| decode n + 6, rank 4 | 13.5 (1.6) | 14.5 (1.8) | 5.6 (2.7) | 4.9 (2.9) |
+| decode n − 4, clean | 13.7 (1.6) | 14.9 (1.8) | 6.0 (2.5) | 5.2 (2.8) |
+| decode n − 8, clean | 22.3 (1.0) | 23.9 (1.1) | 11.3 (1.3) | 9.6 (1.5) |
+| decode n − 1 unmixed and 3 mixed | 4.2 | 4.4 | 2.2 | 1.9 |
+
+The machine is shared, so its times vary far more than the ratios do. In 15 of 16 runs the 60/40 speed-up was 2.15
+to 2.17 at k = 32, and 2.34 to 2.39 at k = 36. In the other, with the machine overloaded, it was 1.94 and 2.15.
+
+Erasures cost time as their square, so a receiver should wait briefly for rank n when more packets are on their way.
+
+For AVX2 against the peer's AVX2, on the same machine:
+`RUSTFLAGS="-C target-feature=+avx2" cargo bench -p rankcast-codec --bench peer -- avx2`.
+
+| `avx2` | 48,000 B, k = 32 | 48,000 B, k = 36 |
+| --- | --- | --- |
+| the peer: mix, decode | 42.4, 34.2 | 45.8, 38.5 |
+| encode | 5.7 | 5.8 |
+| mix n into n | 20.9 (2.0) | 23.0 (2.0) |
+| decode n, clean | 25.8 (1.3) | 27.7 (1.4) |
+| decode n, rank 4 | 50.9 (0.7) | 52.6 (0.7) |
+| decode n, 60% clean and 40% rank 4 | 35.9 (0.95) | 37.7 (1.02) |
+| decode n − 8, clean | 88.3 (0.4) | 89.6 (0.4) |
+
+Without GFNI a receiver therefore needs about 3.5 times the CPU for decoding. With `avx2-gfni` it needs about twice.

@@ -88,3 +88,28 @@ The feed still stays on until 4 s of batches are missing, which leaves repairs 2
   them behind a 40 ms queue. Its low samples alone mistook a standing queue, and tripled the frames' wait. The lesser of the two did neither.
 - **Limiting the send buffer by the loss** did not stop the fourth cause. quinn counts pieces, not gaps, and keeps packets apart while it holds under 1.4 MB.
 - **The tests varied** because quinn drew its own seed, which picks the packet numbers that it skips. The driver now passes one in.
+
+## As built
+
+The receiving end sorts QUIC's packets. It waits at each gap for as long as late packets have needed, and not at all
+on a path that keeps order. The limit is the declared round trip or twice the measured one, whichever is longer, and from 100 ms to 4 s. Up to 3% that are later still are sent again instead. No session ends over reordering, repeats or random loss.
+
+Where under half of the window is in use and packets do not queue, what QUIC resends is also copied a moment later: once, and up to four times as the round trip passes 400, 800 and 1,200 ms.
+So one packet seldom holds up its stream for several round trips. Those longer links copy as many times more of what follows.
+From a round trip of 400 ms, a link with that room that loses a tenth of its packets, or of its frames either way, copies all its messages in that way for the next 16 round trips. Those copies are spread over a quarter of a round trip, and small ones go up to 49 times, to outlast a burst.
+For 16 round trips after a loss, a link that has something unacknowledged sends a ping whenever it has been quiet for two.
+After losing a tenth, a link of any length does so for at least 5 s, and follows that ping with 16 in each round trip until one is answered, up to 64. Each has room for a packet beyond the window.
+
+| one-way delay + jitter | loss | MB/s in the first second | in the third |
+| --- | --- | --- | --- |
+| 1 ms | 1% | 1,049 | 1,059 |
+| 2 ms | 10% | 413 | 442 |
+| 10 ms | 30% | under 1 | 49 |
+| 1 + 4 ms | 1% | 320 | 343 |
+| 2 + 10 ms | 1% | 116 | 161 |
+| 2 + 2 ms, with 1% of packets 10 ms late and 1% repeated | 2% | 191 | 190 |
+
+These are of a build before df1fb0e, in virtual time, where work is free: `cargo test -p rankcast-link speeds -- --ignored --nocapture`.
+`scenarios/bench/disorder.toml` runs real processes on such links.
+
+- Jitter of over 4 ms that keeps packets in order looks like a queue. A link learns it from small messages, so one that meets it under load is slow for a few seconds.

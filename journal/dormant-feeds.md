@@ -80,3 +80,41 @@ at one rate, and 8.6 s either way at another (one run each). Plans grow by half:
 Each receiver's search walked the whole path to the source. It now starts from the trunk that is laid, and ways' declared footings
 are worked out once for each topology. With the trunks alone, a plan for 1,600 relays and 9,000 receivers took 88 to 115 ms on a
 loaded host, a fifth of it for dormant feeds. The profile is flat. The target of 30 ms probably needs a plan that is patched, not made anew.
+
+## As built, with each fault's slowest batch
+
+From [format](../docs/topology.md) 5, a plan holds a way round any one relay or link that dies, slows down or withholds. So no batch
+waits for a link to be found down, or for a new plan.
+
+- The parent of a *dormant feed* sends only notices of the flights that it has, 100 a second at most. A child that still lacks a
+  flight 10 ms after the plan expects it calls for it. Later hops of the same detour do not wait again.
+- While calls keep coming, the feed stays awake for as long again as they have lasted, up to 0.5 s. A child that had no need of a flight ends that.
+- Where flights have been 40 ms late by every way for 50 ms, a second copy would only add work. A child then calls only if its usual feed falls silent.
+- A false notice brings two small calls to its own link, and nothing else. Dormant feeds are in the signed plan, so statements and
+  proofs work as on any feed.
+- An idle relay on a detour becomes a *standby*, and carries the stream all the time. On a ladder that doubles the relays' traffic,
+  and on a grid whose relays all have receivers it adds none. The last standby of a chain decodes, so that a liar above it is named.
+- A relay that is down stays in the plan as a standby, and serves as soon as it has restarted. Drained and quarantined relays do not.
+- On a capped link, dormant feeds and standbys get only what the stream's own flows leave of its share. Where that is too little,
+  or under a second failure, batches wait for repair or a new plan: about 0.25 s, and up to 0.9 s below 45 flights a second.
+
+`scenarios/reroute-*.toml` hold 50 ms through each kind of fault in the simulator. A detour usually adds 13 to 25 ms, and **real processes often miss 50 ms.**
+These are two seeds of `scenarios/bench/faults-at-peak.toml` on eight cores of a busy host, where it holds about 2,200 batches a second. The first has its fault beside the receivers,
+and the second beside the sources. The withholder is beside the sources in both.
+
+| the slowest batch, in ms, when a relay | at 1,540 a second | at 5 |
+| --- | --- | --- |
+| has no fault | 32, 46 | 13, 15 |
+| is killed | 47, **126** (before the fault) | 29, 27 |
+| is frozen; is cut off | 46, 42; **52, 52** | 29, 26; 28, 27 |
+| slows down; withholds | **56, 56; 104,** 48 | 28, 26; 27, 31 |
+| is restarted, each in turn | **51, 60** | 36, **58** |
+| gets a new key; a new topology | **83, 61;** 33, 50 | 38, **52;** 20, 32 |
+| is planned around for lying | **51,** 47 | **57** (before the fault), 16 |
+| the same on uplinks capped at 80% of the load, or at 20 Mbit/s | 48, **86** | **189, 203,** as with no liar |
+
+Receivers' links carried 1.5 to 1.64 bytes for each byte at the high rate, and 1.6 to 1.8 at the low one. Behind a slow or frozen last relay it was up to 2.15.
+All links together carried 430 to 580 KB of live frames for each batch, against 485 to 530 with no fault.
+
+`plan = "lean"` and `"n-1"` differ only under format 4, which has no dormant feeds. There, `"n-1"` sends every flight by two
+paths, at twice the bytes.

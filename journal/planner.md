@@ -167,3 +167,77 @@ relay the check of its own first stage, which we put at a twentieth of that thre
   Such loss now gets n / 2 spares at most.
 - Shortest paths hung up to 33 children on one relay. Making each child dearer than the last, by 1/16, 1/4 and 1/2 of a
   link, gave 24, 18 and 18, and the last cost a hop of depth. It is 1/4, and half that for a child that is a relay.
+
+## As built: what a plan does
+
+| | |
+| --- | --- |
+| flow | Every receiver has a flow of n packets, or n + 1 if it is split. A link carries the largest flow that crosses it, not the sum. |
+| spares | A feed without top-ups has enough to come up short once in 10^5, bursts included, and at least 2. Capped links may have fewer. Loss beyond the declared figure gets at most n / 2, since it may be congestion. Where the declared rate times the square of the farthest receiver's hops is over 50,000, uncapped links plan for twice their loss, or one point more if that is less. |
+| routes | Cheapest flows, by delay, hops and loss. One wide path goes before several narrow ones, and a split flow fills a receiver's uplinks evenly. Where links have no caps, children are spread over relays. Only relays forward. |
+| what it avoids | In rising order: drained relays and links; suspect links and quarantined relays; links that are down. Each still serves those who have no other path. |
+| stages | A relay mixes once, unless flows cross it in opposite directions, as on a narrow ring. From `format` 4, the child of a quarantined relay [decodes first](../docs/naming.md), if it gets rank n. |
+| slices | Children share packets unless that would cost some receiver rank. A stage makes 255 at most, so with more than about 9 narrow children that all meet again, some receivers are reported as unserved. |
+| waits | A stage emits at rank n, or once each feed has brought its flow. It waits for a silent parent 20 to 40 ms beyond the feeds' expected skew. |
+| several streams | Every source divides capped links in the same way, from the topology alone: by declared rate if that leaves everyone a wide path, else around trees that fit together, else toward the streams whose cuts are tightest. A stream keeps its share when it is quiet, and reroutes within it. |
+| too little capacity | Spares go first, as below. A receiver that is still short is reported with its cut. It gets what there is if that reaches rank k, and otherwise lives on repair. |
+
+## As built: turns
+
+Where no single plan serves everyone, a source deals its flights among up to 8 plans, a *rota*. Each is a tree that
+carries whole flights, and gets a fixed share of them. Statements and proofs work as under any plan.
+
+- Turns need [`format`](../docs/topology.md) 2. Under format 1 links are divided by cuts alone, and a large mesh of narrow links carries
+  about two thirds as much.
+- A link takes turns only if a flight crosses it within 25 ms. Slower links get split flows, as do meshes where mixing
+  carries more than trees can, such as the butterfly.
+- A mesh that needs turns has little room to reroute. After a failure, expect the alarm `unserved` and repair.
+- A link that withholds is found later, as it is judged over at least 48 batches of the node's least turn.
+
+`scenarios/turns.toml` is a small example.
+
+## Against forwarding and the optimum, and the time to plan
+
+All are from a 32-core AMD EPYC (Zen 5) that was busy with other work. Those against the optimum are of a build before df1fb0e, and the rest no later than 0.2.0.
+
+**Against forwarding.** `rankcast lab run scenarios/bench/butterfly.toml`, and `combination.toml`, where a receiver
+sits on every three of six relays. Links lose 1%. Rates are Mbit/s into each receiver, and forwarding's are the optimum
+of packing trees, worked out and not run.
+
+| | `butterfly` | `combination` |
+| --- | --- | --- |
+| each link | 100 | 50 |
+| batches/s, the most that fits with spares | 253 | 165 |
+| runs that held it, with under 0.5% repaired | 3 of 3 | 3 of 3 |
+| their slowest batch, ms | 65 to 568 | 93 to 185 |
+| coded rate, measured | 176 | 129 |
+| the most that forwarding can put through 90% of the links | 135 | 67.5 |
+| goodput | 97 | 63 |
+
+Mixing carries 1.3 and 1.9 times what forwarding can. The code, spares and evidence then take about half, which a
+forwarding system that corrects nothing would not pay. A node whose timers fire late cannot keep a link 90% full, so on
+a busier machine these runs fall behind. `combination-slow.toml` is the same network at a fifth of the rate.
+
+**Against the optimum.** The highest planned rate on seeded meshes of narrow links, over the smallest max-flow for one
+source, and over a linear program's optimum for several. The bounds have 90% of each link, and charge any part of a stream
+that part of one whole feed with top-ups. Goodput is over the same bounds with no overhead at all.
+`cargo test -p rankcast-plan capacity -- --nocapture` asserts 0.9 on 20 seeds of the first two rows. With `--release` and
+`--ignored` it runs these other seeds.
+
+| | seeds | coded rate: worst, median | goodput: worst, median |
+| --- | --- | --- | --- |
+| one source, 30 relays | 200 | 0.83, 0.92 | 0.57, 0.63 |
+| three sources, 6 relays | 200 | 0.90, 0.95 | 0.62, 0.65 |
+| six sources, 10 relays | 30 | 0.90, 0.94 | 0.61, 0.64 |
+
+**Time,** for each of six sources on 160 relays and 900 receivers, over three runs:
+`cargo test --release -p rankcast-plan grid -- --nocapture`.
+
+| | dividing the links, once for each topology | a lean plan | an N-1 plan |
+| --- | --- | --- | --- |
+| no caps | 4 to 6 ms | 7 to 29 ms | 22 to 39 ms |
+| narrow links, as full as they can be | 29 to 35 ms | 9 to 43 ms | 42 to 137 ms |
+| the same, with half as much again declared | 44 to 58 ms | 37 to 190 ms | 61 to 181 ms |
+
+The last row is for one layout. A stream that must give up spares is laid out up to three times.
+On ten times the grid, a plan around a dead relay takes 66 to 84 ms (`ten_times -- --ignored`). A receiver takes one up in 0.2 ms there, and 0.07 ms on the grid (`takes_a_change`).

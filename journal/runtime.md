@@ -55,3 +55,48 @@ The package meets the aim of 15 MB on a small mesh, narrowly. **The build with t
 | QUIC | A datagram must be able to hold 1,200 bytes. | Refuses an MTU below 1,280. |
 | gRPC | Messages are limited to 4 MiB unless both ends say otherwise. | Sets its own limits, in both clients too. |
 | Ed25519 | Verifiers differ on small-order points, and anyone can sign for such a key. | Verifies strictly, and refuses such a key in a topology. |
+
+## As built: threads and sockets
+
+A stream stays on one thread, which reads, opens, works on, seals and sends its frames. The kernel puts them into that thread's own socket, by the stream's id in their first two bytes.
+All of a node's sockets share its port. Frames that reach another thread, as when a sandbox refuses `SO_ATTACH_REUSEPORT_CBPF`, are handed over.
+
+| thread | runs |
+| --- | --- |
+| `worker-0` | handshakes, pulses, messages and gossip. It takes streams too, unless there is a thread for each |
+| `worker-N` | streams, dealt out in turn. A source has one more, for planning |
+| `worker-N` with no stream | sealing and sending for a share of the streams, or of one stream's links, up to 2 GB/s |
+| `audit` | a receiver's audits, at niceness 10 |
+| `disk`, `reader`, `remover`, `topology`, `keys`, `events`, `log`, `purger` | files, logs, and returning freed memory |
+
+By default a node takes the fewest threads that its declared load leaves half idle, up to 8 or the machine's cores. One thread is given up to 200 MB/s, or
+69 to 225 MB/s at a relay, by its links. Where one stream, times the links that it may leave by, is over 2 GB/s, up to 8 more threads send.
+The number is fixed at the start, so restart a node after raising its rates that far.
+
+A worker empties its sockets before it works on what they held. If it falls behind, 32 MiB of frames may wait for it (64 at a relay's `worker-N`), with 48 MiB of messages, 128 MiB of client requests and 128 audits.
+Beyond that it sheds frames, messages and audits, and refuses requests. Each is counted. Pulses and handshakes do not wait.
+
+Above 84 MB/s, each of a relay's or receiver's eight busiest streams has a socket, and so a buffer, of its own. Where the kernel's cap on that is under 90 ms of a stream, `worker-0` reads up to 32 MiB more for a worker that is held up.
+Every link sends through its own too, so that a slow interface holds up no other link.
+Once half of the limit on open files is in use, sockets are shared. A relay or receiver with a capped link reads a steady trickle of datagrams once a millisecond.
+
+## Idle memory by role
+
+These are the ten nodes of `rankcast init`, in a packaged build from before df1fb0e, on a 32-core AMD EPYC (Zen 5): the worst of three runs, in MB.
+Allow 2 MB more for 0.4.0, going by one run of builds with the lab.
+
+| | source | keeper | relay | receiver | monitor |
+| --- | --- | --- | --- | --- | --- |
+| resident | 12.9 | 12.8 | 11.1 | 19.0 | 11.6 |
+| of which its own. The rest is code, which nodes on one machine share | 3.2 | 3.6 | 2.6 | 10.2 | 2.3 |
+| the least cgroup limit under which it idles without paging, with its own copy of the binary | 14.0 | 14.0 | 11.8 | 19.3 | 12.5 |
+
+The limit was found in steps of 0.75 MB, with a read-ahead of 8 MB, and leaves out the C library, about 1.3 MB. Each node uses 0.1 to 1.5% of a core.
+
+**A node that is declared a heavy load takes more than 15 MB, even when idle,** because it prepares its buffers at the start. A receiver takes 7.5 MB for each stream of
+1,000 batches of 48,000 B a second or more, as in the table. At `--rate 500` it idles under a limit of 11.8 MB. From 120 MB/s, a node takes its working memory at once, in huge pages, and never returns freed pages, as new ones would stall its first second of traffic.
+That is 0.8 s of the load at a source or relay and 0.25 s elsewhere, up to 512 MiB or a quarter of the available memory. From 190 MB/s, relays and receivers add up to 32 MiB of read buffers.
+Each node holds the whole topology and every plan, so [in a mesh of a thousand](../docs/performance.md) it needs 1 to 8 MB more.
+
+On x86-64, release builds link the code that nodes run together, so that the rest is never loaded. `scripts/code-order/update.py` traces real nodes and rewrites that
+list, `crates/rankcast/code-order.ld`. Run it before a release: a stale list, or a linker of your own choice, costs up to 6 MB.

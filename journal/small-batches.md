@@ -56,3 +56,13 @@ generations in holes pulled down, so whole gaps were asked for batch by batch (1
 Both measurements are at 50 commands a second, with IP headers and all idle traffic. The scaled plan is derived by each node. A second signed plan would have needed no rule in
 the format, but would double what is flooded. Where relays decode or copy below a liar, flights stay wide: a stage that fails to decode may pass on only k − 1 packets, which
 is too few to carry every parent's trail. Standby relays decode too, and for some minutes that silently turned narrow flights off. `scenarios/lone-commands.toml` caught it.
+
+## As built
+
+From topology format 5:
+
+- **Bundles.** Consecutive batches of up to 16,000 B in one flight share a generation, up to 49,152 B or 2,048 batches. Each keeps its own number, publisher,
+  `valid_for` and addressees, in about 7 B beyond the addressees. Nodes check, store and repair a bundle whole. Its header also holds a Merkle root, by which
+  [`verify`](../docs/cli.md) vouches for one batch alone.
+- **Narrow flights.** A flight of up to 16,000 B has a k of 2, 6 or 16, whichever takes the fewest bytes, and the topology's t. Every node scales the plan's flows by the same
+  ratio, rounded up. The packets travel inside the manifest, under its parity. While a plan has relays decode or copy below a liar, no flight is narrow.

@@ -48,3 +48,34 @@ These are peaks with real processes, in a development build, while a receiver wa
 | 400 | 600 | 531 MB | 493 MB |
 
 So `doctor` asked for the store, a fifth more, and 60 MB, which [overload showed to be too little](starved-nodes.md#memory). The unit sets no `MemoryMax=`: the right value follows from the topology, which changes while the unit runs.
+
+## As built: what `doctor` counts
+
+A source, relay or receiver keeps batches in memory for whoever [is behind](../docs/delivery.md): a relay for its children, and a receiver for its readers.
+The node's `store_mb` in [the topology](../docs/topology.md) bounds that, at 500 MB by default. Streams share it by their declared loads, and each gets at least 3 MB.
+A receiver gives its store, and each queue, at most a sixth of its machine's or cgroup's memory beyond 160 MB, or 16 MB if that is more.
+A store that is full, or lost in a restart, costs time: what it lacks is fetched from further up, and in the end from the keepers.
+
+A relay always holds its last 4 s of packets there, in up to a sixteenth. The rest fills only as it is needed, so **size a machine for a full one,** and not by what the node takes when all is well.
+
+- `rankcast plan` says how many seconds of the load each store holds, and [which are too small](../docs/planning.md) for the links above them.
+- `rankcast doctor` compares what the node then takes with the machine's memory, and with the limit of the cgroup that `doctor` runs in. It counts the store and a quarter more,
+  by which the allocator may round a batch up; one worker's queues, full; 48 MiB for each stream, and at a relay 2.5 times what the stream brings in its longest round trip to a receiver; 64 MiB for each link to a relay or receiver; and 20 MiB. Neither the store, the queues nor a link counts for more than twice `retention_s` of the declared load.
+  With the default store and two heavy streams, that is 897 MB for a relay and 931 MB for a receiver, and 67 MB more for each such link.
+- A keeper has no store. It holds up to 300 B for each batch within `retention_s`, and up to 64 MB for its [archive](../docs/log.md). `doctor` counts both.
+- The packaged unit sets no limit. If you add `MemoryMax=`, leave room for the store: `doctor` does not see that limit from a shell.
+
+## As built: who can catch up
+
+The report supposes that one receiver is away for 30 s at the declared rates, while all others stay current. The relays above it keep the stream
+meanwhile, as far as [their stores](../docs/nodes.md) go. It does not count on those that get only [part of each batch](../docs/delivery.md). The rest must come over the capacity that plans leave idle.
+A receiver can make that up in any of three cases:
+
+- Those relays' stores hold all 30 s.
+- The idle capacity, with the links that feed it alone, is more than its streams need. Then no store matters.
+- What the relays lack comes before it expires, and the receiver's own store holds the live feed until then.
+
+Any other is listed. If a larger `store_mb` would help, the report names the node and a size. Otherwise widen a link, or raise `retention_s`.
+At the full load of six streams, the default store holds under a second, so only the second case is left.
+
+These are estimates, which err toward a warning near the line. They leave out processors, and relays that restart or are cut off too.

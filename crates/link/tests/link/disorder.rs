@@ -183,7 +183,7 @@ fn a_run_repeats_exactly() {
 }
 
 #[test]
-#[ignore = "prints the table in docs/links.md"]
+#[ignore = "prints the table in journal/disorder.md"]
 fn speeds() {
     let paths = [(1, 0, 0.01), (2, 0, 0.1), (1, 4, 0.01), (2, 10, 0.01), (10, 0, 0.3)];
     let paths = paths.into_iter().map(|(delay, jitter, loss)| path(delay, jitter, loss));
