@@ -93,7 +93,7 @@ pub fn taping(
     }
 }
 
-/// A liar brings audits and proofs, a cut brings reports, idle feeds and repairs, a lost disk brings a refill,
+/// A liar brings audits and proofs, a cut brings reports, a replay brings repairs, a lost disk brings a refill,
 /// and a keeper that is frozen while another is dead brings a new run.
 fn record() -> Recording {
     let tapes = Arc::new(Mutex::new(Vec::new()));
@@ -119,10 +119,13 @@ fn record() -> Recording {
     siege.world.start(keeper);
     ["x", "y", "z"].into_iter().for_each(|receiver| siege.degrade(receiver, Conditions::default()));
     siege.wait(1200);
-    // A reader that leaves at once has its requests cancelled, and the uplink says when none is queued.
-    let replay = api::Request::Subscribe { ticket: 1, from: api::Start::At(1), credit: 0, timely: false };
-    for request in [replay, api::Request::Unsubscribe { ticket: 1 }] {
-        siege.world.request(siege.node("x"), STREAM, request);
+    // A reader that stays gets repairs. One that leaves at once has its requests cancelled, and the uplink says when none
+    // is queued. That comes second, as only the first of each kind becomes a seed, and its answers are thrown away unread.
+    for stays_ms in [20, 0] {
+        let replay = api::Request::Subscribe { ticket: 1, from: api::Start::At(1), credit: 0, timely: false };
+        siege.world.request(siege.node("x"), STREAM, replay);
+        siege.wait(stays_ms);
+        siege.world.request(siege.node("x"), STREAM, api::Request::Unsubscribe { ticket: 1 });
     }
     let frozen = siege.node(FROZEN.0);
     siege.wait(FROZEN.1.since(siege.world.now()).as_millis() as u64);
