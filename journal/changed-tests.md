@@ -234,3 +234,29 @@ Both checkers fail an `unvouched` gap that follows a batch. The lab's excuses on
 
 [Batches now cross a fork](across-a-fork.md), so `a_fork_across_a_sources_new_key_costs_no_batch_however_late_its_merge` must pass. `apply` no longer refuses a source's new key during a split.
 The test of that refusal gave way to one that makes such a fork on real processes, and demands every batch beyond it.
+
+# Tests that changed after 7f353f32
+
+A second reader read each hunk that removes or alters a line of a test, scenario, harness or checker, up to 1fd4966a. That includes 8ecf00fd, whose changes the table above lists.
+
+## Weaker, and restored
+
+| test | what changed | now |
+| --- | --- | --- |
+| the link tests' `Pair` (5313e706) | It opened frames only in place, so nothing checked that copied frames stand in for pulses. A node still copies when it holds too many reads | `a_stream_that_stops…` runs both ways |
+
+## As strict
+
+| test | what changed | why it is as strict |
+| --- | --- | --- |
+| the second checker (8ecf00fd) | A `passed` gap counts as delivered | `addressed` fails one at an addressee, and other runs allow none. The other changes only add demands |
+| its doctored records of commands | They ignore five rules | None of the five judged such runs before, and each has its own doctored record |
+| seven scenarios in `failing/` | `Holds with keep: 600` went | Every scenario that loses a batch is now run again at the default, and all seven are marked with those words |
+| six tests of the console | They moved from a doctored status of a real monitor to a mock monitor | Each has its assertions, in the new page's words. A dead source still has a rate to leave out |
+| `a_source_gets_a_new_key_during_a_split…` | It went with the refusal | Its successor demands every batch across the fork. The case with a revocation is now only simulated |
+| the delivery tests' `publish_stamped` | It waits for a clock if the writer doubts the stamp | A real writer does so, and no assertion changed |
+| the tests of `sizing.rs` | Threads that only send start at a rate of 7,000, for 4,000 | They state the new policy exactly |
+| the fuzzers' recording (1fd4966a) | A reader that stays comes before the one that leaves | Both are in it |
+| two expected failures, in `crowds.rs` and `forks.rs` | They must pass | The same steps and limits |
+
+All other hunks follow a changed type or signature, or only add cases.

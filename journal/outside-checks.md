@@ -6,6 +6,42 @@
 
 An earlier check made about 50 runs on bd1e1086 and f6589a35, and drew 60 scenarios for the simulator. It found no loss or wrong answer, and four halts. This entry has only that summary of it.
 
+### dd7322a4: forks, sealing and the data path
+
+A model that wrote none of it ran these on 8 cores, with seeds from 2010001. The build was a release build without link-time optimisation.
+**It found a loss, an early receipt and a wrong `stale`,** and no wrong bytes or honest relay named.
+
+| | what broke | since |
+| --- | --- | --- |
+| 1 | On a sealed stream, the far side of a fork gave a receiver a new key, while the near side changed the stream's. That was wrapped for the receiver's previous key, which it never tried. It read nothing until the merge, and after a restart lost 86 of 595 batches, with `keep_s = 0`. An open stream held | open |
+| 2 | A receiver with no subscriber confirmed a sealed batch whose key it lacked. A subscriber that then came did not get it, and the next wait rightly failed | open |
+| 3 | A batch with an age of 0.4997 s and a `valid_for` of 0.5 s was stale, at two subscribers in 2010112. By the code, the client keeps the receiver's flag, and gives its own tighter age | open |
+
+The first two came from reading the code for where two redesigns meet. No random run has a fork, so none could have found them.
+
+| what ran | held | acknowledged, delivered |
+| --- | --- | --- |
+| The judge that is outside this repository, for 40 or 50 s a run, with 388 random faults. Three runs were sealed, with receivers' and sources' new keys. Two turned sealing on and off and removed receivers, two stopped sources and keepers with their clocks, and four had liars. One had all nodes on one core | 9 of 10 | 47,504, 548,740 |
+| 1,000 full sealed batches a second, through restarts of a keeper, a relay and the writer | 1 of 2 | 22,130, 66,702 |
+| Two of three keepers' syncs are slow, fail and hang. No acknowledgement may come before its sync | 1 of 1 | 3,584, 10,752 |
+| A sealed stream's sources and a keeper get new keys across a fork. Six nodes restart, and the merge comes after the retention time | 1 of 2: breach 1 | 1,698, 5,008 |
+| `checker/run`, and with `--commands`, which judged 4,197 receipts | 1 of 2: breach 3 | 9,782, 59,474 |
+| Both sides of a split order one era. Both writers stopped when they met, and the merge left that era | 1 of 1 | |
+| Both sources and a keeper return with a topology from before sealing. No node's folder may hold a later batch in clear | 1 of 1 | |
+| In the simulator: 20 drawn scenarios, half of them sealed, 60 of `--random` and 24 of `lossy-liars` | all | |
+| 14 of the seeded fuzzers, at `FUZZ_ROUNDS=8` | all | |
+
+The judge became stricter on ages: only a stop of a receiver's clock excuses one that is too low, where any node's did.
+Two runs failed by rules that are older than the product:
+
+- 2010504 put all keepers' disks back. Readers that had taken later batches got the error that the manual promises, and the judge's readers do not go on after it.
+- In the first run at 1,000 a second, the publishers knew only one source. Our cores were overloaded, and **the standby took over from a writer that had no fault.** The second run listed both, on a quieter host.
+
+On a slightly earlier debug build, both sides also published in their one era. One number got two contents, as [Limits](../docs/limits.md) says it can. One subscriber got an error, and the other a `diverged` gap.
+
+**Not checked:** the full load, runs C to J, real power cuts, an upgrade, a paused publisher's stamps, what a removed receiver can still decrypt, and fuzzing by coverage.
+Real liars only add errors, so forged and withheld repairs were tried only in the simulator.
+
 ### Import, dial-out, the gateway, C and files
 
 A model that wrote none of these listed the manual's promises, read the code for ways to break them, and tried those on real processes: first on a build from shortly before f90b70eb, and the tests again on 58a69ca0.

@@ -34,6 +34,8 @@ pub struct End {
     /// Whether its last session was only for topologies.
     pub is_former: bool,
     pub paused: bool,
+    /// Whether it copies frames to open them, as a node does that holds too many of its reads.
+    pub copies: bool,
     /// How long datagrams wait for it once they have arrived.
     pub lag: Duration,
     /// Everything that it has sent.
@@ -56,6 +58,7 @@ impl End {
             too_narrow: false,
             is_former: false,
             paused: false,
+            copies: false,
             lag: Duration::ZERO,
             sent,
             inbound,
@@ -67,7 +70,11 @@ impl End {
             match (kind, &mut self.channel) {
                 (Kind::Frames(lane), Some(channel)) => {
                     let mut frames = Vec::new();
-                    channel.open_in_place(now, lane, run.to_vec(), run.len(), &mut frames);
+                    if self.copies {
+                        channel.open(now, lane, run, run.len(), &mut frames);
+                    } else {
+                        channel.open_in_place(now, lane, run.to_vec(), run.len(), &mut frames);
+                    }
                     self.frames.extend(frames.into_iter().map(|frame| (now, lane, frame)));
                 }
                 (Kind::Frames(_), None) => {}
