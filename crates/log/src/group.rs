@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -11,6 +12,7 @@ use rankcast_wire::{
     Counter, Event, Identity, Outbox, Time, Topic,
     charter::{LogStatus, Roll, Vote},
     encode,
+    moves::{Move, addresses},
 };
 
 use crate::{epoch::era, message::Message, sighting::Sightings};
@@ -44,11 +46,13 @@ pub fn is_uncapped(link: &Link) -> bool {
     link.ends.iter().all(|end| end.capacity.is_none())
 }
 
-/// A node's key with each of its addresses, in few enough bytes for every synced group. None is 0.
+/// A key with an address, in few enough bytes for every synced group. None is 0.
+fn tag(key: PublicKey, address: SocketAddr) -> u32 {
+    crc32fast::hash(&encode(&(key, address))).max(1)
+}
+
 fn tags(mesh: &Mesh, node: NodeId, key: PublicKey) -> impl Iterator<Item = u32> {
-    let ends = mesh.neighbours(node).iter().flat_map(|far| &mesh.links[&far.link].ends);
-    let own = ends.filter(move |end| end.node == node);
-    own.map(move |end| crc32fast::hash(&encode(&(key, end.address))).max(1))
+    addresses(mesh, node).map(move |address| tag(key, address))
 }
 
 /// What the keepers that are heard add up to, for operators.
@@ -90,8 +94,9 @@ pub struct Group {
     key: PublicKey,
     /// See [`crate::message::State::owner`].
     own_tag: u32,
-    /// The [`tags`] that its disk may have had when it started. It may have stopped before it stored a new key's.
-    first_tags: BTreeSet<u32>,
+    /// Its keys and addresses when it started. It may have stopped before it stored a new key's [`tag`].
+    first_keys: Vec<PublicKey>,
+    first_addresses: BTreeSet<SocketAddr>,
     /// When each came up.
     up: BTreeMap<LinkId, Time>,
     alarmed: BTreeMap<&'static str, Time>,
@@ -103,9 +108,8 @@ impl Group {
         let mesh = identity.mesh.clone();
         let stream = mesh.streams.get(&id).expect("a lane's stream is in its topology").clone();
         let (me, key) = (identity.node, identity.key.public());
-        let keys = identity.held_keys.iter().copied().chain([key]);
-        // Releases before 0.4.0 stored none.
-        let first_tags = keys.flat_map(|key| tags(&mesh, me, key)).chain([0]).collect();
+        let first_keys = identity.held_keys.iter().copied().chain([key]).collect();
+        let first_addresses = addresses(&mesh, me).collect();
         let own_tag = tags(&mesh, me, key).next().unwrap_or(0);
         Self {
             me,
@@ -117,7 +121,8 @@ impl Group {
             sightings: Sightings::default(),
             key,
             own_tag,
-            first_tags,
+            first_keys,
+            first_addresses,
             up: BTreeMap::new(),
             alarmed: BTreeMap::new(),
         }
@@ -166,9 +171,16 @@ impl Group {
         self.own_tag
     }
 
-    /// Whether a disk with this tag was written here. A version may have come before the disk was read.
-    pub fn owns(&self, tag: u32) -> bool {
-        self.first_tags.contains(&tag) || tags(&self.mesh, self.me, self.key).any(|own| own == tag)
+    /// Whether a disk with this tag was written here, or where these moves led here from. A version may have come before
+    /// the disk was read.
+    pub fn owns(&self, owner: u32, moves: &[Move]) -> bool {
+        let mut own = self.first_addresses.clone();
+        while let Some(moved) = moves.iter().find(|it| own.contains(&it.to) && !own.contains(&it.from)) {
+            own.insert(moved.from);
+        }
+        let first = self.first_keys.iter().flat_map(|&key| own.iter().map(move |&at| tag(key, at)));
+        // Releases before 0.4.0 stored none.
+        owner == 0 || first.chain(tags(&self.mesh, self.me, self.key)).any(|own| own == owner)
     }
 
     /// How many of the listed keepers are a majority. Votes go by the charter instead.

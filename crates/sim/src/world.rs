@@ -13,6 +13,7 @@ use rankcast_wire::{
     Counters, Event, Identity, Lane, Time,
     api::{Reply, Request},
     disk::MemoryDisk,
+    moves::Move,
 };
 
 use crate::{
@@ -310,6 +311,9 @@ impl Shard {
         if let Some(key) = host.next_key.take_if(listed).or_else(|| host.previous_key.take_if(listed)) {
             host.previous_key = Some(std::mem::replace(&mut host.key, key));
             host.load_keys();
+        }
+        for op in Move::between(&host.mesh, &mesh, node).into_iter().map(Move::note) {
+            host.disk.apply(rankcast_wire::disk::Request { token: 0, op });
         }
         host.mesh = mesh.clone();
         let key = host.key.clone();

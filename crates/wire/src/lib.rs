@@ -13,6 +13,7 @@ mod flight;
 mod identity;
 mod lineage;
 mod message;
+pub mod moves;
 mod outbox;
 pub mod receipt;
 mod slips;

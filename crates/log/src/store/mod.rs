@@ -51,7 +51,8 @@ pub mod token {
     pub const TALLY: u64 = 6;
     pub const ROOM: u64 = 7;
     pub const REINDEX: u64 = 8;
-    pub const FIRST_READ: u64 = 9;
+    pub const MOVED: u64 = 9;
+    pub const FIRST_READ: u64 = 10;
 }
 
 /// The most that may wait for the disk.

@@ -1,7 +1,11 @@
 //! Orders that keepers miss or meet twice, and the ways in which most keepers' disks can mislead. See "Known bugs" in
 //! `docs/testing.md` for the expected failures.
 
-use rankcast_wire::{Seq, era_start};
+use rankcast_wire::{
+    Seq,
+    disk::{Op, Outcome, Request},
+    era_start,
+};
 
 use crate::{
     checker::Checker,
@@ -150,8 +154,42 @@ fn flows_after_a_move_and_a_power_cut(logs_sync_first: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: it halts")]
 fn a_power_cut_just_as_most_keepers_get_new_addresses_halts_nothing() {
     assert!(flows_after_a_move_and_a_power_cut(true));
-    assert!(flows_after_a_move_and_a_power_cut(false), "known bug: it halts");
+    assert!(flows_after_a_move_and_a_power_cut(false));
+}
+
+#[test]
+fn a_note_of_a_move_is_gone_once_the_log_has_the_new_address() {
+    let (world, load) = &mut busy(3);
+    readdress(world, KEEPER);
+    world.hosts[KEEPER].disk_free = world.now + ms(500);
+    hand_over(world, &ALL);
+    assert_eq!(notes(world, KEEPER), 1);
+    assert!(flows(world, load));
+    assert_eq!(notes(world, KEEPER), 0);
+}
+
+fn notes(world: &mut World, host: usize) -> usize {
+    let list = Request { token: 0, op: Op::List { prefix: "moved-".into() } };
+    let Ok(Outcome::Listed(files)) = world.hosts[host].disk.apply(list).result else { panic!("no list") };
+    files.len()
+}
+
+#[test]
+fn a_note_of_a_move_vouches_for_no_copy_at_a_third_address() {
+    let (world, load) = &mut busy(3);
+    let moved = keepers::<2>();
+    for host in moved {
+        readdress(world, host);
+        world.hosts[host].disk_free = world.now + ms(500);
+    }
+    hand_over(world, &ALL);
+    for host in moved {
+        world.cut_power(host);
+        assert_eq!(notes(world, host), 1);
+        readdress(world, host);
+    }
+    hand_over(world, &ALL);
+    assert!(!flows(world, load));
 }

@@ -17,6 +17,7 @@ use rankcast_wire::{
     Action, Counter, Event, Extent, Identity, Lane, Outbox, Time,
     api::{Answer, Request, Ticket},
     disk::{self, MemoryDisk},
+    moves::Move,
 };
 
 use crate::checker::Checker;
@@ -475,7 +476,7 @@ impl World {
 
     fn handle(&mut self, host: usize, input: Input) {
         let refused = matches!(&input, Input::Disk(_, request) if self.hosts[host].refuses(&request.op));
-        let Host { process: Some(process), name, mesh, disk, run, started, fast_ppm, .. } =
+        let Host { process: Some(process), name, node, mesh, disk, run, started, fast_ppm, .. } =
             &mut self.hosts[host]
         else {
             return;
@@ -529,6 +530,9 @@ impl World {
                 served = keeper.disk(done, out)
             }
             (process, Input::Mesh(newer)) => {
+                for op in Move::between(mesh, &newer, *node).into_iter().map(Move::note) {
+                    disk.apply(disk::Request { token: 0, op });
+                }
                 *mesh = newer.clone();
                 match process {
                     Process::Writer(writer) => writer.set_mesh(newer, out),

@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use rankcast_topology::Mesh;
+use rankcast_wire::moves::Move;
 
 use crate::{
     folder,
@@ -26,7 +27,8 @@ const RETRY: Duration = Duration::from_secs(2);
 /// Its alarm is raised again after so many tries, which is every five minutes as for other lasting faults.
 const TRIES_PER_ALARM: u64 = 150;
 
-pub(crate) fn save(shared: &Shared, jobs: Receiver<Save>) {
+/// `last` is the topology that the node started with.
+pub(crate) fn save(shared: &Shared, mut last: Mesh, jobs: Receiver<Save>) {
     // The newest of each kind, for as long as it is not on disk.
     let (mut topology, mut links) = (None::<(Mesh, u64)>, None::<Bytes>);
     let save_links = |bytes: &Bytes| folder::replace(&shared.folder.join(folder::KNOWN_LINKS), bytes);
@@ -35,6 +37,7 @@ pub(crate) fn save(shared: &Shared, jobs: Receiver<Save>) {
             Ok(Save::Topology(mesh)) => {
                 let key = folder::listed_key(&shared.folder, &mesh, shared.node);
                 let key = key.map_err(|error| shared.alarm("key_not_listed", error.to_string())).ok();
+                note_moves(shared, &std::mem::replace(&mut last, mesh.clone()), &mesh);
                 topology = (!save_topology(shared, &mesh, 0)).then(|| (mesh.clone(), 0));
                 // It is put in force all the same, since staying behind would keep revoked neighbours in.
                 shared.mailboxes[0].post(Mail::Net(NetMail::Saved(mesh, key.map(Box::new))));
@@ -61,6 +64,15 @@ pub(crate) fn read_keys(shared: &Shared, requests: Receiver<()>) {
     for () in requests {
         let keys = Box::new(folder::Keys::read(&shared.folder));
         shared.mailboxes[0].post(Mail::Net(NetMail::Keys(keys)));
+    }
+}
+
+/// A note that fails costs only an order, and only if most keepers then lose power at once.
+fn note_moves(shared: &Shared, old: &Mesh, new: &Mesh) {
+    for file in Move::between(old, new, shared.node).into_iter().map(Move::file) {
+        if let Err(error) = folder::replace(&shared.folder.join(folder::DATA).join(&file), &[]) {
+            shared.events.log("disk", format!("cannot save {file}: {error}"));
+        }
     }
 }
 

@@ -36,7 +36,7 @@ fn votes(world: &World) -> BTreeMap<NodeId, Vote> {
 fn charter_in_force(world: &World) -> Option<Charter> {
     let best = votes(world).into_values().max_by_key(|vote| vote.tip)?;
     best.charter
-        .filter(|_| best.tip.0 >> 48 == world.mesh.streams[&STREAM].era.into())
+        .filter(|_| best.tip.0 >> 48 == u64::from(world.mesh.streams[&STREAM].era))
         .map(|it| (*it).clone())
 }
 
