@@ -1,7 +1,7 @@
 //! Entries that travel as frames, each labelled with its entry's position. The parts of a peer's answer
 //! travel alike, under a position that the keeper who asked made up.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::{Buf, Bytes};
 use rankcast_pieces::{Partial, Piece};
@@ -19,6 +19,16 @@ const MAX_ENTRY_BYTES: usize = (MAX_FLIGHT_GENERATIONS + 1) * MAX_BATCH_BYTES;
 pub const MAX_WINDOW: u64 = 64 << 20;
 /// Past this all pieces are dropped, and the writer sends them again.
 const MAX_BYTES: usize = 2 * MAX_WINDOW as usize;
+
+const LEAST_REST: Duration = Duration::from_millis(50);
+const MOST_REST: Duration = Duration::from_secs(30);
+/// Frames that have served for this long have a clean record again.
+pub const PROBATION: Duration = Duration::from_secs(2);
+
+/// How long to use messages after frames have failed, given how long they `served` since their `last` rest.
+pub fn next_rest(last: Duration, served: Duration) -> Duration {
+    if served < PROBATION { (4 * last).clamp(LEAST_REST, MOST_REST) } else { LEAST_REST }
+}
 
 /// Cuts what is `parts` end to end, to suit the worst of `links`.
 pub fn cut<'a>(at: Position, parts: &[Bytes], links: impl IntoIterator<Item = &'a Link>) -> Vec<Bytes> {
@@ -63,6 +73,11 @@ impl Arrivals {
         fits
     }
 
+    /// Whether the entry that follows `tip` is lost: two later ones have come whole, which no reordering explains.
+    pub fn has_lost(&self, tip: Position) -> bool {
+        self.entries.range(tip..).filter(|(_, (_, partial))| partial.is_whole()).nth(1).is_some()
+    }
+
     /// The frame of the entry that follows `tip` in its epoch, unchecked, and who sent it, once it is whole.
     pub fn take_after(&mut self, tip: Position) -> Option<(NodeId, Bytes)> {
         let next = Position { index: tip.index.checked_add(1)?, ..tip };
@@ -87,6 +102,18 @@ mod tests {
     use rankcast_wire::is_repair;
 
     use super::*;
+
+    #[test]
+    fn a_part_is_lost_once_two_later_ones_are_whole() {
+        let mesh = Sample::new().stream("s", &["r"]).mesh();
+        let (mut parts, taken) = (Arrivals::default(), Position { epoch: 1, index: 1 });
+        for (index, is_lost) in [(3, false), (4, true)] {
+            for frame in cut(Position { epoch: 1, index }, &["part".into()], mesh.links.values()) {
+                assert!(parts.add(NodeId(0), frame, taken));
+            }
+            assert_eq!((parts.take_after(taken), parts.has_lost(taken)), (None, is_lost));
+        }
+    }
 
     #[test]
     fn no_position_makes_a_piece_pass_for_a_repairs() {

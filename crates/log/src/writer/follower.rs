@@ -8,16 +8,15 @@ use std::{collections::VecDeque, time::Duration};
 use rankcast_topology::Link;
 use rankcast_wire::Time;
 
-use crate::group::{BEAT, Group, SILENCE, is_uncapped};
+use crate::{
+    group::{BEAT, Group, SILENCE, is_uncapped},
+    pieces::{PROBATION, next_rest},
+};
 
 /// How far, beyond its link's round trip, a mark may overtake frames.
 const OVERTAKING: Duration = Duration::from_millis(10);
 /// A mark leaves at each beat, so a keeper has had one at most this long before any report, even if the beat was late.
 const MARK_GAP: Duration = BEAT.saturating_mul(2);
-const LEAST_REST: Duration = Duration::from_millis(50);
-const MOST_REST: Duration = Duration::from_secs(30);
-/// Frames that have served for this long have a clean record again.
-const PROBATION: Duration = Duration::from_secs(2);
 /// A keeper that lags gets this many times the declared rate, or else so many bytes a second.
 const CATCH_UP_PACE: u64 = 3;
 const LEAST_CATCH_UP: u64 = 32 << 20;
@@ -130,13 +129,7 @@ impl Follower {
     /// What followed `tip` was lost.
     pub fn rewind(&mut self, tip: u64, now: Time) {
         let resumed = self.rewound + self.rest;
-        let rest = if now < resumed {
-            resumed.since(now)
-        } else if now.since(resumed) < PROBATION {
-            (4 * self.rest).clamp(LEAST_REST, MOST_REST)
-        } else {
-            LEAST_REST
-        };
+        let rest = if now < resumed { resumed.since(now) } else { next_rest(self.rest, now.since(resumed)) };
         let mut unchecked = std::mem::take(&mut self.unchecked);
         unchecked.retain(|&(entry, _)| entry <= tip);
         let checked = self.checked.min(tip);
