@@ -68,6 +68,9 @@ pub struct LinkHealth {
     pub damaged: u64,
     /// The smoothed round trip, in microseconds.
     pub round_trip_us: u64,
+    /// Those received so lately that the gaps between them do not count as lost yet.
+    #[serde(skip)]
+    pub unsettled: u64,
 }
 
 /// The message in `bytes`, if they hold one that takes a bounded amount of memory.

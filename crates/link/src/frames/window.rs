@@ -42,6 +42,7 @@ impl Window {
         let (word, bit) = place(number);
         self.seen[word] |= bit;
         health.received += 1;
+        health.unsettled += u64::from(number >= self.judged);
         true
     }
 
@@ -76,6 +77,8 @@ impl Window {
             if lost {
                 health.lost += span;
                 health.loss_runs += u64::from(!self.in_run);
+            } else {
+                health.unsettled = health.unsettled.saturating_sub(1);
             }
             self.in_run = lost;
             self.judged += span;
@@ -104,6 +107,18 @@ mod tests {
         window.settle(Time(0), &mut health);
         window.settle(Time(0) + SETTLE, &mut health);
         (window, health)
+    }
+
+    #[test]
+    fn datagrams_are_settled_together_with_the_gaps_between_them() {
+        let (mut window, mut health) = (Window::new(), LinkHealth::default());
+        (0..1000)
+            .filter(|number| number % 100 != 50)
+            .for_each(|number| _ = window.admit(number, &mut health));
+        window.settle(Time(0), &mut health);
+        assert_eq!((health.unsettled, health.lost), (990, 0));
+        window.settle(Time(0) + SETTLE, &mut health);
+        assert_eq!((health.unsettled, health.lost), (0, 10));
     }
 
     #[test]

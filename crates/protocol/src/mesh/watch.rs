@@ -159,7 +159,9 @@ impl Watch {
         }
         seen.judge_damage(health, now);
         let lost = health.lost.saturating_sub(seen.loss_from.lost);
-        let sent = health.received.saturating_sub(seen.loss_from.received) + lost;
+        // Losses are counted late, and those of a heavy feed that has stopped must not be held against the little that follows.
+        let settled = |health: LinkHealth| health.received.saturating_sub(health.unsettled);
+        let sent = settled(health).saturating_sub(settled(seen.loss_from)) + lost;
         let runs = health.loss_runs.saturating_sub(seen.loss_from.loss_runs);
         let burst = u64::from(declared.burst.max(1));
         seen.loss.take_if(|(_, at)| now.since(*at) >= MEMORY);
