@@ -80,7 +80,7 @@ impl Outlet {
                 parcels.len() - 1
             });
             let packed = &parcels[at].1;
-            if let Some(need) = need {
+            if let Some(need) = need.or(self.offers.is_muted(id, out.now).then_some(Need::Likely)) {
                 self.offers.offer(
                     (id, link.delay),
                     (terms.header().seqs().end, need),
@@ -110,6 +110,10 @@ impl Outlet {
         frames.retain(|frame| match Signal::parse(frame) {
             Some(Signal::Call(flights)) => {
                 self.offers.call(link, flights, out);
+                false
+            }
+            Some(Signal::Mute) => {
+                self.offers.mute(link, out.now);
                 false
             }
             _ => true,

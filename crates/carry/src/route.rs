@@ -33,7 +33,7 @@ pub struct Route {
 }
 
 /// How long a child waits for a flight that a dormant parent has.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Patience {
     /// For its usual feeds.
     pub first: Duration,

@@ -19,8 +19,8 @@ const KEEP: Duration = Duration::from_millis(100);
 const LEAST_KEPT: usize = 4;
 /// A call that comes within this time of a spell's end continues the spell.
 const RELAPSE: Duration = Feed::GRACE.saturating_mul(4);
-/// The longest that a feed stays awake or dismissed with no word from its child.
-const LONGEST_STATE: Duration = Duration::from_millis(500);
+/// The longest that a feed stays awake, dismissed or muted with no word from its child.
+pub const LONGEST_STATE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub struct Offers {
@@ -37,6 +37,8 @@ struct Child {
     /// The latest flights that it has called for. What is emitted of them later goes at once.
     called: VecDeque<Seq>,
     state: State,
+    /// Until then its usual feeds are offered as dormant ones are.
+    muted_until: Time,
 }
 
 /// What a child gets without calling for it. Once `until` has passed, the feed is as if dormant.
@@ -113,6 +115,7 @@ impl Offers {
             child.state = State::Dismissed { until: now + LONGEST_STATE };
         }
         for (end, round) in flights {
+            child.muted_until = now;
             if !child.called.contains(&end) {
                 child.called.truncate(Signal::MOST_FLIGHTS);
                 child.called.push_front(end);
@@ -125,6 +128,16 @@ impl Offers {
                 }
             }
         }
+    }
+
+    /// Takes a child's word that its usual feed comes too late to be of use.
+    pub fn mute(&mut self, link: LinkId, now: Time) {
+        let child = self.children.entry(link).or_default();
+        (child.state, child.muted_until) = (State::Dormant, now + LONGEST_STATE);
+    }
+
+    pub fn is_muted(&self, link: LinkId, now: Time) -> bool {
+        self.children.get(&link).is_some_and(|child| now < child.muted_until)
     }
 
     /// Sends the notices that no later flight has taken along.

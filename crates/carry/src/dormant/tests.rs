@@ -100,6 +100,42 @@ fn a_dismissed_feed_sends_only_what_is_called_for() {
     assert_eq!(parcels(&out), 2);
 }
 
+/// For a second, an awake feed brings a flight each millisecond, and the usual one brings it so much later. Returns what
+/// each is told.
+fn race(lag_ms: u64) -> [Vec<Option<Signal>>; 2] {
+    let (mut calls, mut out) = (Calls::default(), outbox());
+    for end in 1..=1000 {
+        calls.fed(HONEST, end, false, &mut out);
+        calls.have(end);
+        if end > lag_ms {
+            calls.fed_as_usual(LIAR, end - lag_ms, true, &mut out);
+        }
+        calls.tick(&mut out);
+        out.now = out.now + Duration::from_millis(1);
+    }
+    [HONEST, LIAR].map(|link| sent(&out, link))
+}
+
+#[test]
+fn an_awake_feed_takes_the_place_of_a_usual_one_that_is_far_behind_and_of_no_other() {
+    assert_eq!(race(5), [[], []]);
+    let [awake, usual] = race(60);
+    assert!(
+        awake.len() > 80 && awake.iter().all(|it| matches!(it, Some(Signal::Call(one)) if one.len() == 1))
+    );
+    assert_eq!(usual, vec![Some(Signal::Mute); 9]);
+}
+
+#[test]
+fn a_muted_feed_runs_again_at_a_call_or_when_its_child_falls_silent() {
+    let (mut offers, mut out) = (Offers::default(), outbox());
+    offers.mute(LIAR, out.now);
+    assert!(offers.is_muted(LIAR, out.now) && !offers.is_muted(HONEST, out.now));
+    assert!(!offers.is_muted(LIAR, out.now + Duration::from_millis(500)));
+    offers.call(LIAR, vec![(7, 0)], &mut out);
+    assert!(!offers.is_muted(LIAR, out.now));
+}
+
 /// How long a child waits to call, after flights 30 ms apart whose first copies took so many ms, by a usual feed or not.
 fn wait_after(flights: &[(u64, bool)]) -> u128 {
     let (mut calls, mut now) = (Calls::default(), outbox().now);
@@ -122,12 +158,13 @@ fn calls_wait_only_while_every_way_is_late_and_the_usual_feed_lives() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: Call([]) is not read")]
 fn every_signal_is_read_as_it_was_sent() {
-    for signal in [Signal::DISMISSAL, Signal::Call(vec![(7, 1)]), Signal::Notice(vec![(7, 0), (9, 3)])] {
+    for signal in
+        [Signal::DISMISSAL, Signal::Mute, Signal::Call(vec![(7, 1)]), Signal::Notice(vec![(7, 0), (9, 3)])]
+    {
         assert!(
             signal.frames().iter().all(|frame| Signal::parse(frame).as_ref() == Some(&signal)),
-            "known bug: {signal:?} is not read"
+            "{signal:?}"
         );
     }
 }

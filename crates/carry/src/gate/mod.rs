@@ -139,16 +139,27 @@ impl Gate {
     }
 
     /// Takes the notices out of a link's frames, and notes them unless this node `declines` its feed.
-    pub fn notices(&mut self, link: LinkId, frames: &mut Vec<Bytes>, declines: bool, now: Time) {
+    pub fn notices(&mut self, link: LinkId, frames: &mut Vec<Bytes>, declines: bool, out: &mut Outbox) {
         frames.retain(|frame| {
             let Some(Signal::Notice(flights)) = Signal::parse(frame) else { return true };
-            if let Some(&patience) =
-                self.window.serving().find_map(|route| route.dormant.get(&link)).filter(|_| !declines)
-            {
-                self.calls.notice(link, flights, patience, now);
+            if !declines {
+                self.notice(link, flights, out);
             }
             false
         });
+    }
+
+    fn notice(&mut self, link: LinkId, flights: Vec<(Seq, u8)>, out: &mut Outbox) {
+        if let Some(&patience) = self.window.serving().find_map(|route| route.dormant.get(&link)) {
+            self.calls.notice(link, flights, patience, out.now);
+        } else if let Some(spared) = self.calls.muted_notice(link, flights, out) {
+            // A muted feed is charged with just what it would be if it ran.
+            let is_late = |route| self.lateness.is_late(spared.start, route, true, out.now);
+            if !self.window.newest_routes().any(is_late) {
+                self.tallies.links.entry(link).or_default().came +=
+                    (spared.end - spared.start).min(MAX_EXPECTED);
+            }
+        }
     }
 
     pub fn frames(&mut self, link: LinkId, frames: Vec<Bytes>, out: &mut Outbox) -> Passed {
@@ -287,7 +298,9 @@ impl Gate {
             let untallied = fresh.offer(feed, Some(generations).filter(|some| !some.is_empty())?)?;
             let end = fresh.terms.header().seqs().end;
             if fresh.route.feeds[feed].is_dormant() {
-                self.calls.fed(link, end, out);
+                self.calls.fed(link, end, fresh.is_covered(), out);
+            } else {
+                self.calls.fed_as_usual(link, end, fresh.is_covered(), out);
             }
             let ends = fresh.route.stages.is_empty() || self.calls.has(end);
             let late = self.lateness.is_late(fresh.terms.header().first, &fresh.route, ends, out.now);

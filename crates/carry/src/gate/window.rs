@@ -48,6 +48,13 @@ impl Fresh {
         *once |= generations;
         Some(first)
     }
+
+    /// Whether the usual feeds from other nodes have each offered every generation.
+    pub fn is_covered(&self) -> bool {
+        let all = Generations::below(self.terms.header().generations.len());
+        let mut feeds = self.route.feeds.iter().zip(&self.offers);
+        feeds.all(|(feed, &[once, _])| feed.is_dormant() || feed.link.is_none() || once == all)
+    }
 }
 
 #[derive(Debug)]
