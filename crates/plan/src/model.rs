@@ -240,23 +240,6 @@ impl Plan {
         depths.into_iter().max().unwrap_or(0)
     }
 
-    /// Whether every receiver is still fed, by all its usual feeds or by a dormant one, when some nodes are out.
-    pub fn reaches_all_without(&self, is_out: impl Fn(NodeId) -> bool) -> bool {
-        let is_fed = |feeds: &[Feed], fed: &[bool]| {
-            let runs = |feed: &Feed| fed.get(usize::from(feed.parent)) == Some(&true);
-            Feed::usual(feeds).all(runs) || feeds.iter().any(|feed| feed.is_dormant() && runs(feed))
-        };
-        let (mut fed, mut is_growing) = (vec![false; self.stages.len()], true);
-        while std::mem::take(&mut is_growing) {
-            for (id, stage) in self.stages.iter().enumerate() {
-                if !fed[id] && is_fed(&stage.feeds, &fed) && !is_out(stage.node) {
-                    (fed[id], is_growing) = (true, true);
-                }
-            }
-        }
-        self.sinks.iter().all(|sink| is_fed(&sink.feeds, &fed))
-    }
-
     /// A receiver's inputs.
     pub fn sink(&self, node: NodeId) -> Option<&Sink> {
         self.sinks.binary_search_by_key(&node, |sink| sink.node).ok().map(|at| &self.sinks[at])
@@ -318,24 +301,6 @@ mod tests {
             };
             assert_eq!(read(&postcard::to_stdvec(&plan).unwrap()), Some(plan));
         }
-    }
-
-    #[test]
-    fn a_receiver_is_reached_without_a_relay_only_by_a_dormant_feed_that_does_not_hang_on_it() {
-        let feed = |parent, flow| Feed { parent, link: None, packets: 0..9, flow, loss: Loss::default() };
-        let stage = |node, feeds| Stage { node: NodeId(node), feeds, need: 8, wait_us: 0, width: 9 };
-        let stages = vec![
-            stage(0, vec![]),
-            stage(1, vec![feed(0, 8)]),
-            stage(2, vec![feed(1, 8)]),
-            stage(3, vec![feed(1, 8)]),
-        ];
-        let sinks = vec![Sink { node: NodeId(4), feeds: vec![feed(2, 8), feed(3, 0)], wait_us: 0 }];
-        let plan = Plan { stages, sinks, ..plan() };
-        assert_eq!(
-            [1, 2, 3].map(|out| plan.reaches_all_without(|node| node == NodeId(out))),
-            [false, true, true]
-        );
     }
 
     /// Saved proofs rest on this.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rankcast_plan::{BoundPlan, Dealer, Leeway};
+use rankcast_plan::{Dealer, Leeway};
 use rankcast_topology::{Mesh, NodeId, Role};
 use rankcast_wire::{Epoch, Time};
 
@@ -21,7 +21,6 @@ pub struct Rota {
     pub fill_permille: u16,
     pub largest_flight: usize,
     pub leeway: Leeway,
-    pub plans: Vec<BoundPlan>,
 }
 
 #[derive(Default)]
@@ -29,8 +28,6 @@ pub struct Changeover {
     /// What the last rota was signed under.
     last: Option<(Epoch, Mesh)>,
     next: Option<(Time, Rota)>,
-    /// The plans that flights follow now.
-    current: Vec<BoundPlan>,
 }
 
 impl Changeover {
@@ -40,7 +37,7 @@ impl Changeover {
         let last = self.last.replace((epoch, mesh.clone()));
         let due = match (last.filter(|(then, old)| *then == epoch && terms(old) == terms(mesh)), &self.next) {
             (Some(_), Some((due, _))) => *due,
-            (Some((_, old)), None) if old.hash() != mesh.hash() => now + lead(&self.current, mesh),
+            (Some((_, old)), None) if old.hash() != mesh.hash() => now + lead(&old, mesh),
             _ => now,
         };
         self.next = Some((due, rota));
@@ -48,9 +45,7 @@ impl Changeover {
 
     /// The rota for flights from now on, if that has changed.
     pub fn take(&mut self, now: Time) -> Option<Rota> {
-        let (_, rota) = self.next.take_if(|(due, _)| *due <= now)?;
-        self.current.clone_from(&rota.plans);
-        Some(rota)
+        self.next.take_if(|(due, _)| *due <= now).map(|(_, rota)| rota)
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -58,13 +53,10 @@ impl Changeover {
     }
 }
 
-/// A relay with a new key has no part in the old plans. Dormant feeds take flights round it, but whoever hangs on it alone
-/// waits, and then the lead has no slack. A receiver signs nothing under a plan, and follows the old one with any key.
-fn lead(old: &[BoundPlan], new: &Mesh) -> Duration {
-    let serves = |BoundPlan { plan, mesh }: &BoundPlan| {
-        let is_rekeyed = |node| new.key(node).is_some_and(|key| Some(key) != mesh.key(node));
-        let mut signers = mesh.nodes.iter().filter(|(_, node)| node.role != Role::Receiver);
-        !signers.any(|(&node, _)| is_rekeyed(node)) || plan.whole().reaches_all_without(is_rekeyed)
-    };
-    if old.iter().all(serves) { LEAD } else { LEAD.min(SPREAD * new.nodes.len() as u32) }
+/// A relay with a new key has no part in the old plan, so whoever hangs on it alone waits. Then the lead has no slack.
+/// A receiver signs nothing under a plan, and follows the old one with any key.
+fn lead(old: &Mesh, new: &Mesh) -> Duration {
+    let mut signers = old.nodes.iter().filter(|(_, node)| node.role != Role::Receiver);
+    let is_rekeyed = signers.any(|(&node, _)| new.key(node).is_some_and(|key| Some(key) != old.key(node)));
+    if is_rekeyed { LEAD.min(SPREAD * new.nodes.len() as u32) } else { LEAD }
 }

@@ -81,16 +81,15 @@ impl Source {
         let largest = drafts.iter().map(|draft| draft.largest_flight(&self.me.mesh)).min();
         let leeway = Leeway::of(drafts, &self.me.mesh);
         let (fill_permille, largest_flight) = (first.fill_permille, largest.unwrap_or(1));
-        let mut plans = Vec::new();
+        let mut signed = Vec::new();
         for draft in drafts {
             let draft = if self.me.mesh.format >= Format::Five { draft.packed() } else { draft.clone() };
             let plan = Verified::sign(Plan { number: (epoch, self.plans_signed), ..draft }, &self.me.key);
-            let bound = BoundPlan { plan: plan.into(), mesh: self.me.mesh.clone() };
-            self.plans.publish(bound.clone(), out);
-            plans.push(bound);
+            signed.push((plan.hash(), plan.turn));
+            self.plans.publish(BoundPlan { plan: plan.into(), mesh: self.me.mesh.clone() }, out);
         }
-        if let Some(dealer) = Dealer::new(plans.iter().map(|it| (it.plan.hash(), it.plan.turn))) {
-            let rota = Rota { dealer, fill_permille, largest_flight, leeway, plans };
+        if let Some(dealer) = Dealer::new(signed) {
+            let rota = Rota { dealer, fill_permille, largest_flight, leeway };
             self.changeover.offer(rota, (self.me.node, epoch), &self.me.mesh, out.now);
         }
     }
