@@ -14,6 +14,7 @@ mod window;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -150,7 +151,12 @@ impl Gate {
     }
 
     fn notice(&mut self, link: LinkId, flights: Vec<(Seq, u8)>, out: &mut Outbox) {
-        if let Some(&patience) = self.window.serving().find_map(|route| route.dormant.get(&link)) {
+        let dormant = self.window.serving().find_map(|route| Some((route, *route.dormant.get(&link)?)));
+        if let Some((route, mut patience)) = dormant {
+            // As when the usual parent has stopped in good order, or is changing its key.
+            if Feed::usual(&route.feeds).all(|feed| feed.link.is_some_and(|link| self.down.contains(&link))) {
+                patience.first = Duration::ZERO;
+            }
             self.calls.notice(link, flights, patience, out.now);
         } else if let Some(spared) = self.calls.muted_notice(link, flights, out) {
             // A muted feed is charged with just what it would be if it ran.
