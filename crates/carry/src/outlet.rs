@@ -80,7 +80,8 @@ impl Outlet {
                 parcels.len() - 1
             });
             let packed = &parcels[at].1;
-            if let Some(need) = need.or(self.offers.is_muted(id, out.now).then_some(Need::Likely)) {
+            let muted = || self.offers.holds_back(id, packed.packet_bytes, out.now).then_some(Need::Likely);
+            if let Some(need) = need.or_else(muted) {
                 self.offers.offer(
                     (id, link.delay),
                     (terms.header().seqs().end, need),

@@ -21,6 +21,9 @@ const LEAST_KEPT: usize = 4;
 const RELAPSE: Duration = Feed::GRACE.saturating_mul(4);
 /// The longest that a feed stays awake, dismissed or muted with no word from its child.
 pub const LONGEST_STATE: Duration = Duration::from_millis(500);
+/// A muted feed's samples take a quarter of a light stream, and under a hundredth of one at the full rate.
+const BETWEEN_SAMPLES: u8 = 3;
+const SAMPLE_BYTES_A_SECOND: f64 = 1e6;
 
 #[derive(Debug, Default)]
 pub struct Offers {
@@ -39,6 +42,8 @@ struct Child {
     state: State,
     /// Until then its usual feeds are offered as dormant ones are.
     muted_until: Time,
+    /// The parcels held back since their last sample, and when that is paid for.
+    sampled: (u8, Time),
 }
 
 /// What a child gets without calling for it. Once `until` has passed, the feed is as if dormant.
@@ -136,8 +141,19 @@ impl Offers {
         (child.state, child.muted_until) = (State::Dormant, now + LONGEST_STATE);
     }
 
-    pub fn is_muted(&self, link: LinkId, now: Time) -> bool {
-        self.children.get(&link).is_some_and(|child| now < child.muted_until)
+    /// Whether a usual feed's next parcel is only to be offered. Samples still go, so that audits keep covering a way that
+    /// may be needed again at any moment.
+    pub fn holds_back(&mut self, link: LinkId, bytes: u64, now: Time) -> bool {
+        let Some(child) = self.children.get_mut(&link).filter(|child| now < child.muted_until) else {
+            return false;
+        };
+        let (held, paid) = child.sampled;
+        let is_sample = held >= BETWEEN_SAMPLES && now >= paid;
+        child.sampled = match is_sample {
+            true => (0, now + Duration::from_secs_f64(bytes as f64 / SAMPLE_BYTES_A_SECOND)),
+            false => (held.saturating_add(1), paid),
+        };
+        !is_sample
     }
 
     /// Sends the notices that no later flight has taken along.

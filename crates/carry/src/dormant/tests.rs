@@ -130,10 +130,20 @@ fn an_awake_feed_takes_the_place_of_a_usual_one_that_is_far_behind_and_of_no_oth
 fn a_muted_feed_runs_again_at_a_call_or_when_its_child_falls_silent() {
     let (mut offers, mut out) = (Offers::default(), outbox());
     offers.mute(LIAR, out.now);
-    assert!(offers.is_muted(LIAR, out.now) && !offers.is_muted(HONEST, out.now));
-    assert!(!offers.is_muted(LIAR, out.now + Duration::from_millis(500)));
+    assert!(offers.holds_back(LIAR, 0, out.now) && !offers.holds_back(HONEST, 0, out.now));
+    assert!(!offers.holds_back(LIAR, 0, out.now + Duration::from_millis(500)));
     offers.call(LIAR, vec![(7, 0)], &mut out);
-    assert!(!offers.is_muted(LIAR, out.now));
+    assert!(!offers.holds_back(LIAR, 0, out.now));
+}
+
+#[test]
+fn a_muted_feed_sends_samples_and_a_heavy_one_few() {
+    for (bytes, expected) in [(100, 100), (100_000, 4)] {
+        let mut offers = Offers::default();
+        offers.mute(LIAR, Time(0));
+        let samples = (0..400).filter(|ms| !offers.holds_back(LIAR, bytes, Time(ms * 1000)));
+        assert_eq!(samples.count(), expected);
+    }
 }
 
 /// How long a child waits to call, after flights 30 ms apart whose first copies took so many ms, by a usual feed or not.
