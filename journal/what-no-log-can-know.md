@@ -41,7 +41,7 @@ Here the bad run must be stopped, so the sound one stops too. None loses a batch
 | A keeper's machine stands still for longer than a lease, just as a peer dies | It was put back to a snapshot, and had helped that peer and a twin of the source to commit. A longer lease only moves the line | `a_keeper_that_froze_for_long_just_as_another_died_counts_again` |
 
 One more halt looks like the first, and is **not** impossible to end: a power cut after most keepers have saved new addresses, and before their logs have synced them.
-A node could note the move in its folder before it saves the version. That is not built, so it stays a bug.
+A node now [notes the move](moved-keepers.md) before it saves the version.
 
 The first table's expected failures are the two `a_restored_keeper_stays_out_though_…` for its first row, two in `put_back.rs` for the second, `keepers_that_are_restored_across_a_split_…` for the third,
 and `the_sides_of_a_split_order_different_eras_…` for the fourth. There, [both writers stop](across-a-fork.md#two-orders-for-one-era) once the sides meet.
