@@ -5,3 +5,29 @@ One machine also cannot show what a network between hosts adds: its delay along 
 So: with a region on each host of 8 cores, which rate stays within 50 ms, and is it the nodes' processor time, the network's, or its delay that binds?
 
 The smallest test that answers it is a quarter of the grid, `scripts/regions.py --size 5 3`, whose longest path crosses seven hosts.
+
+## What it showed
+
+dd7322a4 without link-time optimisation, on 15 virtual machines of 8 AMD EPYC threads with GFNI, joined by tunnels with an MTU of 1,500 and a round trip of 2 ms. 325 processes: six uneven streams, each with a standby and three keepers on disk,
+44 relays and 250 receivers, at 1% loss with a lasting liar. Each row is one run of 15 s, and the cluster took 15 core-hours. **Every promise held in all seven runs, and no rate stayed within 50 ms.** The clocks' error was at most 3.3 ms.
+
+| batches a second | worst receiver: p50; p99.9, ms | acknowledged, p50 | bare UDP along the longest path: p50; p99.9 | hosts' processors | a relay; a receiver, µs a batch | batches in a flight | calls to dormant feeds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | 38; 96 | 14 | 7; 17 | 24 to 38% | 2,860; 700 | 1.00 | 138 |
+| 200 | 37; 107 | 13 | 8; 36 | 41 to 67% | 1,979; 544 | 1.01 | 2,879 |
+| 250 | 53; 426 | 19 | 11; 36 | 46 to 78% | 1,768; 510 | 1.03 | 11,381 |
+| 500 | 1,904; 6,417 | 31 | 15; 104 | 71 to 88% | 1,442; 389 | 1.16 | 38,433 |
+
+**The nodes' processor time binds, because flights hold one batch.** The way is so long that a source finds no slack in its 50 ms, and so does not linger at all. It then misses the 50 ms anyway, and pays the dearest price for each batch.
+On loopback a region carried 2,000 a second in flights of 5.9. So the rule is wrong where the bound cannot be met: such a stream should fill its flights as its load needs.
+Next come the commit's two rounds, which are over a third of the median here, and then the test bed's own tail, which alone is 17 to 36 ms.
+
+Faults, at 140 a second. The lab made them, so processes were killed and no disk lost power.
+
+| fault | the slowest batch in the other regions |
+| --- | --- |
+| all nodes of a region in the middle are killed | 51 to 83 ms, which is as without it |
+| all nodes on a writer's host are killed for 10 s | 233 to 327 ms. Its acknowledgements waited 215 |
+| a region is cut off for 20 s | It held a source, whose stream waited everywhere. The other five streams had no batch over 1 s old. We did not read their times more finely |
+
+**Mistakes.** The summary added up all of a host's interfaces, so tunnels counted up to three times, and these runs say nothing sure of bandwidth. It now takes the busiest one. Our one profile began before the load did, and showed an idle host.
