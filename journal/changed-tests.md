@@ -260,3 +260,5 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 | two expected failures, in `crowds.rs` and `forks.rs` | They must pass | The same steps and limits |
 
 All other hunks follow a changed type or signature, or only add cases.
+
+`a_store_of_a_terabyte…` asked `doctor` to refuse that store at a receiver, which now shrinks it to fit. It asks the same of a relay, and that the receiver shrinks.

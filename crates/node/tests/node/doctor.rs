@@ -51,12 +51,17 @@ fn faults_of_the_machine_say_how_to_fix_them() {
 }
 
 #[test]
-fn a_store_of_a_terabyte_is_found_too_large() {
+fn a_store_of_a_terabyte_is_too_large_for_a_relay_and_is_shrunk_at_a_receiver() {
     let site = Site::with(|sample| {
         sample.draft.streams[0].rate = 1_000_000;
-        sample.draft.nodes.iter_mut().find(|node| node.name == "x").unwrap().store_mb = Some(1_000_000);
+        for name in ["r", "x"] {
+            sample.draft.nodes.iter_mut().find(|node| node.name == name).unwrap().store_mb = Some(1_000_000);
+        }
     });
-    let findings = examine(&site.folder("x").path);
-    let memory = findings.iter().find(|finding| finding.subject == "memory").unwrap();
-    assert!(memory.verdict > Verdict::Good && memory.detail.contains("lower its `store_mb`"), "{memory:?}");
+    let [relay, receiver] = ["r", "x"].map(|name| {
+        examine(&site.folder(name).path).into_iter().find(|finding| finding.subject == "memory").unwrap()
+    });
+    assert!(relay.verdict > Verdict::Good && relay.detail.contains("lower its `store_mb`"), "{relay:?}");
+    let store_mb: u64 = receiver.detail.split(' ').nth(1).unwrap().parse().unwrap();
+    assert!(receiver.verdict < Verdict::Fault && store_mb < 1_000_000, "{receiver:?}");
 }
