@@ -237,7 +237,7 @@ The test of that refusal gave way to one that makes such a fork on real processe
 
 # Tests that changed after 7f353f32
 
-A second reader read each hunk that removes or alters a line of a test, scenario, harness or checker, up to 1fd4966a. That includes 8ecf00fd, whose changes the table above lists.
+A second reader read each hunk that removes or alters a line of a test, scenario, harness or checker, up to a23cb345. That includes 8ecf00fd, whose changes the table above lists.
 
 ## Weaker, and restored
 
@@ -257,7 +257,9 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 | the delivery tests' `publish_stamped` | It waits for a clock if the writer doubts the stamp | A real writer does so, and no assertion changed |
 | the tests of `sizing.rs` | Threads that only send start at a rate of 7,000, for 4,000 | They state the new policy exactly |
 | the fuzzers' recording (1fd4966a) | A reader that stays comes before the one that leaves | Both are in it |
-| two expected failures, in `crowds.rs` and `forks.rs` | They must pass | The same steps and limits |
+| `a_store_of_a_terabyte…` (a23cb345) | A receiver now shrinks its store, and must | A relay has the earlier assertion |
+| the lab's gauge (26ef9605) | A host's traffic is that of its busiest interface, and not the sum | It is a measurement, which reads lower on a host that uses two cards |
+| four expected failures, in `crowds.rs`, `forks.rs`, `regrouping_bugs.rs` and `dormant/tests.rs` | They must pass | The same steps and limits |
 
 All other hunks follow a changed type or signature, or only add cases.
 

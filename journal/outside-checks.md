@@ -39,7 +39,10 @@ Two runs failed by rules that are older than the product:
 
 On a slightly earlier debug build, both sides also published in their one era. One number got two contents, as [Limits](../docs/limits.md) says it can. One subscriber got an error, and the other a `diverged` gap.
 
-**Not checked:** the full load, runs C to J, real power cuts, an upgrade, a paused publisher's stamps, what a removed receiver can still decrypt, and fuzzing by coverage.
+Muted feeds and keepers' notes of moves landed next. On aa98d544's code, with seeds from 2010601, all 10 runs held, over 19,186 acknowledged batches and 161,106 deliveries.
+Four had random faults, four were the scripts above without breaches 1 and 2, and two were `checker/run`. So did 20 more drawn scenarios, and three fuzzers at `FUZZ_ROUNDS=3`. No real keeper moved.
+
+**Not checked:** any later commit, the full load, runs C to J, real power cuts, an upgrade, a paused publisher's stamps, what a removed receiver can still decrypt, and fuzzing by coverage.
 Real liars only add errors, so forged and withheld repairs were tried only in the simulator.
 
 ### Import, dial-out, the gateway, C and files
