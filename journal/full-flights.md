@@ -87,4 +87,4 @@ These are estimates from the profile.
 | with links in turns alone | **2.17** | **2.14** | 1.62 | 1.72 | **1.99** | 1.64 |
 | with all of them, and a body | **2.18** | **2.14** | 1.62 | 1.66 | **1.91** | 1.67 |
 
-Seed 1 also has 2.18 with the body and neither change to the driver. Where it fails, about two whole feeds come from dormant parents, for few calls. We suspect that only the liar is late there, so that its children are right to take them. That was not traced.
+Seed 1 also has 2.18 with the body and neither change to the driver. Where it fails, about two whole feeds come from dormant parents, for few calls. We suspect that only the liar is late there, so that its children are right to take them. That was not traced. The bug has since been [mended](faults-at-peak.md).
