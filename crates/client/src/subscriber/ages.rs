@@ -88,6 +88,10 @@ impl Ages {
         }
         batch.age =
             age.map(|age| proto::Age { at_most_us: age.saturating_add(age / DRIFT), as_of_us: now_us });
+        // The receiver judged by its own bound, which may be looser.
+        if let Some((age, valid_for_ms)) = batch.age.zip(batch.valid_for_ms) {
+            batch.stale = age.at_most_us > 1000 * u64::from(valid_for_ms);
+        }
         stream.held_until.is_none()
     }
 
@@ -104,5 +108,25 @@ impl Ages {
     /// When a batch stops waiting.
     pub fn deadline(&self, now: Duration) -> Option<Duration> {
         self.0.values().filter_map(|stream| stream.held_until).filter(|&until| now < until).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_stale_by_the_age_that_it_is_handed_over_with() {
+        for (most_us, is_stale) in [(Some(499_000), false), (Some(501_000), true), (None, true)] {
+            let (mut ages, now) = (Ages::default(), Duration::ZERO);
+            let tie = most_us.map(|most_us| proto::Tie { most_us, until_us: 1, ..Default::default() });
+            ages.tie(proto::StreamTies { ties: Vec::from_iter(tie), ..Default::default() }, now, now);
+            let stamp = Some(Default::default());
+            let batch = proto::Batch { stamp, valid_for_ms: Some(500), stale: true, ..Default::default() };
+            let mut event = proto::Event { kind: Some(Kind::Batch(batch)), ..Default::default() };
+            ages.release(&mut event, now, now);
+            let read = crate::Event::read(event, now).unwrap().kind;
+            assert!(matches!(read, crate::Kind::Batch(batch) if batch.stale == is_stale), "{most_us:?}");
+        }
     }
 }
