@@ -14,3 +14,8 @@ The sender reads the file twice, and withholds the last piece if it has changed.
 A crash between the rename and the acknowledgement brings the last pieces again with no draft. Calling that a failure would be untrue, so the verdict then goes by the file that is in place.
 
 On the mesh of `init` and 4 cores, in one run, 100 KB was in place at both receivers after 25 ms. 1 GB took 10.1 s, which is the stream's declared rate, and `receive` peaked at 18 MB.
+
+## Whose reply it is
+
+A receiver has one reply to each batch, so a `subscribe --reply` that got to a file's last piece first made `file send --wait` fail with the file in place. `subscribe` now leaves pieces unanswered.
+A reply for each consumer would also cover programs that use a library, but would change receipts' letters and every client's call. That was not built.

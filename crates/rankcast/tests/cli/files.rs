@@ -48,3 +48,13 @@ fn a_sender_is_told_where_a_file_has_not_appeared() {
     grid.fails("file send source-1 taken --wait receiver-1", "receiver-1: a folder has its name");
     grid.fails("file send source-1 taken --wait receiver-2 --timeout 2s", "no word from receiver-2");
 }
+
+#[test]
+fn a_consumer_that_replies_to_commands_leaves_a_files_confirmation_alone() {
+    let grid = Grid::running();
+    grid.write("relay.set", "x");
+    let mut sender = grid.spawn("file send source-1 relay.set --wait receiver-1");
+    grid.ok("subscribe receiver-1 --consumer echo --from oldest --exec cat --reply --count 1");
+    let _receiving = grid.spawn("file receive receiver-1 in");
+    assert!(sender.wait().success());
+}
