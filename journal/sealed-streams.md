@@ -64,7 +64,23 @@ AEGIS, as on links, would cut that, but is not safe under a repeated nonce.
 - Each version counted as turning sealing on, so an unchanged file never looked unchanged.
 - My first eavesdropper heard nothing even on an open stream, since the live feed is mixed. It now listens to repairs too, and must hear the open stream first.
 
+## What the outside check caught
+
+**A loss: a receiver that got a new key beyond a fork read nothing until the merge**, and lost 120 of 643 batches to expiry. The source's side had wrapped the new payload key for its previous key.
+Links already accept any key in a node's folder, and unwrapping took only the listed one. The test has four cases: either side rotates the key, and the receiver restarts or not.
+
+| option | covers |
+| --- | --- |
+| Keep the former key in the lane | The far side rotates, with no restart. |
+| Also give it the folder's keys at its start | Both cases with a restart. |
+| **Also tell it when the folder changes** | The source's side rotates a running receiver. No topology or neighbour there asks for that key, so a receiver reads its three key files every 5 s. |
+
+**An early receipt: a receiver with no subscriber, or a stalled one, confirmed what it could not read.** So did one whose subscriber had passed the batch with a notice of expiry, which the new tests found.
+Capping the receipt at the first unreadable number would have missed that last case. Instead a generation reaches receipts and the history only once its keys are held, and not at all if it expired first.
+Dropping it and fetching it again would have been shorter, but would leave a hole in the history of a receiver that delivered it. The check reads each record's head once more, and decrypts nothing. I did not time it.
+
 ## Left open
 
 A writer that is cut off with its keepers cannot know of a removal. A version that is signed and then abandoned still gives its new receivers the present key, if they get the file.
-A receiver with no subscriber confirms a batch that it holds, even while it lacks the key.
+A receiver that only the far side of a fork has added cannot read what the source's side seals under a new key, until the merge. Nor can one that got two new keys there and then restarted.
+No signer had both that key and the receiver's. A holder could pass the key on, but then any rival version, a removed operator's too, would undo a removal.

@@ -56,6 +56,11 @@ impl<O: Clone> Worker<O> {
         self.start_lanes(host);
     }
 
+    pub(crate) fn hold_keys(&mut self, keys: Vec<SecretKey>, host: &mut dyn Host<O>) {
+        self.identity.held_keys.clone_from(&keys);
+        self.tell_all(&Input::HeldKeys(keys), host);
+    }
+
     /// Ticks each lane that is due, once.
     pub fn tick(&mut self, now: Time, host: &mut dyn Host<O>) {
         let due = self.lanes.iter().filter(|(_, running)| running.deadline.is_some_and(|at| at <= now));

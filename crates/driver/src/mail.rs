@@ -32,6 +32,8 @@ pub enum Mail<O> {
     Down(LinkId),
     /// A topology is in force, with this key for the node.
     Adopt(Mesh, Box<SecretKey>),
+    /// A receiver's folder now has these keys.
+    HeldKeys(Vec<SecretKey>),
 }
 
 /// Mail for the links.

@@ -123,6 +123,7 @@ impl<O: Clone> Worker<O> {
                 }
             }
             Mail::Adopt(mesh, key) => self.adopt(mesh, *key, host),
+            Mail::HeldKeys(keys) => self.hold_keys(keys, host),
         }
     }
 }

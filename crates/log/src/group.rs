@@ -108,7 +108,7 @@ impl Group {
         let mesh = identity.mesh.clone();
         let stream = mesh.streams.get(&id).expect("a lane's stream is in its topology").clone();
         let (me, key) = (identity.node, identity.key.public());
-        let first_keys = identity.held_keys.iter().copied().chain([key]).collect();
+        let first_keys = identity.held_keys.iter().map(|held| held.public()).chain([key]).collect();
         let first_addresses = addresses(&mesh, me).collect();
         let own_tag = tags(&mesh, me, key).next().unwrap_or(0);
         Self {

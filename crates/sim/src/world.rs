@@ -89,7 +89,11 @@ impl Host {
     }
 
     fn load_keys(&self) {
-        self.keyring.set([&self.key].into_iter().chain(&self.next_key).chain(&self.previous_key));
+        self.keyring.set(&self.keys());
+    }
+
+    fn keys(&self) -> Vec<SecretKey> {
+        [&self.key].into_iter().chain(&self.next_key).chain(&self.previous_key).cloned().collect()
     }
 }
 
@@ -162,6 +166,10 @@ impl World {
         let host = self.shards.of_mut(node).host(node);
         host.next_key = Some(key);
         host.load_keys();
+        if host.mesh.nodes.get(&node).is_some_and(|it| it.role == rankcast_topology::Role::Receiver) {
+            let keys = host.keys();
+            self.shards.of_mut(node).with_process(node, |process, outside| process.hold_keys(&keys, outside));
+        }
     }
 
     /// Starts a node, unless it is running.
@@ -175,7 +183,7 @@ impl World {
                 key: host.key.clone(),
                 mesh: host.mesh.clone(),
                 room: usize::MAX,
-                held_keys: Vec::new(),
+                held_keys: host.keys(),
                 entropy,
             };
             let processor = (Processor::new(host.cpu_share, &host.mesh), self.placement.clone());

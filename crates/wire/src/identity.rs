@@ -1,6 +1,6 @@
 //! Who a state machine is.
 
-use rankcast_topology::{Mesh, NodeId, PublicKey, SecretKey};
+use rankcast_topology::{Mesh, NodeId, SecretKey};
 
 /// A node's place in the mesh.
 #[derive(Clone, Debug)]
@@ -9,8 +9,8 @@ pub struct Identity {
     pub node: NodeId,
     /// Its key.
     pub key: SecretKey,
-    /// The keys that its folder held at its start, such as the one before its last rotation.
-    pub held_keys: Vec<PublicKey>,
+    /// The keys in its folder, such as the one before its last rotation.
+    pub held_keys: Vec<SecretKey>,
     /// The most bytes that its machine can spare for its store, and for each of its queues.
     pub room: usize,
     /// The newest topology that it holds.

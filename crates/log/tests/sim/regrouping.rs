@@ -376,7 +376,7 @@ fn keepers_that_were_stopped_through_a_rotation_and_still_hold_their_former_keys
     let (world, load) = &mut busy(3);
     for host in world.keepers() {
         world.cut_power(host);
-        world.hosts[host].held_keys = vec![Sample::key(&world.hosts[host].name).public()];
+        world.hosts[host].held_keys = vec![Sample::key(&world.hosts[host].name)];
         rekey(world, host);
     }
     hand_over(world, &[SOURCE, STANDBY, KEEPER, KEEPER + 1, KEEPER + 2]);

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rankcast_log::{Keeper, Writer};
 use rankcast_plan::{Dealer, Turn};
 use rankcast_topology::{
-    Format, Founding, Hash, LinkId, Mesh, NodeId, PublicKey, Role, Sample, StreamId, Topology, Verified,
+    Format, Founding, Hash, LinkId, Mesh, NodeId, Role, Sample, SecretKey, StreamId, Topology, Verified,
 };
 use rankcast_wire::{
     Action, Counter, Event, Extent, Identity, Lane, Outbox, Time,
@@ -44,7 +44,7 @@ pub struct Host {
     pub name: String,
     pub node: NodeId,
     /// The keys in its folder beside the one that its name gives.
-    pub held_keys: Vec<PublicKey>,
+    pub held_keys: Vec<SecretKey>,
     pub mesh: Mesh,
     pub disk: MemoryDisk,
     /// The longest that a disk operation takes, in microseconds.

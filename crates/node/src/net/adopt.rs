@@ -7,7 +7,7 @@ use std::{
 };
 
 use rankcast_driver::LinkMail;
-use rankcast_topology::{Mesh, SecretKey};
+use rankcast_topology::{Mesh, Role, SecretKey};
 
 use super::Net;
 use crate::{
@@ -19,11 +19,14 @@ use crate::{
 const WAIT_BEATS: u32 = 2;
 /// After 2 s the disk is not merely busy.
 const ALARM_BEATS: u32 = 8;
+/// A receiver reads its keys every 5 s.
+const KEY_BEATS: u32 = 20;
 
 /// Worker 0's ends of the queues to the threads of [`crate::disk::topology`], which end with it.
 pub(crate) struct Saving {
     saves: Sender<Save>,
     key_reads: SyncSender<()>,
+    key_beats: u32,
     /// The versions that are being saved, oldest first, each with the beats that it has waited.
     unsaved: VecDeque<(Mesh, u32)>,
 }
@@ -31,7 +34,7 @@ pub(crate) struct Saving {
 impl Saving {
     pub(crate) fn new() -> (Self, Receiver<Save>, Receiver<()>) {
         let ((saves, to_save), (key_reads, to_read)) = (mpsc::channel(), mpsc::sync_channel(1));
-        (Self { saves, key_reads, unsaved: VecDeque::new() }, to_save, to_read)
+        (Self { saves, key_reads, key_beats: 0, unsaved: VecDeque::new() }, to_save, to_read)
     }
 
     pub(super) fn send(&self, save: Save) {
@@ -68,11 +71,30 @@ impl Net {
             NetMail::Overdue => self.adopt(self.newest(), None),
             // A key may not have been readable when the topology that lists it came.
             NetMail::Keys(keys) => {
+                if self.is_receiver()
+                    && keys.iter().map(SecretKey::public).ne(self.keys.iter().map(SecretKey::public))
+                {
+                    let mail = || rankcast_driver::Mail::HeldKeys(keys.iter().cloned().collect());
+                    self.shared.mailboxes.iter().for_each(|mailbox| mailbox.post(Mail::Driver(mail())));
+                }
                 self.keys = *keys;
                 self.show_keys();
                 self.new_key(&self.mesh, None).and_then(|_| self.adopt(self.newest(), None))
             }
         }
+    }
+
+    /// At each beat of upkeep. The other side of a fork may wrap a sealed stream's key for one that is new in the folder,
+    /// and then neither a topology nor a neighbour asks for that.
+    pub(super) fn watch_keys(&mut self) {
+        self.saving.key_beats = (self.saving.key_beats + 1) % KEY_BEATS;
+        if self.saving.key_beats == 0 && self.is_receiver() {
+            self.saving.read_keys();
+        }
+    }
+
+    fn is_receiver(&self) -> bool {
+        self.mesh.nodes.get(&self.shared.node).is_some_and(|node| node.role == Role::Receiver)
     }
 
     /// At each beat of upkeep.

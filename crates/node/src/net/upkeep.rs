@@ -32,6 +32,7 @@ impl Upkeep {
 impl Net {
     pub(super) fn keep_up(&mut self, links: &[(LinkId, bool, LinkHealth)]) {
         self.watch_saving();
+        self.watch_keys();
         self.report_failure();
         let failed = self.outlets.iter().filter_map(|(link, outlet)| Some((*link, outlet.take_errors()?)));
         for (link, (count, error)) in Vec::from_iter(failed) {

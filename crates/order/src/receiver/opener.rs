@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use rankcast_topology::StreamKeys;
+use rankcast_topology::{Mesh, PublicKey, SecretKey, StreamId, StreamKeys};
 use rankcast_wire::{Batch, Seq};
 
 #[derive(Default)]
 pub(super) struct Opener {
+    /// Every key that the node has had since it started. Each side of a fork may list another.
+    own: BTreeMap<PublicKey, SecretKey>,
     pub keys: StreamKeys,
     /// What it has opened in this round, so that subscriptions which keep pace share the work and the memory.
     opened: BTreeMap<Seq, Batch>,
@@ -15,6 +17,15 @@ pub(super) struct Opener {
 }
 
 impl Opener {
+    pub fn hold<'a>(&mut self, own: impl IntoIterator<Item = &'a SecretKey>) {
+        self.own.extend(own.into_iter().map(|key| (key.public(), key.clone())));
+    }
+
+    pub fn unwrap_keys(&mut self, mesh: &Mesh, stream: StreamId) {
+        self.keys.payloads =
+            self.own.values().flat_map(|own| mesh.stream_keys(stream, own).payloads).collect();
+    }
+
     pub fn begin_round(&mut self) {
         self.opened.clear();
         self.lacks_key = false;

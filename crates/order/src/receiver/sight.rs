@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rankcast_topology::StreamKeys;
 use rankcast_wire::{Extent, Outbox, Seq, Time};
 
 use super::Receiver;
@@ -13,6 +14,11 @@ impl Receiver {
     pub fn needed(&self, now: Time) -> Option<Seq> {
         let front = self.subscriptions.front()?;
         if front.is_stalled(now) { self.subscriptions.settled() } else { Some(front.position) }
+    }
+
+    /// The keys with which it can read sealed batches.
+    pub fn stream_keys(&self) -> &StreamKeys {
+        &self.subscriptions.opener.keys
     }
 
     /// The log, as signed heads and batches show it.

@@ -1,5 +1,6 @@
 //! One stream's lane, in each role.
 
+mod arrivals;
 mod bulletin;
 mod changeover;
 mod claims;

@@ -109,7 +109,7 @@ impl Host for Receiver {
     }
 
     fn pump(&mut self, (responder, desk, marks): &mut Parts<Self>, out: &mut Outbox) {
-        let new = self.arrivals.drain(..).filter_map(|arrival| responder.arrived(arrival));
+        let new = self.arrivals.readable.drain(..).filter_map(|arrival| responder.arrived(arrival));
         new.filter(|_| desk.is_watched()).for_each(|seqs| marks.push(seqs, out.now, out.wall));
         let order = &mut self.order;
         responder.set_needed(order.needed(out.now));

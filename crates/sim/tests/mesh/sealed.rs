@@ -6,14 +6,15 @@ use std::sync::{
 };
 
 use rankcast_protocol::{Input, Machine, Output};
-use rankcast_topology::{Role, Sample};
+use rankcast_topology::{Mesh, Role, Sample};
 use rankcast_wire::{
-    Counter, Event, Topic,
-    api::{Answer, Delivery, GapCause, Reply},
+    Counter, Event, Seq, Topic,
+    api::{Answer, Delivery, GapCause, Reply, Request, Start},
 };
 
 use crate::{
     forks::{cut, holders},
+    receipts::{STREAM, ask, wait_for},
     replies::{answer, collect},
     rig::Rig,
     tamper::{rig_with, tampered},
@@ -162,4 +163,89 @@ fn batches_cross_a_fork_under_a_key_that_only_one_side_made() {
     rig.load(200);
     rig.drain();
     assert_eq!(holders(&rig, &higher), ["b", "x"]);
+}
+
+fn with_new_key(mut sample: Sample, name: &str, rig: &mut Rig) -> Sample {
+    let key = Sample::key(&format!("new {name}"));
+    sample.draft.nodes.iter_mut().find(|node| node.name == name).unwrap().key = key.public().to_string();
+    rig.world.prepare_key(rig.id(name), key);
+    sample
+}
+
+/// Applies a version on each side of a cut, and heals it. Returns the far side's.
+fn fork(rig: &mut Rig, near: &Sample, far: &Sample) -> Mesh {
+    cut(rig, true);
+    let far = far.after(&rig.mesh);
+    assert!(matches!(rig.apply("b", &far), Answer::Applied(2)));
+    rig.change(near, "operator");
+    rig.wait(3000);
+    cut(rig, false);
+    far
+}
+
+fn subscribe(rig: &mut Rig, from: Seq, credit: u32) {
+    let request = Request::Subscribe { ticket: 0, from: Start::At(from), credit, timely: false };
+    rig.world.request(rig.id("x"), STREAM, request);
+}
+
+#[test]
+fn a_receiver_reads_across_a_fork_in_which_only_one_side_gave_it_a_new_key() {
+    for (is_far, restarts) in [(true, false), (true, true), (false, true), (false, false)] {
+        let first = line(true, &["x"]);
+        let mut rig = Rig::new(&first);
+        let (near, x) = (with_new_key(first.clone(), "s", &mut rig), rig.id("x"));
+        let mut sides = [near, first];
+        sides[usize::from(is_far)] = with_new_key(sides[usize::from(is_far)].clone(), "x", &mut rig);
+        let far = fork(&mut rig, &sides[0], &sides[1]);
+        if restarts {
+            rig.world.kill(x);
+            rig.world.start(x);
+            subscribe(&mut rig, 1, u32::MAX);
+        }
+        rig.load(400);
+        rig.wait(10_000);
+        assert_eq!(rig.delivered[&x].len(), 20, "{is_far} {restarts}");
+        assert_eq!(holders(&rig, &far), ["b", "x"]);
+    }
+}
+
+#[test]
+fn a_receiver_confirms_a_batch_only_once_it_has_the_key_even_if_nobody_reads() {
+    for has_stalled_subscriber in [false, true] {
+        let (mut rig, is_deaf) = with_an_old_key();
+        rig.world.request(rig.id("x"), STREAM, Request::Unsubscribe { ticket: 0 });
+        if has_stalled_subscriber {
+            subscribe(&mut rig, 11, 0);
+        }
+        assert_eq!([10, 11, 20].map(|seq| confirms(&mut rig, seq)), [true, false, false]);
+        is_deaf.store(false, Relaxed);
+        rig.wait(15_000);
+        assert!(confirms(&mut rig, 11) && confirms(&mut rig, 20));
+    }
+}
+
+#[test]
+fn a_batch_that_expired_before_its_key_came_is_never_confirmed() {
+    let (mut rig, is_deaf) = with_an_old_key();
+    rig.wait(4 * rig.mesh.retention.as_millis() as u64);
+    is_deaf.store(false, Relaxed);
+    rig.wait(15_000);
+    assert!(!confirms(&mut rig, 20));
+}
+
+fn confirms(rig: &mut Rig, seq: Seq) -> bool {
+    ask(rig, "s", wait_for(rig, seq, &["x"])).0.lacking.is_empty()
+}
+
+#[test]
+#[should_panic(expected = "known limit: the near side wraps no key for it")]
+fn a_receiver_that_only_the_far_side_of_a_fork_has_added_reads_too() {
+    let mut rig = Rig::new(&line(true, &["x"]));
+    let near = with_new_key(line(true, &["x"]), "s", &mut rig);
+    rig.mesh = fork(&mut rig, &near, &line(true, &["x", "y"]));
+    rig.start("y");
+    rig.load(400);
+    rig.wait(15_000);
+    assert_eq!(rig.delivered[&rig.id("x")].len(), 20);
+    assert!(rig.delivered[&rig.id("y")].len() == 20, "known limit: the near side wraps no key for it");
 }

@@ -43,6 +43,13 @@ pub struct StreamKeys {
     pub fingerprints: Vec<StreamKey>,
 }
 
+impl StreamKeys {
+    /// Whether they include this payload key.
+    pub fn has(&self, key: KeyId) -> bool {
+        self.payloads.iter().any(|&(id, _)| id == key)
+    }
+}
+
 impl Topology {
     /// Whether a stream's new batches are sealed.
     pub fn is_sealed(&self, stream: StreamId) -> bool {

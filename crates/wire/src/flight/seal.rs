@@ -1,10 +1,12 @@
 //! Sealed batches. A source encrypts a batch as it numbers it, and a receiver decrypts it as it delivers it. All between
 //! them works on the ciphertext, which is as long.
 
+use std::collections::BTreeSet;
+
 use rankcast_topology::{Hash, KeyId, StreamKey, StreamKeys, Tag};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Hashed, Seq, batch_hash};
+use super::{Batch, Content, Generation, Hashed, Record, Seq, batch_hash};
 use crate::{
     api::{Fingerprint, fingerprint},
     encode,
@@ -56,6 +58,19 @@ impl Hashed {
             (self.hash, self.payload) = (batch_hash(&ciphertext), ciphertext);
         }
         self
+    }
+}
+
+impl Generation {
+    /// The keys that its batches need beyond these.
+    pub fn lacking_keys(&self, keys: &StreamKeys) -> BTreeSet<KeyId> {
+        let lacking = |seal: Option<Seal>| Some(seal?.key).filter(|&key| !keys.has(key));
+        match &self.info().content {
+            Content::Batch(info) => lacking(info.seal).into_iter().collect(),
+            &Content::Bundle { count, .. } => {
+                Record::all(self.payload(), count).filter_map(|it| lacking(it.seal)).collect()
+            }
+        }
     }
 }
 

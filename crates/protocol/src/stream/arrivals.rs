@@ -1,0 +1,39 @@
+//! The batches that receipts have yet to hear of. A receiver has a sealed one only once it has the key too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rankcast_order::Receiver;
+use rankcast_receipts::Arrival;
+use rankcast_topology::KeyId;
+use rankcast_wire::{Generation, Seq};
+
+/// Past this the lowest are forgotten, and fetched again if somebody waits for them.
+const MAX_LOCKED: usize = 16_384;
+
+#[derive(Default)]
+pub struct Arrivals {
+    pub readable: Vec<Arrival>,
+    /// By their first numbers, with the keys that they wait for.
+    locked: BTreeMap<Seq, (Arrival, BTreeSet<KeyId>)>,
+}
+
+impl Arrivals {
+    pub fn push(&mut self, batch: &Generation, order: &Receiver) {
+        let lacking = batch.lacking_keys(order.stream_keys());
+        if lacking.is_empty() {
+            return self.readable.push(batch.into());
+        }
+        self.locked.insert(batch.seq(), (batch.into(), lacking));
+        if self.locked.len() > MAX_LOCKED {
+            self.locked.pop_first();
+        }
+    }
+
+    /// The receiver may have more keys. They come too late for what has expired.
+    pub fn unlock(&mut self, order: &Receiver) {
+        self.locked = self.locked.split_off(&order.extent().oldest);
+        let keys = order.stream_keys();
+        let unlocked = self.locked.extract_if(.., |_, (_, lacking)| lacking.iter().all(|&key| keys.has(key)));
+        self.readable.extend(unlocked.map(|(_, (arrival, _))| arrival));
+    }
+}
