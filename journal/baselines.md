@@ -259,3 +259,69 @@ Run a test with `cargo test NAME`, and a scenario with `cargo test --test scenar
 | 10. Replays flood the mesh, or pass as new | `replaying_everything_ever_sent_changes_nothing`, `replays_are_not_forwarded_however_old`, `liar-replay.toml` |
 | 11. A forgery shuts the real packet out | `no_changed_or_cut_datagram_opens_or_shuts_out_the_real_one`, `a_forged_header_is_never_taken_for_the_real_one`, `forged_heartbeats_change_nothing_and_do_not_shut_out_true_ones` |
 | 12. Life on repair shows in no metric | `a_receiver_that_lives_on_repair_shows_it`, `a_monitor_alone_shows_everything_that_the_alert_rules_read` |
+
+# Figures of earlier builds, from the manual
+
+Unless said, they are of 0.3.0 on 32 Zen 5 cores. "This build" is 7f353f32.
+
+## One receiver
+
+`lab feed` sends prepared flights through a real relay node to a real receiver that is pinned to its cores and embedded. It leaves out the log, all
+earlier hops and a network card. Every delivery was exact.
+
+`rankcast lab feed scenarios/bench/fed-receiver.toml --flight 16`, on a build before 0.3.0. Its first second is at half the load.
+
+| further flags | batches a second | p99.9 of each run, ms | cost |
+| --- | --- | --- | --- |
+| none | 12,000 on one core | 19, 21, 19 | 48 to 51 µs, 133 MB |
+| `--sources 12 --cores 2 --duration 4` | 24,000 on two cores | 22, **141** | 52 to 54 µs, 197 and 230 MB |
+
+On slower cores a batch has taken 70 µs or more, and a receiver that fell behind stayed behind until the load ended. So give a receiver more than one core for the full load.
+[The journal](full-rate.md) has the profile.
+
+## One relay
+
+`rankcast lab feed scenarios/bench/relay-full-load.toml --relay hub --cores 8 --flight 16 --duration 5` carries 12,000 batches a second to two relays and six receivers.
+On a build before 0.3.0 it cost 330 and 356 µs a batch against the aim of 667, in under 150 MB. The p99.9 was 42 and 87 ms. The nodes around it dropped 77 and 142 reads, and nothing is repaired there.
+A relay with one child costs about 150 µs, and an idle hop adds under 0.7 ms. [The journal](relay-cost.md) has more.
+
+## The whole grid
+
+### On 240 machines
+
+Each has two virtual cores, and the network adds 1 ms and 1% loss. There is one run at each rate, and each kept every promise and named the liar within 0.02 s.
+The figures are of 0.2.0, and rates up to 10 of a build before it.
+
+```sh
+rankcast lab run scenarios/bench/grid-rate.toml --rate R --hosts ... --host I --start TIME
+```
+
+| R, from each of six sources | 2 | 5 | 10 | 15 | 22 | 32 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the worst receiver's median | 84 ms | 72 ms | 81 ms | 112 ms | 4.5 s | 19 s |
+| the slowest batch | 0.36 s | 0.56 s | 0.34 s | 0.90 s | 19 s | 33 s |
+| by repair | 0.07% | 0.2% | 0.09% | 0.3% | 11% | 40% |
+| the busiest machine's CPU | 52% | 71% | 79% | 88% | 99% | 100% |
+
+So the grid keeps up with 90 batches a second, which is 81,000 deliveries, and at no rate within 50 ms. The limit is the two cores of the
+busiest relays' machines, which also run the tunnels that make up that network.
+
+### On one machine
+
+1,085 processes. The lab runs receivers at a lower priority there.
+
+```sh
+rankcast lab run --sources 6 --relays 160 --receivers 900 --rate 3 --duration 10 --loss 0.01 --liars 1 --liar-rank 4 --taint 0.4 --keeper-dir /dev/shm
+```
+
+**This build does not keep up with that.** In one run of 10 s, every promise held, and the worst receiver's median was 13 s. Release 0.3.0 had 0.1 s.
+At `--rate 10` it was over 60 s in two runs. In the one that was examined, a fifth of the deliveries expired with notices, as logs in memory keep only `retention_s`, and none was wrong.
+
+With 0.3.0 and `--rate 0`, these are the median and largest in MB, with the lab's hooks in each node and a subscriber at each receiver. **Most relays, and the sources, miss the aim of 15 MB.**
+
+| | source | keeper | relay | receiver | monitor |
+| --- | --- | --- | --- | --- | --- |
+| resident | 18.5, 18.7 | 13.6, 13.9 | 16.1, 19.6 | 14.7, 15.1 | 15.0 |
+| of which its own. All share the rest | 8.3, 8.3 | 4.6, 4.7 | 7.4, 10.6 | 5.5, 5.7 | 6.1 |
+
+The console loads in 0.44 s, and the monitor peaks at 30 MB. [The journal](grid-on-one-machine.md) has more.

@@ -13,9 +13,9 @@ A model that wrote none of it ran these on 8 cores, with seeds from 2010001. The
 
 | | what broke | since |
 | --- | --- | --- |
-| 1 | On a sealed stream, the far side of a fork gave a receiver a new key, while the near side changed the stream's. That was wrapped for the receiver's previous key, which it never tried. It read nothing until the merge, and after a restart lost 86 of 595 batches, with `keep_s = 0`. An open stream held | open |
-| 2 | A receiver with no subscriber confirmed a sealed batch whose key it lacked. A subscriber that then came did not get it, and the next wait rightly failed | open |
-| 3 | A batch with an age of 0.4997 s and a `valid_for` of 0.5 s was stale, at two subscribers in 2010112. By the code, the client keeps the receiver's flag, and gives its own tighter age | open |
+| 1 | On a sealed stream, the far side of a fork gave a receiver a new key, while the near side changed the stream's. That was wrapped for the receiver's previous key, which it never tried. It read nothing until the merge, and after a restart lost 86 of 595 batches, with `keep_s = 0`. An open stream held | fixed in 7c16d6fb |
+| 2 | A receiver with no subscriber confirmed a sealed batch whose key it lacked. A subscriber that then came did not get it, and the next wait rightly failed | fixed in 7c16d6fb |
+| 3 | A batch with an age of 0.4997 s and a `valid_for` of 0.5 s was stale, at two subscribers in 2010112. By the code, the client keeps the receiver's flag, and gives its own tighter age | fixed in 985c00f5 |
 
 The first two came from reading the code for where two redesigns meet. No random run has a fork, so none could have found them.
 
