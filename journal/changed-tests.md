@@ -264,3 +264,7 @@ A second reader read each hunk that removes or alters a line of a test, scenario
 All other hunks follow a changed type or signature, or only add cases.
 
 `a_store_of_a_terabyte…` asked `doctor` to refuse that store at a receiver, which now shrinks it to fit. It asks the same of a relay, and that the receiver shrinks.
+
+A second reader read the rest, up to 09a01b23. Reading a gap's cause had let an empty `expired` gap pass, so that now always fails. The simulated worlds write a keeper's note of its move themselves, so no test reaches the node's own `note_moves`.
+
+Since ba2c522f, the two expected failures on merging into a sparse feed hold on their 30 seeds, of which 19 and one had failed. They are plain tests now. Of 400 seeds each, one still fails, so the further seeds are an expected failure.

@@ -1,15 +1,15 @@
 # Where the speed targets stand, at 2c40dc51
 
-[The manual](../docs/performance.md) has each run and its command. Nothing else of ours ran on the machine, but its host slowed by about 1.4 times within those 13 minutes.
+[The manual](../docs/performance.md) has each run and its command. Nothing else of ours ran on the machine, but the same work came to cost about 1.4 times as much within those 13 minutes. We infer that its host slowed.
 We first took that for a regression over twelve hops. In turns with 7f353f32's code, which had held 6,000 a second at 35 to 44 ms, both builds then cost the same and both missed: 1.8 to 2.9 s before, and 1.0 to 2.3 s now.
 
 | | target | measured | what stops it |
 | --- | --- | --- | --- |
-| small mesh | 24,000 a second | 13,500 in one run of three. In turns with the two that missed, at 88 and 53 ms, 0.4.0 took 12 and 11 s | [A flat profile](full-flights.md), at 2.5 times the floor. At 15,000, dormant feeds still sent 8.7 GB |
-| twelve hops | 12,000 | no rate from 6,000 up. 9,000 keeps up | Processors 80% full at 7,500, and a slow first second. A profile of it has page faults at 3% |
+| small mesh | 24,000 a second | 13,500 in one run of three. In turns with the two that missed, at 88 and 53 ms, 0.4.0 took 12 and 11 s | [A flat profile](full-flights.md), at 2.5 times the floor. At 15,000, dormant feeds still sent 9.2 GB |
+| twelve hops | 12,000 | no rate from 6,000 up. 9,000 kept up in one run, and 6,000 later needed up to 26% repair | Processors 80% full at 7,500, and a slow first second. A profile of it has page faults at 3% |
 | tenth of the grid | 1,500 | no rate from 200 up. 600 keeps up | [The second of the first lie](plan-storms.md), and [flights of one](fixed-costs.md) |
 | its cost at 200, relay and receiver | 2 and 2.5 times less than 0.4.0 | 1.11 and 1.13, by medians of three in turns | The same |
-| whole grid on one machine | 60, at 100 ms | behind at 18: a median of 8.7 s | [Idle upkeep](fixed-costs.md): ties and their acknowledgements |
+| whole grid on one machine | 60, at 100 ms | behind at 18: a median of 8.7 s. 0.3.0 had 0.1 s, so that regression stands | [Idle upkeep](fixed-costs.md): ties and their acknowledgements |
 | the grid on hosts | 1,000 within 50 ms | [a quarter of it](quarter-grid-on-hosts.md) keeps up with 250 | Flights of one, and a commit of two rounds |
 | a relay's fault at peak | 50 ms | [50 to 120](faults-at-peak.md), on a busy host | A detour's wait, on top of a busy mesh's own tail |
 

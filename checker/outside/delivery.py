@@ -112,7 +112,8 @@ def early_expiry(run: Run) -> Iterator[str]:
                 continue
             # No run restarts a log, and no number is left unused, so the gap's newest batch is known.
             offered = run.offered_at.get((gap["stream"], gap["next"] - 1))
-            if gap["cause"] != "EXPIRED" or (offered and gap["at"] - offered < lives[gap["stream"]]):
+            early = offered and gap["at"] - offered < lives[gap["stream"]]
+            if gap["cause"] != "EXPIRED" or gap["first"] == gap["next"] or early:
                 yield f"{name} was told at {run.when(gap['at'])} of {gap}"
 
 

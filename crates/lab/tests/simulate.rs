@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
@@ -82,18 +83,22 @@ fn receivers_that_fall_behind_after_a_cut_further_up_do_not_report_their_own_upl
 }
 
 #[test]
-#[should_panic(expected = "known bug: a sound uplink is reported")]
-fn nor_does_one_that_merges_into_a_sparse_feed_a_few_seconds_later() {
-    merge_into_a_sparse_feed("17000", "2.1");
+fn a_receiver_that_merges_into_a_sparse_feed_does_not_report_its_uplink() {
+    merge_into_a_sparse_feed("17000", "2.1", 1..=30);
 }
 
 #[test]
 #[should_panic(expected = "known bug: a sound uplink is reported")]
-fn a_receiver_that_merges_into_a_sparse_feed_of_small_batches_does_not_report_its_uplink() {
-    merge_into_a_sparse_feed("3000", "0.8");
+fn a_receiver_that_merges_into_a_sparse_feed_reports_its_uplink_on_no_further_seed() {
+    merge_into_a_sparse_feed("17000", "2.1", 31..=400);
 }
 
-fn merge_into_a_sparse_feed(size: &str, mbit: &str) {
+#[test]
+fn a_receiver_that_merges_into_a_sparse_feed_of_small_batches_does_not_report_its_uplink() {
+    merge_into_a_sparse_feed("3000", "0.8", 1..=30);
+}
+
+fn merge_into_a_sparse_feed(size: &str, mbit: &str, seeds: RangeInclusive<u64>) {
     let file = tempfile::NamedTempFile::new().unwrap();
     let text = "duration = 30
         node = [
@@ -112,7 +117,7 @@ fn merge_into_a_sparse_feed(size: &str, mbit: &str) {
         traffic = { rate = 5, size = SIZE }
         fault = [{ kind = 'partition', nodes = ['edge', 'far'], at = 3, for = 15 }]";
     fs::write(&file, text.replace("SIZE", size).replace("MBIT", mbit)).unwrap();
-    for seed in 1..=30 {
+    for seed in seeds {
         let summary = check(&simulate(&recipe(file.path()).scenario(seed).unwrap()).unwrap());
         assert!(summary.ok, "{summary}");
         assert!(!reports_withholding(&summary), "known bug: a sound uplink is reported\n{summary}");
