@@ -21,7 +21,7 @@ pub struct Hooks {
     pub shaper: Option<Box<MakeShaper>>,
 }
 
-/// Storage. It is called on the node's disk thread, and may block.
+/// Storage. It is called on one thread at a time, and may block.
 pub trait Disk: Send {
     /// Carries out one operation.
     fn apply(&mut self, op: disk::Op) -> Result<disk::Outcome, String>;

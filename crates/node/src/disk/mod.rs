@@ -1,4 +1,4 @@
-//! The disk thread: lanes' operations in order. Another thread finishes reads, so that no sync waits for one.
+//! Lanes' disk operations, in order. Another thread finishes reads, so that no sync waits for one.
 
 mod direct;
 mod files;
@@ -6,12 +6,12 @@ mod remover;
 pub(crate) mod topology;
 
 use std::{
-    cell::LazyCell,
     sync::{
+        Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender},
     },
-    thread,
+    thread::{self, JoinHandle},
 };
 
 pub(crate) use files::Files;
@@ -79,45 +79,89 @@ fn weight(requests: &[Request]) -> usize {
     requests.iter().map(|request| 256 + bytes(request)).sum()
 }
 
-pub(crate) fn run(shared: &Shared, jobs: Receiver<Job>, mut disk: Box<dyn Disk>) {
-    thread::scope(|scope| {
-        // Only keepers read, so the thread starts with the first read.
-        let reader = LazyCell::new(|| {
-            let (reader, reads) = mpsc::channel();
-            let finish = |(lane, start, token, read): (_, _, _, Reading)| {
-                answer(shared, lane, start, vec![Done { token, result: read() }]);
-            };
-            let thread = thread::Builder::new().name("reader".into());
-            thread.spawn_scoped(scope, move || reads.into_iter().for_each(finish)).map(|_| reader)
-        });
-        let mut saves_memos = true;
-        for job in jobs {
-            match job {
-                Job::Ops { lane, start, requests: Ok(requests) } => {
-                    shared.disk.bytes.fetch_sub(weight(&requests), Relaxed);
-                    let apply = |Request { token, op }| match op {
-                        Op::Read { file, offset, len } if let Ok(reader) = &*reader => {
-                            drop(reader.send((lane, start, token, disk.begin_read(file, offset, len))));
-                            None
-                        }
-                        op => Some(Done { token, result: disk.apply(op) }),
-                    };
-                    answer(shared, lane, start, requests.into_iter().filter_map(apply).collect());
-                }
-                Job::Ops { lane, start, requests: Err(tokens) } => {
-                    let failed = tokens.into_iter().map(|token| Done { token, result: Err(FULL.into()) });
-                    answer(shared, lane, start, failed.collect());
-                }
-                Job::Memos => {
-                    let saved = memos::save(shared);
-                    if let (true, Err(error)) = (std::mem::replace(&mut saves_memos, saved.is_ok()), saved) {
-                        shared.events.log("disk", format!("cannot save {CLOCKS}: {error}"));
-                    }
-                }
-                Job::Stop => return,
-            }
+/// A read, and whom it is for: the lane, its start and the token.
+type Read = (Lane, u64, u64, Reading);
+
+/// The disk and its queue, for whichever thread does the jobs.
+pub(crate) struct Executor {
+    shared: Arc<Shared>,
+    jobs: Receiver<Job>,
+    next: Option<Job>,
+    disk: Box<dyn Disk>,
+    /// Few nodes read, so the thread starts with the first read.
+    reader: Option<(Sender<Read>, JoinHandle<()>)>,
+    saves_memos: bool,
+}
+
+impl Executor {
+    pub(crate) fn new(shared: Arc<Shared>, jobs: Receiver<Job>, disk: Box<dyn Disk>) -> Self {
+        Self { shared, jobs, next: None, disk, reader: None, saves_memos: true }
+    }
+
+    /// Does jobs as they come, until [`Job::Stop`].
+    pub(crate) fn run(mut self) {
+        while let Ok(job @ (Job::Ops { .. } | Job::Memos)) = self.jobs.recv() {
+            self.next = Some(job);
+            self.do_job();
         }
-    });
+    }
+
+    pub(crate) fn has_job(&mut self) -> bool {
+        self.next = self.next.take().or_else(|| self.jobs.try_recv().ok());
+        self.next.is_some()
+    }
+
+    /// Does the job that [`Self::has_job`] has found.
+    pub(crate) fn do_job(&mut self) {
+        let Self { shared, disk, reader, .. } = self;
+        match self.next.take() {
+            Some(Job::Ops { lane, start, requests: Ok(requests) }) => {
+                shared.disk.bytes.fetch_sub(weight(&requests), Relaxed);
+                let apply = |Request { token, op }| match op {
+                    Op::Read { file, offset, len } if let Some(reader) = started(reader, shared) => {
+                        drop(reader.send((lane, start, token, disk.begin_read(file, offset, len))));
+                        None
+                    }
+                    op => Some(Done { token, result: disk.apply(op) }),
+                };
+                answer(shared, lane, start, requests.into_iter().filter_map(apply).collect());
+            }
+            Some(Job::Ops { lane, start, requests: Err(tokens) }) => {
+                let failed = tokens.into_iter().map(|token| Done { token, result: Err(FULL.into()) });
+                answer(shared, lane, start, failed.collect());
+            }
+            Some(Job::Memos) => {
+                let saved = memos::save(shared);
+                if let (true, Err(error)) = (std::mem::replace(&mut self.saves_memos, saved.is_ok()), saved) {
+                    shared.events.log("disk", format!("cannot save {CLOCKS}: {error}"));
+                }
+            }
+            Some(Job::Stop) | None => {}
+        }
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        // A thread that panicked has said so already.
+        _ = self.reader.take().map(|(_reads, thread)| thread).map(JoinHandle::join);
+    }
+}
+
+/// The reading thread's queue, unless no thread can be had.
+fn started<'a>(
+    reader: &'a mut Option<(Sender<Read>, JoinHandle<()>)>,
+    shared: &Arc<Shared>,
+) -> Option<&'a Sender<Read>> {
+    if reader.is_none() {
+        let ((queue, reads), shared) = (mpsc::channel(), shared.clone());
+        let finish = move |(lane, start, token, read): Read| {
+            answer(&shared, lane, start, vec![Done { token, result: read() }]);
+        };
+        let thread = thread::Builder::new().name("reader".into());
+        *reader = thread.spawn(move || reads.into_iter().for_each(finish)).ok().map(|thread| (queue, thread));
+    }
+    reader.as_ref().map(|(queue, _)| queue)
 }
 
 fn answer(shared: &Shared, lane: Lane, start: u64, done: Vec<Done>) {

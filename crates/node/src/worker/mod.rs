@@ -3,13 +3,15 @@
 mod callers;
 mod host;
 mod moderation;
+mod shifts;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use callers::Callers;
 use moderation::Moderation;
 use rankcast_driver::Driver;
-use rankcast_wire::{Identity, Lane, earliest};
+use rankcast_wire::{Identity, Lane, Time, earliest};
+pub(crate) use shifts::Shifts;
 
 use crate::{
     Error, clock,
@@ -28,6 +30,7 @@ pub(crate) struct Worker {
     thread: Thread,
     /// Only where frames come over a capped link, as others have nothing to gain for the delay.
     moderation: Option<Moderation>,
+    readable: Vec<usize>,
 }
 
 /// The machine, as one driver sees it.
@@ -64,33 +67,52 @@ impl Worker {
             lock(&shared.view).links = driver.links();
         }
         let moderation = sizing::has_capped_feed(&identity.mesh, identity.node).then(Moderation::default);
-        Ok(Self { driver, thread, moderation })
+        Ok(Self { driver, thread, moderation, readable: Vec::new() })
     }
 
     /// Runs until the node stops.
-    pub(crate) fn run(self) {
-        let (Self { mut driver, mut thread, mut moderation }, mut readable) = (self, Vec::new());
-        driver.start(&mut thread);
-        while !thread.shared.is_stopped() {
-            let now = clock::now();
-            let reading = thread.reader.advance(now, &thread.shared);
-            let spilled = thread.reader.spilled().next().map(|_| now);
-            let deadline = earliest([driver.deadline(), thread.held.deadline(), reading, spilled]);
-            let sleep = deadline.map_or(LONGEST_SLEEP, |at| at.since(now).min(LONGEST_SLEEP));
-            let sockets = thread.reader.sockets(&thread.shared);
-            if let Some(rest) = moderation.as_ref().and_then(|moderation| moderation.rest(now)) {
-                thread.inbox.wait(&[], sleep.min(rest), &mut readable);
-                thread.inbox.wait(sockets, Duration::ZERO, &mut readable);
-            } else {
-                thread.inbox.wait(sockets, sleep, &mut readable);
-            }
-            readable.splice(..0, thread.reader.spilled());
-            let woke = moderation.as_mut().filter(|_| !sleep.is_zero()).map(|it| (it, clock::now()));
-            thread.held.release(thread.index);
-            driver.round(&readable, now + sleep, &mut thread);
-            let bytes = thread.reader.take_count();
-            woke.into_iter().for_each(|(moderation, at)| moderation.woke(at, bytes));
+    pub(crate) fn run(mut self) {
+        self.start();
+        while !self.thread.shared.is_stopped() {
+            self.turn();
         }
-        driver.close(&mut thread);
+        self.close();
+    }
+
+    fn start(&mut self) {
+        self.driver.start(&mut self.thread);
+    }
+
+    /// How long it may sleep, if nothing comes.
+    fn sleep(&mut self, now: Time) -> Duration {
+        let Self { driver, thread, .. } = self;
+        let reading = thread.reader.advance(now, &thread.shared);
+        let spilled = thread.reader.spilled().next().map(|_| now);
+        let deadline = earliest([driver.deadline(), thread.held.deadline(), reading, spilled]);
+        deadline.map_or(LONGEST_SLEEP, |at| at.since(now).min(LONGEST_SLEEP))
+    }
+
+    /// Sleeps until there is work, and does a round of it.
+    fn turn(&mut self) {
+        let now = clock::now();
+        let sleep = self.sleep(now);
+        let Self { driver, thread, moderation, readable } = self;
+        let sockets = thread.reader.sockets(&thread.shared);
+        if let Some(rest) = moderation.as_ref().and_then(|moderation| moderation.rest(now)) {
+            thread.inbox.wait(&[], sleep.min(rest), readable);
+            thread.inbox.wait(sockets, Duration::ZERO, readable);
+        } else {
+            thread.inbox.wait(sockets, sleep, readable);
+        }
+        readable.splice(..0, thread.reader.spilled());
+        let woke = moderation.as_mut().filter(|_| !sleep.is_zero()).map(|it| (it, clock::now()));
+        thread.held.release(thread.index);
+        driver.round(readable, now + sleep, thread);
+        let bytes = thread.reader.take_count();
+        woke.into_iter().for_each(|(moderation, at)| moderation.woke(at, bytes));
+    }
+
+    fn close(mut self) {
+        self.driver.close(&mut self.thread);
     }
 }

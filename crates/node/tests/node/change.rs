@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use rankcast_node::folder::{self, KEY, NEXT_KEY, PREVIOUS_KEY};
 use rankcast_protocol::MeshMessage;
 use rankcast_topology::{Sample, StreamId};
-use rankcast_wire::{Action, Lane, Topic, encode};
+use rankcast_wire::{Action, Lane, Topic, encode, moves::Move};
 use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 
 use crate::puppet::{STREAM, Site, address, eventually};
@@ -221,4 +221,17 @@ fn a_version_that_could_not_be_saved_is_saved_once_it_can_be() {
     std::fs::remove_dir(&obstacle).unwrap();
     eventually("the key's promotion", || !site.path("r").join(NEXT_KEY).exists());
     assert_eq!(site.folder("r").mesh.version, 2);
+}
+
+#[test]
+fn a_keeper_notes_its_move_before_it_saves_the_topology() {
+    let mut site = Site::new();
+    let (keeper, moved) = (site.start("s-k1", 1), Move { from: site.address("s-k1"), to: address() });
+    site.next_version(|sample| {
+        sample.draft.nodes.iter_mut().find(|node| node.name == "s-k1").unwrap().address = Some(moved.to)
+    });
+    let _draft = Hung::new(site.path("s-k1").join(".topology.signed.new"));
+    keeper.act(Lane::Mesh, [Action::Adopt(site.mesh.clone())]);
+    eventually("the note", || site.path("s-k1").join(folder::DATA).join(moved.file()).exists());
+    assert_eq!(site.folder("s-k1").mesh.version, 1);
 }

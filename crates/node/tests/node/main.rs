@@ -2,6 +2,7 @@
 
 mod change;
 mod doctor;
+mod keeping;
 mod metrics;
 mod puppet;
 mod running;
