@@ -42,6 +42,8 @@ pub const CLOCKS: &str = "clocks";
 pub const API_SOCKET: &str = "api.sock";
 /// The folder that lanes work on.
 pub const DATA: &str = "data";
+/// In [`DATA`]: expired segments that the next ones will be written over.
+pub const SPARES: [&str; 3] = [".spare-1", ".spare-2", ".spare-3"];
 
 /// A folder whose settings, key and topology agree.
 #[derive(Clone, Debug)]

@@ -2,7 +2,7 @@
 //!
 //! One lane's operations take effect in the order that it asked. They are answered in that order too,
 //! except that others may overtake a read. Whatever was written since the last answered [`Op::Sync`] may
-//! be lost or torn in a crash.
+//! be lost or torn in a crash. A file of whole blocks may then also end in what a removed one held.
 
 #[cfg(feature = "sim")]
 mod memory;
@@ -38,7 +38,7 @@ pub enum Op {
     Replace { file: String, bytes: Bytes },
     /// Frees all after a file's first `len` bytes, which needs no room. A crash may undo it.
     Truncate { file: String, len: u64 },
-    /// Removes a file. A read of it that has not been answered may fail.
+    /// Removes a file. A read of it that has not been answered may fail, or give other bytes.
     Remove { file: String },
     /// Atomically and durably gives a file another name, which needs no room.
     Rename { file: String, to: String },

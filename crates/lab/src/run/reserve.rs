@@ -1,20 +1,25 @@
 //! Takes the keepers' memory before a run, and hands it over as they fill it.
 //!
 //! A virtual machine gets idle pages from its host on first use, which is slow and stalls every process. Keepers
-//! that had run for the retention time would use their own pages again, but a short run needs only new ones.
+//! that had run for the retention time would use their own pages again, but a short run needs only new ones. So pieces
+//! take the place of expired segments: as spares for keepers that use those up, and else as free pages.
 
 use std::{
-    fs,
+    fs::{self, File},
     io::{self, Write},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::mpsc::{RecvTimeoutError, Sender, channel},
     thread,
     time::Duration,
 };
 
+use rankcast_node::folder::SPARES;
 use rayon::prelude::*;
+use rustix::fs::{AtFlags, CWD, linkat};
 
-const PIECE_BYTES: u64 = 64 << 20;
+/// The usual size of a heavy stream's segment.
+const PIECE_BYTES: u64 = 30 << 20;
 const POLL: Duration = Duration::from_millis(50);
 
 /// What is left is given up when this is dropped.
@@ -25,14 +30,23 @@ pub struct Reserve {
 impl Reserve {
     /// Fills `bytes` of the file system of `root`, and frees them `ahead` of what the `folders` hold.
     pub fn take(root: &Path, folders: Vec<PathBuf>, bytes: u64, ahead: u64) -> io::Result<Self> {
-        let (taken, zeros) = ((bytes + ahead).min(free_bytes(root)?), vec![0; PIECE_BYTES as usize]);
+        // Zeros would read as millions of empty frames.
+        let (taken, filling) = ((bytes + ahead).min(free_bytes(root)?), vec![0xFF; PIECE_BYTES as usize]);
         let piece =
-            |_| tempfile::tempfile_in(root).and_then(|mut file| file.write_all(&zeros).map(|()| file));
+            |_| tempfile::tempfile_in(root).and_then(|mut file| file.write_all(&filling).map(|()| file));
         let mut pieces =
             (0..taken / PIECE_BYTES).into_par_iter().map(piece).collect::<io::Result<Vec<_>>>()?;
+        let mut folders = Vec::from_iter(folders.into_iter().map(|folder| (folder, 0)));
         let mut make_room = move || {
-            let held: u64 = folders.iter().map(|folder| held_bytes(folder)).sum();
-            pieces.truncate((taken.saturating_sub(ahead + held) / PIECE_BYTES) as usize);
+            let mut all = 0;
+            for (folder, before) in &mut folders {
+                let (held, spare) = (held_bytes(folder), folder.join(SPARES[0]));
+                // One that does not grow may be in the course of being emptied.
+                let grows = held > std::mem::replace(before, held).max(PIECE_BYTES / 2);
+                let given = pieces.pop_if(|piece| grows && link(piece, &spare).is_ok());
+                all += held + given.map_or(0, |_| PIECE_BYTES);
+            }
+            pieces.truncate((taken.saturating_sub(ahead + all) / PIECE_BYTES) as usize);
             !pieces.is_empty()
         };
         make_room();
@@ -42,6 +56,11 @@ impl Reserve {
         thread::Builder::new().name("reserve".into()).spawn(follow)?;
         Ok(Self { _stop })
     }
+}
+
+/// Gives a piece a name, unless that is taken.
+fn link(piece: &File, name: &Path) -> io::Result<()> {
+    Ok(linkat(CWD, format!("/proc/self/fd/{}", piece.as_raw_fd()), CWD, name, AtFlags::SYMLINK_FOLLOW)?)
 }
 
 /// A folder may not be there yet, and its files come and go.

@@ -409,7 +409,9 @@ impl Replica {
             // A full disk cannot free its last segment, so that is never most of the log.
             let usual = declared.min(held).clamp(64 << 10, HEAVY_BYTES);
             // Sizes vary, so that no two keepers pause to start a segment at the same entry.
-            Sizing { bytes: self.rng.random_range(usual / 2..usual), whole_blocks: declared >= HEAVY_BYTES }
+            // The largest vary least, since each is written over an earlier one.
+            let least = if usual == HEAVY_BYTES { usual / 8 * 7 } else { usual / 2 };
+            Sizing { bytes: self.rng.random_range(least..usual), whole_blocks: declared >= HEAVY_BYTES }
         };
         self.store.flush(state, sizing, out);
         self.fetch(group, out);

@@ -136,6 +136,42 @@ fn a_power_cut_may_leave_any_blocks_of_a_group_and_those_of_a_removed_segment_in
 }
 
 #[test]
+fn a_segment_that_ends_in_the_rest_of_an_earlier_one_loses_nothing_and_is_not_taken_for_damaged() {
+    let (world, load) = (&mut heavy(), &mut Load::new());
+    load.run(5000, world);
+    let keepers = world.keepers();
+    for _ in 0..10 {
+        load.run(world.rng.random_range(500..1500), world);
+        let last = *world.checker.released.last_key_value().unwrap().0;
+        let holders = |world: &mut World| {
+            keepers.iter().filter(|&&host| Survivor::of(world, host).serves(last)).count()
+        };
+        let before = holders(world);
+        for &host in &keepers {
+            world.cut_power(host);
+            let mut apply = |op| world.hosts[host].disk.apply(disk::Request { token: 0, op }).result.unwrap();
+            let disk::Outcome::Listed(mut files) = apply(Op::List { prefix: "log-".into() }) else {
+                panic!()
+            };
+            let (file, offset) = files.pop().unwrap();
+            let (earlier, _) = files.into_iter().max_by_key(|&(_, len)| len).unwrap();
+            let disk::Outcome::Read(rest) = apply(Op::Read { file: earlier, offset, len: usize::MAX }) else {
+                panic!()
+            };
+            apply(Op::Append { file: file.clone(), parts: vec![rest] });
+            apply(Op::Sync { file });
+        }
+        assert!(holders(world) >= before.max(2));
+        keepers.iter().for_each(|&host| world.start(host));
+    }
+    load.finish(world);
+    check_converged(world, SOURCE);
+    assert!(
+        keepers.iter().all(|&host| world.alarmed(host, "disk_torn") && !world.alarmed(host, "disk_damaged"))
+    );
+}
+
+#[test]
 fn slow_syncs_add_a_steady_delay_and_cost_no_rate() {
     for (rate, seconds) in [(200, 15), (2000, 3)] {
         let world = &mut World::new(1, 3);

@@ -1,8 +1,8 @@
 //! The real `data/` folder.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    fs::{self, File, OpenOptions},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    fs::{self, File, Metadata, OpenOptions},
     io::{self, ErrorKind, IoSlice, Write},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -13,7 +13,11 @@ use bytes::Bytes;
 use rankcast_wire::disk::{BLOCK_BYTES, Op, Outcome};
 use rustix::fs::{Advice, fadvise};
 
-use super::{direct::Direct, remover::Remover};
+use super::{
+    bulk::Bulk,
+    remover::Remover,
+    spares::{self, Spares},
+};
 use crate::{Disk, Error, Reading, folder, is_unwritable};
 
 /// Linux grows a table of 64 descriptors only after a pause of about 15 ms, so a keeper stays within it.
@@ -22,7 +26,12 @@ const MAX_OPEN_FILES: usize = 16;
 pub(crate) struct Files {
     folder: PathBuf,
     open: BTreeMap<String, Open>,
-    direct: Direct,
+    /// The file that whole blocks were last appended to.
+    bulk: Option<Bulk>,
+    stage: Vec<u8>,
+    /// The large ones before it. Only these become spares, since an early release's groups are not tied to their place.
+    filled: BTreeSet<String>,
+    spares: Spares,
     remover: Remover,
 }
 
@@ -43,7 +52,9 @@ impl Files {
                 .or_else(|error| if is_unwritable(&error) { Ok(()) } else { Err(error) })
                 .map_err(Error::file(&folder))?;
         }
-        Ok(Self { folder, open: BTreeMap::new(), direct: Direct::default(), remover: Remover::start()? })
+        let (open, bulk, stage, filled) = Default::default();
+        let spares = Spares::new(&folder);
+        Ok(Self { folder, open, bulk, stage, filled, remover: Remover::start(spares.clone())?, spares })
     }
 
     fn run(&mut self, op: Op) -> io::Result<Outcome> {
@@ -63,13 +74,13 @@ impl Files {
                 }
             }
             Op::Replace { file, bytes } => {
-                self.close(&file);
+                self.close(&file)?;
                 folder::replace(&self.path(&file)?, &bytes)?;
             }
             Op::Truncate { file, len } => self.truncate(file, len)?,
             Op::Remove { file } => self.remove(&file)?,
             Op::Rename { file, to } => {
-                self.open.retain(|name, _| ![&file, &to].contains(&name));
+                [&file, &to].into_iter().try_for_each(|name| self.close(name))?;
                 fs::rename(self.path(&file)?, self.path(&to)?)?;
                 folder::sync_parent(&self.path(&to)?)?;
             }
@@ -82,6 +93,7 @@ impl Files {
     }
 
     fn truncate(&mut self, name: String, len: u64) -> io::Result<()> {
+        self.finish(&name)?;
         let file = &self.open(name, false)?.file;
         // A file that has another name, as in a backup of hard links, must stay whole.
         let metadata = file.metadata()?;
@@ -89,13 +101,28 @@ impl Files {
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        self.close(name);
-        self.remover.remove(&self.path(name)?)
+        let (path, is_filled) = (self.path(name)?, self.filled.contains(name));
+        self.bulk.take_if(|bulk| bulk.name == name);
+        self.close(name)?;
+        let is_spared = is_filled && self.remover.expect_spare() && self.spares.keep(&path);
+        if is_spared { Ok(()) } else { self.remover.remove(&path) }
     }
 
-    fn close(&mut self, name: &str) {
+    /// Forgets a name, which may come to mean another file.
+    fn close(&mut self, name: &str) -> io::Result<()> {
         self.open.remove(name);
-        self.direct.close();
+        self.filled.remove(name);
+        self.finish(name)
+    }
+
+    /// Makes a file end where its appends do.
+    fn finish(&mut self, name: &str) -> io::Result<()> {
+        self.bulk.take_if(|bulk| bulk.name == name).map_or(Ok(()), Bulk::finish)
+    }
+
+    /// A file's length, without what is left of a spare.
+    fn appended(&self, name: &str, file: &Metadata) -> u64 {
+        self.bulk.iter().filter(|bulk| bulk.name == name).fold(file.len(), |len, bulk| len.min(bulk.len))
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
@@ -105,7 +132,7 @@ impl Files {
             if let Some(name) =
                 entry.file_name().to_str().filter(|name| is_plain(name) && name.starts_with(prefix))
             {
-                files.push((name.into(), entry.metadata()?.len()));
+                files.push((name.into(), self.appended(name, &entry.metadata()?)));
             }
         }
         files.sort();
@@ -113,17 +140,50 @@ impl Files {
     }
 
     fn prepare_read(&mut self, name: String, offset: u64, len: usize) -> io::Result<(Arc<File>, usize)> {
-        let file = self.open(name, false)?.file.clone();
-        let len = file.metadata()?.len().saturating_sub(offset).min(len as u64);
+        let file = self.open(name.clone(), false)?.file.clone();
+        let len = self.appended(&name, &file.metadata()?).saturating_sub(offset).min(len as u64);
         Ok((file, len as usize))
     }
 
     fn append(&mut self, name: String, parts: &[Bytes]) -> io::Result<()> {
-        let path = self.path(&name)?;
-        let file = self.open(name, true)?.file.clone();
+        let is_whole = |len: u64| len.is_multiple_of(BLOCK_BYTES as u64);
         let len = parts.iter().map(|part| part.len() as u64).sum::<u64>();
-        let whole_blocks = (len | file.metadata()?.len()).is_multiple_of(BLOCK_BYTES as u64);
-        if whole_blocks && self.direct.append(path, parts)? { Ok(()) } else { append(&file, parts) }
+        if let Some(bulk) = self.bulk.as_mut().filter(|bulk| bulk.name == name && is_whole(len)) {
+            return bulk.append(parts, &mut self.stage);
+        }
+        self.finish(&name)?;
+        if len > 0 && is_whole(len) {
+            let path = self.path(&name)?;
+            if self.finish_last()? && !path.try_exists()? && self.reuse_spare(&name, parts)? {
+                return Ok(());
+            }
+            let start = self.open(name.clone(), true)?.file.metadata()?.len();
+            if is_whole(start) {
+                return self.bulk.insert(Bulk::open(name, &path, start)?).append(parts, &mut self.stage);
+            }
+        }
+        let mut file = &*self.open(name, true)?.file;
+        write_all(parts, |slices| file.write_vectored(slices))
+    }
+
+    /// Finishes the last file of whole blocks. Returns whether it was large, so that the next is likely to be.
+    fn finish_last(&mut self) -> io::Result<bool> {
+        let Some(last) = self.bulk.take() else { return Ok(false) };
+        let is_large = last.len >= spares::LEAST_BYTES;
+        self.filled.extend(is_large.then(|| last.name.clone()));
+        last.finish().map(|()| is_large)
+    }
+
+    /// Begins a new file over a spare, if there is one. It gets its name last, so no crash leaves it with another's start.
+    fn reuse_spare(&mut self, name: &str, parts: &[Bytes]) -> io::Result<bool> {
+        let Some(spare) = self.spares.claim() else { return Ok(false) };
+        let mut bulk = Bulk::open(name.into(), &spare, 0)?;
+        bulk.append(parts, &mut self.stage)?;
+        bulk.sync()?;
+        self.close(name)?;
+        fs::rename(spare, self.path(name)?)?;
+        self.bulk = Some(bulk);
+        Ok(true)
     }
 
     fn open(&mut self, name: String, create: bool) -> io::Result<&mut Open> {
@@ -158,9 +218,23 @@ impl Files {
     }
 }
 
+impl Drop for Files {
+    fn drop(&mut self) {
+        // What stays is taken for a torn write.
+        _ = self.bulk.take().map(Bulk::finish);
+        self.spares.remove();
+    }
+}
+
 impl Disk for Files {
     fn apply(&mut self, op: Op) -> Result<Outcome, String> {
-        self.run(op).map_err(|error| error.to_string())
+        let outcome = self.run(op);
+        if outcome.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound) {
+            // The disk may be full, and then removals must make room.
+            self.filled.clear();
+            self.spares.remove();
+        }
+        outcome.map_err(|error| error.to_string())
     }
 
     fn begin_read(&mut self, file: String, offset: u64, len: usize) -> Reading {
@@ -188,12 +262,15 @@ fn sync(file: &File) -> io::Result<()> {
     file.sync_data().inspect_err(|_| _ = fadvise(file, 0, None, Advice::DontNeed))
 }
 
-fn append(mut file: &File, parts: &[Bytes]) -> io::Result<()> {
+pub(super) fn write_all(
+    parts: &[Bytes],
+    mut write: impl FnMut(&[IoSlice]) -> io::Result<usize>,
+) -> io::Result<()> {
     let mut slices: Vec<_> =
         parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
-        match file.write_vectored(rest) {
+        match write(rest) {
             Ok(0) => return Err(ErrorKind::WriteZero.into()),
             Ok(written) => IoSlice::advance_slices(&mut rest, written),
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -217,6 +294,59 @@ mod tests {
             files.apply(Op::Append { file: file.into(), parts: vec!["group".into()] }).unwrap();
             assert_eq!(files.apply(Op::Sync { file: file.into() }).is_ok(), syncs);
         }
+    }
+
+    fn append(files: &mut Files, file: &str, byte: u8, len: u64) {
+        files.apply(Op::Append { file: file.into(), parts: vec![vec![byte; len as usize].into()] }).unwrap();
+    }
+
+    /// Fills `a` and `b`, lets `change` at the folder, removes `a`, and begins `c` with two blocks.
+    fn begin_third(folder: &Path, change: impl FnOnce(&Path)) -> Files {
+        let mut files = Files::new(folder).unwrap();
+        [("a", 1), ("b", 2)]
+            .into_iter()
+            .for_each(|(file, byte)| append(&mut files, file, byte, spares::LEAST_BYTES));
+        change(&files.folder);
+        files.apply(Op::Remove { file: "a".into() }).unwrap();
+        (0..2).for_each(|_| append(&mut files, "c", 3, 4096));
+        files
+    }
+
+    #[test]
+    fn a_file_that_goes_over_a_removed_one_shows_nothing_of_it_and_ends_at_its_own_length() {
+        let endings: [fn(Files); 3] = [
+            drop,
+            |mut files| (append(&mut files, "d", 4, 4096), std::mem::forget(files)).0,
+            |mut files| (append(&mut files, "c", 3, 1), std::mem::forget(files)).0,
+        ];
+        for (end, len) in endings.into_iter().zip([8192, 8192, 8193]) {
+            let folder = tempfile::tempdir().unwrap();
+            let mut files = begin_third(folder.path(), |_| {});
+            let path = files.path("c").unwrap();
+            assert_eq!(fs::metadata(&path).unwrap().len(), spares::LEAST_BYTES);
+            assert_eq!(files.list("").unwrap(), [("b".into(), spares::LEAST_BYTES), ("c".into(), 8192)]);
+            let read = files.apply(Op::Read { file: "c".into(), offset: 0, len: usize::MAX });
+            assert!(matches!(read, Ok(Outcome::Read(bytes)) if bytes == vec![3; 8192]));
+            end(files);
+            assert!(fs::read(path).unwrap() == vec![3; len]);
+        }
+    }
+
+    #[test]
+    fn a_backup_of_hard_links_is_never_written_over() {
+        let folder = tempfile::tempdir().unwrap();
+        let backup = folder.path().join("backup");
+        begin_third(folder.path(), |data| fs::hard_link(data.join("a"), &backup).unwrap());
+        assert!(fs::read(backup).unwrap() == vec![1; spares::LEAST_BYTES as usize]);
+    }
+
+    #[test]
+    fn a_removed_file_that_nothing_goes_over_is_freed() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut files = begin_third(folder.path(), |_| {});
+        files.apply(Op::Remove { file: "b".into() }).unwrap();
+        let mut waits = (0..1200).map(|_| std::thread::sleep(std::time::Duration::from_millis(50)));
+        assert!(waits.any(|()| fs::read_dir(&files.folder).unwrap().count() == 1));
     }
 
     #[test]

@@ -1,8 +1,9 @@
 //! Lanes' disk operations, in order. Another thread finishes reads, so that no sync waits for one.
 
-mod direct;
+mod bulk;
 mod files;
 mod remover;
+mod spares;
 pub(crate) mod topology;
 
 use std::{
